@@ -1,0 +1,192 @@
+//! What a program asks of its worker's page logic, and what that logic needs of real memory.
+
+use crate::{CondId, LockId, WorkerId};
+use lockclock_memory::{Address, Page, PageBytes, Stamp};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+
+/// One thing that a program does which plain loads and stores cannot. A worker makes one call at a time.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Call {
+    /// A load or store faulted. When the call is done, the access is to be tried again.
+    Touch {
+        /// Where.
+        page: Page,
+        /// What it needed. A fault on a page that is present counts as a write.
+        access: Access,
+    },
+    /// Takes a mutex. Gives up with [`Refusal::TimedOut`] once the worker is told of a deadline.
+    Lock(LockId),
+    /// Takes a mutex if it is free, else [`Refusal::Busy`].
+    TryLock(LockId),
+    /// Ends a section, and is done when the section is saved.
+    Unlock(LockId),
+    /// Unlocks and waits for a signal or a deadline, then locks again in either case.
+    Wait {
+        /// What to wait on.
+        cond: CondId,
+        /// The mutex, which is held.
+        lock: LockId,
+        /// False for the runtime's own waits, which must not turn their mutex into a publishing one.
+        publishes: bool,
+    },
+    /// Wakes waiters.
+    Signal {
+        /// Whose.
+        cond: CondId,
+        /// All of them, or one.
+        all: bool,
+        /// False for the runtime's own signals, as in [`Call::Wait`].
+        publishes: bool,
+    },
+    /// Saves the open sections so far, then passes on all that the worker wrote or was shown.
+    Publish,
+    /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory.
+    Rewrite {
+        /// The bytes.
+        range: Range<Address>,
+        /// The time of the worker that gave them up.
+        after: Stamp,
+    },
+    /// Answered by [`Answer::Alive`], without a message between nodes.
+    Alive(WorkerId),
+    /// A question for the job's registry. Barriers, spawns and leaving publish first.
+    Ask(Question),
+}
+
+/// A question for the registry, the one replicated record of what concerns the whole job.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// The address of a named region, which is made on first use. Answered by [`Answer::Address`].
+    Region {
+        /// Its name.
+        name: String,
+        /// Its size.
+        bytes: u64,
+    },
+    /// Fresh, zeroed, page-aligned address space. Answered by [`Answer::Address`].
+    Reserve {
+        /// How much.
+        bytes: u64,
+    },
+    /// Waits at a barrier. Answered by [`Answer::Passed`].
+    Barrier(Barrier),
+    /// Makes a mutex a publishing one on every node. The page logic asks this by itself.
+    Publishing(LockId),
+    /// Starts a thread on some node. Answered by [`Answer::Spawned`].
+    Spawn {
+        /// Handed to the new worker's process as it is.
+        start: Vec<u8>,
+    },
+    /// Waits until a worker has left or died. Answered by [`Answer::Joined`] or [`Refusal::OwnerDead`].
+    Join(WorkerId),
+    /// The worker's last call. Sections still open are discarded.
+    ///
+    /// A rank that has exclusive pages is answered only when the job ends, and serves them until then.
+    Leave {
+        /// A thread's result, or a rank's exit status.
+        value: u64,
+    },
+    /// Ends the whole job, as `exit` does in a threaded program. Never answered.
+    End {
+        /// The job's exit status.
+        status: i32,
+        /// What to tell the user, if anything.
+        reason: Option<String>,
+    },
+}
+
+/// Which barrier.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Barrier {
+    /// The one of all living ranks.
+    All,
+    /// A `pthread_barrier_t`.
+    At {
+        /// Its address.
+        address: Address,
+        /// Workers that fill it.
+        count: u32,
+        /// Tells one initialisation at this address from another.
+        instance: u64,
+    },
+}
+
+/// How a call ended.
+pub type Outcome = Result<Answer, Refusal>;
+
+/// What a call that succeeded gives back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Nothing more to say.
+    Done,
+    /// Where a region or reservation starts.
+    Address(Address),
+    /// The barrier is complete.
+    Passed {
+        /// True for exactly one of its waiters.
+        serial: bool,
+    },
+    /// The new thread.
+    Spawned(WorkerId),
+    /// The value that the worker left with.
+    Joined(u64),
+    /// False once nothing more of that worker can be saved.
+    Alive(bool),
+}
+
+/// Why a call did not succeed. Each has a POSIX error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// `EBUSY`.
+    #[error("the mutex is held by another worker")]
+    Busy,
+    /// `ETIMEDOUT`.
+    #[error("the deadline passed")]
+    TimedOut,
+    /// `EPERM`.
+    #[error("this worker does not hold the mutex")]
+    NotHeld,
+    /// `EDEADLK`.
+    #[error("this worker would wait for itself")]
+    Deadlock,
+    /// `EOWNERDEAD`. A barrier that gives this has still published.
+    #[error("a worker died")]
+    OwnerDead,
+    /// `ENOMEM`.
+    #[error("the shared address space is full; raise --memory")]
+    NoSpace,
+    /// `EINVAL`.
+    #[error("the size is zero, or not the one that the region was made with")]
+    WrongSize,
+    /// `ESRCH`.
+    #[error("there is no such worker")]
+    NoSuchWorker,
+}
+
+/// What a page allows, or an instruction needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Loads only.
+    Read,
+    /// Loads and stores.
+    Write,
+}
+
+/// A worker's view of the shared address space. Every page starts absent, and faults when touched.
+pub trait Memory {
+    /// The contents of a page that is present.
+    fn bytes(&self, page: Page) -> &PageBytes;
+
+    /// Makes an absent page present.
+    fn install(&mut self, page: Page, bytes: &PageBytes, access: Access);
+
+    /// Changes what present pages allow.
+    fn protect(&mut self, pages: Range<Page>, access: Access);
+
+    /// Makes present pages absent.
+    fn discard(&mut self, pages: Range<Page>);
+
+    /// Whether so many scattered pages are present that all should be discarded before another comes.
+    fn crowded(&self) -> bool;
+}

@@ -1,0 +1,70 @@
+//! The names of things, each a type of its own.
+
+use lockclock_memory::Address;
+use serde::{Deserialize, Serialize};
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+    };
+}
+
+id! {
+    /// A machine, by its place in the host list. Its nodes fail together.
+    Machine(u16)
+}
+id! {
+    /// A place for a node, with a fixed network address: `machine * nodes_per_host + k`.
+    Slot(u16)
+}
+id! {
+    /// One incarnation of a node. Founders have their slot's number; one that comes back gets a new one.
+    NodeId(u32)
+}
+id! {
+    /// A rank, by its number, or a thread, in order of creation from `main`'s 0.
+    WorkerId(u32)
+}
+id! {
+    /// A share of the locks and pages, which is placed and copied as one.
+    ShardId(u16)
+}
+id! {
+    /// The number of a view. It is also the generation of every token granted under that view.
+    Epoch(u32)
+}
+id! {
+    /// A mutex, named by its address.
+    LockId(Address)
+}
+id! {
+    /// A condition variable, named by its address.
+    CondId(Address)
+}
+id! {
+    /// Microseconds on one node's monotonic clock. Times of different nodes are never compared.
+    Time(u64)
+}
+
+impl Epoch {
+    /// The epoch in which a job is formed.
+    pub const FIRST: Self = Self(1);
+}
+
+impl Add<Duration> for Time {
+    type Output = Self;
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(span.as_micros() as u64))
+    }
+}
+
+impl Sub for Time {
+    type Output = Duration;
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}

@@ -1,0 +1,93 @@
+//! What every node of a job agrees on from the start, and how a job ends.
+
+use crate::{Machine, Slot};
+use lockclock_memory::Address;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Where the shared address space starts in every worker. Regions and the heap are dealt from it.
+pub const SHARED_BASE: Address = Address(0x2000_0000_0000);
+
+/// A job's settings: the same on every node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Job {
+    /// Machines in the host list.
+    pub machines: u16,
+    /// Nodes on each machine.
+    pub nodes_per_host: u16,
+    /// Machines that hold each saved write.
+    pub copies: u8,
+    /// Ranks or threads.
+    pub mode: Mode,
+    /// Which mutexes publish.
+    pub consistency: Consistency,
+    /// What a worker's death does to the job.
+    pub on_failure: OnFailure,
+    /// Silence after which a machine is given up.
+    pub failure_timeout: Duration,
+    /// Bytes of address space from [`SHARED_BASE`] on.
+    pub memory: u64,
+    /// The most bytes that a node and its workers keep of pages stored elsewhere.
+    pub cache: Option<u64>,
+}
+
+impl Job {
+    /// Places for nodes, on all machines together.
+    pub fn slots(&self) -> u16 {
+        self.machines * self.nodes_per_host
+    }
+
+    /// The machine that a slot is on.
+    pub fn machine_of(&self, slot: Slot) -> Machine {
+        Machine(slot.0 / self.nodes_per_host)
+    }
+}
+
+/// The two ways to write a program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// This many copies of `main`. Rank `r` runs in slot `r % slots`.
+    Ranks(u32),
+    /// One `main`, in slot 0, which creates threads.
+    Threads,
+}
+
+/// Which mutexes pass on more than their own writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Consistency {
+    /// None.
+    Entry,
+    /// Those that have met a condition variable.
+    Auto,
+    /// All.
+    Release,
+}
+
+/// What a worker's death does to the job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OnFailure {
+    /// It ends the job.
+    Stop,
+    /// The others go on.
+    Continue,
+}
+
+/// How a worker's process ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Exit {
+    /// By itself, with this status.
+    Status(i32),
+    /// By this signal.
+    Signal(i32),
+    /// With its machine.
+    MachineLost,
+}
+
+/// How a job ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    /// The command's exit status.
+    pub status: i32,
+    /// What to tell the user, unless the program simply finished.
+    pub reason: Option<String>,
+}

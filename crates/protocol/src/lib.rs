@@ -1,0 +1,12 @@
+//! lockclock's protocol: state machines with no I/O, clock, thread, randomness or `unsafe`.
+//!
+//! Inputs are named `handle_*`, outputs `poll_*`, and time is an argument. The daemon, the worker's
+//! runtime and the simulator all drive this one copy.
+#![forbid(unsafe_code)]
+
+pub mod call;
+mod ids;
+pub mod job;
+pub mod view;
+
+pub use ids::{CondId, Epoch, LockId, Machine, NodeId, ShardId, Slot, Time, WorkerId};
