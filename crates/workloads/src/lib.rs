@@ -1,0 +1,1 @@
+//! Programs that put lockclock to work and check what it answers. They use its public API only.
