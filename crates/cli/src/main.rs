@@ -1,0 +1,49 @@
+//! The `lockclock` command.
+
+mod launch;
+mod options;
+mod units;
+
+use clap::{Parser, Subcommand};
+use options::RunOptions;
+use std::ffi::OsString;
+use std::process::ExitCode;
+
+/// The exit status when lockclock itself cannot do what it was asked.
+const FAILED: u8 = 1;
+
+/// Shared memory for a cluster, which survives the loss of a machine.
+#[derive(Parser)]
+#[command(name = "lockclock", version, max_term_width = 110)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a program on a cluster, and exit as it does
+    Run {
+        #[command(flatten)]
+        options: RunOptions,
+        /// The program and its arguments
+        #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
+        program: Vec<OsString>,
+    },
+}
+
+impl Command {
+    /// Gives the exit status.
+    fn execute(self) -> anyhow::Result<u8> {
+        match self {
+            Self::Run { options, program } => launch::run(&options, &program),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    ExitCode::from(Cli::parse().command.execute().unwrap_or_else(|error| {
+        eprintln!("lockclock: {error:#}");
+        FAILED
+    }))
+}

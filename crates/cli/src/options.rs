@@ -1,0 +1,126 @@
+//! The options that describe a job, shared by every subcommand that starts one.
+
+use crate::units::{parse_duration, parse_size};
+use anyhow::ensure;
+use clap::{Args, ValueEnum, value_parser};
+use lockclock_protocol::job::{self, Job, Mode};
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// The most nodes in a job.
+const MAX_SLOTS: usize = 4096;
+/// The most ranks in a job: as many as a stamp can tell apart.
+const MAX_RANKS: i64 = 1 << 14;
+/// The most shared address space that fits between its base and the libraries.
+const MAX_MEMORY: u64 = 32 << 40;
+/// Below this, the scheduler's own delays would look like failures.
+const MIN_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Where and how to run a job.
+#[derive(Args, Clone, Debug)]
+pub struct RunOptions {
+    /// Machines to pose on this one, each on a loopback address [default: 3]
+    #[arg(long, value_name = "N", conflicts_with = "hosts", value_parser = value_parser!(u16).range(1..))]
+    pub nodes: Option<u16>,
+    /// Real machines, started over ssh: a list with commas, or @FILE with one on each line
+    #[arg(long, value_name = "LIST")]
+    pub hosts: Option<String>,
+    /// This is machine I of --hosts, and something else starts the others; run it again to rejoin
+    #[arg(long, value_name = "I", requires_all = ["hosts", "key_file"])]
+    pub host_index: Option<u16>,
+    /// Nodes on each machine; they fail together
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    pub nodes_per_host: u16,
+    /// Run N copies of main, which share named regions, instead of spreading one main's threads
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS))]
+    pub ranks: Option<u32>,
+    /// Which mutexes pass on more than their own writes
+    #[arg(long, value_enum, default_value_t = Consistency::Auto)]
+    pub consistency: Consistency,
+    /// What a worker's death does to the job
+    #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
+    pub on_failure: OnFailure,
+    /// Silence after which a machine is given up [default: 1s with continue, 60s with stop]
+    #[arg(long, value_name = "T", value_parser = parse_duration)]
+    pub failure_timeout: Option<Duration>,
+    /// The shared address space, reserved and not allocated
+    #[arg(long, value_name = "SIZE", default_value = "64G", value_parser = parse_size)]
+    pub memory: u64,
+    /// The most that a node and its workers keep of pages stored elsewhere
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub cache: Option<u64>,
+    /// Machines that hold each saved write
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
+    pub copies: u8,
+    /// A file that holds the job's secret [default: a fresh secret]
+    #[arg(long, value_name = "F")]
+    pub key_file: Option<PathBuf>,
+    /// The first port, UDP and TCP; each further node of a machine takes the next [default: a free one]
+    #[arg(long, value_name = "P", value_parser = value_parser!(u16).range(1..))]
+    pub port: Option<u16>,
+    /// The job's name for status and top [default: the program's]
+    #[arg(long, value_name = "JOB")]
+    pub name: Option<String>,
+    /// At exit, write sections, waits, bytes by purpose and failures to FILE, as JSON
+    #[arg(long, value_name = "FILE")]
+    pub report: Option<PathBuf>,
+}
+
+/// The values of `--consistency`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Consistency {
+    /// None: each carries only its own writes
+    Entry,
+    /// Those that have met a condition variable
+    Auto,
+    /// All, which is plain POSIX and slower
+    Release,
+}
+
+/// The values of `--on-failure`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum OnFailure {
+    /// It ends the job
+    Stop,
+    /// The others go on
+    Continue,
+}
+
+impl RunOptions {
+    /// The settings of a job on this many machines.
+    pub fn job(&self, machines: usize) -> anyhow::Result<Job> {
+        let (on_failure, patience) = match self.on_failure {
+            OnFailure::Stop => (job::OnFailure::Stop, Duration::from_secs(60)),
+            OnFailure::Continue => (job::OnFailure::Continue, Duration::from_secs(1)),
+        };
+        let failure_timeout = self.failure_timeout.unwrap_or(patience);
+        let slots = machines * usize::from(self.nodes_per_host);
+        ensure!(slots <= MAX_SLOTS, "a job has at most {MAX_SLOTS} nodes, and this one would have {slots}");
+        ensure!(
+            machines >= usize::from(self.copies),
+            "{copies} copies of each write need {copies} machines, and the job has {machines}; \
+             add machines, or use --copies {machines}",
+            copies = self.copies
+        );
+        ensure!(self.memory <= MAX_MEMORY, "--memory can be at most {}T", MAX_MEMORY >> 40);
+        ensure!(
+            failure_timeout >= MIN_FAILURE_TIMEOUT,
+            "--failure-timeout must be at least {MIN_FAILURE_TIMEOUT:?}"
+        );
+        Ok(Job {
+            machines: machines as u16,
+            nodes_per_host: self.nodes_per_host,
+            copies: self.copies,
+            mode: self.ranks.map_or(Mode::Threads, Mode::Ranks),
+            consistency: match self.consistency {
+                Consistency::Entry => job::Consistency::Entry,
+                Consistency::Auto => job::Consistency::Auto,
+                Consistency::Release => job::Consistency::Release,
+            },
+            on_failure,
+            failure_timeout,
+            memory: self.memory.next_multiple_of(4096),
+            cache: self.cache,
+        })
+    }
+}

@@ -1,0 +1,52 @@
+//! Sizes and durations as people write them.
+
+use std::time::Duration;
+
+const PREFIXES: [char; 4] = ['K', 'M', 'G', 'T'];
+
+/// Reads `4096`, `64K`, `1.5G` or `2GiB`. The prefixes are powers of 1024.
+pub fn parse_size(text: &str) -> Result<u64, String> {
+    let upper = text.to_ascii_uppercase();
+    let bare = upper.strip_suffix("IB").or(upper.strip_suffix('B')).unwrap_or(&upper);
+    let (number, power) = match PREFIXES.iter().position(|&prefix| bare.ends_with(prefix)) {
+        Some(index) => (&bare[..bare.len() - 1], index as i32 + 1),
+        None => (bare, 0),
+    };
+    match number.parse::<f64>().map(|number| number * 1024f64.powi(power)) {
+        Ok(bytes) if (1.0..u64::MAX as f64).contains(&bytes) => Ok(bytes as u64),
+        _ => Err("write a size such as 512M or 64G".into()),
+    }
+}
+
+/// Reads `500ms`, `1s`, `2m`, or a bare number of seconds.
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let span = match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => humantime::parse_duration(text).ok(),
+    };
+    span.filter(|span| !span.is_zero()).ok_or_else(|| "write a time such as 500ms, 1s or 2m".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sizes() {
+        assert_eq!(parse_size("4096"), Ok(4096));
+        assert_eq!(parse_size("64G"), Ok(64 << 30));
+        assert_eq!(parse_size("1.5MiB"), Ok(3 << 19));
+        for bad in ["", "G", "0", "-1K", "12Q", "nan", "1e30"] {
+            assert!(parse_size(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn durations() {
+        assert_eq!(parse_duration("250ms"), Ok(Duration::from_millis(250)));
+        assert_eq!(parse_duration("1.5"), Ok(Duration::from_millis(1500)));
+        for bad in ["", "0", "-1", "soon"] {
+            assert!(parse_duration(bad).is_err(), "{bad}");
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! The harness of the end-to-end tests: builds the command, compiles C programs, and runs jobs.
+//!
+//! Under root, everything that a test starts runs as an ordinary user.
+//!
+//! ```no_run
+//! let sandbox = lockclock_tests::Sandbox::new();
+//! sandbox.compile_ranks("tests/programs/counter.c");
+//! let stdout = sandbox.run("run --nodes 3 --ranks 6 -- ./counter 100").success();
+//! ```
+
+mod process;
+mod sandbox;
+
+pub use process::{Finished, Running, Signal, eventually, is_alive, signal};
+pub use sandbox::{Sandbox, repository};

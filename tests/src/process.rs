@@ -1,0 +1,147 @@
+//! Processes under test: their output, their end, and signals to them.
+
+use rustix::process::Pid;
+pub use rustix::process::Signal;
+use std::io::Read;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+/// How long anything may take before it counts as a hang. No test measures time with it.
+const HANG: Duration = Duration::from_secs(300);
+
+/// Polls until `probe` gives something, and panics with `what` if it never does.
+#[track_caller]
+pub fn eventually<T>(what: &str, probe: impl FnMut() -> Option<T>) -> T {
+    poll(probe).unwrap_or_else(|| panic!("waited in vain for {what}"))
+}
+
+fn poll<T>(mut probe: impl FnMut() -> Option<T>) -> Option<T> {
+    let start = Instant::now();
+    loop {
+        match probe() {
+            None if start.elapsed() < HANG => thread::sleep(Duration::from_millis(20)),
+            found => return found,
+        }
+    }
+}
+
+/// Signals one process, which may be gone already.
+pub fn signal(pid: u32, signal: Signal) {
+    let _ = rustix::process::kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
+}
+
+/// Whether a process exists and is no zombie.
+pub fn is_alive(pid: u32) -> bool {
+    std::fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
+/// One output stream, read as it comes.
+struct Capture {
+    bytes: Arc<Mutex<Vec<u8>>>,
+    reader: JoinHandle<()>,
+}
+
+impl Capture {
+    fn of(mut stream: impl Read + Send + 'static) -> Self {
+        let bytes = Arc::<Mutex<Vec<u8>>>::default();
+        let shared = bytes.clone();
+        let reader = thread::spawn(move || {
+            let mut buffer = [0; 1 << 16];
+            while let Ok(count @ 1..) = stream.read(&mut buffer) {
+                shared.lock().unwrap().extend(&buffer[..count]);
+            }
+        });
+        Self { bytes, reader }
+    }
+
+    fn text(&self) -> String {
+        String::from_utf8_lossy(&self.bytes.lock().unwrap()).into_owned()
+    }
+}
+
+/// A process that a test started. It is killed when dropped.
+pub struct Running {
+    child: Child,
+    stdout: Capture,
+    stderr: Capture,
+}
+
+impl Running {
+    /// Starts a command, and captures its output.
+    pub fn start(command: &mut Command) -> Self {
+        let spawned = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+        let mut child = spawned.unwrap_or_else(|error| panic!("{command:?}: {error}"));
+        let stdout = Capture::of(child.stdout.take().unwrap());
+        let stderr = Capture::of(child.stderr.take().unwrap());
+        Self { child, stdout, stderr }
+    }
+
+    /// Its process id.
+    pub fn pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// What it has printed so far.
+    pub fn stdout(&self) -> String {
+        self.stdout.text()
+    }
+
+    /// What it has complained of so far.
+    pub fn stderr(&self) -> String {
+        self.stderr.text()
+    }
+
+    /// Waits until it has printed `text`.
+    #[track_caller]
+    pub fn await_output(&self, text: &str) {
+        poll(|| (self.stdout.reader.is_finished() || self.stdout().contains(text)).then_some(()));
+        assert!(self.stdout().contains(text), "no {text:?} in:\n{}\n{}", self.stdout(), self.stderr());
+    }
+
+    /// Waits until it has ended, and so has everything that shares its output.
+    #[track_caller]
+    pub fn finish(mut self) -> Finished {
+        let closed = |capture: &Capture| capture.reader.is_finished();
+        let status =
+            poll(|| self.child.try_wait().unwrap().filter(|_| closed(&self.stdout) && closed(&self.stderr)));
+        let (stdout, stderr) = (self.stdout(), self.stderr());
+        let Some(status) = status else { panic!("the process hangs, having printed:\n{stdout}\n{stderr}") };
+        Finished { status, stdout, stderr }
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+/// What a process left.
+#[derive(Debug)]
+pub struct Finished {
+    /// How it ended.
+    pub status: ExitStatus,
+    /// Its standard output.
+    pub stdout: String,
+    /// Its standard error.
+    pub stderr: String,
+}
+
+impl Finished {
+    /// Asserts that it succeeded, and gives its standard output.
+    #[track_caller]
+    pub fn success(self) -> String {
+        assert!(self.status.success(), "{}\n{}\n{}", self.status, self.stdout, self.stderr);
+        self.stdout
+    }
+
+    /// Asserts that it failed, and gives its standard error.
+    #[track_caller]
+    pub fn failure(self) -> String {
+        assert!(!self.status.success(), "it succeeded:\n{}\n{}", self.stdout, self.stderr);
+        self.stderr
+    }
+}

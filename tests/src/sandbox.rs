@@ -1,0 +1,131 @@
+//! A scratch directory that holds the command, its library and a test's programs.
+
+use crate::{Finished, Running};
+use std::ffi::OsStr;
+use std::fs;
+use std::os::unix::{fs::PermissionsExt, process::CommandExt};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::LazyLock;
+
+/// The user and group `nobody`.
+const NOBODY: u32 = 65534;
+
+/// The directory of the command and the library, built once in the profile of the test itself.
+static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
+    let test = std::env::current_exe().unwrap();
+    let directory = test.ancestors().nth(2).unwrap();
+    let mut cargo = Command::new(env!("CARGO"));
+    cargo.args(["build", "--quiet", "--workspace"]).current_dir(repository());
+    // Cargo describes this package in the environment, and build scripts that watch it would run again.
+    for (name, _) in std::env::vars_os() {
+        let text = name.to_string_lossy();
+        if text.starts_with("CARGO_PKG_") || text.starts_with("CARGO_MANIFEST_") {
+            cargo.env_remove(name);
+        }
+    }
+    if !directory.ends_with("debug") {
+        cargo.arg("--profile").arg(directory.file_name().unwrap());
+    }
+    succeed(&mut cargo);
+    directory.to_owned()
+});
+
+/// The root of the source tree.
+pub fn repository() -> &'static Path {
+    Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
+}
+
+fn succeed(command: &mut Command) {
+    let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// The working directory of one test, which any user can reach. It is removed when dropped.
+pub struct Sandbox(tempfile::TempDir);
+
+impl Default for Sandbox {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl Sandbox {
+    /// A directory with `lockclock` and `liblockclock.so` in it.
+    pub fn new() -> Self {
+        let sandbox = Self(tempfile::Builder::new().prefix("lockclock-").tempdir().unwrap());
+        fs::set_permissions(sandbox.0.path(), fs::Permissions::from_mode(0o777)).unwrap();
+        sandbox.install("lockclock");
+        sandbox.install("liblockclock.so");
+        sandbox
+    }
+
+    /// Brings in a file that the workspace builds.
+    pub fn install(&self, name: &str) {
+        let (from, to) = (BUILT.join(name), self.path(name));
+        if fs::hard_link(&from, &to).is_err() {
+            // Were this process to write the copy, another test's fork could keep it open and unrunnable.
+            succeed(Command::new("cp").arg(from).arg(to));
+        }
+    }
+
+    /// The path of a file in the sandbox.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// A job name that no other test has.
+    pub fn job_name(&self) -> String {
+        self.0.path().file_name().unwrap().to_string_lossy().into_owned()
+    }
+
+    /// Compiles a C or C++ file, named from the repository's root, to `./STEM`. `flags` come last.
+    pub fn compile(&self, source: &str, flags: &[&str]) -> PathBuf {
+        let source = repository().join(source);
+        let program = self.0.path().join(source.file_stem().unwrap());
+        let compiler =
+            if source.extension().is_some_and(|extension| extension == "c") { "cc" } else { "c++" };
+        let mut command = Command::new(compiler);
+        command.args(["-O2", "-g", "-Wall", "-pthread", "-I"]).arg(repository().join("include"));
+        succeed(command.arg(source).arg("-o").arg(&program).arg("-L").arg(self.0.path()).args(flags));
+        program
+    }
+
+    /// Compiles a program that uses `lockclock.h`.
+    pub fn compile_ranks(&self, source: &str) -> PathBuf {
+        self.compile(source, &["-llockclock", "-lm"])
+    }
+
+    /// Any program, set to run here without privilege and with no input.
+    pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(self.0.path()).env("HOME", self.0.path()).env_remove("LD_LIBRARY_PATH");
+        command.stdin(Stdio::null());
+        if rustix::process::geteuid().is_root() {
+            command.uid(NOBODY).gid(NOBODY);
+        }
+        command
+    }
+
+    /// `lockclock` with these arguments, which are split at spaces. More can be added.
+    pub fn lockclock(&self, arguments: &str) -> Command {
+        let mut command = self.command(self.path("lockclock"));
+        command.args(arguments.split_whitespace());
+        command
+    }
+
+    /// Starts `lockclock` with these arguments.
+    pub fn start(&self, arguments: &str) -> Running {
+        Running::start(&mut self.lockclock(arguments))
+    }
+
+    /// Runs `lockclock` with these arguments to its end.
+    pub fn run(&self, arguments: &str) -> Finished {
+        self.start(arguments).finish()
+    }
+
+    /// The status of the job called [`Self::job_name`], if it is running.
+    pub fn status(&self) -> Option<serde_json::Value> {
+        serde_json::from_str(&self.run(&format!("status --json --name {}", self.job_name())).stdout).ok()
+    }
+}
