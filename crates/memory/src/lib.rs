@@ -2,7 +2,16 @@
 #![forbid(unsafe_code)]
 
 mod address;
+mod changes;
+mod image;
+mod line;
+mod mask;
 mod order;
+mod patch;
+mod wire;
 
 pub use address::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageSet};
+pub use changes::Changes;
+pub use image::Image;
 pub use order::{Clock, Stamp};
+pub use patch::Patch;

@@ -33,3 +33,10 @@ impl Stamp {
         Self(((self.0 | mask) + 1) | (u64::from(writer) & mask))
     }
 }
+
+/// The time, a dot, and the writer.
+impl std::fmt::Display for Stamp {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}.{}", self.0 >> Self::WRITER_BITS, self.0 % (1 << Self::WRITER_BITS))
+    }
+}

@@ -1,0 +1,128 @@
+//! Sets of one page's bytes, a bit for each.
+
+use crate::line::{LINE_SIZE, LINES};
+use smallvec::SmallVec;
+use std::ops::Range;
+
+/// Lines that a mask spans before it needs the heap: enough for an unaligned record of 320 bytes.
+const INLINE_LINES: usize = 6;
+
+/// A set to keep: it stores only the lines from its first byte to its last.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Mask {
+    first: usize,
+    /// Neither the first nor the last is zero, so equal sets compare equal.
+    bits: SmallVec<[u64; INLINE_LINES]>,
+}
+
+/// A set to work in: a word for every line of the page.
+pub struct Bitmap(pub [u64; LINES]);
+
+impl Mask {
+    /// The set with `bits` for the lines from `first` on.
+    pub fn new(first: usize, bits: &[u64]) -> Self {
+        let Some(start) = bits.iter().position(|&word| word != 0) else { return Self::default() };
+        let end = bits.iter().rposition(|&word| word != 0).unwrap_or(start) + 1;
+        Self { first: first + start, bits: SmallVec::from_slice(&bits[start..end]) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bits.is_empty()
+    }
+
+    pub fn len(&self) -> usize {
+        self.bits.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// The lines from the first member's to the last's.
+    pub fn span(&self) -> Range<usize> {
+        self.first..self.first + self.bits.len()
+    }
+
+    /// Each line of the span, with its bits.
+    pub fn lines(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.span().zip(self.bits.iter().copied())
+    }
+
+    /// Whether the span shares a line with `lines`.
+    pub fn reaches(&self, lines: &Range<usize>) -> bool {
+        self.first < lines.end && lines.start < self.span().end
+    }
+
+    /// Keeps, in each line, only the bits that `kept` gives for it.
+    pub fn retain(&mut self, kept: impl Fn(usize) -> u64) {
+        for (word, line) in self.bits.iter_mut().zip(self.first..) {
+            *word &= kept(line);
+        }
+        if self.bits.first() == Some(&0) || self.bits.last() == Some(&0) {
+            *self = Self::new(self.first, &self.bits);
+        }
+    }
+
+    /// The offsets at which runs of members start and end, in turn.
+    pub fn edges(&self) -> impl Iterator<Item = usize> {
+        self.edge_bits().zip(self.first..).flat_map(|(mut edges, line)| {
+            std::iter::from_fn(move || {
+                let bit = edges.trailing_zeros() as usize;
+                edges &= edges.checked_sub(1)?;
+                Some(line * LINE_SIZE + bit)
+            })
+        })
+    }
+
+    /// How many [`Self::edges`] there are.
+    pub fn edge_count(&self) -> usize {
+        self.edge_bits().map(|edges| edges.count_ones() as usize).sum()
+    }
+
+    fn edge_bits(&self) -> impl Iterator<Item = u64> {
+        let mut carry = 0;
+        let words = self.bits.iter().copied().chain([0]);
+        words.map(move |word| word ^ (word << 1 | std::mem::replace(&mut carry, word >> 63)))
+    }
+}
+
+impl Bitmap {
+    pub const EMPTY: Self = Self([0; LINES]);
+
+    pub fn add(&mut self, mask: &Mask) {
+        for (word, bits) in self.0[mask.span()].iter_mut().zip(&mask.bits) {
+            *word |= bits;
+        }
+    }
+
+    pub fn add_run(&mut self, bytes: Range<usize>) {
+        let below = |offset: usize, line: usize| {
+            !u64::MAX.unbounded_shl(offset.saturating_sub(line * LINE_SIZE) as u32)
+        };
+        for line in lines_of(&bytes) {
+            self.0[line] |= below(bytes.end, line) & !below(bytes.start, line);
+        }
+    }
+
+    /// Removes the members that lie in `lines`, and returns them.
+    pub fn take(&mut self, lines: Range<usize>) -> Mask {
+        let mask = Mask::new(lines.start, &self.0[lines.clone()]);
+        self.0[lines].fill(0);
+        mask
+    }
+}
+
+impl<'a> FromIterator<&'a Mask> for Bitmap {
+    fn from_iter<I: IntoIterator<Item = &'a Mask>>(masks: I) -> Self {
+        let mut union = Self::EMPTY;
+        masks.into_iter().for_each(|mask| union.add(mask));
+        union
+    }
+}
+
+/// The lines that hold `bytes`.
+pub fn lines_of(bytes: &Range<usize>) -> Range<usize> {
+    bytes.start / LINE_SIZE..bytes.end.div_ceil(LINE_SIZE)
+}
+
+/// The least range that contains all of `spans`.
+pub fn hull(spans: impl IntoIterator<Item = Range<usize>>) -> Range<usize> {
+    let spans = spans.into_iter().filter(|span| !span.is_empty());
+    spans.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default()
+}

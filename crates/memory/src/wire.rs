@@ -1,0 +1,188 @@
+//! Patches and images as compact byte strings. Whatever decodes keeps every invariant of its type.
+//!
+//! ```text
+//! patch = count, count * layer, the values in address order
+//! layer = stamp less the last layer's, clock less the last layer's (zigzag), mask
+//! mask  = 2 * edges, edges * distance from the last edge      runs
+//!       | 2 * lines + 1, first line, lines * 8 bytes of bits   when the runs would take more
+//! image = first line, the lines
+//! ```
+//! All numbers are base-128 varints.
+
+use crate::line::{self, LINE_SIZE, LINES};
+use crate::mask::{Bitmap, Mask, hull, lines_of};
+use crate::patch::Layer;
+use crate::{Clock, Image, PAGE_SIZE, Patch, Stamp};
+use serde::de::{Error, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use std::fmt;
+
+/// Room to reserve for a layer's header; a ragged one takes more.
+const USUAL_LAYER_BYTES: usize = 24;
+
+impl Serialize for Patch {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut out =
+            Vec::with_capacity(self.values.lines.len() * (LINE_SIZE + 8) + self.layers() * USUAL_LAYER_BYTES);
+        put(&mut out, self.layers() as u64);
+        let mut last = (Stamp::ZERO, Clock::ZERO);
+        for layer in &self.layers {
+            put(&mut out, layer.stamp.0 - last.0.0);
+            put(&mut out, zigzag(layer.clock.0.wrapping_sub(last.1.0)));
+            put_mask(&mut out, &layer.mask);
+            last = layer.order();
+        }
+        let present: Bitmap = self.masks().collect();
+        for index in self.values.span() {
+            line::pack(self.values.line(index), present.0[index], &mut out);
+        }
+        serializer.serialize_bytes(&out)
+    }
+}
+
+impl<'de> Deserialize<'de> for Patch {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_bytes(Decode("a patch", |input| input.patch()))
+    }
+}
+
+impl Serialize for Image {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&[&[self.first as u8], self.lines.as_flattened()].concat())
+    }
+}
+
+impl<'de> Deserialize<'de> for Image {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_bytes(Decode("a page's image", |input| input.image()))
+    }
+}
+
+fn put(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+fn put_mask(out: &mut Vec<u8>, mask: &Mask) {
+    let (edges, lines) = (mask.edge_count(), mask.span());
+    if edges <= lines.len() * size_of::<u64>() {
+        put(out, 2 * edges as u64);
+        let mut last = 0;
+        mask.edges().for_each(|edge| put(out, (edge - std::mem::replace(&mut last, edge)) as u64));
+    } else {
+        put(out, 2 * lines.len() as u64 + 1);
+        put(out, lines.start as u64);
+        mask.lines().for_each(|(_, bits)| out.extend_from_slice(&bits.to_le_bytes()));
+    }
+}
+
+/// Makes differences near zero small, whatever their sign.
+fn zigzag(difference: u64) -> u64 {
+    difference << 1 ^ (difference >> 63).wrapping_neg()
+}
+
+fn unzigzag(number: u64) -> u64 {
+    number >> 1 ^ (number & 1).wrapping_neg()
+}
+
+/// What is left to decode. Every method gives `None` for malformed input.
+struct Input<'a>(&'a [u8]);
+
+impl<'a> Input<'a> {
+    fn bytes(&mut self, count: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..count)
+    }
+
+    fn number(&mut self) -> Option<u64> {
+        let mut number = 0;
+        for shift in (0..u64::BITS).step_by(7) {
+            let byte = *self.0.split_off_first()?;
+            number |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Some(number);
+            }
+        }
+        None
+    }
+
+    fn at_most(&mut self, limit: usize) -> Option<usize> {
+        usize::try_from(self.number()?).ok().filter(|&number| number <= limit)
+    }
+
+    /// `scratch` is empty before, and after success.
+    fn mask(&mut self, scratch: &mut Bitmap) -> Option<Mask> {
+        let header = self.at_most(2 * PAGE_SIZE)?;
+        let count = header / 2;
+        if header % 2 == 1 {
+            let first = self.at_most(LINES.checked_sub(count)?)?;
+            let words = self.bytes(count * size_of::<u64>())?.as_chunks().0;
+            scratch.0[first..]
+                .iter_mut()
+                .zip(words)
+                .for_each(|(bits, word)| *bits = u64::from_le_bytes(*word));
+            return Some(scratch.take(first..first + count));
+        }
+        let (mut first, mut end) = (None, 0);
+        for _ in 0..count / 2 {
+            let start = end + self.at_most(PAGE_SIZE - end)?;
+            end = start + self.at_most(PAGE_SIZE - start)?;
+            scratch.add_run(start..end);
+            first.get_or_insert(start);
+        }
+        Some(scratch.take(lines_of(&(first?..end))))
+    }
+
+    fn patch(&mut self) -> Option<Patch> {
+        let count = self.at_most(PAGE_SIZE.min(self.0.len()))?;
+        let mut layers: Vec<Layer> = Vec::with_capacity(count);
+        let (mut present, mut scratch) = (Bitmap::EMPTY, Bitmap::EMPTY);
+        for _ in 0..count {
+            let last = layers.last().map(Layer::order);
+            let (stamp, clock) = last.unwrap_or_default();
+            let layer = Layer {
+                stamp: Stamp(stamp.0.checked_add(self.number()?)?),
+                clock: Clock(clock.0.wrapping_add(unzigzag(self.number()?))),
+                mask: self.mask(&mut scratch)?,
+            };
+            let overlaps = layer.mask.lines().any(|(line, bits)| present.0[line] & bits != 0);
+            if overlaps || layer.mask.is_empty() || Some(layer.order()) <= last {
+                return None;
+            }
+            present.add(&layer.mask);
+            layers.push(layer);
+        }
+        let span = hull(layers.iter().map(|layer| layer.mask.span()));
+        let mut values = Image { first: span.start, lines: Vec::with_capacity(span.len()) };
+        for &bits in &present.0[span] {
+            values.lines.push(line::unpack(self.bytes(bits.count_ones() as usize)?, bits));
+        }
+        let clock = layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
+        Some(Patch { layers, values, clock })
+    }
+
+    fn image(&mut self) -> Option<Image> {
+        let first = self.at_most(LINES)?;
+        let count = (self.0.len() / LINE_SIZE).min(LINES - first);
+        Some(Image { first, lines: self.bytes(count * LINE_SIZE)?.as_chunks().0.to_vec() })
+    }
+}
+
+/// Decodes a whole byte string as the thing named.
+struct Decode<T>(&'static str, fn(&mut Input<'_>) -> Option<T>);
+
+impl<T> Visitor<'_> for Decode<T> {
+    type Value = T;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.0)
+    }
+
+    fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<T, E> {
+        let mut input = Input(bytes);
+        let decoded = self.1(&mut input).filter(|_| input.0.is_empty());
+        decoded.ok_or_else(|| E::custom(format_args!("these bytes are not {}", self.0)))
+    }
+}

@@ -1,0 +1,220 @@
+//! Patches against the simplest thing that could mean the same: a map with an entry for each byte.
+
+use lockclock_memory::{Changes, Clock, Image, PAGE_SIZE, Page, PageBytes, Patch, Stamp};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Copy, Debug)]
+struct Byte {
+    value: u8,
+    stamp: Stamp,
+    clock: Clock,
+}
+
+/// A patch, and what it should hold.
+#[derive(Clone, Debug, Default)]
+struct Pair {
+    patch: Patch,
+    model: BTreeMap<usize, Byte>,
+}
+
+impl Pair {
+    fn merge(&mut self, other: &Self, clock: Option<Clock>) {
+        let mut taken = false;
+        for (&offset, byte) in &other.model {
+            if self.model.get(&offset).is_none_or(|own| own.stamp < byte.stamp) {
+                self.model.insert(offset, Byte { clock: clock.unwrap_or(byte.clock), ..*byte });
+                taken = true;
+            }
+        }
+        match clock {
+            Some(clock) => assert_eq!(self.patch.merge_at(&other.patch, clock), taken),
+            None => assert_eq!(self.patch.merge(&other.patch), taken),
+        }
+    }
+
+    /// Checks that `patch` holds just the bytes of this model that are `kept`.
+    fn check_part(&self, patch: Patch, kept: impl Fn(usize, &Byte) -> bool) {
+        let mut model = self.model.clone();
+        model.retain(|&offset, byte| kept(offset, byte));
+        Self { patch, model }.check();
+    }
+
+    fn check(&self) {
+        let Self { patch, model } = self;
+        let layers: BTreeSet<_> = model.values().map(|byte| (byte.stamp, byte.clock)).collect();
+        assert_eq!(
+            (patch.len(), patch.is_empty(), patch.layers()),
+            (model.len(), model.is_empty(), layers.len())
+        );
+        assert_eq!(patch.oldest(), layers.first().map(|layer| layer.0));
+        assert_eq!(patch.latest(), layers.last().map_or(Stamp::ZERO, |layer| layer.0));
+        assert_eq!(patch.clock(), layers.iter().map(|layer| layer.1).max().unwrap_or_default());
+
+        let over =
+            |background| std::array::from_fn(|at| model.get(&at).map_or(background, |byte| byte.value));
+        let mut page: PageBytes = [0xa5; PAGE_SIZE];
+        patch.write_to(&mut page);
+        assert_eq!(page, over(0xa5));
+        round_trip(&patch.image()).write_to(&mut page);
+        assert_eq!(page, over(0));
+
+        let mut rebuilt = Patch::default();
+        for (&offset, byte) in model {
+            rebuilt.merge_at(&Patch::written(offset, &[byte.value], byte.stamp), byte.clock);
+        }
+        assert_eq!(*patch, rebuilt);
+        assert_eq!(*patch, round_trip(patch));
+    }
+}
+
+fn encode(value: &impl serde::Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).unwrap()
+}
+
+fn round_trip<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
+    postcard::from_bytes(&encode(value)).unwrap()
+}
+
+fn stamp() -> impl Strategy<Value = Stamp> {
+    prop_oneof![8 => 0..8_u64, 1 => any::<u64>()].prop_map(Stamp)
+}
+
+fn clock() -> impl Strategy<Value = Clock> {
+    prop_oneof![8 => 0..6_u64, 1 => any::<u64>()].prop_map(Clock)
+}
+
+/// The diff of a solid or ragged write, likely to overlap others and to reach an end of the page.
+fn diff() -> impl Strategy<Value = Pair> {
+    let offset = prop_oneof![0..200_usize, 0..PAGE_SIZE, PAGE_SIZE - 200..PAGE_SIZE];
+    let flips = prop_oneof![vec(any::<u8>(), 0..400), vec(0..2_u8, 0..200), vec(1..=255_u8, 0..10)];
+    (offset, flips, stamp()).prop_map(|(offset, flips, stamp)| {
+        let twin: PageBytes = std::array::from_fn(|at| (at % 3) as u8);
+        let mut now = twin;
+        now[offset..].iter_mut().zip(flips).for_each(|(byte, flip)| *byte ^= flip);
+        let changed = (0..PAGE_SIZE).filter(|&at| now[at] != twin[at]);
+        let model = changed.map(|at| (at, Byte { value: now[at], stamp, clock: Clock::ZERO })).collect();
+        Pair { patch: Patch::diff(&twin, &now, stamp), model }
+    })
+}
+
+fn layered() -> impl Strategy<Value = Pair> {
+    vec((diff(), clock()), 0..8).prop_map(|writes| {
+        let mut pair = Pair::default();
+        writes.iter().for_each(|(write, clock)| pair.merge(write, Some(*clock)));
+        pair
+    })
+}
+
+proptest! {
+    #[test]
+    fn a_diff_is_exact(pair in diff()) {
+        pair.check();
+    }
+
+    #[test]
+    fn written_bytes_all_count(offset in 0..=PAGE_SIZE, mut bytes in vec(0..2_u8, 0..PAGE_SIZE), stamp in stamp()) {
+        bytes.truncate(PAGE_SIZE - offset);
+        let model = (offset..).zip(bytes.iter().map(|&value| Byte { value, stamp, clock: Clock::ZERO })).collect();
+        Pair { patch: Patch::written(offset, &bytes, stamp), model }.check();
+    }
+
+    #[test]
+    fn the_later_stamp_wins(mut pair in layered(), other in layered(), clock in proptest::option::of(clock())) {
+        pair.merge(&other, clock);
+        pair.check();
+        prop_assert!(!pair.patch.merge(&other.patch));
+    }
+
+    #[test]
+    fn clocks_select_bytes(mut pair in layered(), clock in clock()) {
+        let newer = pair.patch.since(clock);
+        prop_assert_eq!(pair.patch.len_since(clock), newer.len());
+        let mut forgetful = pair.patch.clone();
+        forgetful.forget_through(clock);
+        prop_assert_eq!(&forgetful, &newer);
+        pair.check_part(newer, |_, byte| byte.clock > clock);
+
+        pair.patch.set_clock(clock);
+        pair.model.values_mut().for_each(|byte| byte.clock = clock);
+        pair.check();
+    }
+
+    #[test]
+    fn stamps_select_bytes(pair in layered(), other in layered(), stamp in stamp()) {
+        pair.check_part(pair.patch.stamped_after(stamp), |_, byte| byte.stamp > stamp);
+        let mut rest = pair.patch.clone();
+        rest.drop_superseded(&other.patch);
+        pair.check_part(rest, |at, byte| other.model.get(&at).is_none_or(|rival| rival.stamp <= byte.stamp));
+    }
+
+    #[test]
+    fn words_select_bytes(pair in layered(), other in layered()) {
+        let touched = |at: usize| other.model.range(at & !7..=at | 7).next().is_some();
+        pair.check_part(pair.patch.in_words_of(&other.patch), |at, _| touched(at));
+    }
+
+    #[test]
+    fn old_layers_collapse(mut pair in layered(), horizon in stamp()) {
+        pair.patch.collapse(horizon);
+        let old: Vec<_> = pair.model.values_mut().filter(|byte| byte.stamp < horizon).collect();
+        let stamp = old.iter().map(|byte| byte.stamp).max().unwrap_or_default();
+        let clock = old.iter().map(|byte| byte.clock).max().unwrap_or_default();
+        old.into_iter().for_each(|byte| *byte = Byte { stamp, clock, ..*byte });
+        pair.check();
+    }
+
+    #[test]
+    fn changes_are_patches_by_page(parts in vec((0..4_u64, layered()), 0..5), clock in clock()) {
+        let mut changes = Changes::default();
+        let mut model = BTreeMap::<Page, Patch>::new();
+        for (page, pair) in parts {
+            model.entry(Page(page << 20)).or_default().merge(&pair.patch);
+            changes.merge(&Changes::from_iter([(Page(page << 20), pair.patch)]));
+        }
+        model.retain(|_, patch| !patch.is_empty());
+        prop_assert_eq!(&round_trip(&changes).into_iter().collect::<BTreeMap<_, _>>(), &model);
+
+        let newer: Changes = model.iter().map(|(&page, patch)| (page, patch.since(clock))).collect();
+        prop_assert_eq!(&changes.since(clock), &newer);
+        prop_assert_eq!(changes.len_since(clock), newer.len());
+        changes.forget_through(clock);
+        prop_assert_eq!(changes, newer);
+    }
+
+    #[test]
+    fn damaged_input_is_refused_or_sound(pair in layered(), damage in vec((0..40_usize, any::<u8>()), 1..4)) {
+        let mut bytes = encode(&pair.patch);
+        for (at, value) in damage {
+            let at = at % bytes.len();
+            bytes[at] = value;
+        }
+        if let Ok(patch) = postcard::from_bytes::<Patch>(&bytes) {
+            let mut merged = Patch::default();
+            merged.merge(&patch);
+            prop_assert_eq!(round_trip(&merged), patch);
+        }
+        if let Ok(image) = postcard::from_bytes::<Image>(&bytes) {
+            image.write_to(&mut [0; PAGE_SIZE]);
+        }
+    }
+}
+
+#[test]
+fn a_record_of_three_layers_costs_little_more_than_its_bytes() {
+    let mut record = Patch::default();
+    for (age, (offset, length)) in (0..).zip([(3000, 320), (3000, 200), (3100, 8)]) {
+        let stamp = Stamp((1_000_000 + 5000 * age) << 14).next(77);
+        record.merge_at(&Patch::written(offset, &vec![1; length], stamp), Clock(70_000 + age));
+    }
+    assert_eq!((record.len(), record.layers()), (320, 3));
+    assert!(encode(&record).len() < 360, "{} bytes", encode(&record).len());
+}
+
+#[test]
+fn a_ragged_page_costs_a_bit_for_each_byte() {
+    let floats: PageBytes = std::array::from_fn(|at| u8::from(at % 4 != 3));
+    let diff = Patch::diff(&[0; PAGE_SIZE], &floats, Stamp(1));
+    assert!(encode(&diff).len() < diff.len() + PAGE_SIZE / 8 + 16);
+}
