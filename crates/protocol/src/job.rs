@@ -1,6 +1,6 @@
 //! What every node of a job agrees on from the start, and how a job ends.
 
-use crate::{Machine, Slot};
+use crate::{Machine, Slot, WorkerId};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -41,6 +41,17 @@ impl Job {
     pub fn machine_of(&self, slot: Slot) -> Machine {
         Machine(slot.0 / self.nodes_per_host)
     }
+}
+
+/// The first thing that a node tells a worker's process.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// Who the process is.
+    pub worker: WorkerId,
+    /// What it is part of.
+    pub job: Job,
+    /// What a thread's creator handed over. Empty for ranks and `main`.
+    pub start: Vec<u8>,
 }
 
 /// The two ways to write a program.

@@ -1,0 +1,86 @@
+//! What lies in the memory that a node and its workers share.
+
+use super::ring::Ring;
+use crate::futex::Event;
+use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fstat, ftruncate, memfd_create};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use std::io;
+use std::ops::Deref;
+use std::os::fd::{AsFd, OwnedFd};
+use std::ptr::{NonNull, null_mut};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+/// The most workers that one node has at a time. [`super::Switchboard::connect`] refuses another.
+pub const MAX_LINES: usize = 16_384;
+
+/// One worker's part.
+#[repr(C)]
+pub(super) struct Wires {
+    /// Something came, or there is room again: for the thread that is in a call.
+    pub news: Event,
+    /// Something came that cannot wait for the next call.
+    pub alarm: Event,
+    pub to_node: Ring,
+    pub to_worker: Ring,
+}
+
+/// The part that all of a node's workers share, so that the node need not look at idle lines.
+#[repr(C)]
+pub(super) struct Board {
+    /// Not zero while the node may be asleep. Whoever clears it writes to the eventfd.
+    pub asleep: AtomicU32,
+    /// A bit for each line that wants attention.
+    pub calling: [AtomicU64; MAX_LINES / 64],
+}
+
+/// A type that can lie in memory which another process writes.
+///
+/// # Safety
+/// Every bit pattern must be valid, and every byte must be inside an atomic or an `UnsafeCell`, or padding.
+pub(super) unsafe trait Plain: Sync {}
+// SAFETY: events and rings consist of atomics and a cell of bytes.
+unsafe impl Plain for Wires {}
+// SAFETY: only atomics.
+unsafe impl Plain for Board {}
+
+/// A mapped memory file that holds one `T`.
+pub(super) struct Mapped<T: Plain>(NonNull<T>);
+
+// SAFETY: it gives out only `&T`, and `T` is `Sync`.
+unsafe impl<T: Plain> Send for Mapped<T> {}
+
+impl<T: Plain> Mapped<T> {
+    /// A zeroed `T`, and the descriptor by which another process maps it.
+    pub fn create() -> io::Result<(Self, OwnedFd)> {
+        let file = memfd_create(c"lockclock", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        ftruncate(&file, size_of::<T>() as u64)?;
+        // A worker that could shrink the file could kill its node with SIGBUS.
+        fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::SEAL)?;
+        Ok((Self::open(&file)?, file))
+    }
+
+    pub fn open(file: impl AsFd) -> io::Result<Self> {
+        if fstat(&file)?.st_size as usize != size_of::<T>() {
+            return Err(io::Error::other("the node and the library come from different builds"));
+        }
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks a free address, so nothing is replaced.
+        let start = unsafe { mmap(null_mut(), size_of::<T>(), access, MapFlags::SHARED, file, 0) }?;
+        Ok(Self(NonNull::new(start.cast()).expect("nothing is mapped at zero")))
+    }
+}
+
+impl<T: Plain> Deref for Mapped<T> {
+    type Target = T;
+    fn deref(&self) -> &T {
+        // SAFETY: mapped and page-aligned until the drop, and `Plain` allows whatever others write.
+        unsafe { self.0.as_ref() }
+    }
+}
+
+impl<T: Plain> Drop for Mapped<T> {
+    fn drop(&mut self) {
+        // SAFETY: this is our own mapping, and no borrow of it outlives `self`.
+        unsafe { munmap(self.0.as_ptr().cast(), size_of::<T>()) }.expect("it was mapped");
+    }
+}

@@ -1,0 +1,92 @@
+//! The worker's end of its line.
+
+use super::Garbled;
+use super::frames::{Inbox, Outbox};
+use super::layout::{Board, MAX_LINES, Mapped, Wires};
+use crate::descriptor::out_of_the_way;
+use crate::futex::Event;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::io;
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::sync::atomic::Ordering::SeqCst;
+
+/// The worker's end of its line. Its methods never block: sleep on [`Line::news`] or [`Line::alarm`].
+pub struct Line {
+    index: usize,
+    wires: &'static Wires,
+    board: Mapped<Board>,
+    bell: OwnedFd,
+    inbox: Inbox,
+    outbox: Outbox,
+}
+
+impl Line {
+    /// Takes up the line that `description`, the value of [`super::LINE_VARIABLE`], names.
+    ///
+    /// # Safety
+    /// The descriptors that it names become the line's own, so nothing else may own them.
+    pub unsafe fn inherit(description: &str) -> io::Result<Self> {
+        let numbers: Option<Vec<u32>> = description.split(',').map(|number| number.parse().ok()).collect();
+        let Some(&[index, wires, board, bell]) = numbers.as_deref() else {
+            return Err(io::ErrorKind::InvalidInput.into());
+        };
+        // SAFETY: the caller's promise. They are closed only once they have proved to be ours.
+        let [wires, board, bell] = [wires, board, bell]
+            .map(|number| std::mem::ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number as i32) }));
+        let mapped = (Mapped::<Wires>::open(&*wires)?, Mapped::open(&*board)?);
+        let [_, _, bell] = [wires, board, bell].map(std::mem::ManuallyDrop::into_inner);
+        Ok(Self {
+            index: index as usize % MAX_LINES,
+            wires: Box::leak(Box::new(mapped.0)),
+            board: mapped.1,
+            bell: out_of_the_way(bell),
+            inbox: Inbox::default(),
+            outbox: Outbox::default(),
+        })
+    }
+
+    /// Woken when a message comes, and when there is room for more of what was sent.
+    pub fn news(&self) -> &'static Event {
+        &self.wires.news
+    }
+
+    /// Woken when an urgent message comes.
+    pub fn alarm(&self) -> &'static Event {
+        &self.wires.alarm
+    }
+
+    /// Queues a message until the next [`Line::flush`].
+    pub fn send(&mut self, message: &impl Serialize) {
+        self.outbox.push(message);
+    }
+
+    /// Hands over as much as fits. True if nothing is left.
+    pub fn flush(&mut self) -> Result<bool, Garbled> {
+        if self.outbox.flush(&self.wires.to_node)? {
+            self.call_node();
+        }
+        Ok(self.outbox.is_empty())
+    }
+
+    /// The next message, if all of it has come.
+    pub fn receive<M: DeserializeOwned>(&mut self) -> Result<Option<M>, Garbled> {
+        loop {
+            let message = self.inbox.pop()?;
+            if message.is_some() || !self.inbox.can_fill(&self.wires.to_worker) {
+                return Ok(message);
+            }
+            if self.inbox.fill(&self.wires.to_worker)? {
+                self.call_node();
+            }
+        }
+    }
+
+    fn call_node(&self) {
+        self.board.calling[self.index / 64].fetch_or(1 << (self.index % 64), SeqCst);
+        if self.board.asleep.load(SeqCst) != 0 && self.board.asleep.swap(0, SeqCst) != 0 {
+            rustix::io::write(&self.bell, &1u64.to_ne_bytes())
+                .expect("the program closed a descriptor that is not its own");
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The channel between a node and its workers: messages of any size, in order, through shared memory.
+//!
+//! Each worker has a *line*, a ring of bytes each way. The node keeps all its lines in a [`Switchboard`];
+//! the worker finds its [`Line`] through an environment variable. A message costs no system call unless
+//! its receiver is asleep: a futex wakes a worker, and an eventfd wakes the node.
+//!
+//! The program can scribble over everything that its worker has mapped. So the node never waits for a
+//! worker, keeps its own positions privately, and copies a message out before it decodes it.
+
+mod frames;
+mod layout;
+mod line;
+mod ring;
+mod switchboard;
+
+pub use layout::MAX_LINES;
+pub use line::Line;
+pub use switchboard::{LineId, Switchboard};
+
+/// The environment variable that names a worker's inherited descriptors.
+pub const LINE_VARIABLE: &str = "LOCKCLOCK_LINE";
+
+/// The other end wrote something that is no message. Nothing more can be read from that line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the channel between a worker and its node was overwritten; look for a stray pointer in the program")]
+pub struct Garbled;

@@ -1,0 +1,213 @@
+//! The node's end of all its workers' lines.
+
+use super::frames::{Inbox, Outbox};
+use super::layout::{Board, MAX_LINES, Mapped, Wires};
+use super::{Garbled, LINE_VARIABLE};
+use rustix::event::{EventfdFlags, eventfd};
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+/// One worker's line. The number is used again after [`Switchboard::disconnect`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LineId(pub usize);
+
+/// The node's end of all its workers' lines. None of its methods ever blocks.
+///
+/// An event loop registers [`AsFd::as_fd`] for reading, edge-triggered (it need never be read), and then
+/// repeats: [`receive`](Self::receive) until `None`, [`send`](Self::send), [`flush`](Self::flush),
+/// and a poll that sleeps only if [`may_sleep`](Self::may_sleep).
+pub struct Switchboard {
+    board: Mapped<Board>,
+    inherited: Arc<Inherited>,
+    lines: Vec<Option<End>>,
+    /// Lines that may have messages to receive.
+    calling: VecDeque<LineId>,
+    /// Whether the board has been read since `receive` last gave `None`.
+    scanned: bool,
+    /// Lines that may have bytes to flush.
+    unflushed: Vec<LineId>,
+}
+
+/// The descriptors that every worker gets.
+struct Inherited {
+    board: OwnedFd,
+    bell: OwnedFd,
+}
+
+struct End {
+    wires: Mapped<Wires>,
+    inbox: Inbox,
+    outbox: Outbox,
+    /// Whether the outbox holds something urgent.
+    urgent: bool,
+    garbled: bool,
+}
+
+impl Switchboard {
+    /// A switchboard with no lines.
+    pub fn new() -> io::Result<Self> {
+        let (board, file) = Mapped::create()?;
+        let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        Ok(Self {
+            board,
+            inherited: Arc::new(Inherited { board: file, bell }),
+            lines: Vec::new(),
+            calling: VecDeque::new(),
+            scanned: false,
+            unflushed: Vec::new(),
+        })
+    }
+
+    /// Makes a line for the process that `command` will start, with `welcome` as its first message.
+    ///
+    /// That process is killed when the thread that spawns it ends. Drop `command` after spawning it,
+    /// since it holds a descriptor.
+    pub fn connect(&mut self, command: &mut Command, welcome: &impl Serialize) -> io::Result<LineId> {
+        let index = self.lines.iter().position(Option::is_none).unwrap_or(self.lines.len());
+        if index == MAX_LINES {
+            return Err(io::Error::other(format!("a node runs at most {MAX_LINES} workers; add nodes")));
+        }
+        let (wires, file) = Mapped::create()?;
+        self.bequeath(command, index, file);
+        self.lines.resize_with(self.lines.len().max(index + 1), || None);
+        let (inbox, outbox) = Default::default();
+        self.lines[index] = Some(End { wires, inbox, outbox, urgent: false, garbled: false });
+        self.send(LineId(index), welcome, false);
+        self.flush();
+        Ok(LineId(index))
+    }
+
+    fn bequeath(&self, command: &mut Command, index: usize, wires: OwnedFd) {
+        let inherited = Arc::clone(&self.inherited);
+        let [a, b, c] = [&wires, &inherited.board, &inherited.bell].map(AsRawFd::as_raw_fd);
+        // Of one length in every worker, so that their stacks are laid out alike.
+        command.env(LINE_VARIABLE, format!("{index:07},{a:07},{b:07},{c:07}"));
+        let node = getpid();
+        let prepare = move || {
+            for file in [&wires, &inherited.board, &inherited.bell] {
+                fcntl_setfd(file, FdFlags::empty())?;
+            }
+            set_parent_process_death_signal(Some(Signal::KILL))?;
+            if getppid() == Some(node) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
+        };
+        // SAFETY: between fork and exec it only makes system calls.
+        unsafe { command.pre_exec(prepare) };
+    }
+
+    /// Closes the line of a process that has ended, and gives the whole messages that it left there.
+    pub fn disconnect<M: DeserializeOwned>(&mut self, line: LineId) -> Vec<M> {
+        let Some(mut end) = self.lines[line.0].take() else { return Vec::new() };
+        if end.garbled || end.inbox.fill(&end.wires.to_node).is_err() {
+            return Vec::new();
+        }
+        std::iter::from_fn(|| end.inbox.pop().ok()?).collect()
+    }
+
+    /// The next message from any worker. [`Garbled`] comes once, and that worker should then be killed.
+    ///
+    /// Between two `None`s each line gives at most one ring's worth, so no worker can hold up the node.
+    pub fn receive<M: DeserializeOwned>(&mut self) -> Option<(LineId, Result<M, Garbled>)> {
+        if !std::mem::replace(&mut self.scanned, true) {
+            self.scan();
+        }
+        while let Some(&line) = self.calling.front() {
+            if let Some(end) = &mut self.lines[line.0] {
+                let message = if end.garbled { Some(Err(Garbled)) } else { end.inbox.pop().transpose() };
+                if let Some(Err(Garbled)) = message {
+                    end.garbled = true;
+                    self.calling.pop_front();
+                }
+                if let Some(message) = message {
+                    return Some((line, message));
+                }
+            }
+            self.calling.pop_front();
+        }
+        self.scanned = false;
+        None
+    }
+
+    fn scan(&mut self) {
+        if self.board.asleep.load(SeqCst) != 0 {
+            self.board.asleep.store(0, SeqCst);
+        }
+        for word in 0..self.lines.len().div_ceil(64) {
+            let calling = &self.board.calling[word];
+            let mut bits = if calling.load(SeqCst) == 0 { 0 } else { calling.swap(0, SeqCst) };
+            while bits != 0 {
+                self.attend(LineId(word * 64 + bits.trailing_zeros() as usize));
+                bits &= bits - 1;
+            }
+        }
+    }
+
+    fn attend(&mut self, line: LineId) {
+        let Some(Some(end @ End { garbled: false, .. })) = self.lines.get_mut(line.0) else { return };
+        match end.inbox.fill(&end.wires.to_node) {
+            Ok(true) => end.wires.news.wake(),
+            Ok(false) => {}
+            Err(Garbled) => end.garbled = true,
+        }
+        self.calling.push_back(line);
+        if !end.outbox.is_empty() {
+            self.unflushed.push(line);
+        }
+    }
+
+    /// Queues a message until the next [`flush`](Self::flush). An `urgent` one reaches a worker that is
+    /// not in a call too. A closed line takes nothing.
+    pub fn send(&mut self, line: LineId, message: &impl Serialize, urgent: bool) {
+        let Some(end) = &mut self.lines[line.0] else { return };
+        if end.outbox.is_empty() || urgent {
+            self.unflushed.push(line);
+        }
+        end.outbox.push(message);
+        end.urgent |= urgent;
+    }
+
+    /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.
+    pub fn flush(&mut self) {
+        for line in self.unflushed.drain(..) {
+            let Some(end @ End { garbled: false, .. }) = &mut self.lines[line.0] else { continue };
+            match end.outbox.flush(&end.wires.to_worker) {
+                Ok(true) => end.wires.news.wake(),
+                Ok(false) => {}
+                Err(Garbled) => {
+                    end.garbled = true;
+                    self.calling.push_back(line);
+                }
+            }
+            if end.urgent {
+                end.wires.alarm.wake();
+                end.urgent = !end.outbox.is_empty();
+            }
+        }
+    }
+
+    /// Whether there is nothing to receive or flush. If so, the next message makes the descriptor readable.
+    pub fn may_sleep(&mut self) -> bool {
+        self.board.asleep.store(1, SeqCst);
+        let words = &self.board.calling[..self.lines.len().div_ceil(64)];
+        self.calling.is_empty() && self.unflushed.is_empty() && words.iter().all(|w| w.load(SeqCst) == 0)
+    }
+
+    /// Says that the poll has returned, which spares workers a system call. Receiving says so too.
+    pub fn woke(&mut self) {
+        self.board.asleep.store(0, SeqCst);
+    }
+}
+
+impl AsFd for Switchboard {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.inherited.bell.as_fd()
+    }
+}

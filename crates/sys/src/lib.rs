@@ -1,0 +1,8 @@
+//! The system calls under lockclock, each behind a small interface.
+//!
+//! Whatever a worker uses goes straight to the kernel and not through libc, whose functions
+//! `liblockclock.so` replaces and whose `errno` belongs to the program.
+
+pub mod channel;
+mod descriptor;
+pub mod futex;
