@@ -69,6 +69,8 @@ pub enum Question {
         /// How much.
         bytes: u64,
     },
+    /// The end of all the address space dealt so far. Answered by [`Answer::Address`].
+    Frontier,
     /// Waits at a barrier. Answered by [`Answer::Passed`].
     Barrier(Barrier),
     /// Makes a mutex a publishing one on every node. The page logic asks this by itself.

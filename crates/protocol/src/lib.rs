@@ -7,6 +7,8 @@
 pub mod call;
 mod ids;
 pub mod job;
+pub mod request;
 pub mod view;
+pub mod worker;
 
 pub use ids::{CondId, Epoch, LockId, Machine, NodeId, ShardId, Slot, Time, WorkerId};

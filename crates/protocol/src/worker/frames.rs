@@ -1,0 +1,190 @@
+//! Which pages a worker has, and which of them it can write without a fault.
+//!
+//! A page is absent, closed (read-only) or open. An open page has a twin, so that closing it finds
+//! exactly the bytes that changed; or it is exclusive, and then its home keeps the twin.
+
+use crate::call::{Access, Memory};
+use crate::request::Surrender;
+use lockclock_memory::{BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
+use rustc_hash::FxHashMap;
+use serde_bytes::ByteBuf;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Blocks of exclusive pages that one fault opens: 2 MB, a huge page.
+const RUN_BLOCKS: u64 = 8;
+/// Twins kept for reuse. More are freed.
+const SPARE_TWINS: usize = 64;
+
+#[derive(Clone, Copy, Default)]
+struct Sets {
+    present: PageSet,
+    exclusive: PageSet,
+    exclusive_open: PageSet,
+}
+
+struct Twin {
+    bytes: Box<PageBytes>,
+    /// Offsets that count as written even if they compare equal.
+    rewritten: Vec<Range<usize>>,
+}
+
+#[derive(Default)]
+pub(super) struct Frames {
+    blocks: FxHashMap<Block, Sets>,
+    twins: BTreeMap<Page, Twin>,
+    spare: Vec<Box<PageBytes>>,
+    /// Blocks with exclusive pages open, so that closing does not visit the others.
+    open_blocks: Vec<Block>,
+    exclusive_pages: usize,
+}
+
+impl Frames {
+    fn sets(&self, block: Block) -> Sets {
+        self.blocks.get(&block).copied().unwrap_or_default()
+    }
+
+    pub fn is_present(&self, page: Page) -> bool {
+        self.sets(page.block()).present.contains(page)
+    }
+
+    pub fn is_open(&self, page: Page) -> bool {
+        self.twins.contains_key(&page)
+    }
+
+    pub fn exclusive(&self, block: Block) -> PageSet {
+        self.sets(block).exclusive
+    }
+
+    pub fn has_exclusive(&self) -> bool {
+        self.exclusive_pages > 0
+    }
+
+    pub fn blocks(&self) -> Vec<Block> {
+        let mut blocks: Vec<Block> = self.blocks.keys().copied().collect();
+        blocks.sort_unstable();
+        blocks
+    }
+
+    pub fn install(&mut self, page: Page, bytes: &PageBytes, access: Access, memory: &mut impl Memory) {
+        self.blocks.entry(page.block()).or_default().present |= PageSet::of(page);
+        memory.install(page, bytes, access);
+        if access == Access::Write {
+            self.make_twin(page, bytes);
+        }
+    }
+
+    /// Lets the program write a present page that is not exclusive.
+    pub fn open(&mut self, page: Page, memory: &mut impl Memory) {
+        if !self.is_open(page) {
+            self.make_twin(page, memory.bytes(page));
+            memory.protect(page..page.next(), Access::Write);
+        }
+    }
+
+    fn make_twin(&mut self, page: Page, bytes: &PageBytes) {
+        let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; PAGE_SIZE]));
+        twin.copy_from_slice(bytes);
+        self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new() });
+    }
+
+    /// Counts some bytes of an open page as written.
+    pub fn rewrite(&mut self, page: Page, offsets: Range<usize>) {
+        let rewritten = &mut self.twins.get_mut(&page).expect("the page is open").rewritten;
+        if !rewritten.contains(&offsets) {
+            rewritten.push(offsets);
+        }
+    }
+
+    /// Closes every twinned page, and gives each one's changes, empty or not.
+    pub fn close(&mut self, stamp: Stamp, memory: &mut impl Memory) -> Vec<(Page, Patch)> {
+        for run in runs(self.twins.keys().copied()) {
+            memory.protect(run, Access::Read);
+        }
+        let mut written = Vec::with_capacity(self.twins.len());
+        while let Some((page, twin)) = self.twins.pop_first() {
+            let now = memory.bytes(page);
+            let mut patch = Patch::diff(&twin.bytes, now, stamp);
+            for offsets in twin.rewritten {
+                patch.merge(&Patch::written(offsets.start, &now[offsets], stamp));
+            }
+            written.push((page, patch));
+            if self.spare.len() < SPARE_TWINS {
+                self.spare.push(twin.bytes);
+            }
+        }
+        written
+    }
+
+    /// Discards closed pages. Exclusive ones stay.
+    pub fn discard(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
+        let Some(sets) = self.blocks.get_mut(&block) else { return };
+        let pages = pages & sets.present & !sets.exclusive;
+        sets.present &= !pages;
+        if sets.present.is_empty() {
+            self.blocks.remove(&block);
+        }
+        runs(block.pages(pages)).for_each(|run| memory.discard(run));
+    }
+
+    /// Makes closed pages exclusive.
+    pub fn own(&mut self, block: Block, pages: PageSet) {
+        let Some(sets) = self.blocks.get_mut(&block) else { return };
+        let pages = pages & sets.present & !sets.exclusive;
+        sets.exclusive |= pages;
+        self.exclusive_pages += pages.0.count_ones() as usize;
+    }
+
+    /// Opens the exclusive pages around `page`, without twins.
+    pub fn open_exclusive(&mut self, page: Page, memory: &mut impl Memory) {
+        let first = page.0 / BLOCK_PAGES / RUN_BLOCKS * RUN_BLOCKS;
+        let mut opened = Vec::new();
+        for block in (first..first + RUN_BLOCKS).map(Block) {
+            let Some(sets) = self.blocks.get_mut(&block) else { continue };
+            if sets.exclusive_open.is_empty() && !sets.exclusive.is_empty() {
+                self.open_blocks.push(block);
+            }
+            opened.extend(block.pages(sets.exclusive & !sets.exclusive_open));
+            sets.exclusive_open = sets.exclusive;
+        }
+        runs(opened.into_iter()).for_each(|run| memory.protect(run, Access::Write));
+    }
+
+    /// Closes the exclusive pages, so that a write to one under a lock is seen.
+    pub fn close_exclusive(&mut self, memory: &mut impl Memory) {
+        self.open_blocks.sort_unstable();
+        let blocks = &mut self.blocks;
+        let open = self.open_blocks.drain(..).flat_map(|block| {
+            let sets = blocks.get_mut(&block);
+            block.pages(sets.map(|sets| std::mem::take(&mut sets.exclusive_open)).unwrap_or_default())
+        });
+        runs(open).for_each(|run| memory.protect(run, Access::Read));
+    }
+
+    /// Gives up exclusive pages. The program may be running, so they are closed before they are read.
+    pub fn surrender(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) -> Surrender {
+        let owned = pages & self.exclusive(block);
+        if let Some(sets) = self.blocks.get_mut(&block) {
+            runs(block.pages(owned & sets.exclusive_open)).for_each(|run| memory.protect(run, Access::Read));
+            sets.exclusive &= !owned;
+            sets.exclusive_open &= !owned;
+        }
+        self.exclusive_pages -= owned.0.count_ones() as usize;
+        let contents = block.pages(owned).map(|page| (page, ByteBuf::from(*memory.bytes(page)))).collect();
+        self.discard(block, owned, memory);
+        Surrender { block, pages, contents }
+    }
+}
+
+/// Joins ascending pages into ranges.
+fn runs(pages: impl Iterator<Item = Page>) -> impl Iterator<Item = Range<Page>> {
+    let mut pages = pages.peekable();
+    std::iter::from_fn(move || {
+        let start = pages.next()?;
+        let mut end = start.next();
+        while pages.next_if_eq(&end).is_some() {
+            end = end.next();
+        }
+        Some(start..end)
+    })
+}

@@ -1,0 +1,133 @@
+//! Each call as a list of steps. This is where the memory model's rules on publication are kept.
+
+use super::Worker;
+use crate::call::{Access, Call, Question, Refusal};
+use crate::job::{Consistency, Mode};
+use crate::request::{Part, Request};
+use crate::{CondId, LockId};
+use lockclock_memory::{Address, Page};
+use std::ops::Range;
+
+/// One step of a call, which needs at most one request.
+#[derive(Clone, Debug)]
+pub(super) enum Step {
+    Touch {
+        page: Page,
+        access: Access,
+    },
+    Rewrite(Range<Address>),
+    Acquire {
+        lock: LockId,
+        wait: bool,
+        timed: bool,
+    },
+    Release {
+        lock: LockId,
+        keep: bool,
+    },
+    Publish(Part),
+    Sleep,
+    Ask(Question),
+    /// Binds what has been written so far to the locks now held.
+    Close,
+    /// Forgets the open sections, with their writes.
+    Abandon,
+    SurrenderAll,
+    Send(Request),
+}
+
+impl Worker {
+    pub(super) fn plan(&mut self, call: Call) -> Result<(), Refusal> {
+        match call {
+            Call::Touch { page, access } => {
+                let access = if self.frames.is_present(page) { Access::Write } else { access };
+                self.then(Step::Touch { page, access });
+            }
+            Call::Rewrite { range, after } => {
+                self.time = self.time.max(after);
+                self.then(Step::Rewrite(range));
+            }
+            Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
+            Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
+            Call::Lock(lock) => self.then(Step::Acquire { lock, wait: true, timed: true }),
+            Call::TryLock(lock) => self.then(Step::Acquire { lock, wait: false, timed: false }),
+            Call::Unlock(lock) => {
+                let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
+                self.just_unlocked = (!publishing).then_some(lock);
+                self.plan_unlock(lock, publishing);
+            }
+            Call::Wait { cond, lock, publishes } => self.plan_wait(cond, lock, publishes)?,
+            Call::Signal { cond, all, publishes } => self.plan_signal(cond, all, publishes),
+            Call::Publish => self.plan_publication(Part::Last { except: None }),
+            Call::Alive(worker) => self.then(Step::Send(Request::Alive(worker))),
+            Call::Ask(question) => self.plan_question(question),
+        }
+        Ok(())
+    }
+
+    fn then(&mut self, step: Step) {
+        self.steps.push_back(step);
+    }
+
+    fn plan_unlock(&mut self, lock: LockId, publishing: bool) {
+        self.then(Step::Close);
+        if publishing {
+            self.then(Step::Publish(Part::Last { except: Some(lock) }));
+        }
+        self.then(Step::Release { lock, keep: false });
+    }
+
+    /// The worker joins the queue while it still holds the mutex, so no wake-up can be lost.
+    fn plan_wait(&mut self, cond: CondId, lock: LockId, publishes: bool) -> Result<(), Refusal> {
+        let section = self.writes.section(lock).ok_or(Refusal::NotHeld)?;
+        let begins = publishes && self.consistency == Consistency::Auto && !section.publishing;
+        let publishing = begins || section.publishing;
+        if begins {
+            self.then(Step::Ask(Question::Publishing(lock)));
+        }
+        self.then(Step::Send(Request::Enqueue(cond)));
+        self.plan_unlock(lock, publishing);
+        self.then(Step::Sleep);
+        self.then(Step::Acquire { lock, wait: true, timed: false });
+        Ok(())
+    }
+
+    fn plan_signal(&mut self, cond: CondId, all: bool, publishes: bool) {
+        if publishes && self.consistency == Consistency::Auto {
+            for section in self.writes.sections.iter_mut().filter(|section| !section.publishing) {
+                section.publishing = true;
+                self.steps.push_back(Step::Ask(Question::Publishing(section.lock)));
+            }
+            if let Some(lock) = self.just_unlocked.take() {
+                self.then(Step::Ask(Question::Publishing(lock)));
+                self.then(Step::Close);
+                self.then(Step::Publish(Part::Last { except: Some(lock) }));
+            }
+        }
+        self.then(Step::Send(Request::Signal { cond, all }));
+    }
+
+    fn plan_publication(&mut self, part: Part) {
+        self.just_unlocked = None;
+        self.then(Step::Close);
+        let held = self.writes.sections.iter().rev();
+        self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));
+        self.then(Step::Publish(part));
+    }
+
+    fn plan_question(&mut self, question: Question) {
+        match question {
+            Question::Barrier(_) => self.plan_publication(Part::BeforeBarrier),
+            Question::Spawn { .. } => self.plan_publication(Part::Last { except: None }),
+            Question::Leave { .. } => {
+                self.steps.extend([Step::Close, Step::Abandon]);
+                if self.mode == Mode::Threads {
+                    self.then(Step::SurrenderAll);
+                }
+                self.then(Step::Publish(Part::Last { except: None }));
+            }
+            _ => {}
+        }
+        self.then(Step::Ask(question));
+    }
+}

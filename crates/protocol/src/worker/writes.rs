@@ -1,0 +1,110 @@
+//! The bytes that a worker has written and not yet sent, and the locks that they are bound to.
+//!
+//! They stay in the worker until a release or a publication, so a worker that dies takes them with it.
+
+use crate::LockId;
+use lockclock_memory::{Changes, Page, Patch, Stamp};
+use std::collections::BTreeMap;
+
+/// Pages in one part of a publication.
+const PART_PAGES: usize = 256;
+
+/// A lock that is held.
+pub(super) struct Section {
+    pub lock: LockId,
+    pub publishing: bool,
+    changes: Changes,
+}
+
+#[derive(Default)]
+struct Unpublished {
+    patch: Patch,
+    /// How far each lock has already carried these bytes.
+    carried: BTreeMap<LockId, Stamp>,
+}
+
+#[derive(Default)]
+pub(super) struct Writes {
+    pub sections: Vec<Section>,
+    unpublished: BTreeMap<Page, Unpublished>,
+}
+
+impl Writes {
+    pub fn section(&mut self, lock: LockId) -> Option<&mut Section> {
+        self.sections.iter_mut().find(|section| section.lock == lock)
+    }
+
+    pub fn enter(&mut self, lock: LockId, publishing: bool) {
+        self.sections.push(Section { lock, publishing, changes: Changes::default() });
+    }
+
+    pub fn leave(&mut self, lock: LockId) {
+        self.sections.retain(|section| section.lock != lock);
+    }
+
+    /// Binds a closed page's changes to every lock held, or to none.
+    ///
+    /// A twin cannot see a store of the value that was already there. If the worker put that value there
+    /// itself, unlocked, nobody else has it; so a section takes along the page's unpublished bytes.
+    pub fn bind(&mut self, page: Page, patch: Patch) {
+        if self.sections.is_empty() && !patch.is_empty() {
+            self.unpublished.entry(page).or_default().patch.merge(&patch);
+        }
+        for section in &mut self.sections {
+            section.changes.add(page, &patch);
+            if let Some(own) = self.unpublished.get_mut(&page) {
+                let carried = own.carried.insert(section.lock, own.patch.latest()).unwrap_or_default();
+                section.changes.add(page, &own.patch.stamped_after(carried));
+            }
+        }
+    }
+
+    /// Takes what a release of `lock` saves.
+    ///
+    /// That includes the other open sections' bytes in each word that it changes: if they are then
+    /// discarded, a counter is not left with one byte from each of two values.
+    pub fn take_section(&mut self, lock: LockId) -> Changes {
+        let mut changes = std::mem::take(&mut self.section(lock).expect("the lock is held").changes);
+        let mut completions = Changes::default();
+        for other in self.sections.iter().filter(|other| !other.changes.is_empty()) {
+            for (page, patch) in changes.iter() {
+                if let Some(outer) = other.changes.get(page) {
+                    completions.add(page, &outer.in_words_of(patch));
+                }
+            }
+        }
+        changes.merge(&completions);
+        changes
+    }
+
+    pub fn has_unpublished(&self) -> bool {
+        !self.unpublished.is_empty()
+    }
+
+    /// Takes the next part of a publication.
+    pub fn take_unpublished(&mut self) -> Changes {
+        let pages = std::iter::from_fn(|| self.unpublished.pop_first());
+        pages.take(PART_PAGES).map(|(page, own)| (page, own.patch)).collect()
+    }
+
+    /// The worker's unsent bytes on a page.
+    pub fn on(&self, page: Page) -> impl Iterator<Item = &Patch> {
+        let bound = self.sections.iter().filter_map(move |section| section.changes.get(page));
+        bound.chain(self.unpublished.get(&page).map(|own| &own.patch))
+    }
+
+    /// Forgets unpublished bytes that have since been overwritten by writes which the node has.
+    pub fn drop_superseded(&mut self, page: Page, shown: &Patch) {
+        let Some(own) = self.unpublished.get_mut(&page) else { return };
+        own.patch.drop_superseded(shown);
+        if own.patch.is_empty() {
+            self.unpublished.remove(&page);
+        }
+    }
+
+    /// The earliest stamp of any unsent byte.
+    pub fn oldest(&self) -> Option<Stamp> {
+        let bound = self.sections.iter().filter_map(|section| section.changes.oldest());
+        bound.chain(self.unpublished.values().filter_map(|own| own.patch.oldest())).min()
+    }
+}
