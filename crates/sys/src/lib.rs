@@ -6,3 +6,4 @@
 pub mod channel;
 mod descriptor;
 pub mod futex;
+pub mod process;

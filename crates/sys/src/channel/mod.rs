@@ -15,7 +15,7 @@ mod switchboard;
 
 pub use layout::MAX_LINES;
 pub use line::Line;
-pub use switchboard::{LineId, Switchboard};
+pub use switchboard::{LineId, Plug, Switchboard};
 
 /// The environment variable that names a worker's inherited descriptors.
 pub const LINE_VARIABLE: &str = "LOCKCLOCK_LINE";

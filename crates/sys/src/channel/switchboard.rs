@@ -4,15 +4,11 @@ use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::{Garbled, LINE_VARIABLE};
 use rustix::event::{EventfdFlags, eventfd};
-use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -43,6 +39,26 @@ struct Inherited {
     bell: OwnedFd,
 }
 
+/// What a process must inherit to find its line.
+pub struct Plug {
+    index: usize,
+    wires: OwnedFd,
+    inherited: Arc<Inherited>,
+}
+
+impl Plug {
+    /// The descriptors, which it must get under the same numbers.
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
+        [&self.wires, &self.inherited.board, &self.inherited.bell].map(AsFd::as_fd)
+    }
+
+    /// The entry for its environment. It has one length in every worker, so their stacks are laid out alike.
+    pub fn variable(&self) -> String {
+        let [a, b, c] = self.descriptors().map(|file| file.as_raw_fd());
+        format!("{LINE_VARIABLE}={:07},{a:07},{b:07},{c:07}", self.index)
+    }
+}
+
 struct End {
     wires: Mapped<Wires>,
     inbox: Inbox,
@@ -67,40 +83,19 @@ impl Switchboard {
         })
     }
 
-    /// Makes a line for the process that `command` will start, with `welcome` as its first message.
-    ///
-    /// That process is killed when the thread that spawns it ends. Drop `command` after spawning it,
-    /// since it holds a descriptor.
-    pub fn connect(&mut self, command: &mut Command, welcome: &impl Serialize) -> io::Result<LineId> {
+    /// Makes a line for a process that is about to be started, with `welcome` as its first message.
+    pub fn connect(&mut self, welcome: &impl Serialize) -> io::Result<(LineId, Plug)> {
         let index = self.lines.iter().position(Option::is_none).unwrap_or(self.lines.len());
         if index == MAX_LINES {
             return Err(io::Error::other(format!("a node runs at most {MAX_LINES} workers; add nodes")));
         }
         let (wires, file) = Mapped::create()?;
-        self.bequeath(command, index, file);
         self.lines.resize_with(self.lines.len().max(index + 1), || None);
         let (inbox, outbox) = Default::default();
         self.lines[index] = Some(End { wires, inbox, outbox, urgent: false, garbled: false });
         self.send(LineId(index), welcome, false);
         self.flush();
-        Ok(LineId(index))
-    }
-
-    fn bequeath(&self, command: &mut Command, index: usize, wires: OwnedFd) {
-        let inherited = Arc::clone(&self.inherited);
-        let [a, b, c] = [&wires, &inherited.board, &inherited.bell].map(AsRawFd::as_raw_fd);
-        // Of one length in every worker, so that their stacks are laid out alike.
-        command.env(LINE_VARIABLE, format!("{index:07},{a:07},{b:07},{c:07}"));
-        let node = getpid();
-        let prepare = move || {
-            for file in [&wires, &inherited.board, &inherited.bell] {
-                fcntl_setfd(file, FdFlags::empty())?;
-            }
-            set_parent_process_death_signal(Some(Signal::KILL))?;
-            if getppid() == Some(node) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
-        };
-        // SAFETY: between fork and exec it only makes system calls.
-        unsafe { command.pre_exec(prepare) };
+        Ok((LineId(index), Plug { index, wires: file, inherited: Arc::clone(&self.inherited) }))
     }
 
     /// Closes the line of a process that has ended, and gives the whole messages that it left there.

@@ -1,0 +1,159 @@
+//! Starts a worker's process without copying the node's page tables.
+//!
+//! `std::process` can prepare a child only after a `fork`, which takes longer the more the node stores
+//! and then makes each of the node's pages fault once. Here the child borrows the caller's memory until
+//! it calls `execve`, and only the calling thread waits.
+
+use rustix::io::{Errno, FdFlags, fcntl_setfd};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, waitpid};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+
+const CHILD_STACK_BYTES: usize = 64 << 10;
+
+/// A process to start. It is killed when the thread that started it ends.
+pub struct Recipe<'a> {
+    /// The file to run.
+    pub path: &'a CStr,
+    /// Its arguments, from the name on.
+    pub arguments: &'a [CString],
+    /// Its whole environment, as `NAME=value`.
+    pub environment: &'a [CString],
+    /// Its standard input, if not the caller's.
+    pub input: Option<BorrowedFd<'a>>,
+    /// Descriptors that it inherits although they close on `exec`.
+    pub inherited: &'a [BorrowedFd<'a>],
+    /// How much to add to the caller's niceness.
+    pub niceness: i32,
+    /// Whether to turn address randomisation off.
+    pub fixed_layout: bool,
+}
+
+/// A running child.
+pub struct Process {
+    /// Its id.
+    pub pid: Pid,
+    /// A pidfd, which becomes readable when the process ends.
+    pub handle: OwnedFd,
+}
+
+/// What the child works from, and where it leaves its error.
+struct Birth<'a> {
+    recipe: &'a Recipe<'a>,
+    parent: Pid,
+    arguments: Vec<*const c_char>,
+    environment: Vec<*const c_char>,
+    error: Option<io::Error>,
+}
+
+fn pointers(strings: &[CString]) -> Vec<*const c_char> {
+    strings.iter().map(|string| string.as_ptr()).chain([std::ptr::null()]).collect()
+}
+
+fn checked(result: c_int) -> io::Result<c_int> {
+    if result == -1 { Err(io::Error::last_os_error()) } else { Ok(result) }
+}
+
+impl Recipe<'_> {
+    /// Returns once the program has replaced the child, or has failed to.
+    pub fn start(&self) -> io::Result<Process> {
+        let (arguments, environment) = (pointers(self.arguments), pointers(self.environment));
+        let mut birth = Birth { recipe: self, parent: getpid(), arguments, environment, error: None };
+        let mut stack = Box::<[u128]>::new_uninit_slice(CHILD_STACK_BYTES / size_of::<u128>());
+        let top: *mut MaybeUninit<u128> = stack.as_mut_ptr_range().end;
+        let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_PIDFD | libc::SIGCHLD;
+        let mut handle: c_int = -1;
+        // SAFETY: this thread sleeps until the child has left our memory, so `birth` and the stack are the
+        // child's alone meanwhile. The child makes system calls and neither allocates nor takes a lock.
+        let pid = unsafe { libc::clone(child, top.cast(), flags, (&raw mut birth).cast(), &raw mut handle) };
+        let pid = Pid::from_raw(checked(pid)?).expect("a child's id is positive");
+        if handle < 0 {
+            return Err(io::Error::other("the kernel has no pidfd; Linux 5.3 or later is needed"));
+        }
+        // SAFETY: the kernel has just opened it for us.
+        let handle = unsafe { OwnedFd::from_raw_fd(handle) };
+        match birth.error {
+            None => Ok(Process { pid, handle }),
+            Some(error) => {
+                waitpid(Some(pid), WaitOptions::empty())?;
+                Err(error)
+            }
+        }
+    }
+}
+
+extern "C" fn child(birth: *mut c_void) -> c_int {
+    // SAFETY: `start` passed its `Birth`, and does not touch it until this process has gone.
+    let birth = unsafe { &mut *birth.cast::<Birth>() };
+    birth.error = birth.execute().err();
+    1
+}
+
+impl Birth<'_> {
+    fn execute(&self) -> io::Result<()> {
+        let recipe = self.recipe;
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        if getppid() != Some(self.parent) {
+            return Err(Errno::SRCH.into());
+        }
+        for file in recipe.inherited {
+            fcntl_setfd(file, FdFlags::empty())?;
+        }
+        // SAFETY: these calls change only this process's own descriptors, signals and attributes. Both
+        // arrays end in null, and point to strings that the recipe keeps alive.
+        unsafe {
+            if let Some(input) = recipe.input {
+                checked(libc::dup2(input.as_raw_fd(), libc::STDIN_FILENO))?;
+            }
+            if recipe.fixed_layout {
+                let current = checked(libc::personality(u32::MAX.into()))?;
+                checked(libc::personality((current | libc::ADDR_NO_RANDOMIZE) as _))?;
+            }
+            libc::nice(recipe.niceness);
+            // A Rust program ignores this signal, and the worker would inherit that.
+            libc::signal(libc::SIGPIPE, libc::SIG_DFL);
+            libc::execve(recipe.path.as_ptr(), self.arguments.as_ptr(), self.environment.as_ptr());
+        }
+        Err(io::Error::last_os_error())
+    }
+}
+
+/// Kills and reaps every descendant of this process, however deep.
+pub fn end_descendants() {
+    // From now on orphans come to us, so each round kills one generation.
+    let _ = rustix::process::set_child_subreaper(Some(getpid()));
+    loop {
+        let children = children();
+        if children.is_empty() {
+            return;
+        }
+        for &child in &children {
+            let _ = rustix::process::kill_process(child, Signal::KILL);
+        }
+        for child in children {
+            let _ = waitpid(Some(child), WaitOptions::empty());
+        }
+    }
+}
+
+fn children() -> Vec<Pid> {
+    let read = |path: String| std::fs::read_to_string(path).ok();
+    let numbered = |directory: &str| {
+        let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok())
+    };
+    let pids: Vec<i32> = if std::fs::exists("/proc/thread-self/children").unwrap_or(false) {
+        let lists =
+            numbered("/proc/self/task").filter_map(|task| read(format!("/proc/self/task/{task}/children")));
+        lists.collect::<String>().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
+    } else {
+        // Not every kernel is built with those lists.
+        let line = format!("\nPPid:\t{}\n", getpid());
+        let is_child =
+            |pid: &i32| read(format!("/proc/{pid}/status")).is_some_and(|text| text.contains(&line));
+        numbered("/proc").filter(is_child).collect()
+    };
+    pids.into_iter().filter_map(Pid::from_raw).collect()
+}
