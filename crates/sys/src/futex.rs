@@ -28,6 +28,13 @@ impl Deadline {
             Self::Realtime(moment) => now(ClockId::Realtime) >= moment,
         }
     }
+
+    /// Sleeps until it has passed.
+    pub fn sleep(self) {
+        while !self.has_passed() {
+            Event::default().ticket().wait(Some(self));
+        }
+    }
 }
 
 fn now(clock: ClockId) -> Duration {

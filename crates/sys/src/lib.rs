@@ -6,4 +6,6 @@
 pub mod channel;
 mod descriptor;
 pub mod futex;
+pub mod pages;
 pub mod process;
+pub mod stack;

@@ -1,0 +1,60 @@
+//! Condition variables in shared memory.
+
+use crate::{Error, MutexGuard, RawMutex, runtime};
+use lockclock_protocol::CondId;
+use lockclock_protocol::call::Call;
+use lockclock_sys::futex::Deadline;
+use std::cell::Cell;
+use std::time::Duration;
+use zerocopy::FromBytes;
+
+/// A condition variable. No wake-up is lost, and none is spurious unless a machine or a rank failed.
+///
+/// ```no_run
+#[doc = include_str!("../examples/queue.rs")]
+/// ```
+#[derive(FromBytes)]
+#[repr(C)]
+pub struct Condvar(Cell<u64>);
+
+impl Condvar {
+    /// Saves the section and waits for a notification, in one step; then locks again.
+    pub fn wait<'a, T>(&self, guard: MutexGuard<'a, T>) -> MutexGuard<'a, T> {
+        self.wait_raw(&guard.0.raw, None).expect("a guard's mutex is held");
+        guard
+    }
+
+    /// Like [`Condvar::wait`], but also says, by `true`, that `patience` ran out first.
+    pub fn wait_for<'a, T>(&self, guard: MutexGuard<'a, T>, patience: Duration) -> (MutexGuard<'a, T>, bool) {
+        let timed_out = self.wait_raw(&guard.0.raw, Some(patience)) == Err(Error::TimedOut);
+        (guard, timed_out)
+    }
+
+    /// Waits with a [`RawMutex`].
+    ///
+    /// # Errors
+    /// [`Error::TimedOut`], with the mutex held again, or [`Error::NotHeld`].
+    pub fn wait_raw(&self, mutex: &RawMutex, patience: Option<Duration>) -> Result<(), Error> {
+        let wait = Call::Wait { cond: self.id(), lock: mutex.id(), publishes: true };
+        runtime::call_until(wait, patience.map(Deadline::after)).map(drop)
+    }
+
+    /// Wakes one waiter, if there is any.
+    pub fn notify_one(&self) {
+        self.notify(false);
+    }
+
+    /// Wakes all waiters.
+    pub fn notify_all(&self) {
+        self.notify(true);
+    }
+
+    fn notify(&self, all: bool) {
+        runtime::call(Call::Signal { cond: self.id(), all, publishes: true })
+            .expect("a signal is never refused");
+    }
+
+    fn id(&self) -> CondId {
+        CondId(runtime::address_of(self))
+    }
+}

@@ -1,0 +1,107 @@
+//! Functions that stand in for libc's, in any program that links this crate, and the means to write more.
+//!
+//! Each does exactly what libc's does until the process joins a job, and after that for private memory.
+
+mod files;
+mod signals;
+mod stage;
+
+pub use stage::{Stage, Use};
+
+use libc::{c_int, c_void};
+use std::ffi::CStr;
+use std::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+/// libc's own function of that name, as a pointer: `next!(fn close(c_int) -> c_int)`.
+///
+/// Parameters may have names. Whoever calls the pointer answers for the signature.
+#[macro_export]
+macro_rules! next {
+    (fn $name:ident($($parameter:ident: $type:ty),+ $(,)?) $(-> $result:ty)?) => {
+        $crate::next!(fn $name($($type),+) $(-> $result)?)
+    };
+    (fn $name:ident($($type:ty),* $(,)?) $(-> $result:ty)?) => {{
+        static NEXT: $crate::interpose::Next = $crate::interpose::Next::new(concat!(stringify!($name), "\0"));
+        let address = NEXT.address();
+        #[allow(unused_unsafe)]
+        // SAFETY: the address is a function's, and calling it is unsafe in its turn.
+        unsafe { ::std::mem::transmute::<*mut ::std::ffi::c_void, unsafe extern "C" fn($($type),*) $(-> $result)?>(address) }
+    }};
+}
+
+/// Stands in for functions whose pointers the kernel follows. Each such parameter names its [`Use`].
+///
+/// ```text
+/// staged! { fn [read, __read](fd: c_int, buffer: *mut c_void => Fills(count), count: usize) -> isize; }
+/// ```
+#[macro_export]
+macro_rules! staged {
+    ($(fn [$($name:ident),+] $parameters:tt -> $result:ty;)*) => {
+        $($($crate::staged!(@one $name $parameters $result);)+)*
+    };
+    (@one $name:ident ($($parameter:ident: $type:ty $(=> $use:expr)?),* $(,)?) $result:ty) => {
+        #[unsafe(no_mangle)]
+        #[allow(clippy::macro_metavars_in_unsafe, reason = "a length may have to be read through a pointer")]
+        unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
+            use $crate::interpose::Use::*;
+            let real = $crate::next!(fn $name($($type),*) -> $result);
+            let mut stage = $crate::interpose::Stage::default();
+            // SAFETY: the caller owes libc's function pointers that are good for these uses.
+            unsafe {
+                let result = real($({
+                    $(let $parameter = stage.lend($parameter as *mut u8, $use) as $type;)?
+                    $parameter
+                }),*);
+                stage.finish(result as isize);
+                result
+            }
+        }
+    };
+}
+
+/// The definition of a symbol that comes after ours, looked up once.
+pub struct Next {
+    name: &'static CStr,
+    address: AtomicPtr<c_void>,
+}
+
+impl Next {
+    /// `name` ends with a zero byte.
+    pub const fn new(name: &'static str) -> Self {
+        let Ok(name) = CStr::from_bytes_with_nul(name.as_bytes()) else { panic!("not a C string") };
+        Self { name, address: AtomicPtr::new(std::ptr::null_mut()) }
+    }
+
+    /// Where it is.
+    #[inline]
+    pub fn address(&self) -> *mut c_void {
+        let address = self.address.load(Relaxed);
+        if address.is_null() { crate::runtime::privately(|| self.look_up()) } else { address }
+    }
+
+    #[cold]
+    fn look_up(&self) -> *mut c_void {
+        // SAFETY: both names are C strings.
+        let address = unsafe {
+            // Before glibc 2.36, `dlsym` finds the condition variables of 2002.
+            let is_cond = self.name.to_bytes().starts_with(b"pthread_cond_");
+            let modern =
+                is_cond.then(|| libc::dlvsym(libc::RTLD_NEXT, self.name.as_ptr(), c"GLIBC_2.3.2".as_ptr()));
+            modern
+                .filter(|found| !found.is_null())
+                .unwrap_or_else(|| libc::dlsym(libc::RTLD_NEXT, self.name.as_ptr()))
+        };
+        if address.is_null() {
+            crate::runtime::fatal(format_args!("this libc has no {:?}", self.name));
+        }
+        self.address.store(address, Relaxed);
+        address
+    }
+}
+
+/// Sets `errno`, and gives the -1 that goes with it.
+pub fn fail(error: c_int) -> c_int {
+    // SAFETY: libc gives every thread an `errno`.
+    unsafe { *libc::__errno_location() = error };
+    -1
+}

@@ -1,0 +1,93 @@
+//! The functions by which a program could take the fault signals, or their stack, away from the runtime.
+
+use super::{Stage, Use, fail};
+use crate::next;
+use crate::runtime::joined;
+use crate::runtime::signals::{FAULTS, PROGRAMS_STACK, real_sigmask, replace_action};
+use libc::{c_int, sighandler_t, sigset_t, stack_t};
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigaction(
+    signal: c_int,
+    new: *const libc::sigaction,
+    old: *mut libc::sigaction,
+) -> c_int {
+    // SAFETY: the caller owes libc pointers that are null or good.
+    unsafe {
+        if !joined() {
+            return next!(fn sigaction(c_int, *const libc::sigaction, *mut libc::sigaction) -> c_int)(
+                signal, new, old,
+            );
+        }
+        let Some(before) = replace_action(signal, new.as_ref().copied()) else { return fail(libc::EINVAL) };
+        if let Some(old) = old.as_mut() {
+            *old = before;
+        }
+    }
+    0
+}
+
+macro_rules! simple_handlers {
+    ($($name:ident => $flags:expr;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(signal: c_int, handler: sighandler_t) -> sighandler_t {
+            // SAFETY: the caller answers for the handler, and all zeroes is a valid action.
+            unsafe {
+                if !joined() {
+                    return next!(fn $name(c_int, sighandler_t) -> sighandler_t)(signal, handler);
+                }
+                let action = libc::sigaction { sa_sigaction: handler, sa_flags: $flags, ..std::mem::zeroed() };
+                replace_action(signal, Some(action)).map_or_else(|| fail(libc::EINVAL) as _, |old| old.sa_sigaction)
+            }
+        }
+    )*};
+}
+
+simple_handlers! {
+    signal => libc::SA_RESTART;
+    bsd_signal => libc::SA_RESTART;
+    sysv_signal => libc::SA_RESETHAND | libc::SA_NODEFER;
+    __sysv_signal => libc::SA_RESETHAND | libc::SA_NODEFER;
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_sigmask(how: c_int, new: *const sigset_t, old: *mut sigset_t) -> c_int {
+    // SAFETY: the caller owes libc pointers that are null or good.
+    unsafe {
+        let mut allowed = new.as_ref().copied();
+        if let Some(set) = allowed.as_mut().filter(|_| joined()) {
+            FAULTS.into_iter().for_each(|signal| _ = libc::sigdelset(set, signal));
+        }
+        let mut stage = Stage::default();
+        let new = allowed.as_mut().map_or(std::ptr::null_mut(), std::ptr::from_mut);
+        let new = stage.lend(new.cast(), Use::Reads(size_of::<sigset_t>()));
+        let old = stage.lend(old.cast(), Use::Updates(size_of::<sigset_t>()));
+        let error = real_sigmask()(how, new.cast(), old.cast());
+        stage.finish(0);
+        error
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigprocmask(how: c_int, new: *const sigset_t, old: *mut sigset_t) -> c_int {
+    // SAFETY: it asks the same of its caller.
+    match unsafe { pthread_sigmask(how, new, old) } {
+        0 => 0,
+        error => fail(error),
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigaltstack(new: *const stack_t, old: *mut stack_t) -> c_int {
+    // SAFETY: the caller owes libc pointers that are null or good.
+    unsafe {
+        let Some(before) = PROGRAMS_STACK.get() else {
+            return next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int)(new, old);
+        };
+        PROGRAMS_STACK.set(Some(new.as_ref().copied().unwrap_or(before)));
+        if let Some(old) = old.as_mut() {
+            *old = before;
+        }
+    }
+    0
+}

@@ -1,0 +1,151 @@
+//! Private copies of a system call's buffers.
+//!
+//! The kernel's accesses do not fault as the program's do: at an absent or closed page a call fails with
+//! `EFAULT`, or stops short. Touching the pages first would not do, since one fault may evict another's page.
+
+use crate::runtime::{fatal, is_shared, overlaps_shared, privately};
+use libc::iovec;
+use lockclock_memory::PAGE_SIZE;
+use std::alloc::{Layout, alloc, dealloc};
+
+/// The most that Linux moves in one call. No more than this is ever copied for one buffer.
+const MAX_TRANSFER: usize = 0x7FFF_F000;
+/// Buffers in whole sectors are aligned to a page, as `O_DIRECT` needs them.
+const SECTOR: usize = 512;
+
+/// What a function does with a pointer.
+#[derive(Clone, Copy)]
+pub enum Use {
+    /// Reads a C string.
+    Text,
+    /// Reads so many bytes.
+    Reads(usize),
+    /// Writes at most so many bytes, and returns how many.
+    Fills(usize),
+    /// May read and write so many bytes.
+    Updates(usize),
+    /// Reads the buffers of so many `iovec`s.
+    Gathers(usize),
+    /// Writes the buffers of so many `iovec`s in turn, and returns how many bytes.
+    Scatters(usize),
+}
+
+/// The copies made for one call. It costs nothing while all that it is shown is private.
+#[derive(Default)]
+pub struct Stage {
+    copies: Vec<PrivateCopy>,
+    /// The room in all buffers so far that the call fills in turn.
+    room: usize,
+}
+
+struct PrivateCopy {
+    original: *mut u8,
+    copy: *mut u8,
+    layout: Layout,
+    back: Back,
+}
+
+/// What is copied back.
+enum Back {
+    Nothing,
+    Changes,
+    /// What the call filled, given that the buffers before this one take so many bytes.
+    Filled {
+        after: usize,
+    },
+}
+
+impl Stage {
+    /// A pointer that the kernel can follow in place of `pointer`, until [`Stage::finish`].
+    ///
+    /// # Safety
+    /// `pointer` must be null, or good for that use until then.
+    #[inline]
+    pub unsafe fn lend(&mut self, pointer: *mut u8, usage: Use) -> *mut u8 {
+        // SAFETY: the caller's promise.
+        unsafe {
+            match usage {
+                Use::Text if is_shared(pointer.addr()) => {
+                    self.copy(pointer, libc::strlen(pointer.cast()) + 1, Back::Nothing)
+                }
+                Use::Text => pointer,
+                Use::Reads(length) => self.copy_if_shared(pointer, length, Back::Nothing),
+                Use::Updates(length) => self.copy_if_shared(pointer, length, Back::Changes),
+                Use::Fills(length) => {
+                    let after = self.room;
+                    self.room = after.saturating_add(length);
+                    self.copy_if_shared(pointer, length, Back::Filled { after })
+                }
+                Use::Gathers(count) => self.lend_vectors(pointer.cast(), count, Use::Reads),
+                Use::Scatters(count) => self.lend_vectors(pointer.cast(), count, Use::Fills),
+            }
+        }
+    }
+
+    unsafe fn lend_vectors(&mut self, vectors: *mut iovec, count: usize, usage: fn(usize) -> Use) -> *mut u8 {
+        if !crate::runtime::joined() || vectors.is_null() || count == 0 || count > libc::UIO_MAXIOV as usize {
+            return vectors.cast();
+        }
+        // SAFETY: the caller's promise covers the vectors and their buffers.
+        unsafe {
+            let copy = self.copy(vectors.cast(), count * size_of::<iovec>(), Back::Nothing);
+            for vector in std::slice::from_raw_parts_mut(copy.cast::<iovec>(), count) {
+                vector.iov_base = self.lend(vector.iov_base.cast(), usage(vector.iov_len)).cast();
+            }
+            copy
+        }
+    }
+
+    #[inline]
+    unsafe fn copy_if_shared(&mut self, pointer: *mut u8, length: usize, back: Back) -> *mut u8 {
+        let length = length.min(MAX_TRANSFER);
+        if overlaps_shared(pointer.addr(), length) {
+            // SAFETY: the caller's promise.
+            unsafe { self.copy(pointer, length, back) }
+        } else {
+            pointer
+        }
+    }
+
+    /// `length` is not zero.
+    unsafe fn copy(&mut self, original: *mut u8, length: usize, back: Back) -> *mut u8 {
+        let alignment = if length.is_multiple_of(SECTOR) { PAGE_SIZE } else { align_of::<u128>() };
+        let layout = Layout::from_size_align(length, alignment).expect("it is below the limit of a transfer");
+        // SAFETY: the size is not zero.
+        let copy = privately(|| unsafe { alloc(layout) });
+        if copy.is_null() {
+            fatal(format_args!(
+                "no memory for a private copy of {length} bytes; use smaller reads and writes"
+            ));
+        }
+        if !matches!(back, Back::Filled { .. }) {
+            // SAFETY: the caller's promise, and the copy is as long.
+            unsafe { copy.copy_from_nonoverlapping(original, length) };
+        }
+        privately(|| self.copies.push(PrivateCopy { original, copy, layout, back }));
+        copy
+    }
+
+    /// Copies back what the call wrote, given what it returned. Keeps `errno`.
+    ///
+    /// # Safety
+    /// As for [`Stage::lend`].
+    #[inline]
+    pub unsafe fn finish(self, result: isize) {
+        for PrivateCopy { original, copy, layout, back } in &self.copies {
+            let length = match back {
+                Back::Nothing => 0,
+                Back::Changes => layout.size(),
+                Back::Filled { after } => (result.max(0) as usize).saturating_sub(*after).min(layout.size()),
+            };
+            // SAFETY: the caller's promise, and the copy was allocated with that layout.
+            unsafe {
+                original.copy_from_nonoverlapping(*copy, length);
+                privately(|| dealloc(*copy, *layout));
+            }
+        }
+        if !self.copies.is_empty() {
+            privately(|| drop(self));
+        }
+    }
+}

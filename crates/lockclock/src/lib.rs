@@ -1,0 +1,53 @@
+//! Shared memory across a cluster, through plain loads and stores.
+//!
+//! `lockclock run --ranks N -- PROGRAM` starts N copies of a program. They share named regions, and the
+//! [`Mutex`]es, [`Condvar`]s and [`Barrier`]s in them. What a rank writes while it holds a mutex is on two
+//! machines when the unlock returns, and is seen by whoever locks that mutex next. What it writes outside
+//! any is seen after the next [`barrier`]. `docs/MEMORY_MODEL.md` has the exact rules.
+//!
+//! ```no_run
+#![doc = include_str!("../examples/histogram.rs")]
+//! ```
+//!
+//! A rank has one thread that uses shared memory, which is why none of these types is `Sync`. Regions can
+//! be read from and written to files and sockets like any other memory.
+
+mod barrier;
+mod condvar;
+#[doc(hidden)]
+pub mod interpose;
+mod mutex;
+mod region;
+pub mod runtime;
+
+pub use barrier::{Barrier, barrier};
+pub use condvar::Condvar;
+pub use lockclock_protocol::call::Refusal as Error;
+pub use mutex::{Mutex, MutexGuard, RawMutex};
+pub use region::{region, shared, shared_slice};
+
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Answer, Call};
+use lockclock_protocol::job::Mode;
+
+/// This process's rank, from 0 to [`ranks`] - 1.
+///
+/// Like every function here, it ends the process with a message if `lockclock run` did not start it.
+pub fn rank() -> u32 {
+    runtime::welcome().worker.0
+}
+
+/// How many ranks the job started with.
+pub fn ranks() -> u32 {
+    match runtime::welcome().job.mode {
+        Mode::Ranks(count) => count,
+        Mode::Threads => {
+            runtime::fatal(format_args!("this program uses ranks; give `lockclock run` --ranks N"))
+        }
+    }
+}
+
+/// False once `rank` is known to be dead, so that nothing more of it can be saved, or if there is no such rank.
+pub fn alive(rank: u32) -> bool {
+    rank < ranks() && runtime::call(Call::Alive(WorkerId(rank))) == Ok(Answer::Alive(true))
+}

@@ -1,0 +1,126 @@
+//! Mutexes in shared memory.
+
+use crate::{Error, runtime};
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use lockclock_sys::futex::Deadline;
+use std::cell::{Cell, UnsafeCell};
+use std::ops::{Deref, DerefMut};
+use std::time::Duration;
+use zerocopy::FromBytes;
+
+/// A mutex that guards whatever is written while it is held, wherever in shared memory that lies.
+///
+/// Only its address matters: its own bytes are never touched, so locking it fetches no page.
+#[derive(FromBytes)]
+#[repr(C)]
+pub struct RawMutex(Cell<u64>);
+
+impl RawMutex {
+    /// Waits for the mutex, and shows all that was saved under it.
+    ///
+    /// # Errors
+    /// [`Error::Deadlock`] if this rank holds it already.
+    pub fn lock(&self) -> Result<(), Error> {
+        runtime::call(Call::Lock(self.id())).map(drop)
+    }
+
+    /// Takes the mutex if it is free.
+    ///
+    /// # Errors
+    /// [`Error::Busy`] if it is not.
+    pub fn try_lock(&self) -> Result<(), Error> {
+        runtime::call(Call::TryLock(self.id())).map(drop)
+    }
+
+    /// Like [`RawMutex::lock`], but gives up.
+    ///
+    /// # Errors
+    /// [`Error::TimedOut`] if another rank held it for all of `patience`.
+    pub fn lock_for(&self, patience: Duration) -> Result<(), Error> {
+        runtime::call_until(Call::Lock(self.id()), Some(Deadline::after(patience))).map(drop)
+    }
+
+    /// Ends the critical section, and returns when its writes are saved.
+    ///
+    /// # Errors
+    /// [`Error::NotHeld`] if this rank does not hold the mutex.
+    pub fn unlock(&self) -> Result<(), Error> {
+        runtime::call(Call::Unlock(self.id())).map(drop)
+    }
+
+    pub(crate) fn id(&self) -> LockId {
+        LockId(runtime::address_of(self))
+    }
+}
+
+/// A value in shared memory, and the mutex that guards it.
+///
+/// There is no poisoning. If a rank dies in its critical section, the next one finds the value as the last
+/// finished section left it.
+#[derive(FromBytes)]
+#[repr(C)]
+pub struct Mutex<T> {
+    pub(crate) raw: RawMutex,
+    value: UnsafeCell<T>,
+}
+
+impl<T> Mutex<T> {
+    /// Waits for the mutex.
+    ///
+    /// # Panics
+    /// If this rank holds it already.
+    pub fn lock(&self) -> MutexGuard<'_, T> {
+        self.guard(self.raw.lock()).expect("a lock without a deadline does not give up")
+    }
+
+    /// Takes the mutex if it is free.
+    pub fn try_lock(&self) -> Option<MutexGuard<'_, T>> {
+        self.raw.try_lock().ok().map(|()| MutexGuard(self))
+    }
+
+    /// Like [`Mutex::lock`], but gives up after `patience`.
+    pub fn lock_for(&self, patience: Duration) -> Option<MutexGuard<'_, T>> {
+        self.guard(self.raw.lock_for(patience))
+    }
+
+    fn guard(&self, locked: Result<(), Error>) -> Option<MutexGuard<'_, T>> {
+        match locked {
+            Ok(()) => Some(MutexGuard(self)),
+            Err(Error::TimedOut) => None,
+            Err(error) => panic!("cannot lock a mutex: {error}"),
+        }
+    }
+}
+
+/// A critical section. Dropping it unlocks, and returns when the section is saved.
+///
+/// A panic ends the rank instead, so that half a section is never saved.
+#[must_use]
+pub struct MutexGuard<'a, T>(pub(crate) &'a Mutex<T>);
+
+impl<T> Deref for MutexGuard<'_, T> {
+    type Target = T;
+    fn deref(&self) -> &T {
+        // SAFETY: a rank cannot lock what it holds, so this is the only guard.
+        unsafe { &*self.0.value.get() }
+    }
+}
+
+impl<T> DerefMut for MutexGuard<'_, T> {
+    fn deref_mut(&mut self) -> &mut T {
+        // SAFETY: as for `deref`.
+        unsafe { &mut *self.0.value.get() }
+    }
+}
+
+impl<T> Drop for MutexGuard<'_, T> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            runtime::fatal(format_args!(
+                "a panic in a critical section ends the rank; the section is discarded"
+            ));
+        }
+        self.0.raw.unlock().expect("a guard's mutex is held");
+    }
+}

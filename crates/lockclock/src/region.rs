@@ -1,0 +1,49 @@
+//! Named regions, as bytes and as typed values.
+
+use crate::{Error, runtime};
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::call::{Answer, Call, Question};
+use std::any::TypeId;
+use std::collections::BTreeMap;
+use std::ptr::NonNull;
+use zerocopy::FromBytes;
+
+/// The region called `name`: zeroed at first, aligned to a page, and at the same address in every rank.
+///
+/// The first rank to ask makes it. It lasts as long as the job, and costs memory only where it is touched.
+///
+/// # Errors
+/// [`Error::WrongSize`] if `bytes` is zero or not what the region was made with, and [`Error::NoSpace`] if
+/// it does not fit in `--memory`.
+pub fn region(name: &str, bytes: usize) -> Result<NonNull<u8>, Error> {
+    match runtime::call(Call::Ask(Question::Region { name: name.to_owned(), bytes: bytes as u64 }))? {
+        Answer::Address(start) => Ok(NonNull::new(start.0 as *mut u8).expect("shared memory is not at zero")),
+        other => unreachable!("a region was answered by {other:?}"),
+    }
+}
+
+/// The [`region`] called `name`, as one `T` whose bytes are zero at first.
+///
+/// Put what changes in a [`Mutex`](crate::Mutex), or in a [`Cell`](std::cell::Cell) if barriers order it.
+///
+/// # Errors
+/// As for [`region`].
+///
+/// # Panics
+/// If this rank has asked for the same region as another type.
+pub fn shared<T: FromBytes + 'static>(name: &str) -> Result<&'static T, Error> {
+    Ok(&shared_slice(name, 1)?[0])
+}
+
+/// Like [`shared`], for `len` values side by side.
+pub fn shared_slice<T: FromBytes + 'static>(name: &str, len: usize) -> Result<&'static [T], Error> {
+    static TYPES: std::sync::Mutex<BTreeMap<usize, TypeId>> = std::sync::Mutex::new(BTreeMap::new());
+    const { assert!(align_of::<T>() <= PAGE_SIZE) };
+
+    let start = region(name, size_of::<T>().checked_mul(len).ok_or(Error::NoSpace)?)?;
+    let first = *TYPES.lock().expect("never poisoned").entry(start.addr().get()).or_insert(TypeId::of::<T>());
+    assert!(first == TypeId::of::<T>(), "the region {name:?} was asked for as two different types");
+    // SAFETY: the region is aligned, long enough and never unmapped; any bytes are a valid `T`; and this
+    // process refers to it as no other type.
+    Ok(unsafe { std::slice::from_raw_parts(start.as_ptr().cast(), len) })
+}

@@ -1,0 +1,134 @@
+//! Carries requests and replies between the page logic and the line, one call at a time.
+//!
+//! A signal handler can interrupt a sleeping call and make one of its own, if only by faulting. It then
+//! finishes the first call on its owner's behalf, and leaves the outcome to be picked up.
+
+use super::memory::SharedMemory;
+use super::{fatal, service};
+use lockclock_protocol::call::{Call, Outcome};
+use lockclock_protocol::job::Welcome;
+use lockclock_protocol::worker::Worker;
+use lockclock_sys::channel::{Garbled, Line};
+use lockclock_sys::futex::{Deadline, Ticket};
+
+pub(super) struct Driver {
+    worker: Worker,
+    memory: SharedMemory,
+    line: Line,
+    /// Calls begun so far.
+    begun: u64,
+    current: Option<Current>,
+    /// Outcomes not yet picked up: at most one for each interrupted call.
+    finished: Vec<(u64, Outcome)>,
+    has_service: bool,
+}
+
+struct Current {
+    deadline: Option<Deadline>,
+}
+
+/// Where one caller stands.
+pub(super) enum Turn {
+    Waiting(Call, Option<Deadline>),
+    Begun(u64),
+}
+
+/// What that caller is to do next.
+pub(super) enum Progress {
+    Done(Outcome),
+    Sleep(Ticket<'static>, Option<Deadline>),
+}
+
+impl Driver {
+    pub fn new(welcome: &Welcome, line: Line, memory: SharedMemory) -> Self {
+        let worker = Worker::new(welcome.worker, &welcome.job);
+        Self { worker, memory, line, begun: 0, current: None, finished: Vec::new(), has_service: false }
+    }
+
+    pub fn worker(&self) -> &Worker {
+        &self.worker
+    }
+
+    pub fn memory(&mut self) -> &mut SharedMemory {
+        &mut self.memory
+    }
+
+    pub fn line(&self) -> &Line {
+        &self.line
+    }
+
+    pub fn is_in_call(&self) -> bool {
+        self.current.is_some()
+    }
+
+    /// Takes a call as far as it can go without sleeping.
+    pub fn advance(&mut self, turn: &mut Turn) -> Progress {
+        // The ticket comes last, so that the node makes no system call for a worker that is awake.
+        let mut ticket = None;
+        loop {
+            let flushed = self.exchange();
+            match *turn {
+                Turn::Waiting(..) if self.current.is_none() => {
+                    self.begin(turn);
+                    continue;
+                }
+                // A call is not over while the node lacks part of it: nobody would send the rest.
+                Turn::Begun(number) if flushed => {
+                    if let Some(index) = self.finished.iter().position(|&(done, _)| done == number) {
+                        return Progress::Done(self.finished.swap_remove(index).1);
+                    }
+                }
+                _ => {}
+            }
+            match ticket {
+                None => ticket = Some(self.line.news().ticket()),
+                Some(ticket) => {
+                    return Progress::Sleep(ticket, self.current.as_ref().and_then(|c| c.deadline));
+                }
+            }
+        }
+    }
+
+    fn begin(&mut self, turn: &mut Turn) {
+        self.begun += 1;
+        let Turn::Waiting(call, deadline) = std::mem::replace(turn, Turn::Begun(self.begun)) else {
+            unreachable!("a call begins once");
+        };
+        self.current = Some(Current { deadline });
+        self.worker.begin(call, &mut self.memory);
+    }
+
+    /// Handles all that has come, and sends all that is due. False if some must wait for room on the line.
+    pub fn exchange(&mut self) -> bool {
+        self.try_exchange().unwrap_or_else(|error| fatal(format_args!("{error}")))
+    }
+
+    fn try_exchange(&mut self) -> Result<bool, Garbled> {
+        self.collect();
+        while let Some(reply) = self.line.receive()? {
+            self.worker.handle_reply(reply, &mut self.memory);
+            self.collect();
+        }
+        if let Some(current) = &mut self.current
+            && current.deadline.take_if(|deadline| deadline.has_passed()).is_some()
+        {
+            self.worker.handle_deadline();
+            self.collect();
+        }
+        if !self.has_service && self.worker.has_exclusive_pages() {
+            self.has_service = true;
+            service::start();
+        }
+        self.line.flush()
+    }
+
+    fn collect(&mut self) {
+        while let Some(request) = self.worker.poll_request() {
+            self.line.send(&request);
+        }
+        if let Some(outcome) = self.worker.poll_outcome() {
+            self.current = None;
+            self.finished.push((self.begun, outcome));
+        }
+    }
+}

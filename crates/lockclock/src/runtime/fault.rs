@@ -1,0 +1,78 @@
+//! The fault handler: tells a touch of shared memory from a real fault, and makes the first a call.
+
+use super::join::runtime;
+use super::{call, fatal, is_shared, signals};
+use libc::{SIGBUS, SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::call::{Access, Answer, Call, Question};
+use lockclock_protocol::job::SHARED_BASE;
+use lockclock_sys::pages::Mechanism;
+use rustix::mm::{MprotectFlags, mprotect};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
+const SEGV_MAPERR: c_int = 1;
+
+/// The job's address space is known to have been dealt out up to here.
+static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
+
+/// The handler of `SIGSEGV` and `SIGBUS`. It runs on the alternate stack, with no signal blocked.
+pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes both, and an address with every fault.
+    let (info, address, access) = unsafe { (&mut *info, (*info).si_addr(), access(&*context.cast())) };
+    let was_sent = info.si_code <= 0;
+    let ours = !was_sent && is_shared(address.addr()) && signal == signal_of(runtime().mechanism);
+    let Some(access) = access.filter(|_| ours) else {
+        return signals::pass_on_fault(signal, info, context);
+    };
+    if super::DRIVING.get() {
+        fatal(format_args!("the runtime itself touched shared memory, at {address:p}; this is a bug"));
+    }
+    let page = Address(address.addr() as u64).page();
+    if is_dealt(page.start()) {
+        call(Call::Touch { page, access }).expect("a touch is never refused");
+        return;
+    }
+    if !signals::is_handled(SIGSEGV) {
+        // SAFETY: the page is absent and nobody's, and the process is about to die of touching it.
+        let _ = unsafe { mprotect(page.start().0 as *mut c_void, PAGE_SIZE, MprotectFlags::empty()) };
+    }
+    (info.si_signo, info.si_code) = (SIGSEGV, SEGV_MAPERR);
+    signals::pass_on_fault(SIGSEGV, info, context);
+}
+
+fn signal_of(mechanism: Mechanism) -> c_int {
+    match mechanism {
+        Mechanism::Userfaultfd => SIGBUS,
+        Mechanism::Mprotect => SIGSEGV,
+    }
+}
+
+/// Whether a shared address belongs to anything. It may lie in a region that only other workers have named.
+fn is_dealt(Address(address): Address) -> bool {
+    let space_ends = SHARED_BASE.0 + runtime().welcome.job.memory;
+    if !(FRONTIER.load(Relaxed)..space_ends).contains(&address) {
+        return true;
+    }
+    matches!(call(Call::Ask(Question::Frontier)), Ok(Answer::Address(frontier)) if address < frontier.0)
+}
+
+/// Records that the address space is dealt out at least up to `end`, which spares a question.
+pub(super) fn note_dealt(end: Address) {
+    FRONTIER.fetch_max(end.0, Relaxed);
+}
+
+/// What the faulting instruction needed. `None` if it was itself fetched from there, which is never allowed.
+#[cfg(target_arch = "x86_64")]
+fn access(context: &ucontext_t) -> Option<Access> {
+    const WRITE: i64 = 1 << 1;
+    const FETCH: i64 = 1 << 4;
+    let error = context.uc_mcontext.gregs[libc::REG_ERR as usize];
+    (error & FETCH == 0).then_some(if error & WRITE == 0 { Access::Read } else { Access::Write })
+}
+
+/// As above. A store to an absent page passes for a load, and so faults twice.
+#[cfg(target_arch = "aarch64")]
+fn access(context: &ucontext_t) -> Option<Access> {
+    (context.uc_mcontext.fault_address != context.uc_mcontext.pc).then_some(Access::Read)
+}

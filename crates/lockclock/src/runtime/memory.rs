@@ -1,0 +1,85 @@
+//! The process's own pages, as the [`Memory`] of the page logic.
+
+use super::space;
+use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes};
+use lockclock_protocol::call::{Access, Memory};
+use lockclock_protocol::job::{Job, Mode, SHARED_BASE};
+use lockclock_sys::pages::{Mechanism, Pages};
+use std::io;
+use std::ops::Range;
+
+/// Names the mechanism to use, `userfaultfd` or `mprotect`. Without it, the first of them that works.
+const DETECTION_VARIABLE: &str = "LOCKCLOCK_DETECTION";
+
+pub(super) struct SharedMemory(Pages);
+
+impl SharedMemory {
+    /// Reserves the job's address space.
+    pub fn new(job: &Job) -> io::Result<Self> {
+        let mut pages = match std::env::var(DETECTION_VARIABLE).as_deref() {
+            Ok("userfaultfd") => Pages::new(Mechanism::Userfaultfd),
+            Ok("mprotect") => Pages::new(Mechanism::Mprotect),
+            Ok("") | Err(_) => {
+                Pages::new(Mechanism::Userfaultfd).or_else(|_| Pages::new(Mechanism::Mprotect))
+            }
+            Ok(_) => Err(io::Error::other(format!("{DETECTION_VARIABLE} must be userfaultfd or mprotect"))),
+        }?;
+        let base = SHARED_BASE.0 as usize;
+        let range = base..base + (job.memory as usize).next_multiple_of(PAGE_SIZE);
+        // A rank's child would read zeroes for absent pages, so it had better fault. A threaded program's
+        // child needs the heap until it calls exec.
+        pages.reserve(pages_of(&range), job.mode == Mode::Threads)?;
+        space::add(&range);
+        Ok(Self(pages))
+    }
+
+    pub fn mechanism(&self) -> Mechanism {
+        self.0.mechanism()
+    }
+
+    /// # Safety
+    /// Nothing may rely on what the range held.
+    pub unsafe fn share(&mut self, range: &Range<usize>) -> io::Result<()> {
+        // SAFETY: the caller's promise.
+        unsafe { self.0.replace(pages_of(range)) }?;
+        space::add(range);
+        Ok(())
+    }
+}
+
+fn pages_of(range: &Range<usize>) -> Range<Page> {
+    Address(range.start as u64).page()..Address(range.end as u64).page()
+}
+
+/// Pages are placed by the block, so the page logic may read ahead into pages that are not shared at all.
+fn is_shared(page: Page) -> bool {
+    space::is_shared(page.start().0 as usize)
+}
+
+impl Memory for SharedMemory {
+    fn bytes(&self, page: Page) -> &PageBytes {
+        assert!(is_shared(page));
+        // SAFETY: the page is mapped, and the page logic closes it before it reads what may be changing.
+        unsafe { &*(page.start().0 as *const PageBytes) }
+    }
+
+    fn install(&mut self, page: Page, bytes: &PageBytes, access: Access) {
+        assert!(is_shared(page));
+        // SAFETY: shared pages are those of the ranges.
+        unsafe { self.0.install(page, bytes, access == Access::Write) }
+    }
+
+    fn protect(&mut self, pages: Range<Page>, access: Access) {
+        // SAFETY: the pages are present, so each has passed the check in `install`.
+        unsafe { self.0.protect(pages, access == Access::Write) }
+    }
+
+    fn discard(&mut self, pages: Range<Page>) {
+        // SAFETY: as for `protect`.
+        unsafe { self.0.discard(pages) }
+    }
+
+    fn crowded(&self) -> bool {
+        self.0.is_crowded()
+    }
+}

@@ -1,0 +1,132 @@
+//! The worker's runtime: drives [`Worker`] with real faults and a real line to the node.
+//!
+//! Programs do not need this module. It is what the rest of this crate and `liblockclock.so` are made of.
+//!
+//! Three things can enter the runtime: the program's calls, its faults, and a service thread that answers
+//! the node while the program computes. They take turns at one lock, and none holds it while asleep.
+//! Whoever holds it is on a private stack and touches no absent page, and the program's signals wait.
+
+mod driver;
+mod exit;
+mod fault;
+mod inside;
+mod join;
+mod memory;
+mod service;
+pub(crate) mod signals;
+mod space;
+
+pub use exit::{at_exit, leave};
+pub use inside::{inside, privately};
+pub use join::{joined, welcome};
+pub use lockclock_sys::futex::Deadline;
+pub use space::{is_shared, overlaps_shared};
+
+use driver::{Driver, Progress, Turn};
+use join::runtime;
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::call::{Answer, Call, Outcome, Question};
+use lockclock_protocol::worker::Worker;
+use lockclock_sys::stack;
+use std::cell::Cell;
+use std::fmt::Arguments;
+use std::hint::black_box;
+use std::io::Write;
+use std::ops::Range;
+
+/// The exit status of a worker that the runtime ends.
+const FATAL_STATUS: i32 = 70;
+
+thread_local! {
+    /// Whether this thread has the driver, and so could not serve a fault of its own.
+    static DRIVING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Makes a call, and sleeps until it is done. Keeps `errno`.
+pub fn call(call: Call) -> Outcome {
+    call_until(call, None)
+}
+
+/// Like [`call`], for a [`Call::Lock`] or a [`Call::Wait`] that is to give up at `deadline`.
+pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
+    on_private_stack(move || {
+        let size = match call {
+            Call::Ask(Question::Region { bytes, .. } | Question::Reserve { bytes }) => bytes,
+            _ => 0,
+        };
+        let outcome = see_through(Turn::Waiting(call, deadline));
+        if let Ok(Answer::Address(start)) = outcome {
+            fault::note_dealt(Address(start.0 + size));
+        }
+        outcome
+    })
+}
+
+fn see_through(mut turn: Turn) -> Outcome {
+    loop {
+        match with_driver(|driver| driver.advance(&mut turn)) {
+            Progress::Done(outcome) => return outcome,
+            Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
+        }
+    }
+}
+
+/// Looks at the page logic. `look` runs [`inside`], so it must own what it uses: make it a `move` closure.
+pub fn inspect<T>(look: impl FnOnce(&Worker) -> T) -> T {
+    on_private_stack(move || with_driver(move |driver| look(driver.worker())))
+}
+
+/// Adds whole pages to the shared address space, in place of what is mapped there. They start absent.
+///
+/// # Safety
+/// What the range held is lost, and the caller must not be running on it.
+pub unsafe fn share(range: Range<usize>) {
+    assert!(range.start.is_multiple_of(PAGE_SIZE) && range.end.is_multiple_of(PAGE_SIZE));
+    on_private_stack(move || {
+        // SAFETY: the caller's promise.
+        if let Err(error) = with_driver(|driver| unsafe { driver.memory().share(&range) }) {
+            fatal(format_args!("cannot share the memory at {range:#x?}: {error}"));
+        }
+    });
+}
+
+/// Runs `work` on a stack that is not shared: the caller's own, if that will do.
+pub fn on_private_stack<T>(work: impl FnOnce() -> T) -> T {
+    if !is_shared(stack::pointer()) {
+        return work();
+    }
+    // SAFETY: only the one user thread can have a shared stack, and it is on that stack, not on ours.
+    // Panics abort wherever stacks are shared.
+    // The two black boxes keep the compiler from using the closure and its result where they lie.
+    unsafe { runtime().stack.run(|| black_box(black_box(work)())) }
+}
+
+/// Ends this worker with one line on standard error. What it has not saved is discarded.
+pub fn fatal(reason: Arguments) -> ! {
+    warn(reason);
+    exit::at_once(FATAL_STATUS)
+}
+
+/// Writes one line on standard error, without the locks and buffers of libc.
+pub fn warn(message: Arguments) {
+    let mut line = privately(|| Vec::with_capacity(PAGE_SIZE));
+    let _ = writeln!(line, "lockclock: {message}");
+    let _ = rustix::io::write(std::io::stderr(), &line);
+}
+
+/// The address of something that must lie in shared memory, since that is its name in the job.
+pub(crate) fn address_of<T>(object: &T) -> Address {
+    let address = std::ptr::from_ref(object).addr();
+    assert!(is_shared(address), "a {} works only in a region", std::any::type_name::<T>());
+    Address(address as u64)
+}
+
+fn with_driver<T>(work: impl FnOnce(&mut Driver) -> T) -> T {
+    let driver = &runtime().driver;
+    privately(|| {
+        DRIVING.set(true);
+        let result = work(&mut driver.lock().expect("a panic in the runtime aborts"));
+        DRIVING.set(false);
+        result
+    })
+}

@@ -1,0 +1,185 @@
+//! The program's signals, beside the runtime's.
+//!
+//! The kernel always sends `SIGSEGV` and `SIGBUS` to the runtime, which passes on the real ones; they are
+//! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
+//! and never while the thread is inside the runtime. The program sees the dispositions that it set.
+
+use super::{fault, inside, privately};
+use crate::next;
+use libc::{SIG_DFL, SIG_IGN, SIGBUS, SIGSEGV, c_int, c_void, sigaction, siginfo_t, sigset_t, stack_t};
+use lockclock_sys::stack::Stack;
+use std::cell::Cell;
+use std::io;
+use std::mem::{transmute, zeroed};
+use std::ptr::{null, null_mut};
+use std::sync::Mutex;
+
+type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
+
+/// One more than the highest signal.
+const SIGNALS: usize = 65;
+pub(crate) const FAULTS: [c_int; 2] = [SIGSEGV, SIGBUS];
+
+// SAFETY: all zeroes is the default disposition.
+const DEFAULT: sigaction = unsafe { zeroed() };
+/// What the program asked for.
+static ACTIONS: Mutex<[sigaction; SIGNALS]> = Mutex::new([DEFAULT; SIGNALS]);
+
+thread_local! {
+    /// A bit for each signal that came while inside the runtime, and is blocked until it is left.
+    static DEFERRED: Cell<u64> = const { Cell::new(0) };
+    /// The alternate stack that the program believes this thread has, if it really has the runtime's.
+    pub(crate) static PROGRAMS_STACK: Cell<Option<stack_t>> = const { Cell::new(None) };
+}
+
+/// Puts the runtime in front of the handlers that the process has so far.
+pub(super) fn take_over() -> io::Result<()> {
+    let ours = stack_t { ss_sp: Stack::new()?.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
+    let mut programs = ours;
+    // SAFETY: the stack is mapped for good.
+    if unsafe { next!(fn sigaltstack(*const stack_t, *mut stack_t) -> c_int)(&ours, &mut programs) } != 0 {
+        return Err(io::Error::last_os_error());
+    }
+    PROGRAMS_STACK.set(Some(programs));
+    for signal in 1..SIGNALS as c_int {
+        if let Some(action) = kernel_action(signal, None) {
+            replace_action(signal, Some(action));
+        }
+    }
+    change_mask(libc::SIG_UNBLOCK, FAULTS);
+    Ok(())
+}
+
+/// `sigaction` for the program: gives the old disposition, or `None` if the signal cannot have this one.
+pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
+    super::on_private_stack(move || {
+        privately(|| {
+            let mut actions = ACTIONS.lock().expect("never poisoned");
+            let action = actions.get_mut(signal as usize)?;
+            kernel_action(signal, new.map(|new| stand_in(signal, new)).as_ref())?;
+            Some(std::mem::replace(action, new.unwrap_or(*action)))
+        })
+    })
+}
+
+/// What the kernel is told when the program asks for `action`.
+fn stand_in(signal: c_int, action: sigaction) -> sigaction {
+    let flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+    if FAULTS.contains(&signal) {
+        sigaction {
+            sa_sigaction: fault::handle as Handler as usize,
+            sa_flags: flags | libc::SA_NODEFER,
+            ..DEFAULT
+        }
+    } else if has_handler(&action) {
+        let sa_flags = action.sa_flags & !libc::SA_RESETHAND | flags;
+        sigaction { sa_sigaction: relay as Handler as usize, sa_flags, ..action }
+    } else {
+        action
+    }
+}
+
+fn kernel_action(signal: c_int, new: Option<&sigaction>) -> Option<sigaction> {
+    let mut old = DEFAULT;
+    let real = next!(fn sigaction(c_int, *const sigaction, *mut sigaction) -> c_int);
+    // SAFETY: both point to whole values, and every handler that we install is sound.
+    (unsafe { real(signal, new.map_or(null(), std::ptr::from_ref), &mut old) } == 0).then_some(old)
+}
+
+fn has_handler(action: &sigaction) -> bool {
+    ![SIG_DFL, SIG_IGN].contains(&action.sa_sigaction)
+}
+
+fn action_of(signal: c_int) -> sigaction {
+    privately(|| ACTIONS.lock().expect("never poisoned")[signal as usize])
+}
+
+/// Whether the program has a handler for `signal`.
+pub(super) fn is_handled(signal: c_int) -> bool {
+    has_handler(&action_of(signal))
+}
+
+extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    if inside() {
+        return defer(signal, info, context);
+    }
+    // The handler's mask, or that of a `sigsuspend`, may have blocked them.
+    change_mask(libc::SIG_UNBLOCK, FAULTS);
+    run_handler(signal, info, context);
+}
+
+/// Makes the signal pending again, and has it stay blocked when the relay returns.
+fn defer(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    change_mask(libc::SIG_BLOCK, [signal]);
+    DEFERRED.set(DEFERRED.get() | 1 << (signal - 1));
+    // SAFETY: both pointers are the kernel's, for this delivery.
+    unsafe {
+        libc::sigaddset(&mut (*context.cast::<libc::ucontext_t>()).uc_sigmask, signal);
+        libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), libc::gettid(), signal, info);
+    }
+}
+
+pub(super) fn deliver_deferred() {
+    let deferred = DEFERRED.get();
+    if deferred != 0 {
+        DEFERRED.set(0);
+        change_mask(
+            libc::SIG_UNBLOCK,
+            (1..SIGNALS as c_int).filter(|signal| deferred >> (signal - 1) & 1 == 1),
+        );
+    }
+}
+
+/// Calls the program's handler. False if it has none.
+fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> bool {
+    let action = action_of(signal);
+    if !has_handler(&action) {
+        return false;
+    }
+    if action.sa_flags & libc::SA_RESETHAND != 0 {
+        replace_action(signal, Some(DEFAULT));
+    }
+    // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
+    // it does when the kernel calls it.
+    unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) };
+    true
+}
+
+/// Does with a `SIGSEGV` or `SIGBUS` what would have been done without the runtime.
+pub(super) fn pass_on_fault(signal: c_int, info: &mut siginfo_t, context: *mut c_void) {
+    let was_sent = info.si_code <= 0;
+    if !inside()
+        && (run_handler(signal, info, context) || was_sent && action_of(signal).sa_sigaction == SIG_IGN)
+    {
+        return;
+    }
+    // The instruction faults again on our return, and this time the kernel ends the process there.
+    kernel_action(signal, Some(&DEFAULT));
+    if was_sent {
+        // SAFETY: it takes no pointer.
+        unsafe { libc::raise(signal) };
+    }
+}
+
+/// Runs `work` with every signal blocked, as a thread that it starts will have them.
+pub(super) fn with_all_blocked<T>(work: impl FnOnce() -> T) -> T {
+    let before = change_mask(libc::SIG_BLOCK, 1..SIGNALS as c_int);
+    let result = work();
+    // SAFETY: `before` is a whole set.
+    unsafe { real_sigmask()(libc::SIG_SETMASK, &before, null_mut()) };
+    result
+}
+
+fn change_mask(how: c_int, signals: impl IntoIterator<Item = c_int>) -> sigset_t {
+    let (mut set, mut before) = (DEFAULT.sa_mask, DEFAULT.sa_mask);
+    // SAFETY: both are whole sets.
+    unsafe {
+        signals.into_iter().for_each(|signal| _ = libc::sigaddset(&mut set, signal));
+        real_sigmask()(how, &set, &mut before);
+    }
+    before
+}
+
+pub(crate) fn real_sigmask() -> unsafe extern "C" fn(c_int, *const sigset_t, *mut sigset_t) -> c_int {
+    next!(fn pthread_sigmask(c_int, *const sigset_t, *mut sigset_t) -> c_int)
+}

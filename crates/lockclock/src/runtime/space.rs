@@ -1,0 +1,37 @@
+//! Which addresses are shared. Every interposed function asks, so the answer takes no lock.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Acquire, Ordering::Release};
+
+/// The most separate ranges: the job's space, a program's globals and its stack need only a few.
+const MAX_RANGES: usize = 32;
+
+static RANGES: [[AtomicUsize; 2]; MAX_RANGES] = [const { [const { AtomicUsize::new(0) }; 2] }; MAX_RANGES];
+static COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether `address` is in the shared address space. Nothing is, until the process has joined a job.
+pub fn is_shared(address: usize) -> bool {
+    overlaps_shared(address, 1)
+}
+
+/// Whether any of the `length` bytes from `start` on [`is_shared`].
+pub fn overlaps_shared(start: usize, length: usize) -> bool {
+    let end = start.saturating_add(length);
+    RANGES[..COUNT.load(Acquire)]
+        .iter()
+        .any(|[low, high]| start.max(low.load(Acquire)) < end.min(high.load(Acquire)))
+}
+
+/// Called by one thread at a time.
+pub(super) fn add(range: &Range<usize>) {
+    let count = COUNT.load(Acquire);
+    let [low, high] = RANGES.get(count).expect("too many separate shared ranges");
+    low.store(range.start, Release);
+    high.store(range.end, Release);
+    COUNT.store(count + 1, Release);
+}
+
+/// For a forked child, which is no part of the job.
+pub(super) fn clear() {
+    COUNT.store(0, Release);
+}

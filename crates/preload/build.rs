@@ -1,0 +1,7 @@
+//! Gives the library a name of its own, so that a program linked with it by path finds it on any machine.
+
+fn main() {
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,liblockclock.so");
+    // Resolve every symbol at load: a fault handler is no place for the dynamic linker.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-z,now");
+}

@@ -1,0 +1,111 @@
+//! The library's own heap. libc's may be locked when a fault comes, and in a threaded program it is shared.
+
+use dlmalloc::Dlmalloc;
+use lockclock::runtime::{on_private_stack, privately};
+use lockclock_memory::PAGE_SIZE;
+use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap_anonymous, mremap, munmap};
+use std::alloc::{GlobalAlloc, Layout};
+use std::ptr::null_mut;
+use std::sync::Mutex;
+
+/// A block this large is a mapping of its own, so that one big transfer does not stay resident.
+const LARGE_BYTES: usize = 4 << 20;
+
+#[global_allocator]
+static HEAP: Heap = Heap(Mutex::new(Dlmalloc::new_with_allocator(Kernel)));
+
+struct Heap(Mutex<Dlmalloc<Kernel>>);
+
+impl Heap {
+    /// Neither a fault nor a signal handler can come while the lock is held.
+    fn with<T>(&self, work: impl FnOnce(&mut Dlmalloc<Kernel>) -> T) -> T {
+        on_private_stack(move || privately(|| work(&mut self.0.lock().expect("never poisoned"))))
+    }
+}
+
+fn is_large(size: usize, alignment: usize) -> bool {
+    size >= LARGE_BYTES && alignment <= PAGE_SIZE
+}
+
+// SAFETY: blocks come from `dlmalloc` or from the kernel, and their layout says from which.
+unsafe impl GlobalAlloc for Heap {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        if is_large(layout.size(), layout.align()) {
+            return map(layout.size());
+        }
+        // SAFETY: the caller's promise.
+        self.with(move |heap| unsafe { heap.malloc(layout.size(), layout.align()) })
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: the caller's promise.
+        unsafe {
+            if is_large(layout.size(), layout.align()) {
+                return munmap(block.cast(), layout.size()).expect("it was mapped");
+            }
+            self.with(move |heap| heap.free(block, layout.size(), layout.align()));
+        }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        let (old, alignment) = (layout.size(), layout.align());
+        // SAFETY: the caller's promise.
+        unsafe {
+            match (is_large(old, alignment), is_large(size, alignment)) {
+                (false, false) => self.with(move |heap| heap.realloc(block, old, alignment, size)),
+                (true, true) => {
+                    mremap(block.cast(), old, size, MremapFlags::MAYMOVE).map_or(null_mut(), |at| at.cast())
+                }
+                _ => {
+                    let moved = self.alloc(Layout::from_size_align_unchecked(size, alignment));
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, old.min(size));
+                        self.dealloc(block, layout);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+fn map(size: usize) -> *mut u8 {
+    // SAFETY: the kernel picks a free address.
+    unsafe { mmap_anonymous(null_mut(), size, ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE) }
+        .map_or(null_mut(), |start| start.cast())
+}
+
+/// Memory straight from the kernel, since `mmap` may be one of our stand-ins.
+struct Kernel;
+
+// SAFETY: it gives fresh zeroed mappings, and unmaps only what it is told to.
+unsafe impl dlmalloc::Allocator for Kernel {
+    fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
+        (map(size), size, 0)
+    }
+
+    fn remap(&self, _: *mut u8, _: usize, _: usize, _: bool) -> *mut u8 {
+        null_mut()
+    }
+
+    fn free_part(&self, start: *mut u8, old: usize, new: usize) -> bool {
+        self.free(start.wrapping_add(new), old - new)
+    }
+
+    fn free(&self, start: *mut u8, size: usize) -> bool {
+        // SAFETY: `dlmalloc` gives back only what it had from us and no longer uses.
+        unsafe { munmap(start.cast(), size) }.is_ok()
+    }
+
+    fn can_release_part(&self, _: u32) -> bool {
+        true
+    }
+
+    fn allocates_zeros(&self) -> bool {
+        true
+    }
+
+    fn page_size(&self) -> usize {
+        PAGE_SIZE
+    }
+}

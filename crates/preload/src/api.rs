@@ -1,0 +1,39 @@
+//! The functions of `include/lockclock.h`, which documents them.
+
+use crate::{errno, status};
+use libc::{c_char, c_int, c_void};
+use lockclock::interpose::fail;
+use std::ffi::CStr;
+
+#[unsafe(no_mangle)]
+extern "C" fn lockclock_rank() -> c_int {
+    lockclock::rank() as c_int
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn lockclock_ranks() -> c_int {
+    lockclock::ranks() as c_int
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn lockclock_alive(rank: c_int) -> c_int {
+    lockclock::alive(rank as u32).into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn lockclock_region(name: *const c_char, bytes: usize) -> *mut c_void {
+    // SAFETY: the caller owes us a C string.
+    let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }).and_then(|name| name.to_str().ok());
+    match name.ok_or(libc::EINVAL).and_then(|name| lockclock::region(name, bytes).map_err(errno)) {
+        Ok(start) => start.as_ptr().cast(),
+        Err(error) => {
+            fail(error);
+            std::ptr::null_mut()
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn lockclock_barrier() -> c_int {
+    status(lockclock::barrier())
+}

@@ -1,0 +1,173 @@
+//! `pthread_mutex_t` in shared memory.
+//!
+//! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
+//! when it matters: when its holder locks it again.
+
+use crate::{deadline, settle, shared_or_libc, status};
+use libc::{c_int, clockid_t, pthread_mutex_t, pthread_mutexattr_t, timespec};
+use lockclock::next;
+use lockclock::runtime::{self, Deadline};
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+/// Where glibc keeps a mutex's type, and so where its static initialisers put it.
+const KIND_OFFSET: usize = 16;
+/// The bits there that give the type.
+const TYPE_MASK: c_int = 3;
+/// The bit that glibc sets there when `PTHREAD_MUTEX_NORMAL` was asked for, and is not just the default.
+const EXPLICITLY_NORMAL: c_int = 512;
+
+/// How many more times than once this worker holds each recursive mutex.
+static DEPTHS: Mutex<BTreeMap<LockId, u32>> = Mutex::new(BTreeMap::new());
+
+/// How long a caller will wait.
+#[derive(Clone, Copy)]
+pub(crate) enum Patience {
+    Endless,
+    None,
+    Until(Deadline),
+    /// It gave a bad time, which is an error only if it would have to wait.
+    Invalid,
+}
+
+impl Patience {
+    /// # Safety
+    /// `moment` must be good for reads.
+    pub(crate) unsafe fn until(clock: clockid_t, moment: *const timespec) -> Self {
+        // SAFETY: the caller's promise.
+        deadline(clock, unsafe { *moment }).map_or(Self::Invalid, Self::Until)
+    }
+}
+
+/// Takes a lock that this worker does not hold. A free one is taken whatever the time.
+pub(crate) fn acquire(lock: LockId, patience: Patience) -> c_int {
+    let try_or = |error| runtime::call(Call::TryLock(lock)).map_or(error, |_| 0);
+    match patience {
+        Patience::Endless => status(runtime::call(Call::Lock(lock))),
+        Patience::None => try_or(libc::EBUSY),
+        Patience::Invalid => try_or(libc::EINVAL),
+        Patience::Until(deadline) if deadline.has_passed() => try_or(libc::ETIMEDOUT),
+        Patience::Until(deadline) => status(runtime::call_until(Call::Lock(lock), Some(deadline))),
+    }
+}
+
+fn lock(lock: LockId, patience: Patience) -> c_int {
+    if holds(lock) { lock_again(lock, patience) } else { acquire(lock, patience) }
+}
+
+fn holds(lock: LockId) -> bool {
+    runtime::inspect(move |worker| worker.holds(lock))
+}
+
+#[cold]
+fn lock_again(lock: LockId, patience: Patience) -> c_int {
+    // SAFETY: the lock's name is the address of the caller's mutex.
+    let kind = unsafe { kind_of(lock.0.0 as *mut pthread_mutex_t).read() };
+    match (kind & TYPE_MASK, patience) {
+        (libc::PTHREAD_MUTEX_RECURSIVE, _) => with_depths(move |depths| {
+            let depth = depths.entry(lock).or_default();
+            depth.checked_add(1).map_or(libc::EAGAIN, |deeper| {
+                *depth = deeper;
+                0
+            })
+        }),
+        (_, Patience::None) => libc::EBUSY,
+        (libc::PTHREAD_MUTEX_ERRORCHECK, _) => libc::EDEADLK,
+        (_, Patience::Invalid) => libc::EINVAL,
+        (_, Patience::Until(deadline)) => {
+            deadline.sleep();
+            libc::ETIMEDOUT
+        }
+        (_, Patience::Endless) => {
+            runtime::warn(format_args!(
+                "a worker locked the mutex at {:#x}, which it holds already",
+                lock.0.0
+            ));
+            // POSIX wants a deadlock of a normal mutex, and leaves a default one to us.
+            if kind & EXPLICITLY_NORMAL != 0 {
+                Deadline::Monotonic(std::time::Duration::MAX).sleep();
+            }
+            libc::EDEADLK
+        }
+    }
+}
+
+fn unlock(lock: LockId) -> c_int {
+    let still_held = with_depths(move |depths| match depths.remove(&lock) {
+        None => false,
+        Some(1) => true,
+        Some(depth) => depths.insert(lock, depth - 1).is_none(),
+    });
+    if still_held { 0 } else { status(runtime::call(Call::Unlock(lock))) }
+}
+
+fn with_depths<T>(work: impl FnOnce(&mut BTreeMap<LockId, u32>) -> T) -> T {
+    runtime::privately(move || work(&mut DEPTHS.lock().expect("never poisoned")))
+}
+
+fn kind_of(mutex: *mut pthread_mutex_t) -> *mut c_int {
+    mutex.wrapping_byte_add(KIND_OFFSET).cast()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_mutex_init(
+    mutex: *mut pthread_mutex_t,
+    attributes: *const pthread_mutexattr_t,
+) -> c_int {
+    shared_or_libc!(mutex, pthread_mutex_init(mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t));
+    let mut model = libc::PTHREAD_MUTEX_INITIALIZER;
+    let real = next!(fn pthread_mutex_init(*mut pthread_mutex_t, *const pthread_mutexattr_t) -> c_int);
+    // SAFETY: the caller's pointers are good, and so is the model's.
+    unsafe {
+        let error = real(&mut model, attributes);
+        if error == 0 {
+            settle(kind_of(mutex), kind_of(&mut model).read());
+        }
+        error
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_mutex_destroy(mutex: *mut pthread_mutex_t) -> c_int {
+    let address = shared_or_libc!(mutex, pthread_mutex_destroy(mutex: *mut pthread_mutex_t));
+    if holds(LockId(address)) { libc::EBUSY } else { 0 }
+}
+
+#[unsafe(no_mangle)]
+pub(crate) unsafe extern "C" fn pthread_mutex_lock(mutex: *mut pthread_mutex_t) -> c_int {
+    lock(LockId(shared_or_libc!(mutex, pthread_mutex_lock(mutex: *mut pthread_mutex_t))), Patience::Endless)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_mutex_trylock(mutex: *mut pthread_mutex_t) -> c_int {
+    lock(LockId(shared_or_libc!(mutex, pthread_mutex_trylock(mutex: *mut pthread_mutex_t))), Patience::None)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_mutex_timedlock(mutex: *mut pthread_mutex_t, moment: *const timespec) -> c_int {
+    let address =
+        shared_or_libc!(mutex, pthread_mutex_timedlock(mutex: *mut pthread_mutex_t, moment: *const timespec));
+    // SAFETY: the caller's pointer is good.
+    lock(LockId(address), unsafe { Patience::until(libc::CLOCK_REALTIME, moment) })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_mutex_clocklock(
+    mutex: *mut pthread_mutex_t,
+    clock: clockid_t,
+    moment: *const timespec,
+) -> c_int {
+    let address = shared_or_libc!(
+        mutex,
+        pthread_mutex_clocklock(mutex: *mut pthread_mutex_t, clock: clockid_t, moment: *const timespec)
+    );
+    // SAFETY: the caller's pointer is good.
+    lock(LockId(address), unsafe { Patience::until(clock, moment) })
+}
+
+#[unsafe(no_mangle)]
+pub(crate) unsafe extern "C" fn pthread_mutex_unlock(mutex: *mut pthread_mutex_t) -> c_int {
+    unlock(LockId(shared_or_libc!(mutex, pthread_mutex_unlock(mutex: *mut pthread_mutex_t))))
+}

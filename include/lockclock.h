@@ -1,0 +1,37 @@
+/* lockclock: shared memory across a cluster, through plain loads and stores.
+ *
+ * Link with -llockclock, and start with `lockclock run --ranks N -- PROGRAM`. The N ranks share named
+ * regions. The mutexes, condition variables and barriers in a region are the ordinary pthread_ ones, and
+ * all zeroes is a valid mutex or condition variable. docs/MEMORY_MODEL.md says who sees a write, and when.
+ */
+#ifndef LOCKCLOCK_H
+#define LOCKCLOCK_H
+
+#include <stddef.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* This process's rank: 0 .. ranks - 1. */
+int lockclock_rank(void);
+
+/* How many ranks the job started with. */
+int lockclock_ranks(void);
+
+/* 0 once that rank is known dead, so that nothing more of it can be saved, or if there is no such rank. */
+int lockclock_alive(int rank);
+
+/* The region of that name: zeroed at first, aligned to a page, and at the same address in every rank.
+ * On failure, NULL and errno: ENOMEM if it does not fit in --memory; EINVAL if name is NULL or not UTF-8,
+ * or if bytes is 0 or not what the region was made with. */
+void *lockclock_region(const char *name, size_t bytes);
+
+/* Waits for all living ranks. Returns 0, or EOWNERDEAD for all if a rank died since the last one. */
+int lockclock_barrier(void);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif
