@@ -1,5 +1,6 @@
 //! The `lockclock` command.
 
+mod bench;
 mod launch;
 mod options;
 mod units;
@@ -30,6 +31,19 @@ enum Command {
         #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
         program: Vec<OsString>,
     },
+    /// Measure a workload on a cluster, checking every answer
+    Bench {
+        #[command(flatten)]
+        bench: bench::BenchOptions,
+        #[command(flatten, next_help_heading = "Job options")]
+        options: RunOptions,
+    },
+    #[command(name = bench::RANK_COMMAND, hide = true)]
+    BenchRank {
+        settings: String,
+        #[arg(long)]
+        json: bool,
+    },
 }
 
 impl Command {
@@ -37,6 +51,8 @@ impl Command {
     fn execute(self) -> anyhow::Result<u8> {
         match self {
             Self::Run { options, program } => launch::run(&options, &program),
+            Self::Bench { bench, options } => bench::launch(&bench, options),
+            Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
         }
     }
 }

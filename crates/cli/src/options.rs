@@ -10,7 +10,7 @@ use std::time::Duration;
 /// The most nodes in a job.
 const MAX_SLOTS: usize = 4096;
 /// The most ranks in a job: as many as a stamp can tell apart.
-const MAX_RANKS: i64 = 1 << 14;
+pub const MAX_RANKS: i64 = 1 << 14;
 /// The most shared address space that fits between its base and the libraries.
 const MAX_MEMORY: u64 = 32 << 40;
 /// Below this, the scheduler's own delays would look like failures.

@@ -1,1 +1,3 @@
 //! Programs that put lockclock to work and check what it answers. They use its public API only.
+
+pub mod bench;

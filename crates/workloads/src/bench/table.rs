@@ -1,0 +1,62 @@
+//! Locks that each guard the records behind them, and the `records` workload, which uses the first.
+
+use super::Settings;
+use super::gather::Roll;
+use super::record::{Record, Version, Wrong};
+use super::sections::{Count, Guarded};
+use super::traffic::Choice;
+use lockclock::RawMutex;
+use std::cell::Cell;
+use zerocopy::FromBytes;
+
+/// Records in the 3.2 MB that a lock guards when the data is spread out.
+pub const WIDE: usize = 10_000;
+
+#[derive(FromBytes)]
+#[repr(C)]
+pub struct Row<const RECORDS: usize> {
+    pub lock: RawMutex,
+    pub records: [Cell<Record>; RECORDS],
+}
+
+pub fn rows<const RECORDS: usize>(settings: &Settings) -> Result<&'static [Row<RECORDS>], lockclock::Error> {
+    lockclock::shared_slice("bench rows", settings.locks as usize)
+}
+
+/// Writes a record, and gives the number of bytes that changed.
+pub fn replace(cell: &Cell<Record>, place: u64, version: Version) -> u64 {
+    let record = Record::new(place, version);
+    cell.replace(record).distance(&record)
+}
+
+pub struct Table<const RECORDS: usize> {
+    rows: &'static [Row<RECORDS>],
+    /// The count that this worker last saved under each lock.
+    saved: Vec<u64>,
+}
+
+impl<const RECORDS: usize> Table<RECORDS> {
+    pub fn open(settings: &Settings) -> Result<Self, lockclock::Error> {
+        Ok(Self { rows: rows(settings)?, saved: vec![0; settings.locks as usize] })
+    }
+
+    fn check(&self, lock: usize) -> Result<Version, Wrong> {
+        self.rows[lock].records[0].get().check(lock as u64, self.saved[lock])
+    }
+}
+
+impl<const RECORDS: usize> Guarded for Table<RECORDS> {
+    fn mutex(&self, choice: Choice) -> &'static RawMutex {
+        &self.rows[choice.lock].lock
+    }
+
+    fn rewrite(&mut self, choice: Choice) -> Result<u64, Wrong> {
+        let version = self.check(choice.lock)?.next(choice.section);
+        self.saved[choice.lock] = version.count;
+        Ok(replace(&self.rows[choice.lock].records[0], choice.lock as u64, version))
+    }
+
+    fn audit(&self, roll: &Roll) -> Result<Count, Wrong> {
+        roll.my_share(self.rows.len()).map(|lock| Ok(self.check(lock)?.count)).sum()
+    }
+}
