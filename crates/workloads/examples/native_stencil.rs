@@ -52,7 +52,7 @@ fn work(ring: &Ring, index: usize, time: Duration) -> Vec<Duration> {
 
 fn main() {
     let numbers: Result<Vec<usize>, _> = std::env::args().skip(1).map(|text| text.parse()).collect();
-    let Ok(&[threads @ 1.., mebibytes, seconds]) = numbers.as_deref() else {
+    let Ok(&[threads @ (1..), mebibytes, seconds]) = numbers.as_deref() else {
         eprintln!("usage: native_stencil THREADS MEBIBYTES_EACH SECONDS");
         std::process::exit(2);
     };
