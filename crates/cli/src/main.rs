@@ -1,6 +1,7 @@
 //! The `lockclock` command.
 
 mod bench;
+mod chaos;
 mod launch;
 mod options;
 mod units;
@@ -44,6 +45,8 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Kill, pause and cut off machines under a workload, and check the five promises
+    Chaos(chaos::ChaosCommand),
 }
 
 impl Command {
@@ -53,6 +56,7 @@ impl Command {
             Self::Run { options, program } => launch::run(&options, &program),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
+            Self::Chaos(command) => command.execute(),
         }
     }
 }

@@ -1,0 +1,193 @@
+//! One job on posed machines, each started as a real one would be, with `--hosts` and `--host-index`.
+
+use super::network::Network;
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use serde::Deserialize;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ExitStatus, Stdio};
+use std::rc::Rc;
+
+/// Below the ports that the kernel deals out. Every machine has an address of its own, so they can share it.
+const PORT: &str = "7677";
+
+/// What `lockclock status --json` says, as far as it matters here.
+#[derive(Debug, Deserialize)]
+struct Status {
+    under_replicated: usize,
+    nodes: Vec<Node>,
+}
+
+#[derive(Debug, Deserialize)]
+struct Node {
+    machine: usize,
+    state: String,
+    pid: Option<u32>,
+    workers: Vec<u32>,
+}
+
+/// A running job whose machines can be killed, paused and started again. All are killed when it is dropped.
+pub struct Cluster {
+    network: Rc<Network>,
+    lockclock: PathBuf,
+    folder: PathBuf,
+    name: String,
+    arguments: Vec<OsString>,
+    launchers: Vec<Child>,
+}
+
+impl Cluster {
+    /// Starts `lockclock run` with `arguments` on every machine. Its key and its logs go in `folder`.
+    pub fn start(
+        network: Rc<Network>,
+        lockclock: &Path,
+        folder: &Path,
+        arguments: Vec<OsString>,
+    ) -> io::Result<Self> {
+        let name = format!("chaos-{:016x}", fastrand::u64(..));
+        fs::write(folder.join("key"), format!("{:032x}", fastrand::u128(..)))?;
+        let (lockclock, folder) = (lockclock.to_owned(), folder.to_owned());
+        let mut cluster = Self { network, lockclock, folder, name, arguments, launchers: Vec::new() };
+        for machine in 0..cluster.network.addresses().len() {
+            let launcher = cluster.launch(machine)?;
+            cluster.launchers.push(launcher);
+        }
+        Ok(cluster)
+    }
+
+    fn launch(&self, machine: usize) -> io::Result<Child> {
+        let hosts: Vec<_> = self.network.addresses().iter().map(ToString::to_string).collect();
+        let log = File::options().create(true).append(true).open(self.log_path(machine))?;
+        let mut command = self.network.command(machine, self.lockclock.as_os_str());
+        command.args(["run", "--hosts", &hosts.join(","), "--host-index", &machine.to_string()]);
+        command.args(["--port", PORT, "--name", &self.name, "--key-file"]).arg(self.folder.join("key"));
+        command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // SAFETY: needed so that no machine outlives us. One system call is sound between fork and exec.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        command.spawn()
+    }
+
+    /// The network that the machines are on.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    fn log_path(&self, machine: usize) -> PathBuf {
+        self.folder.join(format!("machine-{machine}.log"))
+    }
+
+    /// All that a machine has printed, in all its lives.
+    pub fn log(&self, machine: usize) -> String {
+        fs::read_to_string(self.log_path(machine)).unwrap_or_default()
+    }
+
+    /// How a machine's command ended, if it has.
+    pub fn exit_status(&mut self, machine: usize) -> Option<ExitStatus> {
+        self.launchers[machine].try_wait().expect("it is our child")
+    }
+
+    /// The machines whose command has not ended.
+    pub fn running(&mut self) -> Vec<usize> {
+        (0..self.launchers.len()).filter(|&machine| self.exit_status(machine).is_none()).collect()
+    }
+
+    /// Sends a signal to every process of a machine.
+    fn signal_all(&mut self, machine: usize, which: Signal) {
+        if self.exit_status(machine).is_none() {
+            family(self.launchers[machine].id()).into_iter().for_each(|pid| signal(pid, which));
+        }
+    }
+
+    /// Freezes a machine.
+    pub fn pause(&mut self, machine: usize) {
+        self.signal_all(machine, Signal::STOP);
+    }
+
+    /// Wakes it.
+    pub fn resume(&mut self, machine: usize) {
+        self.signal_all(machine, Signal::CONT);
+    }
+
+    /// Kills a machine. It is frozen first, so that none of its processes can report another's death.
+    pub fn kill(&mut self, machine: usize) {
+        self.pause(machine);
+        self.signal_all(machine, Signal::KILL);
+        self.launchers[machine].wait().expect("it is our child");
+    }
+
+    /// Runs a machine's command again, killing the machine first if it still runs.
+    pub fn restart(&mut self, machine: usize) -> io::Result<()> {
+        self.kill(machine);
+        self.launchers[machine] = self.launch(machine)?;
+        Ok(())
+    }
+
+    fn status(&self, machine: usize) -> Option<Status> {
+        let mut command = self.network.command(machine, self.lockclock.as_os_str());
+        serde_json::from_slice(
+            &command.args(["status", "--json", "--name", &self.name]).output().ok()?.stdout,
+        )
+        .ok()
+    }
+
+    fn own_nodes(&self, machine: usize) -> impl Iterator<Item = Node> {
+        self.status(machine)
+            .into_iter()
+            .flat_map(|status| status.nodes)
+            .filter(move |node| node.machine == machine)
+    }
+
+    /// The process ids of a machine's nodes.
+    pub fn nodes(&self, machine: usize) -> Vec<u32> {
+        self.own_nodes(machine).filter_map(|node| node.pid).collect()
+    }
+
+    /// The process ids of a machine's workers.
+    pub fn workers(&self, machine: usize) -> Vec<u32> {
+        self.own_nodes(machine).flat_map(|node| node.workers).collect()
+    }
+
+    /// Whether all running machines say that they, and no others, are in the job, and that no copy is missing.
+    pub fn is_repaired(&mut self) -> bool {
+        let running = self.running();
+        let agrees = |status: Status| {
+            let is_right =
+                |node: &Node| node.state == if running.contains(&node.machine) { "up" } else { "down" };
+            status.under_replicated == 0 && status.nodes.iter().all(is_right)
+        };
+        !running.is_empty() && running.iter().all(|&machine| self.status(machine).is_some_and(agrees))
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        (0..self.launchers.len()).for_each(|machine| self.kill(machine));
+    }
+}
+
+/// Signals one process, which may be gone already.
+pub fn signal(pid: u32, signal: Signal) {
+    if let Some(pid) = Pid::from_raw(pid as i32) {
+        let _ = kill_process(pid, signal);
+    }
+}
+
+/// A process and all its descendants, parents first.
+fn family(root: u32) -> Vec<u32> {
+    let parent_of = |pid: u32| -> Option<u32> {
+        let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()
+    };
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let parents: Vec<(u32, u32)> = pids.filter_map(|pid| Some((pid, parent_of(pid)?))).collect();
+    let (mut family, mut next) = (vec![root], 0);
+    while let Some(&member) = family.get(next) {
+        family.extend(parents.iter().filter(|&&(_, parent)| parent == member).map(|&(pid, _)| pid));
+        next += 1;
+    }
+    family
+}

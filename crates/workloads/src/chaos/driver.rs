@@ -1,0 +1,283 @@
+//! The fault driver: runs the workload, strikes it with one fault after another, and has the records checked.
+//!
+//! The promises cover one machine's failure at a time, so each fault waits until the job has repaired the last and
+//! passed barriers again. A machine that rejoins brings no ranks, so a job wears out, and a new one follows it.
+
+use super::check::{self, Promise, Records, Verdict, Violation};
+use super::cluster::Cluster;
+use super::fault::{Fault, Kind};
+use super::network::{MOST_MACHINES, Network, Starter};
+use super::record::{self, RecordError};
+use super::workload::{CONSUMERS, stop_file};
+use clap::{ValueEnum, value_parser};
+use fastrand::Rng;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::rc::Rc;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+/// How long a healed job may take to repair itself and go on, or to finish, before that counts as a hang.
+const HANG: Duration = Duration::from_secs(60);
+const POLL: Duration = Duration::from_millis(50);
+/// Keeps one job's records small enough to check in memory.
+const MOST_FAULTS_PER_JOB: u32 = 20;
+/// Fewer machines could not outvote the one that is struck.
+const FEWEST_MACHINES: usize = 3;
+
+/// The options of a fault test.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Chaos {
+    /// Machines to pose
+    #[arg(long, value_name = "N", default_value_t = 5)]
+    #[arg(value_parser = value_parser!(u8).range(FEWEST_MACHINES as i64..=MOST_MACHINES as i64))]
+    machines: u8,
+    /// Workers in each job [default: 4 for each machine]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(6..))]
+    workers: Option<u32>,
+    /// How many faults to cause
+    #[arg(long, value_name = "N", default_value_t = 22)]
+    faults: u32,
+    /// Which faults, with commas; each comes once before any comes again [default: all]
+    #[arg(long, value_name = "LIST", value_enum, value_delimiter = ',')]
+    kinds: Vec<Kind>,
+    /// Decides the faults and what each worker does [default: a fresh one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// The job's failure timeout, to which pauses and cuts are scaled
+    #[arg(long, value_name = "T", default_value = "1s", value_parser = humantime::parse_duration)]
+    failure_timeout: Duration,
+    /// Leave dead machines dead
+    #[arg(long)]
+    no_rejoin: bool,
+    /// Run `PROGRAM RECORDS SEED WORKERS`, a threads program that keeps the same records, and spare main's machine
+    #[arg(long, value_name = "PROGRAM")]
+    threads: Option<PathBuf>,
+    /// Keep all records and logs in this new folder [default: only those of a job that fails]
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// More options for `lockclock run`, such as --copies 3
+    #[arg(last = true, value_name = "RUN OPTIONS")]
+    run_options: Vec<OsString>,
+}
+
+/// Why a fault test could not be carried out.
+#[derive(Debug, thiserror::Error)]
+pub enum ChaosError {
+    /// A file or a process could not be made.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The records could not be read.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    /// Cuts were asked for by name.
+    #[error("cuts need network namespaces, and those cannot be made here: {0}")]
+    CannotCut(io::Error),
+}
+
+impl Chaos {
+    /// Runs the test with the command at `lockclock`, printing what happens. True if every promise was kept.
+    pub fn run(&self, lockclock: &Path) -> Result<bool, ChaosError> {
+        let seed = self.seed.unwrap_or_else(|| fastrand::u32(..).into());
+        let fresh = || std::env::temp_dir().join(format!("lockclock-chaos-{:08x}", fastrand::u32(..)));
+        let folder = std::path::absolute(self.keep.clone().unwrap_or_else(fresh))?;
+        fs::create_dir(&folder)
+            .map_err(|error| io::Error::other(format!("{}: {error}", folder.display())))?;
+        println!("seed {seed}, records in {}", folder.display());
+        let mut driver = Driver::new(self, lockclock, Rc::new(self.network()?), seed);
+        for job in 1.. {
+            let folder = folder.join(format!("job-{job}"));
+            let verdict = driver.run_job(&folder)?;
+            if !verdict.passed() {
+                println!(
+                    "{verdict}\nFAILED with seed {seed}: the records and logs are in {}",
+                    folder.display()
+                );
+                return Ok(false);
+            }
+            println!("job {job} passed: {}", verdict.extent());
+            if self.keep.is_none() {
+                fs::remove_dir_all(folder)?;
+            }
+            if driver.faults == self.faults {
+                break;
+            }
+        }
+        if self.keep.is_none() {
+            fs::remove_dir(folder)?;
+        }
+        let Driver { faults, needless_drops, .. } = driver;
+        println!("PASSED with seed {seed}: {faults} faults, {needless_drops} machines dropped without cause");
+        Ok(true)
+    }
+
+    fn network(&self) -> Result<Network, ChaosError> {
+        let starter: Starter = Rc::new(|program| Command::new(program));
+        match Network::isolated(self.machines.into(), starter.clone()) {
+            Ok(network) => Ok(network),
+            Err(error) if self.kinds.iter().any(|kind| kind.is_cut()) => Err(ChaosError::CannotCut(error)),
+            Err(error) => {
+                println!("no machine will be cut off: {}", ChaosError::CannotCut(error));
+                Ok(Network::loopback(self.machines.into(), starter))
+            }
+        }
+    }
+
+    fn arguments(&self, lockclock: &Path, records: &Path, seed: u64) -> Vec<OsString> {
+        let timeout = format!("{}ms", self.failure_timeout.as_millis());
+        let workers = self.workers.unwrap_or(4 * u32::from(self.machines)).to_string();
+        let mut arguments: Vec<OsString> = vec!["--on-failure=continue".into(), "--failure-timeout".into()];
+        arguments.push(timeout.into());
+        arguments.extend_from_slice(&self.run_options);
+        let seed = seed.to_string();
+        match &self.threads {
+            Some(program) => {
+                arguments.extend(["--".into(), program.into(), records.into(), seed.into(), workers.into()]);
+            }
+            None => {
+                arguments.extend(["--ranks".into(), workers.into(), "--".into(), lockclock.into()]);
+                arguments.extend(["chaos", "worker", "--seed", &seed, "--records"].map(OsString::from));
+                arguments.push(records.into());
+            }
+        }
+        arguments
+    }
+}
+
+/// Why a job did not get to its end.
+enum Halt {
+    /// It hung, or ended by itself.
+    Stalled(String),
+    Error(ChaosError),
+}
+
+impl<E: Into<ChaosError>> From<E> for Halt {
+    fn from(error: E) -> Self {
+        Self::Error(error.into())
+    }
+}
+
+struct Driver<'a> {
+    options: &'a Chaos,
+    lockclock: &'a Path,
+    network: Rc<Network>,
+    rng: Rng,
+    /// The kinds still to come before they are shuffled again.
+    deck: Vec<Kind>,
+    faults: u32,
+    needless_drops: usize,
+}
+
+impl<'a> Driver<'a> {
+    fn new(options: &'a Chaos, lockclock: &'a Path, network: Rc<Network>, seed: u64) -> Self {
+        let rng = Rng::with_seed(seed);
+        Self { options, lockclock, network, rng, deck: Vec::new(), faults: 0, needless_drops: 0 }
+    }
+
+    fn run_job(&mut self, folder: &Path) -> Result<Verdict, ChaosError> {
+        fs::create_dir(folder)?;
+        let arguments = self.options.arguments(self.lockclock, folder, self.rng.u64(..));
+        let mut cluster = Cluster::start(self.network.clone(), self.lockclock, folder, arguments)?;
+        let outcome = self.torment(&mut cluster, folder);
+        drop(cluster);
+        let mut verdict = check::check_folder(folder, Records::Complete)?;
+        match outcome {
+            Ok(()) => {}
+            Err(Halt::Stalled(evidence)) => {
+                verdict.violations.push(Violation { promise: Promise::Progress, evidence })
+            }
+            Err(Halt::Error(error)) => return Err(error),
+        }
+        Ok(verdict)
+    }
+
+    fn torment(&mut self, cluster: &mut Cluster, folder: &Path) -> Result<(), Halt> {
+        self.await_recovery(cluster, folder)?;
+        for struck in 0..MOST_FAULTS_PER_JOB.min(self.options.faults - self.faults) {
+            let Some(fault) = self.choose_fault(cluster) else {
+                if struck == 0 {
+                    return Err(io::Error::other("too few workers to lose a machine; raise --workers").into());
+                }
+                break;
+            };
+            self.faults += 1;
+            println!("fault {}: {fault}", self.faults);
+            let before = cluster.running();
+            fault.inflict(cluster)?;
+            self.await_recovery(cluster, folder)?;
+            let after = cluster.running();
+            let lost: Vec<_> = before.into_iter().filter(|machine| !after.contains(machine)).collect();
+            for machine in lost.iter().filter(|&&machine| !fault.endangers(machine)) {
+                println!("machine {machine} was dropped without cause");
+                self.needless_drops += 1;
+            }
+            for machine in lost.into_iter().filter(|_| !self.options.no_rejoin) {
+                cluster.restart(machine)?;
+                self.await_recovery(cluster, folder)?;
+            }
+        }
+        fs::write(stop_file(folder), "")?;
+        await_that("the job to finish", || Ok(cluster.running().is_empty()))
+    }
+
+    /// Draws the next fault, unless the job could not afford to lose its busiest machine.
+    fn choose_fault(&mut self, cluster: &mut Cluster) -> Option<Fault> {
+        let mut machines: Vec<_> =
+            cluster.running().into_iter().map(|at| (at, cluster.workers(at).len())).collect();
+        let counts = machines.iter().map(|&(_, workers)| workers);
+        let survivors = counts.clone().sum::<usize>() - counts.max()?;
+        let is_threads = self.options.threads.is_some();
+        if machines.len() < FEWEST_MACHINES || (survivors <= CONSUMERS as usize && !is_threads) {
+            return None;
+        }
+        let kind = self.draw_kind();
+        machines.retain(|&(machine, _)| machine != 0 || !is_threads);
+        self.rng.shuffle(&mut machines);
+        // Machines that have rejoined are struck too, but a fault is harder on one that has workers.
+        if kind.strikes_a_worker() || self.rng.bool() {
+            machines.sort_by_key(|&(_, workers)| workers == 0);
+        }
+        Some(Fault::new(kind, machines[0].0, machines[1].0, self.options.failure_timeout, &mut self.rng))
+    }
+
+    fn draw_kind(&mut self) -> Kind {
+        if self.deck.is_empty() {
+            let asked = &self.options.kinds[..];
+            self.deck.extend(if asked.is_empty() { Kind::value_variants() } else { asked });
+            self.deck.retain(|kind| !kind.is_cut() || self.network.can_cut());
+            self.rng.shuffle(&mut self.deck);
+        }
+        self.deck.pop().expect("some kind is always possible")
+    }
+
+    /// Waits until the job has looked repaired for a whole timeout, since a machine that was silent for nearly that
+    /// long may still be dropped, and has done a whole round meanwhile.
+    fn await_recovery(&self, cluster: &mut Cluster, folder: &Path) -> Result<(), Halt> {
+        let mut calm_since = None;
+        await_that("the job to repair itself and go on", || {
+            if cluster.running().is_empty() {
+                return Err(Halt::Stalled("the job ended before it was told to".to_owned()));
+            }
+            if !cluster.is_repaired() {
+                calm_since = None;
+                return Ok(false);
+            }
+            let barrier = record::last_barrier(folder)?;
+            let (time, first_barrier) = *calm_since.get_or_insert((Instant::now(), barrier));
+            Ok(time.elapsed() >= self.options.failure_timeout && barrier > first_barrier + 2)
+        })
+    }
+}
+
+fn await_that(what: &str, mut holds: impl FnMut() -> Result<bool, Halt>) -> Result<(), Halt> {
+    let start = Instant::now();
+    while !holds()? {
+        if start.elapsed() > HANG {
+            return Err(Halt::Stalled(format!("waited {HANG:?} for {what}")));
+        }
+        sleep(POLL);
+    }
+    Ok(())
+}

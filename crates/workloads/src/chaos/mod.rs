@@ -1,0 +1,22 @@
+//! Fault tests on real processes, in three pieces that meet only in the records.
+//!
+//! - The [`Workload`] runs in each rank, and writes down all that it does and sees.
+//! - The driver, [`Chaos`], runs it on posed machines and kills, pauses and cuts them off.
+//! - The [`check`]er reads the records, from here or from real machines, and judges them by the five promises.
+
+mod board;
+mod cell;
+pub mod check;
+mod cluster;
+mod driver;
+mod fault;
+mod network;
+pub mod record;
+mod witness;
+mod workload;
+
+pub use cluster::Cluster;
+pub use driver::{Chaos, ChaosError};
+pub use network::{Network, Starter};
+pub use witness::WorkError;
+pub use workload::Workload;

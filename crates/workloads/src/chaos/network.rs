@@ -1,0 +1,135 @@
+//! A network of posed machines that can be cut, made without privilege.
+//!
+//! Each machine is a network namespace, wired to a router in one more; all belong to one new user namespace. A cut
+//! is a rule in the router, so packets vanish on the way and neither end is told. Each namespace is kept open by a
+//! process that ends with ours.
+
+use std::ffi::OsStr;
+use std::io::{self, Read};
+use std::net::Ipv4Addr;
+use std::process::{Child, Command, Stdio};
+use std::rc::Rc;
+
+/// Makes the command for a program. Tests use it to drop privilege.
+pub type Starter = Rc<dyn Fn(&OsStr) -> Command>;
+
+/// The most machines that can be told apart by one byte of their address.
+pub const MOST_MACHINES: usize = 250;
+
+/// Where posed machines live.
+pub struct Network {
+    starter: Starter,
+    addresses: Vec<Ipv4Addr>,
+    namespaces: Option<Namespaces>,
+}
+
+struct Namespaces {
+    router: Keeper,
+    machines: Vec<Keeper>,
+}
+
+impl Network {
+    /// Machines on loopback addresses, which cannot be cut off.
+    pub fn loopback(machines: usize, starter: Starter) -> Self {
+        let (a, b) = (fastrand::u8(1..=254), fastrand::u8(..));
+        let addresses = (1..=machines).map(|machine| Ipv4Addr::new(127, a, b, machine as u8)).collect();
+        Self { starter, addresses, namespaces: None }
+    }
+
+    /// Machines in namespaces. Fails if the kernel forbids them, or `unshare`, `nsenter` or `ip` is missing.
+    pub fn isolated(machines: usize, starter: Starter) -> io::Result<Self> {
+        let router = Keeper::start(starter("unshare".as_ref()).args(["--user", "--map-root-user", "--net"]))?;
+        router.shell(&starter, "echo 1 > /proc/sys/net/ipv4/ip_forward")?;
+        let mut keepers = Vec::new();
+        for machine in 0..machines {
+            let keeper = Keeper::start(router.enter(&starter, "unshare".as_ref()).arg("--net"))?;
+            let (link, subnet, pid) = (format!("m{machine}"), format!("10.77.{machine}"), keeper.0.id());
+            let plug = format!("ip link add {link} type veth peer name eth0 netns {pid}");
+            let up = |link: &str, host: u8| {
+                format!("ip addr add {subnet}.{host}/24 dev {link}; ip link set {link} up")
+            };
+            router.shell(&starter, &format!("{plug}; {}", up(&link, 1)))?;
+            let route = format!("ip route add default via {subnet}.1");
+            keeper.shell(&starter, &format!("ip link set lo up; {}; {route}", up("eth0", 2)))?;
+            keepers.push(keeper);
+        }
+        let addresses = (0..machines).map(|machine| Ipv4Addr::new(10, 77, machine as u8, 2)).collect();
+        Ok(Self { starter, addresses, namespaces: Some(Namespaces { router, machines: keepers }) })
+    }
+
+    /// The machines' addresses.
+    pub fn addresses(&self) -> &[Ipv4Addr] {
+        &self.addresses
+    }
+
+    /// Whether [`Self::cut`] can work.
+    pub fn can_cut(&self) -> bool {
+        self.namespaces.is_some()
+    }
+
+    /// The command that runs `program` on a machine.
+    pub fn command(&self, machine: usize, program: &OsStr) -> Command {
+        match &self.namespaces {
+            Some(namespaces) => namespaces.machines[machine].enter(&self.starter, program),
+            None => (self.starter)(program),
+        }
+    }
+
+    /// Loses all packets from the first machine of each pair to the second, until [`Self::heal`].
+    pub fn cut(&self, pairs: impl IntoIterator<Item = (usize, usize)>) -> io::Result<()> {
+        let rule = |(from, to): (usize, usize)| {
+            format!("rule add pref 100 from {} to {} blackhole\n", self.addresses[from], self.addresses[to])
+        };
+        self.in_router(&format!("ip -batch - <<END\n{}END", String::from_iter(pairs.into_iter().map(rule))))
+    }
+
+    /// Ends all cuts.
+    pub fn heal(&self) -> io::Result<()> {
+        self.in_router("ip rule flush pref 100")
+    }
+
+    fn in_router(&self, script: &str) -> io::Result<()> {
+        let namespaces = self.namespaces.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        namespaces.router.shell(&self.starter, script)
+    }
+}
+
+/// A process that does nothing but keep its namespaces in being, until its input closes.
+struct Keeper(Child);
+
+impl Keeper {
+    /// `unshare` is the command that makes the namespaces, still without a program to run in them.
+    fn start(unshare: &mut Command) -> io::Result<Self> {
+        unshare.args(["sh", "-c", "echo; exec cat"]);
+        let mut child =
+            unshare.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+        if child.stdout.as_mut().expect("it was piped").read(&mut [0])? == 0 {
+            return Err(complaint(&child.wait_with_output()?.stderr));
+        }
+        Ok(Self(child))
+    }
+
+    fn enter(&self, starter: &Starter, program: &OsStr) -> Command {
+        let mut command = starter("nsenter".as_ref());
+        command.args(["--user", "--net", "--preserve-credentials", "--target", &self.0.id().to_string()]);
+        command.arg(program);
+        command
+    }
+
+    fn shell(&self, starter: &Starter, script: &str) -> io::Result<()> {
+        let script = format!("PATH=$PATH:/usr/sbin:/sbin; {script}");
+        let output = self.enter(starter, "sh".as_ref()).args(["-ec", &script]).output()?;
+        if output.status.success() { Ok(()) } else { Err(complaint(&output.stderr)) }
+    }
+}
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn complaint(stderr: &[u8]) -> io::Error {
+    io::Error::other(String::from_utf8_lossy(stderr).trim().to_owned())
+}

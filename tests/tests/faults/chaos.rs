@@ -1,0 +1,37 @@
+//! Short rounds of `lockclock chaos`.
+
+use lockclock_tests::Sandbox;
+
+fn passes(sandbox: &Sandbox, options: &str) {
+    let report = sandbox.run(&format!("chaos --failure-timeout 2s --keep records {options}")).success();
+    assert!(report.contains("PASSED"), "{report}");
+}
+
+#[test]
+fn the_promises_hold_through_kills_and_pauses() {
+    let kinds = "kill-worker,kill-machine,reboot,long-pause";
+    passes(&Sandbox::new(), &format!("--seed 1 --workers 15 --faults 4 --kinds {kinds}"));
+}
+
+#[test]
+fn the_promises_hold_through_partitions() {
+    let kinds = "cut,cut-incoming,cut-outgoing,cut-link";
+    passes(&Sandbox::new(), &format!("--seed 2 --workers 15 --faults 4 --kinds {kinds}"));
+}
+
+#[test]
+fn the_workload_and_the_checker_run_by_themselves() {
+    let sandbox = Sandbox::new();
+    sandbox.run("run --ranks 6 -- ./lockclock chaos worker --records records --seconds 1").success();
+    sandbox.run("chaos check --complete records").success();
+
+    let record = sandbox.path("records/worker-0.record");
+    let lines = std::fs::read_to_string(&record).unwrap();
+    std::fs::write(&record, &lines[..lines.len() / 2]).unwrap();
+    std::fs::remove_file(sandbox.path("records/worker-1.record")).unwrap();
+    sandbox.run("chaos check records").success();
+
+    std::fs::write(&record, lines.replacen("whole", "torn", 1)).unwrap();
+    let verdict = sandbox.run("chaos check records");
+    assert!(!verdict.status.success() && verdict.stdout.contains("BROKEN"), "{verdict:?}");
+}

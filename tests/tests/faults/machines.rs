@@ -1,0 +1,79 @@
+//! Machines that die, and machines that come back.
+
+use crate::stage::{CONTINUE, EBUSY, EOWNERDEAD, Stage, together};
+
+#[test]
+fn by_default_a_lost_machine_ends_the_job() {
+    let (mut stage, _puppets) = Stage::new::<3>("--failure-timeout 2s");
+    stage.cluster.kill(1);
+    let complaint = stage.await_failure(0);
+    assert!(complaint.contains("rank 1") && complaint.contains("machine"), "{complaint}");
+}
+
+#[test]
+fn thirteen_of_sixteen_machines_die_in_turn_and_nothing_saved_is_lost() {
+    let (mut stage, puppets) = Stage::new::<16>(CONTINUE);
+    for (machine, balance) in (0..13).zip(1..) {
+        assert_eq!(puppets[machine].ask("deposit 1"), balance);
+        stage.cluster.kill(machine);
+        stage.await_repair();
+        // Every other time the balances move on to their pages' homes, so both ways of keeping them are tried.
+        if machine % 2 == 1 {
+            together(&puppets[machine + 1..], "barrier", EOWNERDEAD);
+        }
+    }
+    together(&puppets[13..], "deposit 0", 13);
+}
+
+#[test]
+fn losing_both_copies_stops_the_job_and_names_the_loss() {
+    let (mut stage, [first, .., last]) = Stage::new::<5>(CONTINUE);
+    assert_eq!(first.ask("deposit 1"), 1);
+    kill_together(&mut stage, [0, 1]);
+    last.tell("deposit 0");
+    assert_eq!(last.answer(), None);
+    let complaint = stage.await_failure(4);
+    assert!(complaint.contains("lost"), "{complaint}");
+}
+
+#[test]
+fn with_three_copies_two_machines_may_die_together() {
+    let (mut stage, [first, .., last]) = Stage::new::<5>(&format!("{CONTINUE} --copies 3"));
+    assert_eq!(first.ask("deposit 1"), 1);
+    kill_together(&mut stage, [0, 1]);
+    assert_eq!(last.ask("deposit 1"), 2);
+}
+
+fn kill_together(stage: &mut Stage, machines: [usize; 2]) {
+    machines.into_iter().for_each(|machine| stage.cluster.pause(machine));
+    machines.into_iter().for_each(|machine| stage.cluster.kill(machine));
+}
+
+#[test]
+fn a_holder_keeps_its_locks_while_their_homes_die() {
+    let (mut stage, [.., holder, rival]) = Stage::new::<5>(CONTINUE);
+    (0..8).for_each(|lock| holder.does(&format!("lock {lock}, set {lock} 1")));
+    for machine in 0..2 {
+        stage.cluster.kill(machine);
+        stage.await_repair();
+        (0..8).for_each(|lock| assert_eq!(rival.ask(&format!("trylock {lock}")), EBUSY));
+    }
+    for lock in (0..8).rev() {
+        holder.does(&format!("unlock {lock}"));
+        assert_eq!(rival.ask(&format!("lock {lock}, get {lock}, unlock {lock}")), 1);
+    }
+}
+
+#[test]
+fn machines_that_come_back_run_no_ranks_and_keep_the_data_in_their_turn() {
+    let (mut stage, [first, _second, last]) = Stage::new(CONTINUE);
+    assert_eq!(first.ask("deposit 1"), 1);
+    for (machine, balance) in [0, 1, 0].into_iter().zip(2..) {
+        stage.cluster.restart(machine).unwrap();
+        last.mourns(machine);
+        stage.await_repair();
+        assert_eq!(stage.cluster.running(), [0, 1, 2]);
+        assert_eq!(last.ask("deposit 1"), balance);
+    }
+    assert!(!stage.has_newcomer());
+}

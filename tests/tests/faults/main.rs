@@ -1,0 +1,7 @@
+//! What happens when workers and machines fail, on real processes.
+
+mod chaos;
+mod machines;
+mod silence;
+mod stage;
+mod workers;
