@@ -1,0 +1,248 @@
+//! Links: reliable, ordered, exactly-once messages between members, over packets that are none of these.
+//!
+//! Each direction of a link is a stream of messages, cut into numbered segments. All that waits for
+//! one peer leaves in one packet; a large backlog leaves in bulk packets, in the same sequence.
+//! Acknowledgements ride on other packets, unless loss has been seen lately (see `pace`).
+//!
+//! Why it is safe: a link joins two *incarnations*, which every packet names, and its sequence
+//! numbers never wrap. So a late or repeated packet is always known for what it is.
+
+mod pace;
+mod packet;
+mod receiver;
+mod sender;
+#[cfg(test)]
+mod tests;
+
+use crate::job::Job;
+use crate::{NodeId, Slot, Time};
+use pace::Pace;
+use packet::{Flags, HEADER_ROOM, Packet};
+use receiver::Receiver;
+use sender::{Outgoing, Sender};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::time::Duration;
+
+/// The size of the largest bulk packet.
+pub const LARGEST_PACKET: usize = 256 << 10;
+
+/// Packets to each peer that ask for an acknowledgement after a change of members, since a peer that
+/// has not heard of the change yet drops them.
+const ASKS_PER_CHANGE: usize = 2;
+
+/// A packet to send. It may be lost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// Where to. Never the sender's own slot.
+    pub to: Slot,
+    /// If these are more than the node's packet limit, they go by the path for bulk.
+    pub bytes: Vec<u8>,
+}
+
+/// Why a packet was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the packet is not a link's")]
+    Malformed,
+    #[error("the packet is for an earlier node in this slot")]
+    NotForMe,
+    #[error("{0:?} is not a member, as far as this node knows")]
+    Stranger(NodeId),
+}
+
+/// Bytes that links have sent besides each message once.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overhead {
+    pub header_bytes: u64,
+    pub resent_bytes: u64,
+    pub resent_packets: u64,
+    pub bare_acks: u64,
+}
+
+#[derive(Debug)]
+struct Link {
+    peer: NodeId,
+    sender: Sender,
+    receiver: Receiver,
+    /// Whether it is in the queue of links that may have something to send.
+    ready: bool,
+    /// The time of its entry in the heap of alarms. Entries with other times are stale.
+    alarm: Option<Time>,
+}
+
+/// One node's links to all other members.
+#[derive(Debug)]
+pub struct Links {
+    me: NodeId,
+    job: Job,
+    room: usize,
+    by_slot: Vec<Option<Link>>,
+    ready: VecDeque<Slot>,
+    alarms: BinaryHeap<Reverse<(Time, Slot)>>,
+    pace: Pace,
+    overhead: Overhead,
+}
+
+impl Links {
+    /// No links yet. Packets other than bulk will have at most `packet_limit` bytes.
+    pub fn new(me: NodeId, job: &Job, packet_limit: usize) -> Self {
+        assert!(packet_limit > HEADER_ROOM, "a packet must have room for more than its header");
+        Self {
+            me,
+            job: job.clone(),
+            room: packet_limit.min(LARGEST_PACKET) - HEADER_ROOM,
+            by_slot: (0..job.slots()).map(|_| None).collect(),
+            ready: VecDeque::new(),
+            alarms: BinaryHeap::new(),
+            pace: Pace::new(job.failure_timeout),
+            overhead: Overhead::default(),
+        }
+    }
+
+    /// Keeps or opens a link to each of `members`, and forgets all others with whatever they still held.
+    pub fn set_members(&mut self, members: impl Iterator<Item = NodeId>) {
+        let peers: BTreeSet<NodeId> = members.filter(|&member| member != self.me).collect();
+        for link in &mut self.by_slot {
+            link.take_if(|link| !peers.contains(&link.peer));
+        }
+        self.pace.ask_for(ASKS_PER_CHANGE * peers.len());
+        for peer in peers {
+            self.by_slot[self.job.slot_of(peer).index()].get_or_insert_with(|| Link {
+                peer,
+                sender: Sender::default(),
+                receiver: Receiver::default(),
+                ready: false,
+                alarm: None,
+            });
+        }
+    }
+
+    /// Forgets the link to a peer that has left.
+    pub fn close(&mut self, slot: Slot) {
+        self.by_slot[slot.index()] = None;
+    }
+
+    /// Queues a message, of any size. One for a node that is not a member is dropped.
+    pub fn send(&mut self, to: NodeId, message: &[u8]) {
+        let slot = self.job.slot_of(to);
+        if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.peer == to) {
+            link.sender.push(message);
+            self.wake(slot);
+        }
+    }
+
+    /// Takes in a packet, and delivers each message that it completes.
+    pub fn handle_packet(
+        &mut self,
+        from: Slot,
+        bytes: &[u8],
+        now: Time,
+        mut deliver: impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), Refusal> {
+        let packet = Packet::decode(bytes).ok_or(Refusal::Malformed)?;
+        let peer = self.job.node_in(from, packet.generations.0);
+        let link = self.by_slot[from.index()].as_mut().filter(|link| link.peer == peer);
+        let link = link.ok_or(Refusal::Stranger(peer))?;
+        if packet.generations.1 != self.job.generation_of(self.me) {
+            return Err(Refusal::NotForMe);
+        }
+        link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.pace);
+        link.receiver.handle_packet(&packet, now, &mut self.pace, |message| deliver(peer, message));
+        self.wake(from);
+        Ok(())
+    }
+
+    /// When to call [`Self::handle_timeout`], once [`Self::poll_transmit`] has nothing more.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.alarms.peek().map(|&Reverse((at, _))| at)
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        while let Some(&Reverse((at, slot))) = self.alarms.peek().filter(|alarm| alarm.0.0 <= now) {
+            self.alarms.pop();
+            if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.alarm == Some(at)) {
+                link.alarm = None;
+                link.sender.handle_timeout(now, &self.pace);
+                self.wake(slot);
+            }
+        }
+    }
+
+    pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
+        while let Some(&to) = self.ready.front() {
+            if let Some(bytes) = self.next_packet(to, now) {
+                return Some(Transmit { to, bytes });
+            }
+            self.ready.pop_front();
+            self.rest(to);
+        }
+        None
+    }
+
+    fn next_packet(&mut self, to: Slot, now: Time) -> Option<Vec<u8>> {
+        let link = self.by_slot[to.index()].as_mut()?;
+        let ack_is_due = link.receiver.poll_timeout().is_some_and(|at| at <= now);
+        let bare = || ack_is_due.then_some(Outgoing { flags: Flags::default(), segment: None });
+        let Outgoing { flags, segment } = link.sender.poll(self.room, now, &mut self.pace).or_else(bare)?;
+        let (ack, owed) = link.receiver.take_ack();
+        let generations = (self.job.generation_of(self.me), self.job.generation_of(link.peer));
+        let bytes = Packet { flags: flags | owed, generations, ack, segment }.encode();
+
+        let carried = segment.map_or(0, |(_, bytes)| bytes.len());
+        self.overhead.header_bytes += (bytes.len() - carried) as u64;
+        self.overhead.bare_acks += u64::from(segment.is_none());
+        if flags.has(Flags::RESENT) {
+            self.overhead.resent_packets += 1;
+            self.overhead.resent_bytes += carried as u64;
+        }
+        Some(bytes)
+    }
+
+    fn wake(&mut self, slot: Slot) {
+        if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| !link.ready) {
+            link.ready = true;
+            self.ready.push_back(slot);
+        }
+    }
+
+    /// An alarm is only ever moved forward, so a busy link touches the heap a few times a second.
+    fn rest(&mut self, slot: Slot) {
+        let Some(link) = &mut self.by_slot[slot.index()] else { return };
+        link.ready = false;
+        let due = link.sender.poll_timeout().into_iter().chain(link.receiver.poll_timeout()).min();
+        if let Some(due) = due.filter(|&due| link.alarm.is_none_or(|alarm| due < alarm)) {
+            link.alarm = Some(due);
+            self.alarms.push(Reverse((due, slot)));
+        }
+    }
+
+    /// From now on, acknowledges everything at once and asks the same of others.
+    pub fn hurry(&mut self, now: Time) {
+        self.pace.hurried = true;
+        for slot in (0..self.job.slots()).map(Slot) {
+            if let Some(link) = &mut self.by_slot[slot.index()] {
+                link.receiver.hurry(now);
+                self.wake(slot);
+            }
+        }
+    }
+
+    /// Whether every message has been acknowledged.
+    pub fn are_drained(&self) -> bool {
+        self.by_slot.iter().flatten().all(|link| link.sender.is_drained())
+    }
+
+    /// The peers that have left retries unanswered for longer than `patience`.
+    pub fn out_of_reach(&self, patience: Duration) -> impl Iterator<Item = NodeId> {
+        self.by_slot
+            .iter()
+            .flatten()
+            .filter(move |link| link.sender.unanswered() > patience)
+            .map(|link| link.peer)
+    }
+
+    pub fn overhead(&self) -> Overhead {
+        self.overhead
+    }
+}

@@ -1,0 +1,76 @@
+//! How soon a node expects acknowledgements: one estimate for all its links, since each alone is too quiet to learn.
+
+use std::time::Duration;
+
+/// How long an acknowledgement waits for a packet to ride on.
+pub const ACK_DELAY: Duration = Duration::from_millis(100);
+/// How long a segment that did not ask for an acknowledgement waits for one, on top of the round trip.
+pub const UNASKED_WAIT: Duration = Duration::from_millis(150);
+/// How long a bulk segment may be on its way before it is first sent again.
+pub const BULK_WAIT: Duration = Duration::from_millis(500);
+
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(10);
+const SHORTEST_RETRY: Duration = Duration::from_millis(3);
+const LONGEST_RETRY: Duration = Duration::from_millis(250);
+/// Retries that fit into one failure timeout at least, so that mere loss never looks like a cut.
+const RETRIES_PER_TIMEOUT: u32 = 20;
+
+/// Packets that ask for an acknowledgement after each proven loss. Asking doubles the packets, so
+/// this makes its cost proportional to the loss rate: 2% more at one loss in 10,000, all at 1 in 200.
+const ASKS_PER_LOSS: usize = 200;
+const MOST_ASKS_OWED: usize = 2_000;
+
+#[derive(Debug)]
+pub struct Pace {
+    round_trip: Duration,
+    deviation: Duration,
+    longest_backoff: Duration,
+    asks: usize,
+    /// The job is ending: speed matters now, and packets no longer do.
+    pub hurried: bool,
+}
+
+impl Pace {
+    pub fn new(failure_timeout: Duration) -> Self {
+        Self {
+            round_trip: FIRST_ROUND_TRIP,
+            deviation: FIRST_ROUND_TRIP / 2,
+            longest_backoff: (failure_timeout / RETRIES_PER_TIMEOUT).min(LONGEST_RETRY),
+            asks: 0,
+            hurried: false,
+        }
+    }
+
+    pub fn handle_round_trip(&mut self, sample: Duration) {
+        let sample = sample.min(LONGEST_RETRY);
+        self.deviation = (self.deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
+        self.round_trip = (self.round_trip * 7 + sample) / 8;
+    }
+
+    pub fn handle_loss(&mut self) {
+        self.ask_for(ASKS_PER_LOSS);
+    }
+
+    /// Makes so many more packets ask.
+    pub fn ask_for(&mut self, packets: usize) {
+        self.asks = (self.asks + packets).min(MOST_ASKS_OWED);
+    }
+
+    /// Whether the next packet asks for an acknowledgement.
+    pub fn take_ask(&mut self) -> bool {
+        let asks = self.asks > 0 || self.hurried;
+        self.asks = self.asks.saturating_sub(1);
+        asks
+    }
+
+    /// How long the answer to an ask may take.
+    pub fn retry(&self) -> Duration {
+        (self.round_trip + self.deviation * 4).clamp(SHORTEST_RETRY, LONGEST_RETRY)
+    }
+
+    /// How long to wait after so many retries in vain.
+    pub fn backoff(&self, tries: u32) -> Duration {
+        let retry = self.retry();
+        retry.saturating_mul(2u32.saturating_pow(tries)).min(self.longest_backoff.max(retry))
+    }
+}

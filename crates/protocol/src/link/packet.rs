@@ -1,0 +1,118 @@
+//! A link's packets: a header of five to seven bytes as a rule, then at most one segment of the stream.
+
+use std::ops::{BitOr, BitOrAssign};
+
+/// The most that a header can take.
+pub const HEADER_ROOM: usize = 41;
+
+/// A packet's first byte. Its top bit is never set, and is left to tell other packets from a link's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Flags(u8);
+
+impl Flags {
+    /// Acknowledge at once.
+    pub const ASK: Self = Self(1);
+    /// Sent because of an [`ASK`](Self::ASK): the path works both ways.
+    pub const ANSWER: Self = Self(1 << 1);
+    /// The segment has been sent before.
+    pub const RESENT: Self = Self(1 << 2);
+    /// A resent segment was new to me, so it really had been lost.
+    pub const MENDED: Self = Self(1 << 3);
+    /// A bulk segment is still on its slower way, so a gap before this one means nothing.
+    pub const BEHIND_BULK: Self = Self(1 << 4);
+    const HAS_BEYOND: Self = Self(1 << 5);
+    const HAS_GENERATIONS: Self = Self(1 << 6);
+
+    pub fn has(self, flag: Self) -> bool {
+        self.0 & flag.0 != 0
+    }
+
+    /// These flags if `condition` holds, else none.
+    pub fn when(self, condition: bool) -> Self {
+        if condition { self } else { Self::default() }
+    }
+}
+
+impl BitOr for Flags {
+    type Output = Self;
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl BitOrAssign for Flags {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}
+
+/// What has arrived from the other side.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Ack {
+    /// The first segment that is missing.
+    pub next: u64,
+    /// Bit `i` is set if segment `next + 1 + i` has arrived.
+    pub beyond: u64,
+}
+
+/// One packet. Sequence numbers never wrap, so no packet is too late to be recognised.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Packet<'a> {
+    pub flags: Flags,
+    /// How often the sender's and the receiver's slot have been taken anew. Free between founders.
+    pub generations: (u32, u32),
+    pub ack: Ack,
+    /// A sequence number and its piece of the stream.
+    pub segment: Option<(u64, &'a [u8])>,
+}
+
+impl<'a> Packet<'a> {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(HEADER_ROOM + self.segment.map_or(0, |(_, bytes)| bytes.len()));
+        let flags = self.flags
+            | Flags::HAS_GENERATIONS.when(self.generations != (0, 0))
+            | Flags::HAS_BEYOND.when(self.ack.beyond != 0);
+        out.push(flags.0);
+        if flags.has(Flags::HAS_GENERATIONS) {
+            put_number(&mut out, self.generations.0.into());
+            put_number(&mut out, self.generations.1.into());
+        }
+        put_number(&mut out, self.ack.next);
+        if flags.has(Flags::HAS_BEYOND) {
+            put_number(&mut out, self.ack.beyond);
+        }
+        if let Some((sequence, bytes)) = self.segment {
+            put_number(&mut out, sequence);
+            out.extend_from_slice(bytes);
+        }
+        out
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        let (&flags, mut rest) = bytes.split_first()?;
+        let flags = Flags(flags);
+        let rest = &mut rest;
+        let generations = if flags.has(Flags::HAS_GENERATIONS) {
+            (take_number(rest)?.try_into().ok()?, take_number(rest)?.try_into().ok()?)
+        } else {
+            (0, 0)
+        };
+        let next = take_number(rest)?;
+        let beyond = if flags.has(Flags::HAS_BEYOND) { take_number(rest)? } else { 0 };
+        let segment = if rest.is_empty() { None } else { Some((take_number(rest)?, *rest)) };
+        Some(Self { flags, generations, ack: Ack { next, beyond }, segment })
+    }
+}
+
+/// Appends a varint.
+pub fn put_number(out: &mut Vec<u8>, number: u64) {
+    let mut room = [0; 10];
+    out.extend_from_slice(postcard::to_slice(&number, &mut room).expect("ten bytes hold any varint"));
+}
+
+/// Takes a varint off the front, if a whole one is there.
+pub fn take_number(bytes: &mut &[u8]) -> Option<u64> {
+    let (number, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(number)
+}

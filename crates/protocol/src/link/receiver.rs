@@ -1,0 +1,104 @@
+//! The receiving half of a link: puts segments in order, finds the messages in them, and owes acknowledgements.
+
+use super::pace::{ACK_DELAY, Pace};
+use super::packet::{Ack, Flags, Packet, take_number};
+use super::sender::WINDOW_SEGMENTS;
+use crate::Time;
+use std::collections::BTreeMap;
+
+/// Segments after which an acknowledgement waits no longer, so that one-way traffic never fills its window.
+const ACK_EVERY: usize = WINDOW_SEGMENTS / 8;
+
+#[derive(Debug, Default)]
+pub struct Receiver {
+    next: u64,
+    /// Segments that came before their turn: at most the sender's window.
+    early: BTreeMap<u64, Vec<u8>>,
+    /// The start of a message whose end has not come.
+    partial: Vec<u8>,
+    unacknowledged: usize,
+    ack_at: Option<Time>,
+    owed: Flags,
+}
+
+impl Receiver {
+    pub fn handle_packet(
+        &mut self,
+        packet: &Packet,
+        now: Time,
+        pace: &mut Pace,
+        mut deliver: impl FnMut(&[u8]),
+    ) {
+        if packet.flags.has(Flags::ASK) {
+            self.owed |= Flags::ANSWER;
+            self.ack_at = Some(now);
+        }
+        let Some((sequence, bytes)) = packet.segment else { return };
+        let window = self.next..self.next + WINDOW_SEGMENTS as u64;
+        if !window.contains(&sequence) || self.early.contains_key(&sequence) {
+            return;
+        }
+        if packet.flags.has(Flags::RESENT) {
+            self.owed |= Flags::MENDED;
+            pace.handle_loss();
+        }
+        if sequence == self.next {
+            self.consume(bytes, &mut deliver);
+            while let Some(bytes) = self.early.remove(&self.next) {
+                self.consume(&bytes, &mut deliver);
+            }
+        } else {
+            self.early.insert(sequence, bytes.to_vec());
+        }
+        self.unacknowledged += 1;
+        let gap = !self.early.is_empty() && !packet.flags.has(Flags::BEHIND_BULK);
+        if gap || self.unacknowledged >= ACK_EVERY || pace.hurried {
+            self.ack_at = Some(now);
+        } else {
+            self.ack_at.get_or_insert(now + ACK_DELAY);
+        }
+    }
+
+    fn consume(&mut self, bytes: &[u8], deliver: &mut impl FnMut(&[u8])) {
+        self.next += 1;
+        if self.partial.is_empty() {
+            self.partial = deliver_whole(bytes, deliver).to_vec();
+        } else {
+            self.partial.extend_from_slice(bytes);
+            let rest = deliver_whole(&self.partial, deliver);
+            if rest.len() < self.partial.len() {
+                self.partial = rest.to_vec();
+            }
+        }
+    }
+
+    /// When an acknowledgement must leave, even in a packet of its own.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.ack_at
+    }
+
+    /// Makes an acknowledgement that is owed due now.
+    pub fn hurry(&mut self, now: Time) {
+        self.ack_at = self.ack_at.and(Some(now));
+    }
+
+    /// The acknowledgement for a packet that is leaving.
+    pub fn take_ack(&mut self) -> (Ack, Flags) {
+        self.unacknowledged = 0;
+        self.ack_at = None;
+        let near = self.early.keys().map(|sequence| sequence - self.next - 1).take_while(|&bit| bit < 64);
+        let beyond = near.fold(0, |beyond, bit| beyond | 1 << bit);
+        (Ack { next: self.next, beyond }, std::mem::take(&mut self.owed))
+    }
+}
+
+/// Delivers the whole messages at the front of `stream`, and returns the rest.
+fn deliver_whole<'a>(mut stream: &'a [u8], deliver: &mut impl FnMut(&[u8])) -> &'a [u8] {
+    loop {
+        let mut body = stream;
+        let whole = take_number(&mut body).and_then(|length| body.split_at_checked(length as usize));
+        let Some((message, rest)) = whole else { return stream };
+        deliver(message);
+        stream = rest;
+    }
+}

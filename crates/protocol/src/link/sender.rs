@@ -1,0 +1,233 @@
+//! The sending half of a link: cuts the stream into segments, and keeps each until it is acknowledged.
+
+use super::LARGEST_PACKET;
+use super::pace::{BULK_WAIT, Pace, UNASKED_WAIT};
+use super::packet::{Ack, Flags, HEADER_ROOM, put_number};
+use crate::Time;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Unacknowledged segments. At this limit or the next, messages wait in the stream and leave later in bulk.
+pub const WINDOW_SEGMENTS: usize = 256;
+const WINDOW_BYTES: usize = 8 * LARGEST_PACKET;
+/// A backlog of more small packets than this leaves in bulk. Fewer are not worth a connection.
+const SMALL_BURST: usize = 4;
+/// Segments sent again at once when a loss has been proven.
+const RESEND_BURST: usize = 32;
+/// After so many sendings of one bulk segment the peer counts as out of reach, though small packets pass.
+const BULK_TRIES: u32 = 5;
+
+#[derive(Debug)]
+struct Segment {
+    bytes: Vec<u8>,
+    bulk: bool,
+    asked: bool,
+    arrived: bool,
+    resends: u32,
+    first_sent: Time,
+    last_sent: Time,
+    due: Time,
+}
+
+impl Segment {
+    fn patience(&self, pace: &Pace) -> Duration {
+        if self.bulk { BULK_WAIT * (1 << self.resends.min(BULK_TRIES)) } else { pace.retry() }
+    }
+}
+
+/// What the sender wants in the next packet.
+pub struct Outgoing<'a> {
+    pub flags: Flags,
+    pub segment: Option<(u64, &'a [u8])>,
+}
+
+#[derive(Debug, Default)]
+pub struct Sender {
+    /// Messages, each after its length. The first `cut` bytes are already in segments.
+    stream: Vec<u8>,
+    cut: usize,
+    /// The sequence number of the first segment in flight.
+    first: u64,
+    flight: VecDeque<Segment>,
+    flight_bytes: usize,
+    flight_bulks: usize,
+    to_resend: VecDeque<u64>,
+    to_probe: bool,
+    retry_at: Option<Time>,
+    tries: u32,
+    last_progress: Option<Time>,
+    /// Summed from the waits between retries, so that a pause of this node adds nothing.
+    unanswered: Duration,
+}
+
+impl Sender {
+    pub fn push(&mut self, message: &[u8]) {
+        put_number(&mut self.stream, message.len() as u64);
+        self.stream.extend_from_slice(message);
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.flight.is_empty() && self.stream.is_empty()
+    }
+
+    pub fn unanswered(&self) -> Duration {
+        self.unanswered
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.retry_at
+    }
+
+    pub fn handle_timeout(&mut self, now: Time, pace: &Pace) {
+        if self.retry_at.is_none_or(|at| now < at) {
+            return;
+        }
+        if self.flight[0].bulk {
+            self.to_probe = true;
+        } else {
+            self.resend(0, now);
+        }
+        self.tries += 1;
+        let wait = pace.backoff(self.tries);
+        self.unanswered += wait;
+        self.retry_at = Some(now + wait);
+    }
+
+    pub fn handle_ack(&mut self, ack: Ack, flags: Flags, now: Time, pace: &mut Pace) {
+        let Some(arrived) = ack.next.checked_sub(self.first).filter(|&n| n <= self.flight.len() as u64)
+        else {
+            return;
+        };
+        if arrived > 0 {
+            let timed = flags.has(Flags::ANSWER) && !flags.has(Flags::MENDED) && self.flight_bulks == 0;
+            let newest = &self.flight[arrived as usize - 1];
+            if timed && newest.asked {
+                pace.handle_round_trip(now - newest.first_sent);
+            }
+            self.retire(arrived as usize, now, pace);
+        } else if flags.has(Flags::ANSWER) {
+            self.handle_empty_answer(now, pace);
+        }
+        if ack.beyond != 0 {
+            self.fill_gaps(ack.beyond, now, pace);
+        }
+        if flags.has(Flags::MENDED) {
+            pace.handle_loss();
+            self.resend_overdue(now, pace);
+        }
+    }
+
+    fn retire(&mut self, count: usize, now: Time, pace: &Pace) {
+        for segment in self.flight.drain(..count) {
+            self.flight_bytes -= segment.bytes.len();
+            self.flight_bulks -= usize::from(segment.bulk);
+        }
+        self.first += count as u64;
+        self.tries = 0;
+        self.unanswered = Duration::ZERO;
+        self.last_progress = Some(now);
+        let ends = self.flight.front().zip(self.flight.back());
+        self.retry_at = ends.map(|(front, back)| front.due.min(back.due).max(now + pace.retry()));
+    }
+
+    /// The peer hears us, yet lacks the first segment. If that is bulk, it is slow or its connection broke.
+    fn handle_empty_answer(&mut self, now: Time, pace: &Pace) {
+        let Some(front) = self.flight.front() else { return };
+        if !front.bulk || front.resends < BULK_TRIES {
+            self.unanswered = Duration::ZERO;
+        }
+        let since = self.last_progress.map_or(front.last_sent, |progress| progress.max(front.last_sent));
+        if front.bulk && now - since > front.patience(pace) {
+            self.resend(0, now);
+        }
+    }
+
+    fn fill_gaps(&mut self, beyond: u64, now: Time, pace: &Pace) {
+        let reported = (beyond.ilog2() as usize + 2).min(self.flight.len());
+        for index in 0..reported {
+            let segment = &mut self.flight[index];
+            segment.arrived |= index > 0 && beyond >> (index - 1) & 1 == 1;
+            let untried = segment.resends == 0 || now - segment.last_sent > pace.retry();
+            if !segment.arrived && !segment.bulk && untried {
+                self.resend(index, now);
+            }
+        }
+    }
+
+    fn resend_overdue(&mut self, now: Time, pace: &Pace) {
+        for index in 0..self.flight.len().min(RESEND_BURST) {
+            let segment = &self.flight[index];
+            if !segment.arrived && now - segment.last_sent > segment.patience(pace) {
+                self.resend(index, now);
+            }
+        }
+    }
+
+    fn resend(&mut self, index: usize, now: Time) {
+        let segment = &mut self.flight[index];
+        segment.resends += 1;
+        segment.last_sent = now;
+        self.to_resend.push_back(self.first + index as u64);
+    }
+
+    /// The next thing to send, in packets that carry `room` bytes unless they are bulk.
+    pub fn poll(&mut self, room: usize, now: Time, pace: &mut Pace) -> Option<Outgoing<'_>> {
+        let behind = Flags::BEHIND_BULK.when(self.flight_bulks > 0);
+        while let Some(sequence) = self.to_resend.pop_front() {
+            if let Some(index) = sequence.checked_sub(self.first) {
+                if self.tries == 0 && !self.flight[index as usize].bulk {
+                    self.retry_by(now + pace.retry());
+                }
+                let segment = Some((sequence, &self.flight[index as usize].bytes[..]));
+                return Some(Outgoing { flags: Flags::RESENT | Flags::ASK | behind, segment });
+            }
+        }
+        if std::mem::take(&mut self.to_probe) {
+            return Some(Outgoing { flags: Flags::ASK, segment: None });
+        }
+        if self.stream.is_empty() || self.flight.len() >= WINDOW_SEGMENTS || self.flight_bytes >= WINDOW_BYTES
+        {
+            return None;
+        }
+        let sequence = self.first + self.flight.len() as u64;
+        let segment = self.launch(room, now, pace);
+        Some(Outgoing {
+            flags: Flags::ASK.when(segment.asked) | behind,
+            segment: Some((sequence, &segment.bytes)),
+        })
+    }
+
+    fn launch(&mut self, room: usize, now: Time, pace: &mut Pace) -> &Segment {
+        let bulk = self.stream.len() - self.cut > SMALL_BURST * room;
+        let bytes = self.cut_off(if bulk { LARGEST_PACKET - HEADER_ROOM } else { room });
+        self.flight_bytes += bytes.len();
+        self.flight_bulks += usize::from(bulk);
+        let asked = bulk || pace.take_ask();
+        let prompt = asked && self.flight_bulks == 0;
+        let due = now + pace.retry() + if prompt { Duration::ZERO } else { UNASKED_WAIT };
+        if self.tries == 0 {
+            self.retry_by(due);
+        }
+        let segment =
+            Segment { bytes, bulk, asked, arrived: false, resends: 0, first_sent: now, last_sent: now, due };
+        self.flight.push_back_mut(segment)
+    }
+
+    fn retry_by(&mut self, due: Time) {
+        self.retry_at = Some(self.retry_at.map_or(due, |at| at.min(due)));
+    }
+
+    fn cut_off(&mut self, most: usize) -> Vec<u8> {
+        if self.cut == 0 && self.stream.len() <= most {
+            return std::mem::take(&mut self.stream);
+        }
+        let end = self.stream.len().min(self.cut + most);
+        let bytes = self.stream[self.cut..end].to_vec();
+        self.cut = end;
+        if self.cut > self.stream.len() / 2 {
+            self.stream = self.stream.split_off(self.cut);
+            self.cut = 0;
+        }
+        bytes
+    }
+}
