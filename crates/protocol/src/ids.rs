@@ -50,6 +50,13 @@ id! {
     Time(u64)
 }
 
+impl Slot {
+    /// Its place in a table of all slots.
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
 impl Epoch {
     /// The epoch in which a job is formed.
     pub const FIRST: Self = Self(1);

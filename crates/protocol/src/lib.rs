@@ -7,6 +7,7 @@
 pub mod call;
 mod ids;
 pub mod job;
+mod link;
 pub mod request;
 pub mod view;
 pub mod worker;

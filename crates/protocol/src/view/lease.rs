@@ -1,0 +1,74 @@
+//! A node's lease: its right to act, which it holds while a majority of the voters have lately granted it.
+//!
+//! Why it is safe: a node is dropped only once it has been condemned, and a majority of the voters
+//! have each seen that and outwaited their last grant (see `watch`). Any two majorities share a voter,
+//! and that voter's wait began later than the lease and is longer. Who leads Raft plays no part, so an
+//! election interrupts no lease and a deposed leader can extend none.
+
+use super::note::Grant;
+use super::roster::{Roster, Session};
+use super::timing::Timing;
+use crate::{NodeId, Time};
+
+#[derive(Clone, Copy, Debug)]
+struct Grantor {
+    voter: NodeId,
+    /// The end of its latest grant in this session.
+    until: Time,
+    /// Ticks since it was last heard.
+    deaf: u32,
+}
+
+#[derive(Debug)]
+pub struct Lease {
+    timing: Timing,
+    session: Session,
+    grantors: Vec<Grantor>,
+    until: Time,
+}
+
+impl Lease {
+    /// A lease that has not been granted yet.
+    pub fn new(timing: Timing, roster: &Roster) -> Self {
+        let grantors =
+            roster.voters().iter().map(|&voter| Grantor { voter, until: Time(0), deaf: 0 }).collect();
+        Self { timing, session: roster.session(), grantors, until: Time(0) }
+    }
+
+    /// When the voters change, the lease runs on, but its renewal starts afresh.
+    pub fn follow(&mut self, roster: &Roster) {
+        if self.session != roster.session() {
+            *self = Self { until: self.until, ..Self::new(self.timing, roster) };
+        }
+    }
+
+    pub fn holds(&self, now: Time) -> bool {
+        now < self.until
+    }
+
+    /// Returns for how many ticks that voter had not been heard.
+    pub fn handle_grant(&mut self, grant: &Grant) -> u32 {
+        let Some(grantor) = self.grantors.iter_mut().find(|grantor| grantor.voter == grant.from) else {
+            return 0;
+        };
+        if grant.session == self.session {
+            grantor.until = grantor.until.max(grant.sent + self.timing.lease());
+        }
+        let deaf = std::mem::take(&mut grantor.deaf);
+        let mut ends: Vec<Time> = self.grantors.iter().map(|grantor| grantor.until).collect();
+        ends.sort_unstable();
+        self.until = self.until.max(ends[(ends.len() - 1) / 2]);
+        deaf
+    }
+
+    pub fn handle_tick(&mut self) {
+        for grantor in &mut self.grantors {
+            grantor.deaf = grantor.deaf.saturating_add(1);
+        }
+    }
+
+    /// Each voter, with the ticks since it was last heard.
+    pub fn voters(&self) -> impl Iterator<Item = (NodeId, u32)> {
+        self.grantors.iter().map(|grantor| (grantor.voter, grantor.deaf))
+    }
+}

@@ -1,0 +1,218 @@
+//! A process that is not a member yet. It cannot know whether the job is forming or running, so it knocks.
+//!
+//! Why a job is formed only once: the process in slot 0 forms it when every slot has pledged itself to
+//! that very process, and a process pledges once in its life, and never after it has seen the job run.
+//! So while any process of the job lives, no second formation gathers all its pledges. And a pledge
+//! answers a call that names the pledger, so whoever held its slot before had gone before the job began.
+
+use super::note::{Formation, Knock, Note, Outbox};
+use super::roster::Roster;
+use super::timing::{FORMATION_PATIENCE, Timing};
+use crate::job::Job;
+use crate::{NodeId, Slot, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const COORDINATOR: Slot = Slot(0);
+const LONGEST_KNOCK_INTERVAL: Duration = Duration::from_millis(100);
+/// A pledge counts only while it is repeated, so that the job is not formed round a process long dead.
+const PLEDGE_LIFE: Duration = Duration::from_secs(5);
+/// How long slot 0 stays to tell the others that the job cannot be formed.
+const REFUSAL_LINGER: Duration = Duration::from_secs(1);
+
+/// How the knocking ends.
+#[derive(Debug)]
+pub enum Entry {
+    Founder(Formation),
+    Admitted(NodeId),
+    Refused(String),
+}
+
+#[derive(Debug)]
+pub struct Newcomer {
+    slot: Slot,
+    boot: u64,
+    interval: Duration,
+    pledge: Option<Formation>,
+    is_running: bool,
+    knocks: u16,
+    knock_at: Time,
+    give_up_at: Time,
+    /// In slot 0: when each slot last pledged itself.
+    pledged: BTreeMap<Slot, Time>,
+    /// In slot 0: why the job cannot be formed.
+    refusal: Option<String>,
+}
+
+impl Newcomer {
+    pub fn new(slot: Slot, boot: u64, timing: Timing, now: Time) -> Self {
+        Self {
+            slot,
+            boot,
+            interval: timing.tick.min(LONGEST_KNOCK_INTERVAL),
+            pledge: (slot == COORDINATOR).then_some(Formation(boot)),
+            is_running: false,
+            knocks: 0,
+            knock_at: now,
+            give_up_at: now + FORMATION_PATIENCE,
+            pledged: BTreeMap::new(),
+            refusal: None,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.knock_at
+    }
+
+    pub fn handle_timeout(&mut self, roster: &Roster, now: Time, outbox: &mut Outbox) -> Option<Entry> {
+        if now < self.knock_at {
+            return None;
+        }
+        if now >= self.give_up_at {
+            return Some(Entry::Refused(
+                self.refusal.take().unwrap_or_else(|| self.why_not(roster.job(), now)),
+            ));
+        }
+        self.knock_at = now + self.interval;
+        self.knocks = self.knocks.wrapping_add(1);
+        // Any door may be a dead one, so each time it also tries another machine.
+        let job = roster.job();
+        let other = (usize::from(self.knocks) * usize::from(job.nodes_per_host) + self.slot.index())
+            % usize::from(job.slots());
+        let mut doors = BTreeSet::from([COORDINATOR, Slot(other as u16)]);
+        if self.is_running {
+            doors.extend(roster.voters().iter().map(|&voter| job.slot_of(voter)));
+        }
+        doors.into_iter().for_each(|door| self.knock(door, roster, outbox));
+        None
+    }
+
+    fn knock(&self, door: Slot, roster: &Roster, outbox: &mut Outbox) {
+        let knock = Knock {
+            boot: self.boot,
+            job: roster.job().clone(),
+            pledge: self.pledge,
+            known: roster.decrees().len(),
+        };
+        outbox.push_back((door, Note::Knock(Box::new(knock))));
+    }
+
+    pub fn handle_note(
+        &mut self,
+        from: Slot,
+        note: Note,
+        roster: &mut Roster,
+        now: Time,
+        outbox: &mut Outbox,
+    ) -> Option<Entry> {
+        match note {
+            Note::Knock(knock) if self.slot == COORDINATOR && !self.is_running => {
+                return self.coordinate(from, &knock, roster.job(), now, outbox);
+            }
+            Note::Call { boot, formation }
+                if boot == self.boot && self.pledge.is_none() && !self.is_running =>
+            {
+                self.pledge = Some(formation);
+                self.knock(from, roster, outbox);
+            }
+            Note::Founded(formation) if self.pledge == Some(formation) => {
+                return Some(Entry::Founder(formation));
+            }
+            Note::Refused { boot, reason } if boot == self.boot => return Some(Entry::Refused(reason)),
+            Note::News(news) => {
+                self.is_running = true;
+                if news.tell(roster) {
+                    self.knock(from, roster, outbox);
+                }
+                return roster.admitted(self.slot, self.boot).map(Entry::Admitted);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn coordinate(
+        &mut self,
+        from: Slot,
+        knock: &Knock,
+        job: &Job,
+        now: Time,
+        outbox: &mut Outbox,
+    ) -> Option<Entry> {
+        let formation = Formation(self.boot);
+        if self.refusal.is_none() && knock.job != *job {
+            self.refusal = Some(mismatch(from, &knock.job, job));
+            self.give_up_at = now + REFUSAL_LINGER;
+        }
+        if let Some(reason) = self.refusal.clone() {
+            outbox.extend((from != self.slot).then_some((from, Note::Refused { boot: knock.boot, reason })));
+        } else if knock.pledge.is_none() {
+            outbox.push_back((from, Note::Call { boot: knock.boot, formation }));
+        } else if knock.pledge == Some(formation) {
+            self.pledged.insert(from, now);
+            if self.missing(job, now).next().is_none() {
+                outbox.extend((1..job.slots()).map(|slot| (Slot(slot), Note::Founded(formation))));
+                return Some(Entry::Founder(formation));
+            }
+        }
+        None
+    }
+
+    fn missing(&self, job: &Job, now: Time) -> impl Iterator<Item = Slot> {
+        (0..job.slots())
+            .map(Slot)
+            .filter(move |slot| self.pledged.get(slot).is_none_or(|&at| now - at > PLEDGE_LIFE))
+    }
+
+    fn why_not(&self, job: &Job, now: Time) -> String {
+        let waited = FORMATION_PATIENCE.as_secs();
+        if self.is_running {
+            return format!(
+                "the job is running, but did not let this machine back in within {waited} s: \
+                 it has not given up the machine's last run yet, or has lost its majority"
+            );
+        }
+        let cause = match (self.slot, self.pledge) {
+            (COORDINATOR, _) => format!("{} did not check in", job.name_machines(self.missing(job, now))),
+            (_, None) => "machine 0 did not answer".to_owned(),
+            (_, Some(_)) => "machine 0 has stopped, or still waits for another machine".to_owned(),
+        };
+        format!("the job did not form within {waited} s: {cause}; start the same command on every machine")
+    }
+}
+
+/// Tells the user which settings of the node in `slot` are not the job's.
+pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
+    let settings = |job: &Job| {
+        let Job {
+            machines,
+            nodes_per_host,
+            copies,
+            mode,
+            consistency,
+            on_failure,
+            failure_timeout,
+            memory,
+            cache,
+        } = job;
+        [
+            format!("{machines} machines"),
+            format!("--nodes-per-host {nodes_per_host}"),
+            format!("--copies {copies}"),
+            format!("{mode:?}"),
+            format!("--consistency {consistency:?}"),
+            format!("--on-failure {on_failure:?}"),
+            format!("--failure-timeout {failure_timeout:?}"),
+            format!("--memory {memory}"),
+            cache.map_or("no --cache".to_owned(), |cache| format!("--cache {cache}")),
+        ]
+    };
+    let differing = settings(theirs).into_iter().zip(settings(ours)).filter(|(theirs, ours)| theirs != ours);
+    let differences: Vec<_> =
+        differing.map(|(theirs, ours)| format!("{theirs} instead of {ours}").to_lowercase()).collect();
+    format!(
+        "machine {} was started with other settings than the job ({}); start the same command on every machine",
+        theirs.machine_of(slot).0,
+        differences.join(", ")
+    )
+}

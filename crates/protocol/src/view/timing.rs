@@ -1,0 +1,62 @@
+//! Every span of time in the keeping of the view, derived from the job's failure timeout.
+//!
+//! Safety is measured on the clock. Suspicion is counted in *ticks*, and a late node does not make up
+//! the ticks that it missed: whoever is paused or starved grows patient instead of accusing others.
+
+use std::time::Duration;
+
+/// How long a node waits for the job to form, or to be let into a running one.
+pub const FORMATION_PATIENCE: Duration = Duration::from_secs(60);
+/// How long after the failure timeout a node that reaches no majority of the voters gives up.
+pub const STRANDED_PATIENCE: Duration = Duration::from_secs(30);
+
+/// Ticks from one heartbeat to the next.
+pub const BEAT_TICKS: u32 = 2;
+/// Silence up to this many ticks is an ordinary lost heartbeat.
+pub const LATE_TICKS: u32 = 2 * BEAT_TICKS + 1;
+
+const TICKS_PER_TIMEOUT: u32 = 20;
+const SHORTEST_TICK: Duration = Duration::from_millis(1);
+const LONGEST_TICK: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    timeout: Duration,
+    pub tick: Duration,
+}
+
+impl Timing {
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, tick: (timeout / TICKS_PER_TIMEOUT).clamp(SHORTEST_TICK, LONGEST_TICK) }
+    }
+
+    /// How long a node acts on a grant, from when it *sent* the heartbeat.
+    pub fn lease(&self) -> Duration {
+        self.timeout * 4 / 5
+    }
+
+    /// How long a voter honours a grant, from when it *received* the heartbeat. It outlasts the lease
+    /// even if the voter's clock runs a quarter faster than the node's.
+    pub fn promise(&self) -> Duration {
+        self.timeout
+    }
+
+    /// How long a link goes unanswered before its node complains. By then a dead peer has been dropped.
+    pub fn reach(&self) -> Duration {
+        self.timeout * 3 / 2
+    }
+
+    /// Silence beyond this is failure. A pause may begin just before a heartbeat is due, hence the extra.
+    pub fn silence_ticks(&self) -> u32 {
+        self.ticks_in(self.timeout) + BEAT_TICKS + 1
+    }
+
+    /// How long a node does without a lease before it gives up.
+    pub fn patience(&self) -> Duration {
+        self.timeout + STRANDED_PATIENCE
+    }
+
+    pub fn ticks_in(&self, span: Duration) -> u32 {
+        span.as_micros().div_ceil(self.tick.as_micros()).min((u32::MAX / 4).into()) as u32
+    }
+}

@@ -1,0 +1,100 @@
+//! A voter's watch over the members: it grants their leases, and notices who is silent or cut off.
+//!
+//! Why it is safe while the voters change: they change one at a time, so the majorities of two
+//! neighbouring sessions share a voter. A session two behind can grant nothing once the current one is
+//! decreed, and each voter begins a session by outwaiting whatever may have been granted before.
+
+use super::note::{Beat, NOTE_ENTRIES, Report};
+use super::roster::{Roster, Session};
+use super::timing::{BEAT_TICKS, LATE_TICKS, Timing};
+use crate::{NodeId, Time};
+use std::collections::BTreeMap;
+
+#[derive(Debug, Default)]
+struct Watched {
+    /// Ticks since it and this voter last heard each other.
+    silence: u32,
+    /// Ticks since its last long silence.
+    steady: u32,
+    promised: Option<Time>,
+    out_of_reach: Vec<NodeId>,
+}
+
+#[derive(Debug)]
+pub struct Watch {
+    timing: Timing,
+    session: Session,
+    /// When all leases from earlier sessions have run out.
+    inherited: Time,
+    members: BTreeMap<NodeId, Watched>,
+}
+
+impl Watch {
+    pub fn new(timing: Timing, roster: &Roster, now: Time) -> Self {
+        let members = roster.view().nodes().map(|node| (node, Watched::default())).collect();
+        Self { timing, session: roster.session(), inherited: now + timing.promise(), members }
+    }
+
+    pub fn follow(&mut self, roster: &Roster, now: Time) {
+        if self.session != roster.session() {
+            self.session = roster.session();
+            self.inherited = now + self.timing.promise();
+        }
+        self.members.retain(|&node, _| roster.view().has(node));
+        for node in roster.view().nodes() {
+            self.members.entry(node).or_default();
+        }
+    }
+
+    /// Promises a lease to the sender, which must be a member and not condemned.
+    pub fn handle_beat(&mut self, beat: &Beat, now: Time) {
+        let watched = self.members.get_mut(&beat.from).expect("every member is watched");
+        watched.promised = Some(now + self.timing.promise());
+        watched.silence = watched.silence.min(beat.deaf.saturating_sub(BEAT_TICKS + 1));
+        watched.out_of_reach.clone_from(&beat.out_of_reach);
+    }
+
+    /// A voter without a lease may be the one that is cut off. It accuses nobody, and when it is back it
+    /// leaves the others half a timeout to be heard.
+    pub fn handle_tick(&mut self, leased: bool) {
+        let long = self.timing.silence_ticks() / 2;
+        for watched in self.members.values_mut() {
+            watched.silence = watched.silence.saturating_add(1).min(if leased { u32::MAX } else { long });
+            watched.steady = if watched.silence < long { watched.steady.saturating_add(1) } else { 0 };
+        }
+    }
+
+    /// Whether `node` has been heard within half a timeout.
+    pub fn hears(&self, node: NodeId) -> bool {
+        self.members.get(&node).is_some_and(|watched| watched.silence < self.timing.silence_ticks() / 2)
+    }
+
+    /// Whether nobody looks about to be dropped. A change of voters would put that off by a timeout.
+    pub fn is_calm(&self) -> bool {
+        let failing = LATE_TICKS + 1..2 * self.timing.silence_ticks();
+        !self.members.values().any(|watched| failing.contains(&watched.silence))
+    }
+
+    pub fn report(&self, from: NodeId, roster: &Roster, now: Time) -> Report {
+        let limit = self.timing.silence_ticks();
+        let silent =
+            self.members.iter().filter(|&(&node, watched)| watched.silence > limit && roster.is_in(node));
+        let has_expired = |node: &NodeId| self.inherited <= now && self.members[node].promised <= Some(now);
+        let is_steady = |node: NodeId| {
+            let watched = self.members.get(&node);
+            roster.is_in(node) && watched.is_some_and(|it| it.silence <= LATE_TICKS && it.steady > limit)
+        };
+        let complaints =
+            self.members.iter().flat_map(|(&node, it)| it.out_of_reach.iter().map(move |&peer| (node, peer)));
+        Report {
+            from,
+            session: self.session,
+            silent: silent.map(|(&node, _)| node).collect(),
+            expired: roster.condemned().iter().copied().filter(has_expired).collect(),
+            cut: complaints
+                .filter(|&(node, peer)| is_steady(node) && is_steady(peer))
+                .take(NOTE_ENTRIES)
+                .collect(),
+        }
+    }
+}
