@@ -1,0 +1,364 @@
+//! A whole node: its membership, its links and its engine. The daemon and the simulator drive this.
+//!
+//! After each batch of inputs, drain [`Node::poll_event`] and [`Node::poll_transmit`], then sleep until
+//! [`Node::poll_timeout`] or the next input. What waits for one peer is batched as it is polled.
+//!
+//! Why it is safe: workers are served only under the lease. While it is out, their requests wait outside
+//! the engine and their replies inside the node. So by the time a view drops this node and its locks go
+//! to others, it has stopped granting from its cached tokens, and no unlock here returns any more.
+
+mod service;
+mod status;
+
+pub use crate::link::{LARGEST_PACKET, Transmit};
+pub use crate::view::{FORMATION_PATIENCE, STRANDED_PATIENCE};
+pub use status::{NodeState, NodeStatus, Status, Traffic};
+
+use crate::engine::{Engine, Output};
+use crate::job::{Ending, Exit, Job};
+use crate::link::Refusal;
+use crate::request::{Reply, Request};
+use crate::view::{Member, Membership, Turn, View};
+use crate::{Epoch, NodeId, Slot, Time, WorkerId};
+use service::{Service, Trouble};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How long after the job's end a node serves those that have not heard of it: so many failure timeouts,
+/// in case one of them has died, and a little more.
+const LINGER_TIMEOUTS: u32 = 3;
+const LINGER: Duration = Duration::from_secs(10);
+/// How long a dismissed node waits for its last messages to be acknowledged.
+const DRAIN: Duration = Duration::from_secs(2);
+
+/// What a node asks of its driver.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// Give this to a worker.
+    Reply {
+        /// The worker.
+        worker: WorkerId,
+        /// The reply.
+        reply: Reply,
+    },
+    /// Start a worker.
+    Start {
+        /// Its name.
+        worker: WorkerId,
+        /// What its creator handed to it. Empty for a rank, and for `main`.
+        start: Vec<u8>,
+    },
+    /// Tell the user.
+    Warning(String),
+    /// This node has entered a later epoch.
+    NewView {
+        /// The epoch.
+        epoch: Epoch,
+        /// Who was a member in this node's last epoch, and is not now.
+        lost: Vec<Member>,
+        /// Who is a member now, and was not.
+        joined: Vec<Member>,
+    },
+    /// The job is over, or this node cannot be part of it. Stop the workers, but go on driving the node.
+    Ended(Ending),
+    /// After [`Event::Ended`]: exit. The last event.
+    Finished,
+    /// The job goes on without this node. Kill the workers and exit. The last event.
+    Expelled,
+    /// This node cannot go on, though the job may. Tell the user, kill the workers and exit. The last event.
+    GaveUp(String),
+}
+
+enum FromWorker {
+    Request(Request),
+    Exit(Exit),
+}
+
+enum Phase {
+    Running,
+    /// The job is over, but others may still need this node.
+    Ended {
+        ending: Ending,
+        dismissed: bool,
+        leave_at: Time,
+    },
+    /// The last event, held back until the last packets have been polled.
+    Leaving(Event),
+    Gone,
+}
+
+/// One node of a job, with no I/O of its own.
+pub struct Node {
+    packet_limit: usize,
+    now: Time,
+    phase: Phase,
+    membership: Membership,
+    service: Option<Service>,
+    /// The members in the service's epoch.
+    members: Vec<Member>,
+    /// These two wait for the lease. Workers wait for their replies, which keeps both short.
+    from_workers: VecDeque<(WorkerId, FromWorker)>,
+    to_workers: VecDeque<Event>,
+    events: VecDeque<Event>,
+    traffic: Traffic,
+}
+
+impl Node {
+    /// A process that has just started in `slot`, to found the job or rejoin it. `boot` must differ for
+    /// each start. Packets other than bulk will have at most `packet_limit` bytes, which is 64 or more.
+    pub fn new(slot: Slot, job: Job, boot: u64, packet_limit: usize, now: Time) -> Self {
+        Self {
+            packet_limit,
+            now,
+            phase: Phase::Running,
+            membership: Membership::new(slot, &job, boot, now),
+            service: None,
+            members: Vec::new(),
+            from_workers: VecDeque::new(),
+            to_workers: VecDeque::new(),
+            events: VecDeque::new(),
+            traffic: Traffic::default(),
+        }
+    }
+
+    /// Takes a packet that the process in `from` is known to have sent.
+    pub fn handle_packet(&mut self, from: Slot, bytes: &[u8], now: Time) {
+        self.now = now;
+        let taken = if from.0 >= self.job().slots() || !self.is_active() {
+            false
+        } else if Membership::owns(bytes) {
+            self.membership.handle_packet(from, bytes, now)
+        } else {
+            self.handle_link_packet(from, bytes)
+        };
+        self.traffic.refused_packets += u64::from(!taken);
+        self.follow_membership();
+    }
+
+    fn handle_link_packet(&mut self, from: Slot, bytes: &[u8]) -> bool {
+        let Some(service) = &mut self.service else { return false };
+        match service.handle_packet(from, bytes, self.now) {
+            Ok(()) => return true,
+            Err(Trouble::Refused(Refusal::Stranger(node))) => self.membership.handle_stranger(node),
+            Err(Trouble::Refused(_)) => {}
+            Err(trouble @ Trouble::Unreadable(_)) => self.stop(Event::GaveUp(trouble.to_string())),
+        }
+        false
+    }
+
+    /// Does what is due. Packets that have already arrived should be handled first.
+    pub fn handle_timeout(&mut self, now: Time) {
+        self.now = now;
+        if let Some(service) = &mut self.service {
+            service.handle_timeout(now);
+        }
+        self.membership.handle_timeout(self.service.as_ref().map(|service| &service.links), now);
+        self.follow_membership();
+    }
+
+    /// Takes a worker's next request.
+    pub fn handle_request(&mut self, worker: WorkerId, request: Request, now: Time) {
+        self.now = now;
+        self.from_workers.push_back((worker, FromWorker::Request(request)));
+        self.serve_workers();
+    }
+
+    /// Learns that a worker's process has ended, after the last of its requests.
+    pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit, now: Time) {
+        self.now = now;
+        self.from_workers.push_back((worker, FromWorker::Exit(exit)));
+        self.serve_workers();
+    }
+
+    /// When to call [`Self::handle_timeout`], once events and packets have been drained.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        let leave_at = match self.phase {
+            Phase::Running => None,
+            Phase::Ended { leave_at, .. } => Some(leave_at),
+            Phase::Leaving(_) => return Some(self.now),
+            Phase::Gone => return None,
+        };
+        let service = self.service.as_ref().and_then(Service::poll_timeout);
+        [leave_at, service, self.membership.poll_timeout()].into_iter().flatten().min()
+    }
+
+    /// The next packet to send.
+    pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
+        self.advance(now);
+        if let Some(transmit) = self.membership.poll_transmit() {
+            self.traffic.count_note(transmit.bytes.len());
+            return Some(transmit);
+        }
+        let is_active = self.is_active();
+        let links = &mut self.service.as_mut().filter(|_| is_active)?.links;
+        let transmit = links.poll_transmit(now)?;
+        self.traffic.count_link_packet(transmit.bytes.len(), links.overhead());
+        Some(transmit)
+    }
+
+    /// The next thing for the driver to do. The lease is checked against this `now`, so it must be fresh.
+    pub fn poll_event(&mut self, now: Time) -> Option<Event> {
+        self.advance(now);
+        let for_worker = if self.membership.is_leased(now) { self.to_workers.pop_front() } else { None };
+        for_worker.or_else(|| self.events.pop_front()).or_else(|| self.take_last_event())
+    }
+
+    fn take_last_event(&mut self) -> Option<Event> {
+        let Phase::Leaving(event) = &self.phase else { return None };
+        let event = (!self.membership.has_transmit()).then(|| event.clone())?;
+        self.phase = Phase::Gone;
+        Some(event)
+    }
+
+    /// The job as this node sees it.
+    pub fn status(&self) -> Status {
+        let Some(service) = &self.service else { return Status::default() };
+        let roster = self.membership.roster();
+        let describe = |&Member { id, slot }: &Member| NodeStatus {
+            id,
+            slot,
+            state: if roster.is_joining(id) { NodeState::Joining } else { NodeState::Up },
+        };
+        Status {
+            id: Some(service.me),
+            epoch: Some(service.epoch),
+            nodes: self.members.iter().map(describe).collect(),
+            under_replicated: roster.under_replicated(),
+            leader: self.membership.leader(),
+            voters: roster.voters().to_vec(),
+            leased: self.membership.is_leased(self.now),
+        }
+    }
+
+    /// What this node has sent.
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
+    }
+
+    /// The engine, once this node is a member.
+    pub fn engine(&self) -> Option<&Engine> {
+        self.service.as_ref().map(|service| &service.engine)
+    }
+
+    /// The latest view that this node knows, once it is a member.
+    pub fn view(&self) -> Option<&View> {
+        self.service.as_ref().map(|_| self.membership.roster().view())
+    }
+
+    fn job(&self) -> &Job {
+        self.membership.roster().job()
+    }
+
+    fn is_active(&self) -> bool {
+        matches!(self.phase, Phase::Running | Phase::Ended { .. })
+    }
+
+    fn serve_workers(&mut self) {
+        let Some(service) = self.service.as_mut().filter(|_| self.membership.is_leased(self.now)) else {
+            return;
+        };
+        while let Some((worker, input)) = self.from_workers.pop_front() {
+            match input {
+                FromWorker::Request(request) => service.engine.handle_request(worker, request),
+                FromWorker::Exit(exit) => service.engine.handle_exit(worker, exit),
+            }
+        }
+    }
+
+    fn follow_membership(&mut self) {
+        while let Some(turn) = self.membership.poll_turn() {
+            match turn {
+                Turn::Entered(me) => self.enter(me),
+                Turn::Refused(reason) => {
+                    self.end(Ending { status: Ending::FAILED, reason: Some(reason) });
+                    self.stop(Event::Finished);
+                }
+                Turn::Expelled => self.stop(Event::Expelled),
+                Turn::Stranded(reason) => self.stop(Event::GaveUp(reason)),
+                Turn::Farewell(slot, ending) => {
+                    self.end(ending);
+                    self.dismiss();
+                    self.service.iter_mut().for_each(|service| service.links.close(slot));
+                }
+            }
+        }
+        let (is_active, view) = (self.is_active(), self.membership.roster().view());
+        if let Some(service) = self.service.as_mut().filter(|service| is_active && service.epoch < view.epoch)
+        {
+            service.handle_view(view);
+            let before = std::mem::replace(&mut self.members, view.members.clone());
+            let joined = view.members.iter().filter(|member| !before.contains(member)).copied().collect();
+            let lost = before.into_iter().filter(|member| !view.has(member.id)).collect();
+            self.events.push_back(Event::NewView { epoch: view.epoch, lost, joined });
+        }
+    }
+
+    /// A founder starts in the first epoch however late it is, since its workers and copies date from then.
+    fn enter(&mut self, me: NodeId) {
+        let job = self.job();
+        let view = if job.generation_of(me) == 0 {
+            View::first(job)
+        } else {
+            self.membership.roster().view().clone()
+        };
+        let members = view.members.clone();
+        self.service = Some(Service::new(me, job, view, self.packet_limit));
+        self.members = members;
+    }
+
+    fn advance(&mut self, now: Time) {
+        self.now = now;
+        if !self.is_active() {
+            return;
+        }
+        self.serve_workers();
+        while let Some(output) = self.service.as_mut().and_then(|it| it.poll_output(&mut self.traffic, now)) {
+            match output {
+                Output::Send { .. } => unreachable!("the service sends messages itself"),
+                Output::Reply { worker, reply } => self.to_workers.push_back(Event::Reply { worker, reply }),
+                Output::Start { worker, start } => self.to_workers.push_back(Event::Start { worker, start }),
+                Output::Filled { shard, epoch } => self.membership.handle_filled(shard, epoch),
+                Output::Warning(warning) => self.events.push_back(Event::Warning(warning)),
+                Output::Ended(ending) => self.end(ending),
+                Output::Dismissed => self.dismiss(),
+            }
+        }
+        if let Phase::Ended { ending, dismissed, leave_at } = &self.phase {
+            if !self.membership.is_leased(now) {
+                // The workers are being stopped: a lease that came back must not start or answer one.
+                self.to_workers.clear();
+            }
+            let is_drained = || self.service.as_ref().is_none_or(|service| service.links.are_drained());
+            if *leave_at <= now || (*dismissed && is_drained()) {
+                self.membership.leave(dismissed.then(|| ending.clone()));
+                self.stop(Event::Finished);
+            }
+        }
+    }
+
+    fn end(&mut self, ending: Ending) {
+        if let Phase::Running = self.phase {
+            self.events.push_back(Event::Ended(ending.clone()));
+            let leave_at = self.now + self.job().failure_timeout * LINGER_TIMEOUTS + LINGER;
+            self.phase = Phase::Ended { ending, dismissed: false, leave_at };
+            self.service.iter_mut().for_each(|service| service.links.hurry(self.now));
+        }
+    }
+
+    fn dismiss(&mut self) {
+        if let Phase::Ended { dismissed, leave_at, .. } = &mut self.phase {
+            *dismissed = true;
+            *leave_at = (*leave_at).min(self.now + DRAIN);
+        }
+    }
+
+    /// Once the job is over, whatever stops this node is no failure.
+    fn stop(&mut self, last: Event) {
+        self.membership.leave(None);
+        match self.phase {
+            Phase::Running => self.phase = Phase::Leaving(last),
+            Phase::Ended { .. } => self.phase = Phase::Leaving(Event::Finished),
+            Phase::Leaving(_) | Phase::Gone => {}
+        }
+    }
+}

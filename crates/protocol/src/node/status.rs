@@ -1,0 +1,94 @@
+//! What a node tells about itself and the job.
+
+use crate::link::Overhead;
+use crate::message::Purpose;
+use crate::{Epoch, NodeId, Slot};
+use serde::{Deserialize, Serialize};
+
+/// The job as one node sees it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// This node, once it is a member.
+    pub id: Option<NodeId>,
+    /// Its epoch, once it is a member.
+    pub epoch: Option<Epoch>,
+    /// The members. A slot that is not listed is down.
+    pub nodes: Vec<NodeStatus>,
+    /// Shards that lack a filled copy. The view counts as one more while a voter is being replaced.
+    pub under_replicated: usize,
+    /// The voter that last claimed to lead.
+    pub leader: Option<NodeId>,
+    /// The nodes that keep the view.
+    pub voters: Vec<NodeId>,
+    /// Whether this node held its lease when it was last driven.
+    pub leased: bool,
+}
+
+/// One member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// Its incarnation.
+    pub id: NodeId,
+    /// Where it listens.
+    pub slot: Slot,
+    /// Whether it has its share of the shards.
+    pub state: NodeState,
+}
+
+/// Whether a member has its share of the shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeState {
+    /// It has.
+    Up,
+    /// It came back, and is still copying them.
+    Joining,
+}
+
+/// What a node has sent, before sealing and the network's own headers.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// All packets.
+    pub packets: u64,
+    /// Their bytes.
+    pub bytes: u64,
+    /// Packets that were sent again.
+    pub resent_packets: u64,
+    /// Packets that only acknowledged, or asked for that.
+    pub bare_acks: u64,
+    /// Packets received and not taken: malformed, or of nodes outside the view.
+    pub refused_packets: u64,
+    messages: [u64; Purpose::ALL.len()],
+    membership: u64,
+    link_headers: u64,
+    resent: u64,
+}
+
+impl Traffic {
+    /// Bytes by what they were for.
+    pub fn by_purpose(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        let others = [("membership", self.membership), ("link", self.link_headers), ("resent", self.resent)];
+        Purpose::ALL.map(Purpose::name).into_iter().zip(self.messages).chain(others)
+    }
+
+    pub(super) fn count_message(&mut self, purpose: Purpose, bytes: usize) {
+        self.messages[purpose as usize] += bytes as u64;
+    }
+
+    pub(super) fn count_note(&mut self, bytes: usize) {
+        self.count_packet(bytes);
+        self.membership += bytes as u64;
+    }
+
+    pub(super) fn count_link_packet(&mut self, bytes: usize, so_far: Overhead) {
+        self.count_packet(bytes);
+        self.resent_packets = so_far.resent_packets;
+        self.bare_acks = so_far.bare_acks;
+        self.link_headers = so_far.header_bytes;
+        self.resent = so_far.resent_bytes;
+    }
+
+    fn count_packet(&mut self, bytes: usize) {
+        self.packets += 1;
+        self.bytes += bytes as u64;
+    }
+}
