@@ -29,7 +29,7 @@ typedef struct {
 
 // Each round has fresh wavefields, since parts of the old ones may have died with their ranks.
 static Team *team_memory(const Options *options, int round, int team) {
-    char name[32];
+    char name[64];
     snprintf(name, sizeof name, "round %d team %d", round, team);
     return or_exit(lockclock_region(name, team_bytes(options)));
 }

@@ -1,0 +1,73 @@
+#!/usr/bin/env python3
+"""Runs a benchmark on this machine, and watches it from outside.
+
+    unshare --user --map-root-user --net benchmarks/watch.py [--kill NODE --after SECONDS] WORKLOAD [OPTIONS]
+
+Prints the benchmark's JSON with three more keys: `loopback_bytes`, what the loopback interface carried
+from the job's start to its end, and `node_mib` and `worker_mib`, the resident memory of the largest node
+and of the largest worker, once a second. In a network namespace of its own, as above, nothing else is
+counted. With --kill, that node's process is killed on the way.
+"""
+
+import argparse
+import json
+import os
+import pathlib
+import signal
+import subprocess
+import sys
+import time
+
+LOCKCLOCK = pathlib.Path(__file__).resolve().parent.parent / "target/release/lockclock"
+NAME = f"watched{os.getpid()}"
+
+
+def loopback_bytes():
+    lines = pathlib.Path("/proc/net/dev").read_text().splitlines()
+    return next(int(line.split(":")[1].split()[0]) for line in lines if line.strip().startswith("lo:"))
+
+
+def largest_mib(pids):
+    def resident_mib(pid):
+        try:
+            return int(pathlib.Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
+        except OSError:
+            return 0
+
+    return round(max(map(resident_mib, pids), default=0), 1)
+
+
+def nodes():
+    status = subprocess.run([LOCKCLOCK, "status", "--name", NAME, "--json"], capture_output=True, check=False)
+    return json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False)
+    parser.add_argument("--kill", type=int, metavar="NODE")
+    parser.add_argument("--after", type=float, default=5, metavar="SECONDS")
+    arguments, benchmark = parser.parse_known_args()
+    if loopback_bytes() == 0:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+
+    before, began = loopback_bytes(), time.monotonic()
+    job = subprocess.Popen([LOCKCLOCK, "bench", *benchmark, "--name", NAME, "--json"], stdout=subprocess.PIPE)
+    seen, watched, output = [], {"node_mib": [], "worker_mib": []}, None
+    while output is None:
+        try:
+            output = job.communicate(timeout=1)[0]
+        except subprocess.TimeoutExpired:
+            if not (seen and all(node["workers"] for node in seen)):
+                seen = nodes()
+            watched["node_mib"].append(largest_mib(node["pid"] for node in seen))
+            watched["worker_mib"].append(largest_mib(pid for node in seen for pid in node["workers"]))
+            if seen and arguments.kill is not None and time.monotonic() - began >= arguments.after:
+                os.kill(seen[arguments.kill]["pid"], signal.SIGKILL)
+                watched["killed_unix_ms"], arguments.kill = round(time.time() * 1000), None
+    if output:
+        print(json.dumps({**json.loads(output), **watched, "loopback_bytes": loopback_bytes() - before}))
+    sys.exit(job.returncode)
+
+
+if __name__ == "__main__":
+    main()
