@@ -1,6 +1,6 @@
 //! What every node of a job agrees on from the start, and how a job ends.
 
-use crate::{Machine, Slot, WorkerId};
+use crate::{Machine, NodeId, Slot, WorkerId};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -40,6 +40,26 @@ impl Job {
     /// The machine that a slot is on.
     pub fn machine_of(&self, slot: Slot) -> Machine {
         Machine(slot.0 / self.nodes_per_host)
+    }
+
+    /// The workers that start with the job, each with the founder that runs it.
+    pub fn first_workers(&self) -> impl Iterator<Item = (WorkerId, NodeId)> + use<> {
+        let (count, slots) = (if let Mode::Ranks(ranks) = self.mode { ranks } else { 1 }, self.slots());
+        (0..count).map(move |worker| (WorkerId(worker), NodeId(worker % u32::from(slots))))
+    }
+
+    /// Whether the job cannot go on without this worker.
+    pub fn death_ends_job(&self, worker: WorkerId) -> bool {
+        self.on_failure == OnFailure::Stop || (self.mode == Mode::Threads && worker.0 == 0)
+    }
+
+    /// What users call a worker.
+    pub fn name_of(&self, worker: WorkerId) -> String {
+        match (self.mode, worker.0) {
+            (Mode::Ranks(_), rank) => format!("rank {rank}"),
+            (Mode::Threads, 0) => "the main thread".to_owned(),
+            (Mode::Threads, thread) => format!("thread {thread}"),
+        }
     }
 }
 
@@ -101,4 +121,9 @@ pub struct Ending {
     pub status: i32,
     /// What to tell the user, unless the program simply finished.
     pub reason: Option<String>,
+}
+
+impl Ending {
+    /// The status of a job that was stopped by a failure, not by its program.
+    pub const FAILED: i32 = 70;
 }

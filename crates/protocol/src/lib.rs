@@ -4,10 +4,15 @@
 //! runtime and the simulator all drive this one copy.
 #![forbid(unsafe_code)]
 
+mod agent;
 pub mod call;
+pub mod engine;
+mod home;
 mod ids;
 pub mod job;
 mod link;
+pub mod message;
+pub mod registry;
 pub mod request;
 pub mod view;
 pub mod worker;

@@ -1,0 +1,121 @@
+//! What an agent keeps for each of its workers.
+
+use crate::call::{Outcome, Question};
+use crate::job::Exit;
+use crate::request::{Part, Request};
+use crate::{CondId, LockId};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Stamp};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What a worker is waiting for.
+#[derive(Default)]
+pub(super) enum Task {
+    #[default]
+    Idle,
+    Fault {
+        page: Page,
+        stamped: bool,
+    },
+    Acquire(LockId),
+    /// For what it was shown under its other locks to be saved, before its release may be made.
+    Release {
+        lock: LockId,
+        changes: Changes,
+        keep: bool,
+    },
+    Save(LockId, Clock),
+    /// For the same, before its unlocked writes may be sent.
+    Publish(Changes, Part),
+    /// For room to send more of them.
+    Room,
+    /// For them to be acknowledged, before it claims pages.
+    Claim,
+    /// For its errands, after which it has this answer.
+    Errands(Outcome),
+    Sleep,
+    /// For its errands, one of which takes it out of a condition variable's queue.
+    Dequeue,
+    /// For its errands, before this goes to the registry.
+    Question(Question),
+    /// For the registry. `sent` is false while the question waits for the node's other ranks.
+    Answer {
+        question: Question,
+        sent: bool,
+    },
+    /// A rank that has finished waits for the job's end, since it has exclusive pages.
+    Linger,
+}
+
+/// A lock that a worker holds.
+pub(super) struct Held {
+    pub lock: LockId,
+    /// The clock that it was shown, which may not have been saved.
+    pub shown: Clock,
+    /// Bytes that were saved through other locks while this one was held. If the worker dies, this lock's
+    /// next holder must see them all the same.
+    pub owed: Changes,
+}
+
+/// A worker's place in a condition variable's queue.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Queued {
+    #[default]
+    No,
+    Joining(CondId),
+    In(CondId),
+    Woken,
+}
+
+#[derive(Default)]
+pub(super) struct Client {
+    pub task: Task,
+    pub held: Vec<Held>,
+    /// Locks whose bytes it has met since its last publication.
+    pub used: BTreeSet<LockId>,
+    /// The publishing mutexes among them.
+    pub used_publishing: BTreeSet<LockId>,
+    /// Locks being folded for it, and the clocks that the fold is sure to cover.
+    pub folding: Vec<(LockId, Clock)>,
+    pub errands: usize,
+    /// Pages that are on their way to their homes.
+    pub publishing: usize,
+    /// Pages of this publication that it may claim, and pages granted that it has yet to be told of.
+    pub offers: BTreeMap<Block, PageSet>,
+    pub claimed: Vec<(Block, PageSet)>,
+    pub exclusive_pages: usize,
+    /// Exclusive pages that it has been asked for.
+    pub recalled: BTreeMap<Block, PageSet>,
+    pub queued: Queued,
+    /// A worker has died since its last wait ended. That one may have swallowed a signal, or owed one, and
+    /// this one may have looked just too early to see the death; so its next wait ends by itself.
+    pub alarmed: bool,
+    /// The number of its last question to the registry, and its earliest unsent stamp at that time.
+    pub asked: u64,
+    pub oldest: Option<Stamp>,
+    /// It has no unsent byte, and will make none, with a stamp earlier than this.
+    pub floor: Stamp,
+    /// The registry knows that it has finished or died.
+    pub retired: bool,
+    /// How its process ended, and whether the registry has been sent that.
+    pub exit: Option<Exit>,
+    pub exit_sent: bool,
+}
+
+impl Client {
+    /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
+    pub fn may_send(&self, request: &Request) -> bool {
+        let holds = |lock: &LockId| self.held.iter().any(|held| held.lock == *lock);
+        match request {
+            Request::Cancel | Request::Shed => true,
+            Request::Surrender(surrender) => {
+                surrender.contents.iter().all(|(page, _)| page.block() == surrender.block)
+            }
+            _ if !matches!(self.task, Task::Idle) => false,
+            Request::Acquire { lock, .. } => !holds(lock),
+            Request::Release { lock, .. } => holds(lock),
+            Request::Enqueue(_) => self.queued == Queued::No,
+            Request::Sleep => self.queued != Queued::No,
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! A worker's publications, and its exclusive pages.
+//!
+//! Why it is safe. A publication returns only when the worker's unlocked writes, and the bytes of every lock
+//! that it has used, are confirmed at their pages' homes and every node that caches those pages has had a
+//! notice. Whoever synchronises with the worker afterwards discards its stale pages first. So nothing has
+//! to be carried from one worker to the next, however long the chain of them.
+
+use super::Agent;
+use crate::engine::{Context, Output};
+use crate::message::{Message, ToPageHome, ToPageUser};
+use crate::request::{Reply, Surrender};
+use crate::{LockId, NodeId, ShardId, WorkerId};
+use lockclock_memory::{Block, Changes, PageSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+impl Agent {
+    pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
+        match message {
+            ToPageUser::Fetched { asked, given, version, changes } => {
+                self.cache.handle_fetched(block, (asked, given), version, &changes, cx);
+                self.retry_faults(block, cx);
+            }
+            ToPageUser::Notice { wave, pages } => {
+                self.cache.handle_notice(block, pages);
+                cx.send(from, Message::PageHome(block, ToPageHome::Noticed { wave }));
+            }
+            ToPageUser::Published { ticket, offer } => {
+                let errand = self.errands.finish(ticket);
+                self.cache.end_publishing(block);
+                let client = self.client(errand.worker);
+                if let Message::PageHome(_, ToPageHome::Publish(_, changes)) = errand.message {
+                    client.publishing -= changes.page_count();
+                }
+                *client.offers.entry(block).or_default() |= offer;
+                self.errand_done(errand.worker, cx);
+            }
+            ToPageUser::Claimed(ticket, pages) => {
+                let worker = self.errands.finish(ticket).worker;
+                self.client(worker).claimed.push((block, pages));
+                self.errand_done(worker, cx);
+            }
+            ToPageUser::Recall(worker, pages) => self.recall(worker, block, pages, cx),
+            ToPageUser::Folded => unreachable!("folds are the home's"),
+        }
+    }
+
+    pub(super) fn send_writes(&mut self, worker: WorkerId, changes: Changes, cx: &mut Context) {
+        cx.counters.published_bytes += changes.len() as u64;
+        self.cache.merge(&changes, None, Some(worker), cx);
+        self.client(worker).publishing += changes.page_count();
+        let mut blocks = BTreeMap::<Block, Changes>::new();
+        for (page, patch) in changes {
+            blocks.entry(page.block()).or_default().absorb(page, patch);
+        }
+        for (block, changes) in blocks {
+            self.cache.begin_publishing(block);
+            let publish = |ticket| Message::PageHome(block, ToPageHome::Publish(ticket, Arc::new(changes)));
+            self.send_errand(worker, publish, cx);
+        }
+    }
+
+    /// Folds the locks that a worker has used, but for a publishing mutex that carries its own bytes.
+    pub(super) fn fold_used(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) {
+        let client = self.client(worker);
+        let locks = client.used.extract_if(.., |&lock| Some(lock) != except).collect();
+        client
+            .used_publishing
+            .retain(|&lock| Some(lock) == except || client.held.iter().any(|held| held.lock == lock));
+        self.fold(worker, locks, cx);
+    }
+
+    pub(super) fn fold(&mut self, worker: WorkerId, locks: Vec<LockId>, cx: &mut Context) {
+        let mut by_shard = BTreeMap::<ShardId, Vec<LockId>>::new();
+        for lock in locks {
+            // All that this worker was shown of the lock is saved, so it is no later than this.
+            let (saved, folded) = (self.token(lock).saved(), self.token(lock).folded);
+            if saved > folded {
+                self.client(worker).folding.push((lock, saved));
+                by_shard.entry(cx.view.shard_of_lock(lock)).or_default().push(lock);
+            }
+        }
+        for locks in by_shard.into_values() {
+            self.send_errand(worker, |ticket| Message::Fold(ticket, locks), cx);
+        }
+    }
+
+    pub(super) fn claim(&mut self, worker: WorkerId, cx: &mut Context) {
+        for (block, offer) in std::mem::take(&mut self.client(worker).offers) {
+            let pages = self.cache.claim(worker, block, offer);
+            if !pages.is_empty() {
+                self.send_errand(
+                    worker,
+                    |ticket| Message::PageHome(block, ToPageHome::Claim(ticket, worker, pages)),
+                    cx,
+                );
+            }
+        }
+    }
+
+    /// The pages that become exclusive to a worker with the answer that it is about to get.
+    pub(super) fn take_claimed(&mut self, worker: WorkerId, cx: &mut Context) -> Vec<(Block, PageSet)> {
+        let claimed = std::mem::take(&mut self.client(worker).claimed);
+        for &(block, pages) in &claimed {
+            self.cache.own(worker, block, pages, cx);
+            self.client(worker).exclusive_pages += pages.0.count_ones() as usize;
+            cx.counters.pages_claimed += u64::from(pages.0.count_ones());
+        }
+        claimed
+    }
+
+    fn recall(&mut self, worker: WorkerId, block: Block, pages: PageSet, cx: &mut Context) {
+        let owned = pages & self.cache.exclusive(worker, block);
+        let client = self.client(worker);
+        if !owned.is_empty() && client.exit.is_some() {
+            cx.tell_page_home(block, ToPageHome::Lost(worker, owned));
+        } else if !owned.is_empty() {
+            *client.recalled.entry(block).or_default() |= owned;
+            cx.emit(Output::Reply { worker, reply: Reply::Recall { block, pages: owned } });
+        }
+        // The worker has not been told that the rest are its own, or has given them up already.
+        let rest = pages & !owned;
+        if !rest.is_empty() {
+            client
+                .claimed
+                .iter_mut()
+                .filter(|(claimed, _)| *claimed == block)
+                .for_each(|(_, pages)| *pages &= !rest);
+            self.surrender(worker, Surrender { block, pages: rest, contents: Vec::new() }, cx);
+        }
+    }
+
+    pub(super) fn surrender(&mut self, worker: WorkerId, surrender: Surrender, cx: &mut Context) {
+        let block = surrender.block;
+        let owned = self.cache.disown(worker, block, surrender.pages).0.count_ones();
+        cx.counters.pages_surrendered += u64::from(owned);
+        let client = self.client(worker);
+        client.exclusive_pages -= owned as usize;
+        if let Some(recalled) = client.recalled.remove(&block).map(|recalled| recalled & !surrender.pages) {
+            client.recalled.extend((!recalled.is_empty()).then_some((block, recalled)));
+        }
+        let surrender = Arc::new(surrender);
+        self.send_errand(
+            worker,
+            |ticket| Message::PageHome(block, ToPageHome::Surrender(ticket, worker, surrender)),
+            cx,
+        );
+    }
+}

@@ -1,0 +1,154 @@
+//! Workers' questions to the registry, and the facts that it tells every node.
+
+use super::Agent;
+use super::client::{Client, Task};
+use crate::WorkerId;
+use crate::call::{Answer, Barrier, Outcome, Question};
+use crate::engine::{Context, Output};
+use crate::job::Ending;
+use crate::message::ToSteward;
+use crate::registry::{Ask, Fact};
+use crate::request::Done;
+use lockclock_memory::Stamp;
+
+impl Agent {
+    pub fn facts(&self) -> u32 {
+        self.facts
+    }
+
+    /// No write of this node's workers that is not yet saved or published is earlier than this.
+    pub fn floor(&self) -> Stamp {
+        let floor = |client: &Client| match client.task {
+            _ if client.exit_sent || client.retired => None,
+            // Its answer will bring it the node's time.
+            Task::Answer { .. } => client.oldest,
+            _ => Some(client.floor),
+        };
+        self.clients.values().filter_map(floor).min().unwrap_or(Stamp(u64::MAX))
+    }
+
+    pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) -> Task {
+        let client = self.client(worker);
+        client.asked += 1;
+        let sent = question != Question::Barrier(Barrier::All);
+        if sent {
+            cx.tell_steward(ToSteward::Asks(vec![Ask::Question(worker, client.asked, question.clone())]));
+        }
+        Task::Answer { question, sent }
+    }
+
+    /// The barrier of all cannot complete without this node's ranks, so they go in one message.
+    pub(super) fn send_arrivals(&mut self, cx: &mut Context) {
+        let arrived = |client: &Client| {
+            matches!(client.task, Task::Answer { question: Question::Barrier(_) | Question::Join(_), .. })
+        };
+        if !self.clients.values().all(|client| client.retired || client.exit.is_some() || arrived(client)) {
+            return;
+        }
+        let mut asks = Vec::new();
+        for (&worker, client) in &mut self.clients {
+            if let Task::Answer { question, sent: sent @ false } = &mut client.task {
+                asks.push(Ask::Question(worker, client.asked, question.clone()));
+                *sent = true;
+            }
+        }
+        if !asks.is_empty() {
+            cx.tell_steward(ToSteward::Asks(asks));
+        }
+    }
+
+    /// In a new epoch, sends again all that the registry has not answered.
+    pub(super) fn ask_again(&mut self, cx: &mut Context) {
+        let mut asks = Vec::new();
+        for (&worker, client) in &self.clients {
+            if let Task::Answer { question, sent: true } = &client.task {
+                asks.push(Ask::Question(worker, client.asked, question.clone()));
+            }
+            asks.extend(
+                client
+                    .exit
+                    .filter(|_| client.exit_sent && !client.retired)
+                    .map(|exit| Ask::Exit(worker, exit)),
+            );
+        }
+        if !asks.is_empty() {
+            cx.tell_steward(ToSteward::Asks(asks));
+        }
+    }
+
+    pub fn handle_answers(&mut self, answers: Vec<(WorkerId, u64, Outcome)>, cx: &mut Context) {
+        for (worker, number, outcome) in answers {
+            let client = self.client(worker);
+            let Task::Answer { question, .. } = &client.task else { continue };
+            if number != client.asked {
+                continue;
+            }
+            if matches!(question, Question::Leave { .. }) && client.exclusive_pages > 0 {
+                client.task = Task::Linger;
+                continue;
+            }
+            if matches!(question, Question::Barrier(_)) {
+                client.used.clear();
+                client.used_publishing.retain(|&lock| client.held.iter().any(|held| held.lock == lock));
+            }
+            client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
+            let stale = self.cache.take_arrears(worker, true);
+            self.reply(worker, Done { stale, ..outcome.into() }, cx);
+        }
+    }
+
+    pub fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
+        self.facts += 1;
+        match fact {
+            Fact::Spawned(worker, node, start) if node == cx.me => self.start(worker, start, cx),
+            Fact::Spawned(..) => {}
+            Fact::Left(worker) => self.retire(worker, cx),
+            Fact::Died(worker) => {
+                self.retire(worker, cx);
+                self.clients.values_mut().for_each(|client| client.alarmed = true);
+                self.advance_all(cx);
+            }
+            Fact::Publishing(lock) => {
+                self.publishing.insert(lock);
+                if self.tokens.get(&lock).is_some_and(|token| token.withheld)
+                    && !std::mem::replace(&mut self.warned, true)
+                {
+                    cx.emit(Output::Warning(format!(
+                        "the mutex at {:#x} was unlocked after writes made outside any lock, before it first met a \
+                         condition variable; if it was meant to pass them on, run with --consistency release",
+                        lock.0.0
+                    )));
+                }
+            }
+            Fact::Ended(ending) => self.end(ending, cx),
+        }
+    }
+
+    fn retire(&mut self, worker: WorkerId, cx: &mut Context) {
+        self.retired.insert(worker);
+        if let Some(client) = self.clients.get_mut(&worker) {
+            client.retired = true;
+            self.send_arrivals(cx);
+        }
+    }
+
+    pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
+        self.clients.insert(worker, Client { floor: cx.time, ..Client::default() });
+        cx.emit(Output::Start { worker, start });
+    }
+
+    pub fn end(&mut self, ending: Ending, cx: &mut Context) {
+        if std::mem::replace(&mut self.ended, true) {
+            return;
+        }
+        let leaving = |task: &Task| {
+            matches!(task, Task::Linger | Task::Answer { question: Question::Leave { .. }, .. })
+        };
+        let leavers: Vec<WorkerId> =
+            self.clients.iter().filter(|(_, c)| leaving(&c.task)).map(|(&w, _)| w).collect();
+        for worker in leavers {
+            self.reply(worker, Ok(Answer::Done).into(), cx);
+        }
+        cx.emit(Output::Ended(ending));
+    }
+}

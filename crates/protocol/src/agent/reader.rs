@@ -1,0 +1,97 @@
+//! What one worker has of one block, and how far to read ahead for it.
+//!
+//! Reads cannot be seen once a page is shown, so a page read ahead might never be used. That is cheap the
+//! first time, but fetching it again at every barrier would keep it from ever becoming exclusive to its
+//! writer. So a page that has gone stale is read ahead only after the worker has once faulted on it.
+
+use crate::WorkerId;
+use lockclock_memory::{BLOCK_PAGES, Page, PageSet};
+
+const FULL_WINDOW: u8 = BLOCK_PAGES as u8;
+
+#[derive(Clone, Copy)]
+pub(super) struct Reader {
+    pub worker: WorkerId,
+    /// Pages that it has as the node has them, and pages that it is to discard.
+    pub held: PageSet,
+    pub behind: PageSet,
+    pub exclusive: PageSet,
+    /// Pages that it could have claimed at an earlier barrier.
+    pub offered: PageSet,
+    /// Pages that it was ever shown, and those that it faulted on.
+    seen: PageSet,
+    demanded: PageSet,
+    /// Where its next fault is if it reads on, and how many pages were last allowed for.
+    next: u8,
+    window: u8,
+}
+
+/// The pages to go with a fault.
+#[derive(Clone, Copy)]
+pub(super) struct Plan {
+    /// To bring to the node.
+    pub fetch: PageSet,
+    /// To show to the worker.
+    show: PageSet,
+    window: u8,
+}
+
+impl Reader {
+    pub fn new(worker: WorkerId) -> Self {
+        let none = PageSet::NONE;
+        let (held, behind, exclusive, offered, seen, demanded) = (none, none, none, none, none, none);
+        Self { worker, held, behind, exclusive, offered, seen, demanded, next: u8::MAX, window: 0 }
+    }
+
+    /// Puts it behind on these pages. True if it was behind on none before.
+    pub fn outdate(&mut self, pages: PageSet) -> bool {
+        let (first, pages) = (self.behind.is_empty(), pages & self.held);
+        self.held &= !pages;
+        self.behind |= pages;
+        first && !pages.is_empty()
+    }
+
+    pub fn shown(&mut self, pages: PageSet) {
+        self.held |= pages;
+        self.seen |= pages;
+    }
+
+    pub fn shed(&mut self) {
+        self.held &= self.exclusive;
+    }
+
+    /// Pages that it keeps which are stored elsewhere.
+    pub fn borrowed(&self) -> usize {
+        (self.held & !self.exclusive).0.count_ones() as usize
+    }
+
+    /// `before` is the same worker in the block before, from which a sequential read carries on.
+    pub fn read_ahead(&self, page: Page, before: Option<Self>) -> Plan {
+        let index = (page.0 % BLOCK_PAGES) as u8;
+        let known = self.demanded.contains(page);
+        let window = match before {
+            _ if known && self.window == FULL_WINDOW => FULL_WINDOW,
+            _ if index == self.next => self.window,
+            Some(before) if index == 0 && before.next == FULL_WINDOW => before.window,
+            _ => 0,
+        };
+        let window = if window < 2 { window + 1 } else { window.saturating_mul(4).min(FULL_WINDOW) };
+        let absent = PageSet::run(page, window.into()) & !self.held & !self.behind;
+        let show = run_within(page, absent & (self.demanded | !self.seen));
+        Plan { fetch: if known { show } else { absent }, show, window }
+    }
+
+    /// Gives the pages to show for a fault, of those that are `ready`.
+    pub fn faulted(&mut self, page: Page, plan: Plan, ready: PageSet) -> PageSet {
+        let pages = run_within(page, plan.show & ready);
+        self.demanded |= PageSet::of(page);
+        self.next = (page.0 % BLOCK_PAGES) as u8 + pages.0.count_ones() as u8;
+        self.window = plan.window;
+        pages
+    }
+}
+
+/// `page`, and the pages that follow it without leaving `set`.
+fn run_within(page: Page, set: PageSet) -> PageSet {
+    PageSet::run(page, ((set | PageSet::of(page)).0 >> (page.0 % BLOCK_PAGES)).trailing_ones())
+}

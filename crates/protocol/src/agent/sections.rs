@@ -1,0 +1,197 @@
+//! A worker's critical sections: from its acquire, to its grant, to the saving of its release.
+//!
+//! Why it is safe. A release is made, and so sent or handed on, only when all that its worker was shown
+//! under its other locks is saved. What it was shown under the same lock is saved first anyway. So nothing
+//! saved ever depends on something that a crash can take back.
+
+use super::Agent;
+use super::client::{Held, Task};
+use crate::call::Refusal;
+use crate::engine::Context;
+use crate::job::Consistency;
+use crate::message::ToLockUser;
+use crate::request::Done;
+use crate::{LockId, WorkerId};
+use lockclock_memory::{Changes, Clock};
+use serde::{Deserialize, Serialize};
+
+/// Who holds a lock and who waits for it, among one node's workers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockStatus {
+    /// The lock.
+    pub lock: LockId,
+    /// Its holder, if that is one of this node's workers.
+    pub holder: Option<WorkerId>,
+    /// This node's workers that wait for it.
+    pub waiters: Vec<WorkerId>,
+}
+
+impl Agent {
+    pub fn locks(&self) -> Vec<LockStatus> {
+        let busy =
+            self.tokens.iter().filter(|(_, token)| token.holder.is_some() || !token.waiters.is_empty());
+        busy.map(|(&lock, token)| LockStatus {
+            lock,
+            holder: token.holder,
+            waiters: token.waiters.clone().into(),
+        })
+        .collect()
+    }
+
+    pub fn handle_lock(&mut self, lock: LockId, message: ToLockUser, cx: &mut Context) {
+        let token = self.tokens.entry(lock).or_default();
+        match message {
+            ToLockUser::Token { news, keep } => token.handle_token(lock, news, keep, &mut self.cache, cx),
+            ToLockUser::CatchUp(news) => token.handle_catch_up(lock, news, &mut self.cache, cx),
+            ToLockUser::Saved(clock) => token.handle_saved(clock),
+            ToLockUser::Follow(visit, follower) => token.handle_follow(visit, follower),
+            ToLockUser::Probe(visit, node, bid) => token.handle_probe(lock, visit, node, bid, cx),
+            ToLockUser::Busy => {
+                token.handle_busy();
+                self.refuse_triers(lock, cx);
+            }
+            ToLockUser::Bytes { block, pages, changes, others, covers } => {
+                cx.counters.received_bytes += changes.len() as u64;
+                self.cache.merge(&changes, Some(lock), None, cx);
+                self.cache.narrow_gap(lock, block, pages, others, covers);
+                return self.retry_faults(block, cx);
+            }
+        }
+        for worker in std::mem::take(&mut self.token(lock).watchers) {
+            self.advance(worker, cx);
+        }
+        self.advance_token(lock, cx);
+    }
+
+    pub(super) fn acquire(&mut self, worker: WorkerId, lock: LockId, wait: bool, cx: &mut Context) {
+        let token = self.tokens.entry(lock).or_default();
+        if wait {
+            token.waiters.push_back(worker);
+        } else if token.is_in_demand() || !token.triers.is_empty() {
+            return self.reply(worker, Err(Refusal::Busy).into(), cx);
+        } else {
+            token.triers.push(worker);
+        }
+        for &page in &token.predicted {
+            self.cache.prefetch(page, cx);
+        }
+        self.client(worker).task = Task::Acquire(lock);
+        self.advance_token(lock, cx);
+    }
+
+    /// Takes a worker out of a lock's line.
+    pub(super) fn withdraw(&mut self, worker: WorkerId, lock: LockId) {
+        let token = self.token(lock);
+        token.waiters.retain(|&waiter| waiter != worker);
+        token.triers.retain(|&trier| trier != worker);
+    }
+
+    fn refuse_triers(&mut self, lock: LockId, cx: &mut Context) {
+        for worker in std::mem::take(&mut self.token(lock).triers) {
+            self.reply(worker, Err(Refusal::Busy).into(), cx);
+        }
+    }
+
+    pub(super) fn advance_token(&mut self, lock: LockId, cx: &mut Context) {
+        let token = self.token(lock);
+        let Some(worker) = token.advance(lock, cx) else { return };
+        let (shown, predicted) = (token.clock(), token.predicted.to_vec());
+        let publishing = cx.job.consistency == Consistency::Release || self.publishing.contains(&lock);
+        let client = self.client(worker);
+        client.held.push(Held { lock, shown, owed: Changes::default() });
+        client.used.insert(lock);
+        client.used_publishing.extend(publishing.then_some(lock));
+        let mut done = Done { stale: self.cache.take_arrears(worker, true), publishing, ..Done::default() };
+        for &page in &predicted {
+            self.cache.prefetch(page, cx);
+            done.shown.extend(self.cache.offer(worker, page, cx));
+        }
+        self.reply(worker, Done { predicted, ..done }, cx);
+    }
+
+    pub(super) fn release(
+        &mut self,
+        worker: WorkerId,
+        lock: LockId,
+        changes: Changes,
+        keep: bool,
+        cx: &mut Context,
+    ) {
+        cx.counters.sections += u64::from(!keep);
+        cx.counters.changed_bytes += changes.len() as u64;
+        // Data may change lock across a publishing mutex, whose own bytes are not folded when it is unlocked.
+        // A diff names only the bytes that differ from them, so the next holder needs them in the page.
+        let client = &self.clients[&worker];
+        let beneath = |&other: &LockId| {
+            other != lock && changes.pages().any(|page| self.cache.has_bytes_of(page, other))
+        };
+        let is_held = |&other: &LockId| client.held.iter().any(|held| held.lock == other);
+        if !client.used_publishing.contains(&lock) {
+            let locks =
+                client.used_publishing.iter().copied().filter(|other| beneath(other) && !is_held(other));
+            self.fold(worker, locks.collect(), cx);
+        }
+        self.client(worker).task = Task::Release { lock, changes, keep };
+    }
+
+    /// Whether all that a worker was shown under the locks that it holds, but for one, is saved.
+    pub(super) fn shown_is_saved(
+        &mut self,
+        worker: WorkerId,
+        except: Option<LockId>,
+        cx: &mut Context,
+    ) -> bool {
+        let held = self.clients[&worker].held.iter().filter(|held| Some(held.lock) != except);
+        let unsaved = held
+            .map(|held| (held.lock, held.shown))
+            .find(|&(lock, clock)| !self.tokens[&lock].is_saved(clock));
+        unsaved.is_none_or(|(lock, clock)| self.watch(worker, lock, clock, cx))
+    }
+
+    /// Whether a clock is saved. If not, the worker's task is looked at again when it may be.
+    pub(super) fn watch(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
+        let token = self.token(lock);
+        if !token.is_saved(clock) && !token.watchers.contains(&worker) {
+            token.await_saved(lock, cx);
+            token.watchers.push(worker);
+        }
+        token.is_saved(clock)
+    }
+
+    /// Makes a worker's release, lets the next worker in, and gives the clock that must be saved.
+    pub(super) fn commit(
+        &mut self,
+        worker: WorkerId,
+        lock: LockId,
+        changes: Changes,
+        keep: bool,
+        cx: &mut Context,
+    ) -> Clock {
+        let client = self.clients.get_mut(&worker).expect("the worker is this node's");
+        let mut nested = false;
+        for other in client.held.iter_mut().filter(|held| held.lock != lock) {
+            other.owed.merge(&changes);
+            nested = true;
+        }
+        client.used.insert(lock);
+        client.held.retain(|held| keep || held.lock != lock);
+        let token = self.tokens.get_mut(&lock).expect("the lock is held");
+        let clock = token.commit(lock, changes, nested, &mut self.cache, cx);
+        if !keep {
+            token.holder = None;
+            self.advance_token(lock, cx);
+        }
+        clock
+    }
+
+    /// Frees the locks of a worker that will never unlock them.
+    pub(super) fn abandon(&mut self, worker: WorkerId, cx: &mut Context) {
+        while let Some(held) = self.client(worker).held.pop() {
+            let token = self.tokens.get_mut(&held.lock).expect("the lock is held");
+            token.holder = None;
+            // These bytes are saved already, so nobody need wait for this release.
+            token.commit(held.lock, held.owed, false, &mut self.cache, cx);
+            self.advance_token(held.lock, cx);
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! One lock at an agent: its token while that is here, the local line for it, and what is not yet saved.
+//!
+//! Why it is safe. Only the node with the token adds to a lock's clock. A node keeps every release that it
+//! has made or been shown, whole, until it hears that it is saved, and submits them all again in each new
+//! epoch. So the next holder can start before a release is saved: if the releaser dies, it is saved anyway.
+
+use super::cache::Cache;
+use crate::engine::Context;
+use crate::message::{Bid, Follower, News, Span, ToLockHome, ToLockUser, Visit};
+use crate::{LockId, NodeId, WorkerId};
+use lockclock_memory::{Changes, Clock, Page};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Sections that a token serves in one visit while another node waits for it.
+const TURNS_PER_VISIT: u32 = 32;
+/// Unsaved bytes that a token may carry on. With more it waits until they are saved.
+const UNSAVED_BYTES: usize = 16 << 10;
+/// The most pages that a section is predicted to write.
+const PREDICTED_PAGES: usize = 2;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Whereabouts {
+    #[default]
+    Away,
+    Tried,
+    Asked,
+    Here,
+}
+
+#[derive(Default)]
+pub(super) struct Token {
+    whereabouts: Whereabouts,
+    visit: Visit,
+    keep: bool,
+    turns: u32,
+    follower: Option<Follower>,
+    /// A token that overtook the bytes which the home sent ahead of it.
+    early: Option<Box<News>>,
+    /// The cache has the lock's bytes, or gaps for them, through `news.clock`. The changes themselves are
+    /// kept only while they may have to be passed on or submitted.
+    news: News,
+    /// The home will tell this node when this clock is saved.
+    awaited: Clock,
+    /// Bytes in the last section seen here.
+    section: usize,
+    pub holder: Option<WorkerId>,
+    pub waiters: VecDeque<WorkerId>,
+    /// Workers that want the lock only if it is free.
+    pub triers: Vec<WorkerId>,
+    /// Workers that wait for a clock to be saved.
+    pub watchers: SmallVec<[WorkerId; 2]>,
+    /// Where the next section will probably write.
+    pub predicted: SmallVec<[Page; PREDICTED_PAGES]>,
+    /// Through this clock the lock is known to be folded.
+    pub folded: Clock,
+    /// It was released here by a worker with unlocked writes that it did not pass on.
+    pub withheld: bool,
+}
+
+impl Token {
+    pub fn clock(&self) -> Clock {
+        self.news.clock
+    }
+
+    pub fn saved(&self) -> Clock {
+        self.news.saved
+    }
+
+    pub fn is_saved(&self, clock: Clock) -> bool {
+        clock <= self.news.saved
+    }
+
+    /// Whether a worker that tries the lock should fail without asking the home.
+    pub fn is_in_demand(&self) -> bool {
+        self.holder.is_some() || self.follower.is_some() || self.whereabouts == Whereabouts::Asked
+    }
+
+    /// Gives the next local worker its turn; or else moves the token on, or sends for it.
+    pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
+        if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
+            if self.follower.is_none() || self.turns < TURNS_PER_VISIT {
+                self.holder = self.triers.pop().or_else(|| self.waiters.pop_front());
+            }
+            if self.holder.is_some() {
+                self.turns += 1;
+                return self.holder;
+            }
+            match self.follower {
+                Some(follower) => self.pass(lock, follower, cx),
+                None if !self.keep => self.give_back(lock, cx),
+                None => {}
+            }
+        }
+        if self.whereabouts == Whereabouts::Away && !(self.waiters.is_empty() && self.triers.is_empty()) {
+            self.ask(lock, cx);
+        }
+        None
+    }
+
+    fn ask(&mut self, lock: LockId, cx: &mut Context) {
+        self.visit.0 = self.visit.0.wrapping_add(1);
+        let bid = Bid { visit: self.visit, known: self.news.clock };
+        let trying = !self.triers.is_empty();
+        self.whereabouts = if trying { Whereabouts::Tried } else { Whereabouts::Asked };
+        cx.tell_lock_home(lock, if trying { ToLockHome::Try(cx.me, bid) } else { ToLockHome::Acquire(bid) });
+    }
+
+    fn pass(&mut self, lock: LockId, follower: Follower, cx: &mut Context) {
+        self.handle_saved(follower.saved);
+        self.await_saved(lock, cx);
+        if self.news.changes.len_since(self.news.saved) > UNSAVED_BYTES {
+            self.turns = TURNS_PER_VISIT;
+            return;
+        }
+        let mut news = self.news.clone();
+        news.trim(follower.since);
+        news.lighten(News::push_limit(self.section));
+        cx.tell_lock_user(follower.node, lock, ToLockUser::Token { news, keep: false });
+        cx.counters.tokens_passed += 1;
+        self.depart();
+    }
+
+    fn give_back(&mut self, lock: LockId, cx: &mut Context) {
+        self.await_saved(lock, cx);
+        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.news.clock));
+        self.depart();
+    }
+
+    fn depart(&mut self) {
+        (self.whereabouts, self.follower, self.early) = (Whereabouts::Away, None, None);
+        self.tidy();
+    }
+
+    /// Keeps no more than may still be needed.
+    fn tidy(&mut self) {
+        self.news.nested &= !self.is_saved(self.news.clock);
+        if self.whereabouts == Whereabouts::Here {
+            self.news.lighten(UNSAVED_BYTES.max(News::push_limit(self.section)));
+        } else if self.is_saved(self.news.clock) {
+            let clock = self.news.clock;
+            self.news = News { since: clock, saved: clock, clock, ..News::default() };
+        }
+    }
+
+    /// Makes sure that this node will hear when all that it has is saved.
+    pub fn await_saved(&mut self, lock: LockId, cx: &mut Context) {
+        if self.news.clock > self.awaited.max(self.news.saved) {
+            self.awaited = self.news.clock;
+            cx.tell_lock_home(lock, ToLockHome::Await(self.awaited));
+        }
+    }
+
+    /// Makes the holder's changes the lock's next release, and gives the clock that must be saved.
+    pub fn commit(
+        &mut self,
+        lock: LockId,
+        mut changes: Changes,
+        nested: bool,
+        cache: &mut Cache,
+        cx: &mut Context,
+    ) -> Clock {
+        if changes.is_empty() {
+            self.predicted.clear();
+            self.await_saved(lock, cx);
+            return self.news.clock;
+        }
+        let (after, through) = (self.news.clock, self.news.clock.next());
+        changes.set_clock(through);
+        cache.merge(&changes, Some(lock), self.holder, cx);
+        self.news.changes.merge(&changes);
+        (self.news.clock, self.awaited) = (through, through);
+        self.news.nested |= nested;
+        self.section = changes.len();
+        self.predict(&changes);
+        cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(Span { after, through, changes, nested })));
+        through
+    }
+
+    fn predict(&mut self, changes: &Changes) {
+        self.predicted.clear();
+        if changes.page_count() <= PREDICTED_PAGES {
+            self.predicted.extend(changes.pages());
+        }
+    }
+
+    pub fn handle_token(
+        &mut self,
+        lock: LockId,
+        news: News,
+        keep: bool,
+        cache: &mut Cache,
+        cx: &mut Context,
+    ) {
+        if news.since > self.news.clock {
+            self.early = Some(Box::new(news));
+            return;
+        }
+        assert!(matches!(self.whereabouts, Whereabouts::Asked | Whereabouts::Tried), "a token came unasked");
+        assert!(news.clock >= self.news.clock, "the clock of {lock:?} went back");
+        if !news.changes.is_empty() || !news.lazy.is_empty() {
+            self.predict(&news.changes);
+        }
+        if !news.lazy.is_empty() {
+            self.predicted.clear();
+        }
+        (self.whereabouts, self.keep, self.turns) = (Whereabouts::Here, keep, 0);
+        cx.counters.tokens += 1;
+        self.learn(lock, news, cache, cx);
+    }
+
+    pub fn handle_catch_up(&mut self, lock: LockId, news: News, cache: &mut Cache, cx: &mut Context) {
+        if news.clock > self.news.clock {
+            self.learn(lock, news, cache, cx);
+            self.tidy();
+        }
+        if let Some(token) = self.early.take() {
+            self.handle_token(lock, *token, false, cache, cx);
+        }
+    }
+
+    /// What was unsaved here is either saved by now or among the news, so the news replace it.
+    fn learn(&mut self, lock: LockId, mut news: News, cache: &mut Cache, cx: &mut Context) {
+        cx.counters.received_bytes += news.changes.len() as u64;
+        cx.counters.lazy_grants += u64::from(!news.lazy.is_empty());
+        if news.clock > self.news.clock {
+            cache.merge(&news.changes, Some(lock), None, cx);
+        }
+        for &extent in news.lazy.iter().filter(|extent| extent.through > self.news.clock) {
+            cache.add_gaps(lock, self.news.clock, extent);
+        }
+        news.saved = news.saved.max(self.news.saved);
+        self.news = news;
+    }
+
+    pub fn handle_saved(&mut self, clock: Clock) {
+        self.news.saved = self.news.saved.max(clock.min(self.news.clock));
+        self.tidy();
+    }
+
+    pub fn handle_follow(&mut self, visit: Visit, follower: Follower) {
+        if visit == self.visit && self.whereabouts != Whereabouts::Away {
+            self.follower = Some(follower);
+        }
+    }
+
+    pub fn handle_probe(&mut self, lock: LockId, visit: Visit, node: NodeId, bid: Bid, cx: &mut Context) {
+        let current = visit == self.visit && self.whereabouts != Whereabouts::Away;
+        if current && (self.whereabouts != Whereabouts::Here || self.holder.is_some()) {
+            return cx.tell_lock_user(node, lock, ToLockUser::Busy);
+        }
+        if current {
+            self.give_back(lock, cx);
+        }
+        cx.tell_lock_home(lock, ToLockHome::Try(node, bid));
+    }
+
+    pub fn handle_busy(&mut self) {
+        self.whereabouts = Whereabouts::Away;
+    }
+
+    /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
+    pub fn enter(&mut self, lock: LockId, cx: &mut Context) {
+        if !self.is_saved(self.news.clock) {
+            self.awaited = self.news.clock;
+            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(self.news.unsaved())));
+        }
+        if self.holder.is_some() {
+            (self.keep, self.follower) = (false, None);
+            cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.news.since });
+        } else {
+            self.depart();
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! One node's agent and home, and the epochs that fence them.
+//!
+//! Why it is safe. Failure has one path. On entering an epoch a node drops every message of earlier ones,
+//! voids each token that no worker is using, and reports to the homes what it still holds and what it has
+//! not seen saved. A home serves nothing until every member has reported. So within an epoch each lock has
+//! one token, and nothing that a dropped node sends later, or sent and is still on its way, has any effect.
+
+mod context;
+
+pub(crate) use context::Context;
+pub use context::Counters;
+
+use crate::agent::Agent;
+pub use crate::agent::LockStatus;
+use crate::home::Home;
+use crate::job::{Ending, Exit, Job};
+use crate::message::{Bulletin, Message, ToPageUser, ToSteward};
+use crate::request::{Reply, Request};
+use crate::view::View;
+use crate::{Epoch, NodeId, ShardId, WorkerId};
+use rustc_hash::FxHashMap;
+use std::time::Duration;
+
+/// How long a shard's last copy may wait before it tells the others what is confirmed.
+pub const TICK: Duration = Duration::from_millis(20);
+
+/// What an engine asks of its driver.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Send this over the link to another member.
+    Send {
+        /// The member.
+        to: NodeId,
+        /// The message.
+        message: Message,
+    },
+    /// Give this to a worker.
+    Reply {
+        /// The worker.
+        worker: WorkerId,
+        /// The reply.
+        reply: Reply,
+    },
+    /// Start a worker.
+    Start {
+        /// Its name.
+        worker: WorkerId,
+        /// What its creator handed to it. Empty for a rank, and for `main`.
+        start: Vec<u8>,
+    },
+    /// This node's copy of a shard is now whole.
+    Filled {
+        /// The shard.
+        shard: ShardId,
+        /// The epoch in which it was filled.
+        epoch: Epoch,
+    },
+    /// Tell the user.
+    Warning(String),
+    /// The job is over: stop the workers, but go on serving other nodes.
+    Ended(Ending),
+    /// No node needs this one any more.
+    Dismissed,
+}
+
+/// Everything that a node does for locks, pages and barriers.
+pub struct Engine {
+    cx: Context,
+    agent: Agent,
+    home: Home,
+    /// The epoch that each peer last announced.
+    peers: FxHashMap<NodeId, Epoch>,
+    /// Messages of epochs that this node has yet to enter.
+    early: Vec<(NodeId, Epoch, Message)>,
+    /// Requests that came while the home was recovering.
+    parked: Vec<(NodeId, Message)>,
+    /// A shard has no copy left, so nothing more may be done.
+    halted: bool,
+}
+
+impl Engine {
+    /// A node that founds the job, if the view is the first, or else joins it with nothing.
+    pub fn new(me: NodeId, job: Job, view: View) -> Self {
+        let mut cx = Context::new(me, job, view.clone());
+        let (agent, home) = (Agent::new(&mut cx), Home::new(&cx));
+        let (peers, early, parked) = Default::default();
+        let mut engine = Self { cx, agent, home, peers, early, parked, halted: false };
+        if view.epoch != Epoch::FIRST {
+            engine.enter(view, Epoch(0));
+        }
+        engine
+    }
+
+    /// Enters a later epoch.
+    pub fn handle_view(&mut self, view: View) {
+        if view.epoch > self.cx.view.epoch && !self.halted {
+            self.enter(view, self.cx.view.epoch);
+        }
+    }
+
+    /// Takes the next message of a member's link.
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        if let Message::Entered(epoch) = message {
+            self.peers.insert(from, epoch);
+        } else if !self.halted {
+            self.admit(from, self.peers.get(&from).copied().unwrap_or(Epoch::FIRST), message);
+            self.run();
+        }
+    }
+
+    /// Takes a worker's next request.
+    pub fn handle_request(&mut self, worker: WorkerId, request: Request) {
+        if !self.halted {
+            self.agent.handle_request(worker, request, &mut self.cx);
+            self.run();
+        }
+    }
+
+    /// Learns that a worker's process has ended, after the last of its requests.
+    pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit) {
+        if !self.halted {
+            self.agent.handle_exit(worker, exit, &mut self.cx);
+            self.run();
+        }
+    }
+
+    /// Whether [`Self::handle_tick`] should be called within [`TICK`].
+    pub fn wants_tick(&self) -> bool {
+        !self.halted && self.home.wants_tick()
+    }
+
+    /// Sends what was held back in the hope of company.
+    pub fn handle_tick(&mut self) {
+        if !self.halted {
+            self.home.handle_tick(&mut self.cx);
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    /// What this node has done so far.
+    pub fn counters(&self) -> &Counters {
+        &self.cx.counters
+    }
+
+    /// The locks that this node's workers hold or wait for.
+    pub fn locks(&self) -> Vec<LockStatus> {
+        self.agent.locks()
+    }
+
+    fn enter(&mut self, view: View, previous: Epoch) {
+        let lost: Vec<ShardId> = view.shards().filter(|&shard| view.chain(shard).copies.is_empty()).collect();
+        if !lost.is_empty() {
+            return self.halt(&lost, &view);
+        }
+        self.cx.view = view;
+        self.parked.clear();
+        self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
+        self.home.enter(previous, &mut self.cx);
+        self.agent.enter(previous, &mut self.cx);
+        self.cx.broadcast(&Message::Reported { facts: self.agent.facts() });
+        for (from, epoch, message) in std::mem::take(&mut self.early) {
+            self.admit(from, epoch, message);
+        }
+        self.run();
+    }
+
+    fn halt(&mut self, lost: &[ShardId], view: &View) {
+        let gone = self.cx.view.members.iter().filter(|member| !view.has(member.id));
+        let mut machines: Vec<u16> = gone.map(|member| self.cx.job.machine_of(member.slot).0).collect();
+        machines.sort_unstable();
+        machines.dedup();
+        let reason = format!(
+            "data was lost: every copy of {} of the {} shards of locks and pages{} went with machines {machines:?} \
+             before it could be repaired; use a larger --copies to survive that",
+            lost.len(),
+            view.chains.len(),
+            if lost.contains(&ShardId::REGISTRY) { ", the job's registry among them," } else { "" },
+        );
+        self.halted = true;
+        self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
+        self.cx.emit(Output::Dismissed);
+    }
+
+    /// The fence.
+    fn admit(&mut self, from: NodeId, epoch: Epoch, message: Message) {
+        if epoch > self.cx.view.epoch {
+            self.early.push((from, epoch, message));
+        } else if self.cx.view.has(from) && (epoch == self.cx.view.epoch || message.is_timeless()) {
+            self.dispatch(from, message);
+        }
+    }
+
+    /// Does all that follows from an input without hearing from anyone else.
+    fn run(&mut self) {
+        loop {
+            self.home.advance(&mut self.cx);
+            if self.home.is_serving() {
+                for (from, message) in std::mem::take(&mut self.parked) {
+                    self.dispatch(from, message);
+                    self.home.advance(&mut self.cx);
+                }
+            }
+            if self.home.take_finished_round() {
+                let floor = self.agent.floor().min(self.cx.time);
+                self.cx.tell_steward(ToSteward::RoundDone { floor, time: self.cx.time });
+            }
+            let Some(message) = self.cx.loopback.pop_front() else { return };
+            self.dispatch(self.cx.me, message);
+        }
+    }
+
+    fn dispatch(&mut self, from: NodeId, message: Message) {
+        if message.needs_recovery() && !(self.home.is_serving() && self.parked.is_empty()) {
+            return self.parked.push((from, message));
+        }
+        let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
+        match message {
+            Message::Entered(_) => {}
+            Message::Reported { facts } => home.handle_report(from, facts, cx),
+            Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
+            Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
+            Message::Cond(cond, ticket, message) => home.handle_cond(from, cond, ticket, message, cx),
+            Message::Fold(ticket, locks) => home.handle_fold(from, ticket, locks),
+            Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
+            Message::Steward(message) => home.handle_steward(message, cx),
+            Message::PageUser(_, ToPageUser::Folded) => home.handle_folded(),
+            Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
+            Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
+            Message::Wake(worker) => agent.handle_wake(worker, cx),
+            Message::Done(ticket) => agent.handle_done(ticket, cx),
+            Message::Bulletin(bulletin) => self.handle_bulletin(bulletin),
+        }
+    }
+
+    fn handle_bulletin(&mut self, bulletin: Bulletin) {
+        let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
+        match bulletin {
+            Bulletin::Facts { facts, time } => {
+                cx.time = cx.time.max(time);
+                facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));
+            }
+            Bulletin::Answers(answers) => agent.handle_answers(answers, cx),
+            Bulletin::Round { time, horizon } => {
+                cx.time = cx.time.max(time);
+                cx.horizon = cx.horizon.max(horizon);
+                cx.counters.rounds += 1;
+                home.begin_round();
+            }
+            Bulletin::Settled => home.handle_settled(cx),
+            Bulletin::Farewell => cx.tell_steward(ToSteward::Heard),
+            Bulletin::Dismiss => cx.emit(Output::Dismissed),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Folding: a lock's saved bytes move to their pages' homes, so that they are seen without the lock.
+//!
+//! Why it is safe. A batch starts after it is asked for, and first waits until all that is logged is
+//! confirmed, so it covers every release that anyone has been told is saved. A lock forgets bytes only
+//! when their pages' homes have acknowledged them, and by then every node that caches those pages has had
+//! a notice. A fold never waits for a holder.
+
+use super::Then;
+use super::chain::Chains;
+use crate::engine::Context;
+use crate::message::{Op, Ticket, ToPageHome};
+use crate::{LockId, NodeId, ShardId};
+use lockclock_memory::{Block, Changes, Clock};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+/// Bytes that are sent before their acknowledgements are awaited.
+const WINDOW_BYTES: usize = 4 << 20;
+
+/// Who wants a fold, and so of which locks.
+#[derive(PartialEq)]
+pub(super) enum Client {
+    /// A worker's publication: the locks that it names.
+    Publisher(NodeId, Ticket, Vec<LockId>),
+    /// A barrier's round: every lock.
+    Round,
+    /// Recovery from a death: locks with nested releases.
+    Recovery,
+}
+
+struct Batch {
+    clients: Vec<Client>,
+    /// Marks or writes that are yet to be acknowledged.
+    outstanding: usize,
+    /// The locks not yet sent, once the marks are confirmed.
+    todo: Option<Vec<LockId>>,
+    sent: Vec<(LockId, Clock)>,
+}
+
+#[derive(Default)]
+pub(super) struct Folder {
+    batch: Option<Batch>,
+    next: Vec<Client>,
+}
+
+impl Folder {
+    pub fn ask(&mut self, client: Client) {
+        self.next.push(client);
+    }
+
+    pub fn handle_acknowledged(&mut self) {
+        self.batch.as_mut().expect("only a batch is acknowledged").outstanding -= 1;
+    }
+
+    /// Does what can be done, and gives the clients of a batch that is complete.
+    pub fn advance(&mut self, chains: &mut Chains, cx: &mut Context) -> Option<Vec<Client>> {
+        if self.batch.is_none() && !self.next.is_empty() {
+            self.batch = Some(Batch::begin(std::mem::take(&mut self.next), chains, cx));
+        }
+        let batch = self.batch.as_mut()?;
+        if batch.outstanding == 0 {
+            batch.forget_sent(chains, cx);
+            batch.send_window(chains, cx);
+        }
+        self.batch.take_if(|batch| batch.outstanding == 0).map(|batch| batch.clients)
+    }
+}
+
+impl Client {
+    fn shards(&self, cx: &Context) -> Vec<ShardId> {
+        match self {
+            Self::Publisher(.., locks) => locks.iter().map(|&lock| cx.view.shard_of_lock(lock)).collect(),
+            Self::Round | Self::Recovery => cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect(),
+        }
+    }
+
+    fn locks(&self, chains: &Chains, cx: &Context) -> Vec<LockId> {
+        if let Self::Publisher(.., locks) = self {
+            return locks.clone();
+        }
+        let of_shard = |shard| {
+            let store = chains.store(shard);
+            store.unfolded().filter(move |&lock| *self == Self::Round || store.ledger(lock).is_marked())
+        };
+        self.shards(cx).into_iter().flat_map(of_shard).collect()
+    }
+}
+
+impl Batch {
+    fn begin(clients: Vec<Client>, chains: &mut Chains, cx: &mut Context) -> Self {
+        let mut shards: BTreeSet<ShardId> = clients.iter().flat_map(|client| client.shards(cx)).collect();
+        shards.retain(|&shard| chains.unconfirmed(shard).any(|op| matches!(op, Op::Save(..))));
+        for &shard in &shards {
+            chains.append(shard, Op::Mark, Some(Then::Fold), cx);
+        }
+        Self { clients, outstanding: shards.len(), todo: None, sent: Vec::new() }
+    }
+
+    fn send_window(&mut self, chains: &Chains, cx: &mut Context) {
+        let todo = self.todo.get_or_insert_with(|| {
+            let locks: BTreeSet<LockId> =
+                self.clients.iter().flat_map(|client| client.locks(chains, cx)).collect();
+            locks.into_iter().collect()
+        });
+        let (mut blocks, mut bytes) = (BTreeMap::<Block, Changes>::new(), 0);
+        while bytes < WINDOW_BYTES
+            && let Some(lock) = todo.pop()
+        {
+            let ledger = chains.store(cx.view.shard_of_lock(lock)).ledger(lock);
+            for (page, patch) in ledger.changes().iter() {
+                blocks.entry(page.block()).or_default().add(page, patch);
+                bytes += patch.len();
+            }
+            if !ledger.changes().is_empty() {
+                self.sent.push((lock, ledger.clock()));
+            }
+        }
+        cx.counters.folded_bytes += bytes as u64;
+        self.outstanding = blocks.len();
+        for (block, mut changes) in blocks {
+            changes.set_clock(Clock::ZERO);
+            cx.tell_page_home(block, ToPageHome::Fold(Arc::new(changes)));
+        }
+    }
+
+    /// The primary forgets at once. A backup that takes over before it hears only folds the same again.
+    fn forget_sent(&mut self, chains: &mut Chains, cx: &mut Context) {
+        let mut by_shard = BTreeMap::<ShardId, Vec<_>>::new();
+        for (lock, clock) in self.sent.drain(..) {
+            by_shard.entry(cx.view.shard_of_lock(lock)).or_default().push((lock, clock));
+        }
+        for (shard, locks) in by_shard {
+            chains.store_mut(shard).forget(&locks);
+            chains.append(shard, Op::Forget(locks), None, cx);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
+
+use crate::message::{Extent, News, Span};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The most bytes for which a lock counts as one record, which its token can always carry whole.
+const RECORD_BYTES: usize = 512;
+
+/// One lock's bytes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    clock: Clock,
+    /// Bytes through this clock are in their pages, and forgotten here.
+    folded: Clock,
+    /// The last release that was made while another lock was held.
+    nested: Clock,
+    /// Bytes in the last release.
+    section: usize,
+    changes: Changes,
+    /// Pages by their last change, so that a grant costs only what has changed.
+    #[serde(skip)]
+    recent: BTreeSet<(Clock, Page)>,
+}
+
+impl Ledger {
+    pub(super) fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    pub(super) fn changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    /// Whether it has bytes that are bound to another lock too, and not yet in their pages.
+    pub(super) fn is_marked(&self) -> bool {
+        self.nested > self.folded
+    }
+
+    /// Whether it is small, and a section rewrites nearly all of it.
+    pub(super) fn is_record(&self) -> bool {
+        self.changes.page_count() <= 2
+            && self.changes.len() <= RECORD_BYTES.min(self.section + self.section / 8)
+    }
+
+    pub(super) fn save(&mut self, span: &Span) {
+        self.merge(&span.changes);
+        self.clock = self.clock.max(span.through);
+        self.section = span.changes.len();
+        if span.nested {
+            self.nested = self.nested.max(span.through);
+        }
+    }
+
+    /// Takes in an earlier state of the same lock, as when a new copy is filled.
+    pub(super) fn absorb(&mut self, other: &Self) {
+        self.merge(&other.changes);
+        self.clock = self.clock.max(other.clock);
+        self.nested = self.nested.max(other.nested);
+        self.section = self.section.max(other.section);
+        self.forget(other.folded);
+    }
+
+    fn merge(&mut self, changes: &Changes) {
+        for (page, patch) in changes.iter() {
+            if let Some(old) = self.changes.get(page) {
+                self.recent.remove(&(old.clock(), page));
+            }
+            self.changes.add(page, patch);
+            self.recent.extend(self.changes.get(page).map(|new| (new.clock(), page)));
+        }
+    }
+
+    pub(super) fn forget(&mut self, through: Clock) {
+        self.folded = self.folded.max(through);
+        self.changes.forget_through(self.folded);
+        self.recent.retain(|&(clock, _)| clock > self.folded);
+    }
+
+    /// What changed after `since`: the bytes if they are few, else only where they are.
+    pub(super) fn news(&self, since: Clock) -> News {
+        let mut news = News { since, saved: self.clock, clock: self.clock, ..News::default() };
+        let changed = || self.recent.range((since.next(), Page(0))..);
+        let patch = |page| self.changes.get(page).expect("recent pages have bytes");
+        let room = News::push_limit(self.section);
+        if changed()
+            .try_fold(room, |room, &(_, page)| room.checked_sub(patch(page).len_since(since)))
+            .is_some()
+        {
+            news.changes = changed().map(|&(_, page)| (page, patch(page).since(since))).collect();
+        } else {
+            news.lazy = Extent::join(changed().map(|&(clock, page)| Extent::of(page, clock)).collect());
+        }
+        news
+    }
+
+    /// What changed after `since` on some of a block's pages, and which of its other pages changed.
+    pub(super) fn read(&self, block: Block, pages: PageSet, since: Clock) -> (Changes, PageSet) {
+        let changed = |page| self.changes.get(page).filter(|patch| patch.clock() > since);
+        let bytes = block.pages(pages).filter_map(|page| Some((page, changed(page)?.since(since)))).collect();
+        (bytes, block.pages(!pages).filter(|&page| changed(page).is_some()).collect())
+    }
+}

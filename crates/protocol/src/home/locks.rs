@@ -1,0 +1,225 @@
+//! A lock's home: the line of nodes that want its token, and the order of its releases.
+//!
+//! Why it is safe. There is one token, and the home grants it only when it has come back and every release
+//! made under it is in the log. Releases are logged in clock order without gaps. A grant gives confirmed
+//! bytes, and whatever is not yet confirmed whole, so that its receiver can have it saved after a crash.
+
+use super::chain::Chains;
+use crate::engine::Context;
+use crate::message::{Bid, Follower, Op, Span, ToLockHome, ToLockUser, Visit};
+use crate::{LockId, NodeId, ShardId};
+use lockclock_memory::Clock;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// Grants in a row to one node after which it keeps the token.
+const GRANTS_TO_KEEP: u8 = 3;
+
+/// A node that has the token, or will have.
+#[derive(Clone, Copy)]
+struct Place {
+    node: NodeId,
+    visit: Visit,
+    /// Its token brings the changes after this clock. Never less than that of the place before.
+    since: Clock,
+}
+
+#[derive(Default)]
+struct Line {
+    /// Each has been told who follows it. The first few may already have passed the token on.
+    places: VecDeque<Place>,
+    /// The token is with one of them.
+    out: bool,
+    /// The clock at which it came back.
+    due: Clock,
+    /// Releases that are logged and not confirmed, and releases that came before their predecessors.
+    unsaved: VecDeque<Arc<Span>>,
+    early: Vec<(Arc<Span>, NodeId)>,
+    /// Requests that wait for a clock to be saved.
+    awaiting: Vec<(NodeId, ToLockHome)>,
+    /// The last node granted to, and how many times in a row.
+    regular: Option<(NodeId, u8)>,
+}
+
+#[derive(Default)]
+pub(super) struct Locks {
+    lines: FxHashMap<LockId, Line>,
+    /// Nodes that may have had a token in an earlier epoch, until the job has settled.
+    former: FxHashMap<LockId, Vec<NodeId>>,
+    /// Shards taken over since the job last settled, of whose tokens nothing is known.
+    inherited: BTreeSet<ShardId>,
+}
+
+impl Locks {
+    pub fn enter(&mut self, inherited: &[ShardId], chains: &Chains, cx: &Context) {
+        self.inherited.extend(inherited);
+        for (lock, line) in self.lines.drain().filter(|(_, line)| line.out) {
+            self.former.entry(lock).or_default().extend(line.places.iter().map(|place| place.node));
+        }
+        for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
+            for op in chains.unconfirmed(shard) {
+                if let Op::Save(lock, span, _) = op {
+                    self.lines.entry(*lock).or_default().unsaved.push_back(span.clone());
+                }
+            }
+        }
+    }
+
+    /// Whether a dead node may have held the lock. Then part of its section may have been saved through
+    /// another lock, and the next holder must wait until that has been folded into the pages.
+    fn is_suspect(&self, lock: LockId, cx: &Context) -> bool {
+        self.inherited.contains(&cx.view.shard_of_lock(lock))
+            || self.former.get(&lock).is_some_and(|nodes| nodes.iter().any(|&node| !cx.view.has(node)))
+    }
+
+    pub fn handle_settled(&mut self, chains: &Chains, cx: &mut Context) {
+        self.former.clear();
+        self.inherited.clear();
+        for (&lock, line) in &mut self.lines {
+            line.grant(lock, chains, cx);
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        from: NodeId,
+        lock: LockId,
+        message: ToLockHome,
+        chains: &mut Chains,
+        cx: &mut Context,
+    ) {
+        let shard = cx.view.shard_of_lock(lock);
+        let suspect = self.is_suspect(lock, cx);
+        let line = self.lines.entry(lock).or_default();
+        let ledger = chains.store(shard).ledger(lock);
+        let saved = ledger.clock();
+        match message {
+            ToLockHome::Acquire(bid) => line.join(lock, from, bid, chains, cx),
+            ToLockHome::Try(node, bid) => line.try_join(lock, node, bid, chains, cx),
+            ToLockHome::Return(visit, clock) => {
+                let returner =
+                    line.places.iter().position(|place| (place.node, place.visit) == (from, visit));
+                line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
+                (line.out, line.due) = (false, clock);
+            }
+            ToLockHome::Holding { visit, since } => {
+                assert!(!line.out, "two nodes hold {lock:?}");
+                line.places.push_back(Place { node: from, visit, since });
+                line.out = true;
+            }
+            ToLockHome::Submit(span) => {
+                line.early.push((span, from));
+                line.log(lock, chains, cx);
+            }
+            ToLockHome::Await(clock) if clock <= saved => {
+                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved))
+            }
+            ToLockHome::Read { block, pages, since, through } if through <= saved => {
+                let (changes, others) = ledger.read(block, pages, since);
+                let covers = (since, saved);
+                cx.tell_lock_user(from, lock, ToLockUser::Bytes { block, pages, changes, others, covers });
+            }
+            ToLockHome::Await(_) | ToLockHome::Read { .. } => {
+                line.awaiting.push((from, message));
+                chains.hurry(shard, cx);
+            }
+        }
+        if !suspect {
+            line.grant(lock, chains, cx);
+        }
+    }
+
+    /// The oldest unconfirmed span of a lock has been confirmed.
+    pub fn handle_saved(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
+        let line = self.lines.get_mut(&lock).expect("a lock with a logged release has a line");
+        line.unsaved.pop_front();
+        for (from, message) in std::mem::take(&mut line.awaiting) {
+            self.handle(from, lock, message, chains, cx);
+        }
+    }
+}
+
+impl Line {
+    fn logged(&self, saved: Clock) -> Clock {
+        self.unsaved.back().map_or(saved, |span| span.through)
+    }
+
+    /// A node that asks again has passed the token on, and so have all before it.
+    fn forget_through(&mut self, node: NodeId) {
+        if let Some(index) = self.places.iter().position(|place| place.node == node) {
+            self.places.drain(..=index);
+        }
+    }
+
+    fn join(&mut self, lock: LockId, node: NodeId, bid: Bid, chains: &Chains, cx: &mut Context) {
+        self.forget_through(node);
+        let ledger = chains.store(cx.view.shard_of_lock(lock)).ledger(lock);
+        let saved = ledger.clock();
+        let last = self.places.back().copied();
+        let least = last.map_or(Clock::ZERO, |last| last.since);
+        let mut since = bid.known.min(saved);
+        if least == Clock::ZERO && ledger.is_record() && (last.is_some() || bid.known < self.logged(saved)) {
+            // It costs next to nothing, and then the token alone serves whoever follows.
+            since = Clock::ZERO;
+        } else if since < least {
+            cx.tell_lock_user(node, lock, ToLockUser::CatchUp(ledger.news(since)));
+            since = saved;
+        }
+        if let Some(last) = last {
+            cx.tell_lock_user(
+                last.node,
+                lock,
+                ToLockUser::Follow(last.visit, Follower { node, since, saved }),
+            );
+        }
+        self.places.push_back(Place { node, visit: bid.visit, since });
+    }
+
+    fn try_join(&mut self, lock: LockId, node: NodeId, bid: Bid, chains: &Chains, cx: &mut Context) {
+        self.forget_through(node);
+        match self.places.back() {
+            None => self.join(lock, node, bid, chains, cx),
+            Some(last) => cx.tell_lock_user(last.node, lock, ToLockUser::Probe(last.visit, node, bid)),
+        }
+    }
+
+    /// Logs the submitted releases whose turn has come.
+    fn log(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
+        let shard = cx.view.shard_of_lock(lock);
+        let saved = chains.store(shard).ledger(lock).clock();
+        while let Some(index) = self.early.iter().position(|(span, _)| span.after <= self.logged(saved)) {
+            let (span, from) = self.early.swap_remove(index);
+            if span.through > self.logged(saved) {
+                self.unsaved.push_back(span.clone());
+                chains.append(shard, Op::Save(lock, span, from), None, cx);
+            } else if span.through > saved {
+                self.awaiting.push((from, ToLockHome::Await(span.through)));
+            } else {
+                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved));
+            }
+        }
+        if !self.awaiting.is_empty() {
+            chains.hurry(shard, cx);
+        }
+    }
+
+    fn grant(&mut self, lock: LockId, chains: &Chains, cx: &mut Context) {
+        let Some(&first) = self.places.front().filter(|_| !self.out) else { return };
+        let ledger = chains.store(cx.view.shard_of_lock(lock)).ledger(lock);
+        if self.logged(ledger.clock()) < self.due {
+            return;
+        }
+        let mut news = ledger.news(first.since);
+        for span in &self.unsaved {
+            news.changes.merge(&span.changes);
+            news.clock = span.through;
+            news.nested |= span.nested;
+        }
+        let grants =
+            self.regular.filter(|&(node, _)| node == first.node).map_or(1, |(_, n)| n.saturating_add(1));
+        self.regular = Some((first.node, grants));
+        self.out = true;
+        cx.tell_lock_user(first.node, lock, ToLockUser::Token { news, keep: grants >= GRANTS_TO_KEEP });
+    }
+}

@@ -1,0 +1,216 @@
+//! The home: a node as keeper of some shards' locks, pages and condition variables.
+//!
+//! What must outlive a crash is in each shard's [`store`], and changes only through the log in [`chain`].
+//! All else ([`locks`], [`pages`], [`conds`], [`fold`]) is the primary's alone, and is rebuilt in each epoch.
+
+mod chain;
+mod conds;
+mod fold;
+mod ledger;
+mod locks;
+mod pages;
+mod sheaf;
+mod store;
+
+pub(crate) use sheaf::STAMPS_PER_PAGE;
+pub use store::Piece;
+
+use crate::engine::Context;
+use crate::message::{Message, Op, Ticket, ToCondHome, ToCopy, ToLockHome, ToPageHome, ToSteward};
+use crate::registry::Steward;
+use crate::{CondId, Epoch, LockId, NodeId, ShardId};
+use chain::{Applied, Chains};
+use conds::Conds;
+use fold::{Client, Folder};
+use lockclock_memory::Block;
+use locks::Locks;
+use pages::Pages;
+use std::sync::Arc;
+use store::Effect;
+
+/// What the primary does when a change is confirmed. It is dropped with its epoch.
+enum Then {
+    Send(NodeId, Message),
+    Published(NodeId, Ticket),
+    Fold,
+    Recover,
+}
+
+/// How far the home has come in this epoch.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// This many members have yet to report.
+    Gathering(usize),
+    /// This many shards have yet to confirm what was reported and inherited.
+    Confirming(usize),
+    /// It serves, but the steward hears so only once the notices through this wave are acknowledged.
+    Noticing(u64),
+    Serving,
+}
+
+pub(crate) struct Home {
+    stage: Stage,
+    chains: Chains,
+    locks: Locks,
+    pages: Pages,
+    conds: Conds,
+    folder: Folder,
+    /// Idle, except at the registry's primary.
+    steward: Steward,
+    round_finished: bool,
+}
+
+impl Home {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            stage: Stage::Serving,
+            chains: Chains::new(cx),
+            locks: Locks::default(),
+            pages: Pages::default(),
+            conds: Conds::default(),
+            folder: Folder::default(),
+            steward: Steward::default(),
+            round_finished: false,
+        }
+    }
+
+    pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
+        let inherited =
+            |&shard: &ShardId| cx.is_primary(shard) && cx.view.chain(shard).primary_since > previous;
+        let inherited: Vec<ShardId> = cx.view.shards().filter(inherited).collect();
+        self.stage = Stage::Gathering(cx.view.members.len());
+        self.chains.enter(cx);
+        self.locks.enter(&inherited, &self.chains, cx);
+        self.pages.enter(cx);
+        (self.conds, self.folder, self.steward) = Default::default();
+    }
+
+    pub fn is_serving(&self) -> bool {
+        matches!(self.stage, Stage::Noticing(_) | Stage::Serving)
+    }
+
+    pub fn handle_report(&mut self, from: NodeId, facts: u32, cx: &mut Context) {
+        let Stage::Gathering(unreported) = self.stage else {
+            unreachable!("a member reports once in an epoch")
+        };
+        self.steward.handle_report(from, facts);
+        self.stage = Stage::Gathering(unreported - 1);
+        if unreported == 1 {
+            let shards: Vec<ShardId> = cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect();
+            self.confirming(shards.len());
+            shards.into_iter().for_each(|shard| self.chains.append(shard, Op::Mark, Some(Then::Recover), cx));
+        }
+    }
+
+    fn confirming(&mut self, shards: usize) {
+        self.stage = if shards > 0 { Stage::Confirming(shards) } else { Stage::Serving };
+        if shards == 0 {
+            self.folder.ask(Client::Recovery);
+        }
+    }
+
+    pub fn handle_settled(&mut self, cx: &mut Context) {
+        self.locks.handle_settled(&self.chains, cx);
+    }
+
+    pub fn handle_lock(&mut self, from: NodeId, lock: LockId, message: ToLockHome, cx: &mut Context) {
+        self.locks.handle(from, lock, message, &mut self.chains, cx);
+    }
+
+    pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageHome, cx: &mut Context) {
+        self.pages.handle(from, block, message, &mut self.chains, cx);
+    }
+
+    pub fn handle_cond(
+        &mut self,
+        from: NodeId,
+        cond: CondId,
+        ticket: Ticket,
+        message: ToCondHome,
+        cx: &mut Context,
+    ) {
+        self.conds.handle(from, cond, message, cx);
+        cx.send(from, Message::Done(ticket));
+    }
+
+    pub fn handle_fold(&mut self, from: NodeId, ticket: Ticket, locks: Vec<LockId>) {
+        self.folder.ask(Client::Publisher(from, ticket, locks));
+    }
+
+    pub fn handle_folded(&mut self) {
+        self.folder.handle_acknowledged();
+    }
+
+    pub fn begin_round(&mut self) {
+        self.folder.ask(Client::Round);
+    }
+
+    pub fn take_finished_round(&mut self) -> bool {
+        std::mem::take(&mut self.round_finished)
+    }
+
+    pub fn handle_copy(&mut self, shard: ShardId, message: ToCopy, cx: &mut Context) {
+        self.chains.handle_message(shard, message, cx);
+    }
+
+    pub fn handle_steward(&mut self, message: ToSteward, cx: &mut Context) {
+        self.steward.handle_message(message, &self.chains.store(ShardId::REGISTRY).registry, cx);
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.chains.wants_tick()
+    }
+
+    pub fn handle_tick(&mut self, cx: &mut Context) {
+        self.chains.handle_tick(cx);
+    }
+
+    /// Acts on all that has been confirmed or acknowledged.
+    pub fn advance(&mut self, cx: &mut Context) {
+        loop {
+            if let Some(asks) = self.steward.poll_asks() {
+                self.chains.append(ShardId::REGISTRY, Op::Register(Arc::new(asks)), None, cx);
+            }
+            if let Some(clients) = self.folder.advance(&mut self.chains, cx) {
+                clients.into_iter().for_each(|client| self.finish_fold(client, cx));
+            } else if let Some(applied) = self.chains.poll_applied(cx) {
+                self.act(applied, cx);
+            } else {
+                break;
+            }
+        }
+        if matches!(self.stage, Stage::Noticing(wave) if self.pages.has_noticed(wave)) {
+            self.stage = Stage::Serving;
+            cx.tell_steward(ToSteward::Recovered);
+        }
+    }
+
+    fn finish_fold(&mut self, client: Client, cx: &mut Context) {
+        match client {
+            Client::Publisher(node, ticket, _) => cx.send(node, Message::Done(ticket)),
+            Client::Round => self.round_finished = true,
+            Client::Recovery => self.stage = Stage::Noticing(self.pages.last_wave()),
+        }
+    }
+
+    fn act(&mut self, Applied { shard, op, effect, then }: Applied, cx: &mut Context) {
+        if let (Op::Write(write), Effect::Changed(pages)) = (&op, &effect) {
+            return self.pages.handle_written(write, *pages, then, &mut self.chains, cx);
+        }
+        match (then, self.stage) {
+            (Some(Then::Send(node, message)), _) => cx.send(node, message),
+            (Some(Then::Fold), _) => self.folder.handle_acknowledged(),
+            (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1),
+            _ => {}
+        }
+        match (op, effect) {
+            (Op::Save(lock, ..), _) => self.locks.handle_saved(lock, &mut self.chains, cx),
+            (Op::Own(block, pages, _), _) => self.pages.handle_owned(block, pages, &mut self.chains, cx),
+            // What is inherited is not given out: its askers ask again, once the steward knows them all.
+            (_, Effect::Answered(workers)) if self.is_serving() => {
+                self.steward.handle_applied(workers, &self.chains.store(shard).registry, cx);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! A block's stored state: its published bytes, and which of its pages are exclusive to a worker.
+
+use crate::message::{Owner, PageWrite, Seq, Source};
+use lockclock_memory::{Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Stamps that a page may tell apart before those below the horizon are merged.
+pub(crate) const STAMPS_PER_PAGE: usize = 8;
+
+/// One block's pages.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sheaf {
+    /// Counts the changes at this copy. It means nothing at another.
+    version: Clock,
+    pages: BTreeMap<Page, Patch>,
+    /// Pages that hold a saved write, and so are never exclusive.
+    saved: PageSet,
+    /// Each page's last change of owner. While a page is exclusive, its bytes here are its twin.
+    owners: BTreeMap<Page, (Seq, Option<Owner>)>,
+    owned: PageSet,
+}
+
+impl Sheaf {
+    pub(super) fn version(&self) -> Clock {
+        self.version
+    }
+
+    pub(super) fn saved(&self) -> PageSet {
+        self.saved
+    }
+
+    pub(super) fn owned(&self) -> PageSet {
+        self.owned
+    }
+
+    pub(super) fn owner(&self, page: Page) -> Option<Owner> {
+        self.owners.get(&page)?.1
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.pages.values().map(Patch::len).sum()
+    }
+
+    /// What a node with these versions lacks.
+    pub(super) fn read(&self, block: Block, pages: PageSet, have: &[(Page, Clock)]) -> Changes {
+        let version =
+            |page| have.iter().find(|(had, _)| *had == page).map_or(Clock::ZERO, |&(_, version)| version);
+        block
+            .pages(pages)
+            .filter_map(|page| Some((page, self.pages.get(&page)?.since(version(page)))))
+            .collect()
+    }
+
+    /// What a page's owner wrote while it was exclusive.
+    pub(super) fn diff(&self, page: Page, contents: &PageBytes, owner: Owner) -> Patch {
+        let (mut twin, mut latest) = ([0; PAGE_SIZE], Stamp::ZERO);
+        if let Some(patch) = self.pages.get(&page) {
+            patch.write_to(&mut twin);
+            latest = patch.latest();
+        }
+        Patch::diff(&twin, contents, latest.next(owner.worker.0))
+    }
+
+    /// Applies a write, and gives the pages that it changed. Only a whole copy can rely on the horizon.
+    pub(super) fn write(&mut self, seq: Seq, write: &PageWrite, whole: bool) -> PageSet {
+        self.version = self.version.next();
+        let mut changed = PageSet::NONE;
+        for (page, patch) in write.changes.iter() {
+            let stored = self.pages.entry(page).or_default();
+            if whole && stored.layers() > STAMPS_PER_PAGE {
+                stored.collapse(write.horizon);
+            }
+            if stored.merge_at(patch, self.version) {
+                changed |= PageSet::of(page);
+            }
+        }
+        match write.source {
+            Source::Publication(_) => {}
+            Source::Fold => self.saved |= write.changes.pages().collect(),
+            Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None),
+        }
+        changed
+    }
+
+    pub(super) fn set_owner(&mut self, seq: Seq, block: Block, pages: PageSet, owner: Option<Owner>) {
+        block.pages(pages).for_each(|page| self.note_owner(page, seq, owner));
+    }
+
+    fn note_owner(&mut self, page: Page, seq: Seq, owner: Option<Owner>) {
+        if self.owners.get(&page).is_none_or(|&(known, _)| known < seq) {
+            self.owners.insert(page, (seq, owner));
+            self.owned &= !PageSet::of(page);
+            self.owned |= if owner.is_some() { PageSet::of(page) } else { PageSet::NONE };
+        }
+    }
+
+    /// Takes in another state of the same block, as when a new copy is filled.
+    pub(super) fn absorb(&mut self, other: &Self) {
+        self.version = self.version.next();
+        for (&page, patch) in &other.pages {
+            self.pages.entry(page).or_default().merge_at(patch, self.version);
+        }
+        self.saved |= other.saved;
+        for (&page, &(seq, owner)) in &other.owners {
+            self.note_owner(page, seq, owner);
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What nodes say to each other, over links that keep order and lose nothing between living nodes.
+//!
+//! A message belongs to the epoch that its sender last announced with [`Message::Entered`]. One from an
+//! earlier epoch than the receiver's is dropped, and whoever still wants its effect sends it again.
+
+mod lock;
+mod page;
+mod purpose;
+mod shard;
+
+pub use lock::{Bid, Extent, Follower, News, Span, ToLockHome, ToLockUser, Visit};
+pub use page::{ToPageHome, ToPageUser};
+pub use purpose::Purpose;
+pub use shard::{Op, Owner, PageWrite, Piece, Seq, Source, ToCopy};
+
+use crate::call::Outcome;
+use crate::registry::{Ask, Fact};
+use crate::{CondId, Epoch, LockId, ShardId, WorkerId};
+use lockclock_memory::{Block, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// Pairs an agent's errand with its answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// One message between nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// What follows is of this epoch. The sender's locks and unsaved releases come first.
+    Entered(Epoch),
+    /// The sender has said all that it carries over from earlier epochs.
+    Reported {
+        /// How many of the registry's facts it has.
+        facts: u32,
+    },
+    /// To a lock's home.
+    LockHome(LockId, ToLockHome),
+    /// To an agent that uses a lock.
+    LockUser(LockId, ToLockUser),
+    /// To a block's home.
+    PageHome(Block, ToPageHome),
+    /// To a node that uses a block.
+    PageUser(Block, ToPageUser),
+    /// To a condition variable's home.
+    Cond(CondId, Ticket, ToCondHome),
+    /// A worker has been taken from a condition variable's queue.
+    Wake(WorkerId),
+    /// To these locks' home: fold their saved bytes into their pages.
+    Fold(Ticket, Vec<LockId>),
+    /// The errand is complete.
+    Done(Ticket),
+    /// To another copy of a shard.
+    Copy(ShardId, ToCopy),
+    /// To the registry's primary.
+    Steward(ToSteward),
+    /// From the registry's primary.
+    Bulletin(Bulletin),
+}
+
+/// To a condition variable's home. Each is answered by [`Message::Done`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToCondHome {
+    /// Queue this worker.
+    Enqueue(WorkerId),
+    /// Take it out, if it has not been woken.
+    Dequeue(WorkerId),
+    /// Wake the first waiter, or all.
+    Signal {
+        /// All.
+        all: bool,
+    },
+}
+
+/// To the registry's primary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToSteward {
+    /// Questions of the sender's workers, and news of their deaths.
+    Asks(Vec<Ask>),
+    /// The sender has done its part of the round.
+    RoundDone {
+        /// No write that it has yet to save or publish is earlier than this.
+        floor: Stamp,
+        /// Its time.
+        time: Stamp,
+    },
+    /// What dead nodes left unfinished at the sender's shards is now saved and folded, or gone for good.
+    Recovered,
+    /// The sender knows that the job has ended.
+    Heard,
+}
+
+/// From the registry's primary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Bulletin {
+    /// The facts that follow those which the receiver has.
+    Facts {
+        /// The facts.
+        facts: Vec<Fact>,
+        /// The sender's time, which a new worker starts from.
+        time: Stamp,
+    },
+    /// Answers to the receiver's workers, each with the number of its question.
+    Answers(Vec<(WorkerId, u64, Outcome)>),
+    /// Fold every lock, and say when that is done.
+    Round {
+        /// The latest time of any node in the round before.
+        time: Stamp,
+        /// Every write earlier than this is at its page's home.
+        horizon: Stamp,
+    },
+    /// Every node has recovered, so locks that dead nodes held may be granted again.
+    Settled,
+    /// Answer with [`ToSteward::Heard`].
+    Farewell,
+    /// Every node knows that the job has ended.
+    Dismiss,
+}
+
+impl Message {
+    /// Whether this holds in any epoch. Discarding a cached page is always safe.
+    pub(crate) fn is_timeless(&self) -> bool {
+        matches!(
+            self,
+            Self::PageUser(_, ToPageUser::Notice { .. }) | Self::PageHome(_, ToPageHome::Noticed { .. })
+        )
+    }
+
+    /// Whether a home must have recovered before it handles this.
+    pub(crate) fn needs_recovery(&self) -> bool {
+        match self {
+            Self::LockHome(_, message) => {
+                !matches!(message, ToLockHome::Submit(_) | ToLockHome::Holding { .. })
+            }
+            Self::PageHome(..) => !self.is_timeless(),
+            Self::Fold(..) | Self::Steward(_) | Self::Bulletin(Bulletin::Round { .. }) => true,
+            _ => false,
+        }
+    }
+}

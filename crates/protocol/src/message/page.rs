@@ -1,0 +1,73 @@
+//! The messages of a block of pages.
+
+use super::Ticket;
+use crate::WorkerId;
+use crate::request::Surrender;
+use lockclock_memory::{Changes, Clock, Page, PageSet};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+/// To a block's home.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToPageHome {
+    /// Send me these pages, and tell me when they next change.
+    Fetch {
+        /// The pages that a worker waits for. They are recalled if they are exclusive.
+        need: PageSet,
+        /// Pages read ahead. They are left out if they are exclusive.
+        ahead: PageSet,
+        /// The versions that I have of some of them.
+        have: Vec<(Page, Clock)>,
+    },
+    /// Keep these unlocked writes. Answered by [`ToPageUser::Published`].
+    Publish(Ticket, Arc<Changes>),
+    /// Keep these bytes of saved releases. Answered by [`ToPageUser::Folded`].
+    Fold(Arc<Changes>),
+    /// Make these pages exclusive to a worker. Answered by [`ToPageUser::Claimed`].
+    Claim(Ticket, WorkerId, PageSet),
+    /// Take them back. Answered by [`super::Message::Done`].
+    Surrender(Ticket, WorkerId, Arc<Surrender>),
+    /// The worker whose pages were recalled is dead.
+    Lost(WorkerId, PageSet),
+    /// I have had a notice.
+    Noticed {
+        /// Which.
+        wave: u64,
+    },
+}
+
+/// To a node that uses a block.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToPageUser {
+    /// The answer to [`ToPageHome::Fetch`].
+    Fetched {
+        /// The pages asked for.
+        asked: PageSet,
+        /// Those of them that this brings up to date.
+        given: PageSet,
+        /// The block's version.
+        version: Clock,
+        /// What the asker lacked.
+        changes: Changes,
+    },
+    /// These pages have changed. There will be no more word of them until they are fetched again.
+    Notice {
+        /// For the acknowledgement.
+        wave: u64,
+        /// The pages.
+        pages: PageSet,
+    },
+    /// The writes are on all copies, and every other node that caches them has had a notice.
+    Published {
+        /// The errand.
+        ticket: Ticket,
+        /// Pages that only this node has used for a while, which it may claim.
+        offer: PageSet,
+    },
+    /// The same for a fold.
+    Folded,
+    /// The pages granted to a claim.
+    Claimed(Ticket, PageSet),
+    /// Have this worker surrender these pages.
+    Recall(WorkerId, PageSet),
+}

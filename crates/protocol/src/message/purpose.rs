@@ -1,0 +1,72 @@
+//! What traffic is for, in the words that users see.
+
+use super::{Message, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser};
+
+/// What a message is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    /// Asking for tokens, and handing them over with their bytes.
+    Grants,
+    /// Releases on their way to their lock's home.
+    Releases,
+    /// Changes on their way to backups.
+    Replication,
+    /// Pages, and bytes that a lazy grant left out.
+    Fetches,
+    /// Unlocked writes, folds and notices.
+    Publications,
+    /// Condition variables.
+    Conditions,
+    /// Barriers, and the rest of the registry.
+    Barriers,
+    /// New epochs, and the filling of new copies.
+    Repair,
+}
+
+impl Purpose {
+    /// Every purpose, in order of number.
+    pub const ALL: [Self; 8] = [
+        Self::Grants,
+        Self::Releases,
+        Self::Replication,
+        Self::Fetches,
+        Self::Publications,
+        Self::Conditions,
+        Self::Barriers,
+        Self::Repair,
+    ];
+
+    /// Its name in reports.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Grants => "grants",
+            Self::Releases => "releases",
+            Self::Replication => "replication",
+            Self::Fetches => "fetches",
+            Self::Publications => "publications",
+            Self::Conditions => "conditions",
+            Self::Barriers => "barriers",
+            Self::Repair => "repair",
+        }
+    }
+}
+
+impl Message {
+    /// What this is for.
+    pub fn purpose(&self) -> Purpose {
+        match self {
+            Self::LockHome(_, ToLockHome::Submit(_) | ToLockHome::Await(_))
+            | Self::LockUser(_, ToLockUser::Saved(_)) => Purpose::Releases,
+            Self::LockHome(_, ToLockHome::Read { .. })
+            | Self::LockUser(_, ToLockUser::Bytes { .. })
+            | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
+            | Self::PageUser(_, ToPageUser::Fetched { .. } | ToPageUser::Recall(..)) => Purpose::Fetches,
+            Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
+            Self::PageHome(..) | Self::PageUser(..) | Self::Fold(..) | Self::Done(_) => Purpose::Publications,
+            Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
+            Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_)) => Purpose::Replication,
+            Self::Steward(_) | Self::Bulletin(_) => Purpose::Barriers,
+            Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } => Purpose::Repair,
+        }
+    }
+}

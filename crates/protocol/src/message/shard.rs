@@ -1,0 +1,91 @@
+//! The messages between a shard's copies, and the changes in its log.
+
+use super::Span;
+use crate::registry::{Ask, Registry};
+use crate::{LockId, NodeId, WorkerId};
+use lockclock_memory::{Block, Changes, Clock, PageSet, Stamp};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+pub use crate::home::Piece;
+
+/// A place in a shard's log. The first change is number 1, and the count runs on through all epochs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Seq(pub u64);
+
+/// To another copy of a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToCopy {
+    /// Down the chain: the next change.
+    Append(Seq, Op),
+    /// From the last copy to the others: every copy has the log this far.
+    Confirmed(Seq),
+    /// To an unfilled copy: the log goes on from here. What came before follows in pieces.
+    Seed(Seq, Box<Registry>),
+    /// To an unfilled copy: some of the shard's contents.
+    Fill {
+        /// The contents.
+        pieces: Vec<Piece>,
+        /// There are no more.
+        last: bool,
+    },
+    /// Send more pieces.
+    More,
+}
+
+/// One change to a shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Op {
+    /// Releases of a lock. The last copy tells their sender that they are saved.
+    Save(LockId, Arc<Span>, NodeId),
+    /// These locks' bytes, through these clocks, are now in their pages.
+    Forget(Vec<(LockId, Clock)>),
+    /// Bytes for pages.
+    Write(PageWrite),
+    /// Pages become exclusive.
+    Own(Block, PageSet, Owner),
+    /// Changes to the registry.
+    Register(Arc<Vec<Ask>>),
+    /// Changes nothing. Once it is confirmed, so is all that came before.
+    Mark,
+}
+
+/// Bytes for the pages of one block.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PageWrite {
+    /// The block.
+    pub block: Block,
+    /// The bytes.
+    pub changes: Arc<Changes>,
+    /// Where they come from.
+    pub source: Source,
+    /// Stamps before this one need no longer be told apart.
+    pub horizon: Stamp,
+}
+
+/// Where a page's bytes come from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// From this node's unlocked writes.
+    Publication(NodeId),
+    /// From saved releases.
+    Fold,
+    /// From a worker that gives up these exclusive pages.
+    Surrender(PageSet),
+}
+
+/// The worker that a page is exclusive to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// The worker.
+    pub worker: WorkerId,
+    /// Its node.
+    pub node: NodeId,
+}
+
+impl Op {
+    /// Whether the primary waits to hear that this is confirmed.
+    pub(crate) fn is_urgent(&self) -> bool {
+        !matches!(self, Self::Save(..) | Self::Forget(_))
+    }
+}

@@ -1,0 +1,114 @@
+//! When a barrier is complete, deaths included.
+//!
+//! A barrier that a death has broken still gathers the survivors that can be expected, so that they all
+//! see each other's writes, and all get `EOWNERDEAD` in the same phase.
+
+use super::Registry;
+use crate::WorkerId;
+use crate::call::{Answer, Barrier, Refusal};
+use crate::job::{Job, Mode};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Gathering {
+    waiting: Vec<WorkerId>,
+    /// Living workers that have used it, if it is a barrier of some.
+    users: BTreeSet<WorkerId>,
+    /// Users that died. For the barrier of all: ranks that died since it was last complete.
+    dead: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Barriers {
+    all: Gathering,
+    some: BTreeMap<Barrier, Gathering>,
+    /// The barriers of some that have waiters.
+    busy: BTreeSet<Barrier>,
+}
+
+impl Barriers {
+    pub fn bury(&mut self, worker: WorkerId) {
+        self.all.waiting.retain(|&waiter| waiter != worker);
+        self.all.dead += 1;
+        for gathering in self.some.values_mut() {
+            gathering.waiting.retain(|&waiter| waiter != worker);
+            gathering.dead += usize::from(gathering.users.remove(&worker));
+        }
+    }
+
+    /// Forgets the idle barriers that were at the address of a new one.
+    fn forget_earlier(&mut self, new: Barrier) {
+        let Barrier::At { address, .. } = new else { return };
+        let first = Barrier::At { address, count: 0, instance: 0 };
+        let last = Barrier::At { address, count: u32::MAX, instance: u64::MAX };
+        let idle = |_: &Barrier, old: &mut Gathering| old.waiting.is_empty() && old.dead == 0;
+        self.some.extract_if(first..=last, idle).for_each(drop);
+    }
+}
+
+impl Registry {
+    pub(super) fn arrive(&mut self, worker: WorkerId, barrier: Barrier) {
+        if barrier == Barrier::All {
+            return self.barriers.all.waiting.push(worker);
+        }
+        if !self.barriers.some.contains_key(&barrier) {
+            self.barriers.forget_earlier(barrier);
+        }
+        let gathering = self.barriers.some.entry(barrier).or_default();
+        gathering.waiting.push(worker);
+        gathering.users.insert(worker);
+        self.barriers.busy.insert(barrier);
+        if gathering.waiting.len() + gathering.dead >= count(barrier) {
+            let broken = gathering.dead > 0;
+            self.complete(barrier, broken);
+        }
+    }
+
+    /// Completes the barriers that are no longer waiting for anyone who can come.
+    pub(super) fn complete_barriers(&mut self, job: &Job) {
+        if self.living > 0 && self.barriers.all.waiting.len() >= self.living {
+            let Gathering { waiting, dead, .. } = std::mem::take(&mut self.barriers.all);
+            self.pass(waiting, dead > 0);
+        }
+        if self.deaths == 0 {
+            return;
+        }
+        let busy: Vec<Barrier> = self.barriers.busy.iter().copied().collect();
+        let gathered: usize = busy.iter().map(|barrier| self.barriers.some[barrier].waiting.len()).sum();
+        let stuck = gathered + self.barriers.all.waiting.len() + self.joining.len() >= self.living;
+        let short = |barrier: &Barrier| {
+            let gathering = &self.barriers.some[barrier];
+            // More threads may yet be created, but there will be no more ranks.
+            let too_few = job.mode != Mode::Threads && self.living < count(*barrier);
+            gathering.waiting.len() + if too_few { self.deaths } else { gathering.dead } >= count(*barrier)
+        };
+        let mut broken: Vec<Barrier> = busy.iter().copied().filter(short).collect();
+        if broken.is_empty() && stuck {
+            broken = busy;
+        }
+        broken.into_iter().for_each(|barrier| self.complete(barrier, true));
+    }
+
+    fn complete(&mut self, barrier: Barrier, broken: bool) {
+        self.barriers.busy.remove(&barrier);
+        let gathering = self.barriers.some.get_mut(&barrier).expect("it has had waiters");
+        let waiting = std::mem::take(&mut gathering.waiting);
+        self.pass(waiting, broken);
+    }
+
+    fn pass(&mut self, waiting: Vec<WorkerId>, broken: bool) {
+        for (place, worker) in waiting.into_iter().enumerate() {
+            let outcome =
+                if broken { Err(Refusal::OwnerDead) } else { Ok(Answer::Passed { serial: place == 0 }) };
+            self.answer(worker, outcome, true);
+        }
+    }
+}
+
+fn count(barrier: Barrier) -> usize {
+    match barrier {
+        Barrier::All => usize::MAX,
+        Barrier::At { count, .. } => count as usize,
+    }
+}

@@ -1,0 +1,303 @@
+//! The registry: the one replicated record of what concerns the whole job.
+//!
+//! Why it is safe. It changes only by its shard's log, deterministically, so every copy agrees, and an
+//! answer is given only from confirmed state. Each worker numbers its questions, and the last answer is
+//! kept, so a question that is put again after a failure gets the same answer and has no second effect.
+
+mod barriers;
+mod steward;
+
+pub(crate) use steward::Steward;
+
+use crate::call::{Answer, Outcome, Question, Refusal};
+use crate::job::{Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
+use crate::{LockId, NodeId, WorkerId};
+use barriers::Barriers;
+use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Regions start on blocks, so that small ones have different homes; large ones start on huge pages.
+const BLOCK_BYTES: u64 = BLOCK_PAGES * PAGE_SIZE as u64;
+const HUGE_PAGE_BYTES: u64 = 2 << 20;
+
+/// One input to the registry.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Ask {
+    /// A worker's question, with its number.
+    Question(WorkerId, u64, Question),
+    /// The same for [`Question::Spawn`], once the steward has chosen a node.
+    Spawn(WorkerId, u64, Vec<u8>, NodeId),
+    /// A worker's process ended without leaving, and it is settled which of its writes were saved.
+    Exit(WorkerId, Exit),
+    /// The job cannot go on.
+    Stop(String),
+}
+
+/// Something that every node is told, once and in order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fact {
+    /// A thread is to start on this node, with what its creator handed to it.
+    Spawned(WorkerId, NodeId, Vec<u8>),
+    /// A worker has finished.
+    Left(WorkerId),
+    /// A worker is dead.
+    Died(WorkerId),
+    /// A mutex publishes from now on.
+    Publishing(LockId),
+    /// The job is over.
+    Ended(Ending),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Life {
+    Living,
+    Left(u64),
+    Dead,
+}
+
+/// An answer, and whether a round must pass before it is given.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Verdict {
+    outcome: Outcome,
+    after_round: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Record {
+    node: NodeId,
+    life: Life,
+    /// The number of its last question, and the answer once there is one.
+    asked: u64,
+    verdict: Option<Verdict>,
+}
+
+/// Regions, workers, barriers and the job's end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Registry {
+    workers: Vec<Record>,
+    living: usize,
+    deaths: usize,
+    regions: BTreeMap<String, (Address, u64)>,
+    /// Bytes of the shared address space that have been dealt.
+    dealt: u64,
+    barriers: Barriers,
+    /// Who waits for whom to finish.
+    joining: BTreeMap<WorkerId, WorkerId>,
+    publishing: BTreeSet<LockId>,
+    facts: Vec<Fact>,
+    /// The first rank that exited with a status other than 0, under `--on-failure continue`.
+    failure: Option<Ending>,
+    ended: bool,
+    /// Workers whose answers the last change settled.
+    #[serde(skip)]
+    answered: Vec<WorkerId>,
+}
+
+impl Registry {
+    /// The registry of a job that is just formed.
+    pub(crate) fn new(job: &Job) -> Self {
+        let mut registry = Self::default();
+        for (_, node) in job.first_workers() {
+            registry.add_worker(node);
+        }
+        registry
+    }
+
+    /// Applies inputs, and gives the workers that can now be answered.
+    pub(crate) fn apply(&mut self, asks: &[Ask], job: &Job) -> Vec<WorkerId> {
+        for ask in asks {
+            if !self.ended {
+                self.apply_one(ask, job);
+            }
+        }
+        self.complete_barriers(job);
+        if self.living == 0 {
+            self.finish();
+        }
+        std::mem::take(&mut self.answered)
+    }
+
+    fn apply_one(&mut self, ask: &Ask, job: &Job) {
+        match ask {
+            Ask::Question(worker, number, question) => {
+                if self.is_new(*worker, *number) {
+                    self.consider(*worker, question, job);
+                }
+            }
+            Ask::Spawn(worker, number, start, node) => {
+                if self.is_new(*worker, *number) {
+                    let thread = self.add_worker(*node);
+                    self.facts.push(Fact::Spawned(thread, *node, start.clone()));
+                    self.answer(*worker, Ok(Answer::Spawned(thread)), false);
+                }
+            }
+            Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
+            Ask::Stop(reason) => self.end(Ending { status: Ending::FAILED, reason: Some(reason.clone()) }),
+        }
+    }
+
+    fn record(&mut self, worker: WorkerId) -> &mut Record {
+        &mut self.workers[worker.0 as usize]
+    }
+
+    fn add_worker(&mut self, node: NodeId) -> WorkerId {
+        self.workers.push(Record { node, life: Life::Living, asked: 0, verdict: None });
+        self.living += 1;
+        WorkerId(self.workers.len() as u32 - 1)
+    }
+
+    /// Notes a question. One that has been answered before is answered again.
+    fn is_new(&mut self, worker: WorkerId, number: u64) -> bool {
+        let record = self.record(worker);
+        let new = number > record.asked && record.life == Life::Living;
+        if new {
+            (record.asked, record.verdict) = (number, None);
+        } else if number == record.asked && record.verdict.is_some() {
+            self.answered.push(worker);
+        }
+        new
+    }
+
+    fn answer(&mut self, worker: WorkerId, outcome: Outcome, after_round: bool) {
+        self.record(worker).verdict = Some(Verdict { outcome, after_round });
+        self.answered.push(worker);
+    }
+
+    fn consider(&mut self, worker: WorkerId, question: &Question, job: &Job) {
+        let outcome = match *question {
+            Question::Region { ref name, bytes } => self.region(name, bytes, job).map(Answer::Address),
+            Question::Reserve { bytes } => self.deal(bytes, job).map(Answer::Address),
+            Question::Frontier => Ok(Answer::Address(Address(SHARED_BASE.0 + self.dealt))),
+            Question::Barrier(barrier) => return self.arrive(worker, barrier),
+            Question::Publishing(lock) => {
+                if self.publishing.insert(lock) {
+                    self.facts.push(Fact::Publishing(lock));
+                }
+                // After a round every node has the fact, so the next holder cannot miss it.
+                return self.answer(worker, Ok(Answer::Done), true);
+            }
+            Question::Spawn { .. } => unreachable!("the steward turns it into Ask::Spawn"),
+            Question::Join(target) if target == worker => Err(Refusal::Deadlock),
+            Question::Join(target) => match self.workers.get(target.0 as usize).map(|record| record.life) {
+                None => Err(Refusal::NoSuchWorker),
+                Some(Life::Left(value)) => Ok(Answer::Joined(value)),
+                Some(Life::Dead) => Err(Refusal::OwnerDead),
+                Some(Life::Living) => {
+                    self.joining.insert(worker, target);
+                    return;
+                }
+            },
+            Question::Leave { value } => {
+                self.retire(worker, Life::Left(value));
+                Ok(Answer::Done)
+            }
+            Question::End { status, ref reason } => {
+                return self.end(Ending { status, reason: reason.clone() });
+            }
+        };
+        self.answer(worker, outcome, false);
+    }
+
+    fn region(&mut self, name: &str, bytes: u64, job: &Job) -> Result<Address, Refusal> {
+        if let Some(&(address, size)) = self.regions.get(name) {
+            return if size == bytes { Ok(address) } else { Err(Refusal::WrongSize) };
+        }
+        let address = self.deal(bytes, job)?;
+        self.regions.insert(name.to_owned(), (address, bytes));
+        Ok(address)
+    }
+
+    fn deal(&mut self, bytes: u64, job: &Job) -> Result<Address, Refusal> {
+        if bytes == 0 {
+            return Err(Refusal::WrongSize);
+        }
+        let wide = if bytes >= HUGE_PAGE_BYTES { HUGE_PAGE_BYTES } else { BLOCK_BYTES };
+        let starts = [wide, PAGE_SIZE as u64].map(|alignment| self.dealt.next_multiple_of(alignment));
+        let fits = |start: &u64| start.checked_add(bytes).is_some_and(|end| end <= job.memory);
+        let start = starts.into_iter().find(fits).ok_or(Refusal::NoSpace)?;
+        self.dealt = (start + bytes).next_multiple_of(PAGE_SIZE as u64);
+        Ok(Address(SHARED_BASE.0 + start))
+    }
+
+    fn exit(&mut self, worker: WorkerId, exit: Exit, job: &Job) {
+        if self.record(worker).life != Life::Living {
+            return;
+        }
+        let threads = job.mode == Mode::Threads;
+        let ending = death(worker, self.record(worker).node, exit, job);
+        match exit {
+            Exit::Status(status) if threads => self.end(Ending { status, reason: None }),
+            Exit::Status(0) => self.retire(worker, Life::Left(0)),
+            _ if job.death_ends_job(worker) => self.end(ending),
+            _ => {
+                if matches!(exit, Exit::Status(_))
+                    || (self.living == 1 && self.deaths + 1 == self.workers.len())
+                {
+                    self.failure.get_or_insert(ending);
+                }
+                self.retire(worker, Life::Dead);
+            }
+        }
+    }
+
+    fn retire(&mut self, worker: WorkerId, life: Life) {
+        self.record(worker).life = life;
+        self.living -= 1;
+        self.joining.remove(&worker);
+        let outcome = if let Life::Left(value) = life {
+            self.facts.push(Fact::Left(worker));
+            Ok(Answer::Joined(value))
+        } else {
+            self.facts.push(Fact::Died(worker));
+            self.deaths += 1;
+            self.barriers.bury(worker);
+            Err(Refusal::OwnerDead)
+        };
+        let joiners: Vec<_> = self.joining.extract_if(.., |_, target| *target == worker).collect();
+        for (joiner, _) in joiners {
+            self.answer(joiner, outcome, false);
+        }
+    }
+
+    fn finish(&mut self) {
+        let ending = self.failure.take().unwrap_or(Ending { status: 0, reason: None });
+        self.end(ending);
+    }
+
+    fn end(&mut self, ending: Ending) {
+        if !std::mem::replace(&mut self.ended, true) {
+            self.facts.push(Fact::Ended(ending));
+        }
+    }
+}
+
+/// The job's ending, if this death is what ends it.
+fn death(worker: WorkerId, node: NodeId, exit: Exit, job: &Job) -> Ending {
+    let who = format!("{} on node {}", job.name_of(worker), node.0);
+    let (status, mut reason) = match exit {
+        Exit::Status(status) => (status, format!("{who} exited with status {status}")),
+        Exit::Signal(signal) => {
+            (128 + signal, format!("{who} was killed by signal {signal}{}", signal_name(signal)))
+        }
+        Exit::MachineLost => (Ending::FAILED, format!("{who} was lost with its machine")),
+    };
+    if exit == Exit::MachineLost && job.on_failure == OnFailure::Stop {
+        reason.push_str("; a program that can go on without it may be run with --on-failure continue");
+    }
+    Ending { status, reason: Some(reason) }
+}
+
+fn signal_name(signal: i32) -> &'static str {
+    match signal {
+        4 => " (SIGILL, illegal instruction)",
+        6 => " (SIGABRT, aborted)",
+        7 => " (SIGBUS, bus error)",
+        8 => " (SIGFPE, arithmetic error)",
+        9 => " (SIGKILL)",
+        11 => " (SIGSEGV, segmentation fault)",
+        13 => " (SIGPIPE, broken pipe)",
+        15 => " (SIGTERM)",
+        _ => "",
+    }
+}

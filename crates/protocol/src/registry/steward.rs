@@ -1,0 +1,180 @@
+//! The steward: the registry's primary, which runs rounds and gives out facts and answers.
+//!
+//! Why it is safe. A barrier's waiters are answered only after a round that began once the barrier was
+//! complete, and in a round every lock folds what it has saved. A death is logged only after such a round
+//! too. The steward keeps nothing that matters: a new epoch has a new one, and agents ask again.
+
+use super::{Ask, Fact, Life, Registry};
+use crate::call::{Outcome, Question};
+use crate::engine::Context;
+use crate::job::Exit;
+use crate::message::{Bulletin, Message, ToSteward};
+use crate::{NodeId, WorkerId};
+use lockclock_memory::Stamp;
+use std::collections::BTreeMap;
+
+/// An answer, with the node to send it to and the number of its question.
+type Reply = (NodeId, (WorkerId, u64, Outcome));
+
+/// What waits for a round.
+#[derive(Default)]
+struct Waiting {
+    answers: Vec<Reply>,
+    deaths: Vec<Ask>,
+}
+
+struct Round {
+    waiting: Waiting,
+    outstanding: usize,
+    floor: Stamp,
+}
+
+#[derive(Default)]
+pub(crate) struct Steward {
+    /// How many facts each node has, and how many all have.
+    told: BTreeMap<NodeId, usize>,
+    told_all: Option<usize>,
+    recovered: usize,
+    round: Option<Round>,
+    next: Waiting,
+    /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
+    /// home once one more round has passed; and then the floor becomes the horizon.
+    floor: Stamp,
+    horizon: Stamp,
+    /// Acknowledgements of the job's end that are still to come, once it has been announced.
+    farewells: Option<usize>,
+    /// Inputs that are ready for the log.
+    asks: Vec<Ask>,
+    spawned: usize,
+}
+
+impl Steward {
+    pub fn handle_report(&mut self, from: NodeId, facts: u32) {
+        self.told.insert(from, facts as usize);
+    }
+
+    pub fn handle_message(&mut self, message: ToSteward, registry: &Registry, cx: &mut Context) {
+        match message {
+            ToSteward::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, cx)),
+            ToSteward::RoundDone { floor, time } => {
+                cx.time = cx.time.max(time);
+                self.handle_round_done(floor, cx);
+            }
+            ToSteward::Heard => self.handle_heard(cx),
+            ToSteward::Recovered => {
+                self.recovered += 1;
+                if self.recovered == cx.view.members.len() {
+                    self.settle(registry, cx);
+                }
+            }
+        }
+        self.advance(registry, cx);
+    }
+
+    /// Gives out what a confirmed change to the registry has settled.
+    pub fn handle_applied(&mut self, answered: Vec<WorkerId>, registry: &Registry, cx: &mut Context) {
+        self.tell_facts(registry, cx);
+        let mut now = Vec::new();
+        for worker in answered {
+            let record = &registry.workers[worker.0 as usize];
+            let Some(verdict) = record.verdict else { continue };
+            let replies = if verdict.after_round { &mut self.next.answers } else { &mut now };
+            replies.push((record.node, (worker, record.asked, verdict.outcome)));
+        }
+        answer(now, cx);
+        self.advance(registry, cx);
+    }
+
+    /// Inputs for the registry's log.
+    pub fn poll_asks(&mut self) -> Option<Vec<Ask>> {
+        (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))
+    }
+
+    fn admit(&mut self, ask: Ask, cx: &Context) {
+        match ask {
+            Ask::Question(worker, number, Question::Spawn { start }) => {
+                self.spawned += 1;
+                let node = cx.view.members[self.spawned % cx.view.members.len()].id;
+                self.asks.push(Ask::Spawn(worker, number, start, node));
+            }
+            Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
+                self.asks.push(ask)
+            }
+            Ask::Exit(..) => self.next.deaths.push(ask),
+            _ => self.asks.push(ask),
+        }
+    }
+
+    fn settle(&mut self, registry: &Registry, cx: &mut Context) {
+        self.tell_facts(registry, cx);
+        for (index, record) in registry.workers.iter().enumerate() {
+            if record.life == Life::Living && !cx.view.has(record.node) {
+                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), cx);
+            }
+        }
+        cx.broadcast(&Message::Bulletin(Bulletin::Settled));
+    }
+
+    fn tell_facts(&mut self, registry: &Registry, cx: &mut Context) {
+        let count = registry.facts.len();
+        if self.told_all.replace(count) == Some(count) {
+            return;
+        }
+        for node in cx.view.nodes().collect::<Vec<_>>() {
+            let told = self.told.insert(node, count).unwrap_or(0);
+            let for_node = |fact: &Fact| match *fact {
+                Fact::Spawned(worker, at, _) if at != node => Fact::Spawned(worker, at, Vec::new()),
+                _ => fact.clone(),
+            };
+            if told < count {
+                let facts = registry.facts[told..].iter().map(for_node).collect();
+                cx.send(node, Message::Bulletin(Bulletin::Facts { facts, time: cx.time }));
+            }
+        }
+    }
+
+    fn advance(&mut self, registry: &Registry, cx: &mut Context) {
+        let members = cx.view.members.len();
+        if registry.ended && self.farewells.is_none() {
+            // A round may be waiting for a page that is lost, so the end does not wait for it.
+            self.tell_facts(registry, cx);
+            self.farewells = Some(members);
+            cx.broadcast(&Message::Bulletin(Bulletin::Farewell));
+        }
+        let wanted = !(self.next.answers.is_empty() && self.next.deaths.is_empty());
+        if wanted && self.round.is_none() && !registry.ended {
+            let waiting = std::mem::take(&mut self.next);
+            self.round = Some(Round { waiting, outstanding: members, floor: Stamp(u64::MAX) });
+            cx.broadcast(&Message::Bulletin(Bulletin::Round { time: cx.time, horizon: self.horizon }));
+        }
+    }
+
+    fn handle_round_done(&mut self, floor: Stamp, cx: &mut Context) {
+        let round = self.round.as_mut().expect("only a round is answered");
+        round.floor = round.floor.min(floor);
+        round.outstanding -= 1;
+        if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
+            self.horizon = std::mem::replace(&mut self.floor, round.floor);
+            answer(round.waiting.answers, cx);
+            self.asks.extend(round.waiting.deaths);
+        }
+    }
+
+    fn handle_heard(&mut self, cx: &mut Context) {
+        let outstanding = self.farewells.as_mut().expect("only a farewell is answered");
+        *outstanding -= 1;
+        if *outstanding == 0 {
+            cx.broadcast(&Message::Bulletin(Bulletin::Dismiss));
+        }
+    }
+}
+
+fn answer(replies: Vec<Reply>, cx: &mut Context) {
+    let mut by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+    for (node, answer) in replies {
+        by_node.entry(node).or_default().push(answer);
+    }
+    for (node, answers) in by_node {
+        cx.send(node, Message::Bulletin(Bulletin::Answers(answers)));
+    }
+}
