@@ -12,6 +12,7 @@ mod ids;
 pub mod job;
 mod link;
 pub mod message;
+pub mod node;
 pub mod registry;
 pub mod request;
 pub mod view;
