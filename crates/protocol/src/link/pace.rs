@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 /// How long an acknowledgement waits for a packet to ride on.
-pub const ACK_DELAY: Duration = Duration::from_millis(100);
+pub const ACK_DELAY: Duration = Duration::from_millis(200);
 /// How long a segment that did not ask for an acknowledgement waits for one, on top of the round trip.
-pub const UNASKED_WAIT: Duration = Duration::from_millis(150);
+pub const UNASKED_WAIT: Duration = Duration::from_millis(250);
 /// How long a bulk segment may be on its way before it is first sent again.
 pub const BULK_WAIT: Duration = Duration::from_millis(500);
 
