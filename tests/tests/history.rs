@@ -19,7 +19,8 @@ fn protocol_bytes(sandbox: &Sandbox) -> u64 {
 fn a_sleeper_catches_up_with_one_record() {
     let sandbox = Sandbox::new();
     sandbox.compile_ranks("tests/programs/sleeper.c");
-    let job = sandbox.start(&format!("run --nodes 5 --ranks 5 --name {} -- ./sleeper 2000", sandbox.job_name()));
+    let job =
+        sandbox.start(&format!("run --nodes 5 --ranks 5 --name {} -- ./sleeper 2000", sandbox.job_name()));
     job.await_output("all done");
     let before = protocol_bytes(&sandbox);
     File::create(sandbox.path("wake")).unwrap();

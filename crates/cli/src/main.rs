@@ -3,7 +3,10 @@
 mod bench;
 mod chaos;
 mod launch;
+mod memory;
 mod options;
+mod report;
+mod status;
 mod units;
 
 use clap::{Parser, Subcommand};
@@ -32,6 +35,15 @@ enum Command {
         #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
         program: Vec<OsString>,
     },
+    /// Show a running job's nodes, and who holds and who waits for what
+    Status(status::StatusOptions),
+    #[command(hide = true)]
+    Node(launch::local::NodeOptions),
+    #[command(hide = true)]
+    Relay {
+        #[arg(last = true, required = true)]
+        program: Vec<OsString>,
+    },
     /// Measure a workload on a cluster, checking every answer
     Bench {
         #[command(flatten)]
@@ -54,6 +66,9 @@ impl Command {
     fn execute(self) -> anyhow::Result<u8> {
         match self {
             Self::Run { options, program } => launch::run(&options, &program),
+            Self::Status(options) => options.show(),
+            Self::Node(options) => options.serve(),
+            Self::Relay { program } => launch::relay::serve(&program),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),
@@ -63,7 +78,7 @@ impl Command {
 
 fn main() -> ExitCode {
     ExitCode::from(Cli::parse().command.execute().unwrap_or_else(|error| {
-        eprintln!("lockclock: {error:#}");
+        launch::say(format_args!("{error:#}"));
         FAILED
     }))
 }

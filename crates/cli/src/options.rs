@@ -64,6 +64,18 @@ pub struct RunOptions {
     /// At exit, write sections, waits, bytes by purpose and failures to FILE, as JSON
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    /// Start each line of output with its rank or thread, as in "[3] "
+    #[arg(long)]
+    pub tag_output: bool,
+    /// At exit, say where time and bytes went [default: when standard error is a terminal]
+    #[arg(long, overrides_with = "quiet")]
+    pub summary: bool,
+    /// Show neither progress nor the summary
+    #[arg(long, short)]
+    pub quiet: bool,
+    /// The largest IP packet to send by UDP [default: what the routes allow, up to 9000]
+    #[arg(long, value_name = "BYTES", value_parser = value_parser!(u16).range(1280..=9000))]
+    pub mtu: Option<u16>,
 }
 
 /// The values of `--consistency`.

@@ -27,6 +27,35 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
     span.filter(|span| !span.is_zero()).ok_or_else(|| "write a time such as 500ms, 1s or 2m".into())
 }
 
+/// About three digits of `value`, divided by `step` until it fits one of the units.
+fn show(mut value: f64, step: f64, units: &[&str]) -> String {
+    let mut index = 0;
+    while value >= 999.5 && index + 1 < units.len() {
+        (value, index) = (value / step, index + 1);
+    }
+    let decimals = usize::from(value < 99.95 && (index > 0 || value.fract() >= 0.05));
+    format!("{value:.decimals$}{}", units[index])
+}
+
+/// As in `12.5k`.
+pub fn show_count(count: f64) -> String {
+    show(count, 1000.0, &["", "k", "M", "G"])
+}
+
+/// As in `12.5 MiB`.
+pub fn show_size(bytes: f64) -> String {
+    show(bytes, 1024.0, &[" B", " KiB", " MiB", " GiB", " TiB"])
+}
+
+/// As in `250 µs`, `12.5 s` or `2h 5m`.
+pub fn show_time(seconds: f64) -> String {
+    match seconds as u64 {
+        0..120 => show((seconds * 1e6).round(), 1000.0, &[" µs", " ms", " s"]),
+        whole @ 120..7200 => format!("{}m {}s", whole / 60, whole % 60),
+        whole => format!("{}h {}m", whole / 3600, whole / 60 % 60),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -39,6 +68,13 @@ mod tests {
         for bad in ["", "G", "0", "-1K", "12Q", "nan", "1e30"] {
             assert!(parse_size(bad).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn figures_are_shown_briefly() {
+        assert_eq!([7.0, 2.5, 999.7, 123_456.0].map(show_count), ["7", "2.5", "1.0k", "123k"]);
+        assert_eq!([320.0, 1536.0].map(show_size), ["320 B", "1.5 KiB"]);
+        assert_eq!([0.00025, 12.54, 7500.0].map(show_time), ["250 µs", "12.5 s", "2h 5m"]);
     }
 
     #[test]

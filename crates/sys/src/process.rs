@@ -120,12 +120,17 @@ impl Birth<'_> {
     }
 }
 
-/// Kills and reaps every descendant of this process, however deep.
-pub fn end_descendants() {
-    // From now on orphans come to us, so each round kills one generation.
+/// Makes this process the parent of any of its descendants that lose theirs.
+pub fn adopt_orphans() {
     let _ = rustix::process::set_child_subreaper(Some(getpid()));
+}
+
+/// Kills and reaps every descendant of this process, however deep, but the `spared` children and theirs.
+pub fn end_descendants(spared: &[Pid]) {
+    adopt_orphans();
     loop {
-        let children = children();
+        let mut children = children();
+        children.retain(|child| !spared.contains(child));
         if children.is_empty() {
             return;
         }
@@ -138,7 +143,8 @@ pub fn end_descendants() {
     }
 }
 
-fn children() -> Vec<Pid> {
+/// The children of this process, living or not yet reaped.
+pub fn children() -> Vec<Pid> {
     let read = |path: String| std::fs::read_to_string(path).ok();
     let numbered = |directory: &str| {
         let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();

@@ -94,6 +94,7 @@ impl Driver {
         let Turn::Waiting(call, deadline) = std::mem::replace(turn, Turn::Begun(self.begun)) else {
             unreachable!("a call begins once");
         };
+        self.line.show_deadline(deadline.is_some());
         self.current = Some(Current { deadline });
         self.worker.begin(call, &mut self.memory);
     }

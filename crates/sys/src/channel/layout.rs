@@ -20,6 +20,8 @@ pub(super) struct Wires {
     pub news: Event,
     /// Something came that cannot wait for the next call.
     pub alarm: Event,
+    /// Not zero if the worker's latest call gives up at a deadline. It serves only to describe the worker.
+    pub has_deadline: AtomicU32,
     pub to_node: Ring,
     pub to_worker: Ring,
 }

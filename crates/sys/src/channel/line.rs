@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// The worker's end of its line. Its methods never block: sleep on [`Line::news`] or [`Line::alarm`].
 pub struct Line {
@@ -54,6 +54,11 @@ impl Line {
     /// Woken when an urgent message comes.
     pub fn alarm(&self) -> &'static Event {
         &self.wires.alarm
+    }
+
+    /// Lets the node see whether the call that is beginning will give up by itself.
+    pub fn show_deadline(&self, has_one: bool) {
+        self.wires.has_deadline.store(has_one.into(), Relaxed);
     }
 
     /// Queues a message until the next [`Line::flush`].

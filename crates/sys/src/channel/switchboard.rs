@@ -188,6 +188,11 @@ impl Switchboard {
         }
     }
 
+    /// Whether the worker's latest call will give up by itself.
+    pub fn has_deadline(&self, line: LineId) -> bool {
+        self.lines[line.0].as_ref().is_some_and(|end| end.wires.has_deadline.load(SeqCst) != 0)
+    }
+
     /// Whether there is nothing to receive or flush. If so, the next message makes the descriptor readable.
     pub fn may_sleep(&mut self) -> bool {
         self.board.asleep.store(1, SeqCst);

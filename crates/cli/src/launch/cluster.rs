@@ -1,0 +1,159 @@
+//! The machines of a job, their addresses, and this command's part in starting them.
+
+use super::slurm;
+use crate::options::RunOptions;
+use anyhow::{Context, ensure};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::thread;
+
+/// Machines posed when neither `--nodes` nor `--hosts` is given.
+const DEFAULT_MACHINES: u16 = 3;
+
+/// Which nodes this command starts, and how.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// All of them, here.
+    Posing,
+    /// All of them, over ssh.
+    Head,
+    /// Those of this machine. Something else starts the others, perhaps much later.
+    Member(u16),
+    /// Those of this machine, while Slurm starts the others.
+    Task(slurm::Step),
+}
+
+/// One machine.
+#[derive(Clone, Debug)]
+pub struct Host {
+    /// As the user knows it, and as ssh is given it.
+    pub name: String,
+    /// What is resolved to its address. Hosts that share this take different ports.
+    pub network_name: String,
+    pub ip: IpAddr,
+}
+
+/// The machines of a job.
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub hosts: Vec<Host>,
+    pub role: Role,
+}
+
+impl Cluster {
+    /// The cluster that the options name, or else the Slurm step that this command is in, or else a posed one.
+    pub fn find(options: &RunOptions) -> anyhow::Result<Self> {
+        if let Some(list) = &options.hosts {
+            let cluster = Self::of_hosts(list, options.host_index.map_or(Role::Head, Role::Member))?;
+            let last = cluster.hosts.len() - 1;
+            ensure!(
+                options.host_index.is_none_or(|index| usize::from(index) <= last),
+                "--host-index must be from 0 to {last}, for the machines of --hosts"
+            );
+            Ok(cluster)
+        } else if let (None, Some(step)) = (options.nodes, slurm::Step::current()) {
+            Ok(Self { hosts: resolve(step.hosts()?)?, role: Role::Task(step) })
+        } else {
+            let pose = |index: u16| {
+                let ip = Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + u32::from(index));
+                Host { name: ip.to_string(), network_name: ip.to_string(), ip: ip.into() }
+            };
+            let hosts = (0..options.nodes.unwrap_or(DEFAULT_MACHINES)).map(pose).collect();
+            Ok(Self { hosts, role: Role::Posing })
+        }
+    }
+
+    /// The machines of a `--hosts` list.
+    pub fn of_hosts(list: &str, role: Role) -> anyhow::Result<Self> {
+        let without_user = |name: String| (name.rsplit('@').next().unwrap_or(&name).to_owned(), name);
+        let names = host_names(list)?.into_iter().map(without_user).map(|(network, name)| (name, network));
+        let mut hosts = resolve(names.collect())?;
+        if role == Role::Head {
+            show_outward_address(&mut hosts);
+        }
+        Ok(Self { hosts, role })
+    }
+
+    /// This machine's place in the list, if each machine has a launcher of its own.
+    pub fn own_machine(&self) -> Option<u16> {
+        match &self.role {
+            Role::Posing | Role::Head => None,
+            Role::Member(index) => Some(*index),
+            Role::Task(step) => Some(step.machine),
+        }
+    }
+
+    /// Every slot's address, when the first port is `port`.
+    pub fn addresses(&self, nodes_per_host: u16, port: u16) -> anyhow::Result<Vec<SocketAddr>> {
+        let mut addresses = Vec::new();
+        for (index, host) in self.hosts.iter().enumerate() {
+            let before = self.hosts[..index].iter().filter(|other| other.network_name == host.network_name);
+            let first = usize::from(port) + before.count() * usize::from(nodes_per_host);
+            for port in first..first + usize::from(nodes_per_host) {
+                let port = port
+                    .try_into()
+                    .ok()
+                    .context("the job's ports would pass 65535; choose a lower --port")?;
+                addresses.push(SocketAddr::new(host.ip, port));
+            }
+        }
+        Ok(addresses)
+    }
+}
+
+/// The names in `a,b,c`, or in `@FILE`, which may also have comments.
+fn host_names(list: &str) -> anyhow::Result<Vec<String>> {
+    let text = match list.strip_prefix('@') {
+        Some(file) => {
+            std::fs::read_to_string(file).with_context(|| format!("cannot read the host file {file}"))?
+        }
+        None => list.to_owned(),
+    };
+    let lines = text.lines().map(|line| line.split('#').next().unwrap_or(line));
+    let words = lines.flat_map(|line| line.split(|c: char| c == ',' || c.is_whitespace()));
+    let names: Vec<String> = words.filter(|word| !word.is_empty()).map(String::from).collect();
+    ensure!(!names.is_empty(), "--hosts names no machine");
+    Ok(names)
+}
+
+/// Looks up pairs of a name and a network name, all at once. IPv4 is preferred.
+fn resolve(names: Vec<(String, String)>) -> anyhow::Result<Vec<Host>> {
+    let look_up = |(name, network_name): (String, String)| {
+        let found = (network_name.as_str(), 0).to_socket_addrs().into_iter().flatten();
+        let ip = found.map(|address| address.ip()).min_by_key(IpAddr::is_ipv6).with_context(|| {
+            format!("cannot find the address of host {network_name}; check its name, or give its address")
+        })?;
+        Ok(Host { name, network_name, ip })
+    };
+    let lookups: Vec<_> = names.into_iter().map(|pair| thread::spawn(move || look_up(pair))).collect();
+    let found = lookups.into_iter().map(|lookup| lookup.join().expect("a panic aborts"));
+    let hosts = found.collect::<anyhow::Result<Vec<Host>>>()?;
+    let alike = hosts.iter().all(|host| host.ip.is_ipv4() == hosts[0].ip.is_ipv4());
+    ensure!(alike, "some hosts have only IPv4 addresses and some only IPv6; name them all by one kind");
+    Ok(hosts)
+}
+
+/// Where this machine's own name has resolved to loopback, puts the address by which it reaches the rest.
+fn show_outward_address(hosts: &mut [Host]) {
+    let outward = hosts.iter().find(|host| !host.ip.is_loopback()).and_then(|other| {
+        let socket = UdpSocket::bind(if other.ip.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
+        socket.connect((other.ip, 1)).and_then(|()| socket.local_addr()).ok()
+    });
+    for host in hosts.iter_mut().filter(|host| host.ip.is_loopback()) {
+        host.ip = outward.map_or(host.ip, |address| address.ip());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_named_twice_takes_further_ports() {
+        let cluster =
+            Cluster::of_hosts("127.0.0.1, me@127.0.0.2 127.0.0.1 # and a remark", Role::Head).unwrap();
+        let addresses: Vec<_> = cluster.addresses(2, 9000).unwrap().iter().map(|a| a.to_string()).collect();
+        let expected = ["1:9000", "1:9001", "2:9000", "2:9001", "1:9002", "1:9003"];
+        assert_eq!(addresses, expected.map(|end| format!("127.0.0.{end}")));
+        assert!(cluster.addresses(2, 65534).is_err());
+    }
+}

@@ -1,0 +1,54 @@
+//! The launcher's own standard output and error, where the workers' lines end up.
+
+use super::event::Event;
+use super::output::Stream;
+use signal_hook::consts::SIGPIPE;
+use std::io::{self, ErrorKind, Write};
+use std::sync::Mutex;
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+
+/// Tells the user something, in one write so that it is never torn.
+pub fn say(message: impl std::fmt::Display) {
+    let _ = io::stderr().write_all(format!("lockclock: {message}\n").as_bytes());
+}
+
+/// Whether standard output and standard error are one terminal, pipe or file.
+pub fn is_one_place() -> bool {
+    let place = |stat: rustix::fs::Stat| (stat.st_dev, stat.st_ino);
+    rustix::fs::fstat(io::stdout()).map(place) == rustix::fs::fstat(io::stderr()).map(place)
+}
+
+/// Shows the workers' output.
+pub struct Console {
+    events: Sender<Event>,
+    /// When the last write ended. It is locked during a write.
+    written: Mutex<Instant>,
+}
+
+impl Console {
+    pub fn new(events: Sender<Event>) -> Self {
+        Self { events, written: Mutex::new(Instant::now()) }
+    }
+
+    /// Waits for as long as the reader does. Output that cannot be written ends the job, as a broken pipe would.
+    pub fn write(&self, stream: Stream, bytes: &[u8]) {
+        let mut written = self.written.lock().expect("a panic aborts");
+        let result = match stream {
+            Stream::Out => io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()),
+            Stream::Err => io::stderr().write_all(bytes),
+        };
+        *written = Instant::now();
+        if let (Stream::Out, Err(error)) = (stream, result) {
+            if error.kind() != ErrorKind::BrokenPipe {
+                say(format_args!("cannot write the program's output: {error}"));
+            }
+            let _ = self.events.send(Event::Signal(SIGPIPE));
+        }
+    }
+
+    /// How long it is since anything was being written.
+    pub fn idle(&self) -> Duration {
+        self.written.try_lock().map_or(Duration::ZERO, |written| written.elapsed())
+    }
+}

@@ -1,0 +1,24 @@
+//! What the launcher's threads tell its one loop.
+
+use lockclock_node::control::Notice;
+use lockclock_protocol::Slot;
+use serde::{Deserialize, Serialize};
+use std::os::unix::net::UnixStream;
+
+/// Something that the launcher must attend to.
+pub enum Event {
+    /// Of one of its nodes.
+    News(Slot, News),
+    /// `status` or `top` wants a picture of the job.
+    Query(UnixStream),
+    /// The job is to end as if by this signal.
+    Signal(i32),
+}
+
+/// What is heard from a node, or of it.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum News {
+    Notice(Notice),
+    /// Its process has ended, or cannot be reached any more. The text says how, after the node's name.
+    Gone(String),
+}

@@ -1,0 +1,175 @@
+//! Node processes on this machine.
+
+use super::Nodes;
+use super::event::News;
+use super::output::{self, Stream, Style, Tags};
+use crate::memory;
+use anyhow::Context;
+use lockclock_node::control::{self, Notice, Order};
+use lockclock_protocol::Slot;
+use lockclock_sys::process::{adopt_orphans, children, end_descendants};
+use rustix::io::{FdFlags, fcntl_setfd};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions};
+use std::ffi::OsString;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::net::UnixStream;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+/// The arguments of the hidden subcommand that is one node.
+#[derive(clap::Args)]
+pub struct NodeOptions {
+    slot: u16,
+    /// The descriptor of its connection to the launcher.
+    connection: RawFd,
+    #[arg(last = true, required = true)]
+    program: Vec<OsString>,
+}
+
+impl NodeOptions {
+    pub fn serve(self) -> anyhow::Result<u8> {
+        let known = self.connection > 2 && std::fs::exists(format!("/proc/self/fd/{}", self.connection))?;
+        anyhow::ensure!(known, "a node is started by `lockclock run`");
+        // SAFETY: only a number can cross `exec`. It is open, and this process has opened nothing itself.
+        let connection = unsafe { UnixStream::from_raw_fd(self.connection) };
+        fcntl_setfd(&connection, FdFlags::CLOEXEC)?;
+        lockclock_node::serve(Slot(self.slot), connection, &self.program)?;
+        Ok(0)
+    }
+}
+
+/// Where the news and the output of a machine's nodes go. Any thread may call it.
+pub trait Audience: Send + Sync + 'static {
+    fn hear(&self, slot: Slot, news: News);
+    fn show(&self, stream: Stream, bytes: &[u8]);
+}
+
+/// Some nodes that are children of this process, and all that descends from them.
+pub struct Local {
+    first: u16,
+    connections: Vec<UnixStream>,
+    pids: Vec<Pid>,
+    /// Children from before the job, such as a shell's `>(tee log)`.
+    strangers: Vec<Pid>,
+    gatherers: Vec<JoinHandle<()>>,
+}
+
+/// A job has a few descriptors for each node and each worker.
+pub fn raise_descriptor_limit() {
+    let maximum = process::getrlimit(Resource::Nofile).maximum;
+    let _ = process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+impl Local {
+    /// Starts a node for each slot. Their workers get `environment` and no other, and the first gets `input`.
+    pub fn start(
+        slots: Range<u16>,
+        program: &[OsString],
+        environment: Vec<(OsString, OsString)>,
+        style: Style,
+        input: Stdio,
+        audience: Arc<dyn Audience>,
+    ) -> anyhow::Result<Self> {
+        raise_descriptor_limit();
+        adopt_orphans();
+        let (connections, pids, gatherers) = Default::default();
+        let mut local = Self { first: slots.start, connections, pids, strangers: children(), gatherers };
+        let tags = Arc::<Tags>::default();
+        let mut gather = |stream| {
+            let audience = audience.clone();
+            let (socket, thread) =
+                output::gather(style, tags.clone(), move |bytes| audience.show(stream, bytes))?;
+            local.gatherers.push(thread);
+            std::io::Result::Ok(OwnedFd::from(socket))
+        };
+        let out = gather(Stream::Out)?;
+        let err = if style.merged { out.try_clone()? } else { gather(Stream::Err)? };
+        let mut input = Some(input).filter(|_| slots.start == 0);
+        for slot in slots.map(Slot) {
+            let (ours, theirs) = UnixStream::pair()?;
+            let mut command = node_command(slot, theirs, program)?;
+            command.env_clear().envs(environment.iter().cloned());
+            command
+                .stdin(input.take().unwrap_or(Stdio::null()))
+                .stdout(out.try_clone()?)
+                .stderr(err.try_clone()?);
+            let child = command.spawn().context("cannot start a node; check `ulimit -u` and `ulimit -n`")?;
+            local.pids.push(Pid::from_child(&child));
+            local.connections.push(ours.try_clone()?);
+            let (tags, audience) = (tags.clone(), audience.clone());
+            thread::Builder::new().spawn(move || listen(slot, child, &ours, &tags, &*audience))?;
+        }
+        Ok(local)
+    }
+}
+
+fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std::io::Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["node", &slot.0.to_string(), &connection.as_raw_fd().to_string(), "--"]).args(program);
+    let prepare = move || {
+        fcntl_setfd(&connection, FdFlags::empty())?;
+        // A node leaves by itself when its connection closes, but a stopped one must first be woken.
+        Ok(process::set_parent_process_death_signal(Some(Signal::CONT))?)
+    };
+    // SAFETY: between fork and exec it only makes system calls.
+    unsafe { command.pre_exec(prepare) };
+    Ok(command)
+}
+
+fn listen(slot: Slot, mut node: Child, connection: &UnixStream, tags: &Tags, audience: &dyn Audience) {
+    let shortages = memory::kills_for_shortage();
+    tags.add(node.id(), None);
+    for notice in control::messages(connection) {
+        if let Notice::Started { worker, pid } = notice {
+            tags.add(pid, Some(worker));
+        }
+        audience.hear(slot, News::Notice(notice));
+    }
+    if let Ok(status) = node.wait() {
+        audience.hear(slot, News::Gone(describe(status, memory::kills_for_shortage() > shortages)));
+    }
+}
+
+fn describe(status: ExitStatus, short_of_memory: bool) -> String {
+    let killed = status.signal() == Some(Signal::KILL.as_raw());
+    if status.code() == Some(memory::EXHAUSTED) || (killed && short_of_memory) {
+        format!("ran out of memory ({})", memory::REMEDY)
+    } else if let Some(signal) = status.signal() {
+        format!("was killed by {}", signal_hook::low_level::signal_name(signal).unwrap_or("a signal"))
+    } else {
+        format!("exited with status {}", status.code().unwrap_or_default())
+    }
+}
+
+impl Nodes for Local {
+    fn order(&mut self, slot: Slot, order: &Order) {
+        // A node that is stopped must not stop the launcher: once its socket is nearly full, it misses orders.
+        let connection = &self.connections[usize::from(slot.0 - self.first)];
+        let mut room = [rustix::event::PollFd::new(connection, rustix::event::PollFlags::OUT)];
+        if rustix::event::poll(&mut room, Some(&Default::default())) != Ok(0) {
+            let _ = control::send(connection, order);
+        }
+    }
+
+    fn tidy(&mut self) {
+        let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        if let Ok(Some(_)) = process::waitid(WaitId::All, peek) {
+            for orphan in children().into_iter().filter(|child| !self.pids.contains(child)) {
+                let _ = process::waitpid(Some(orphan), WaitOptions::NOHANG);
+            }
+        }
+    }
+}
+
+impl Drop for Local {
+    /// Kills whatever is left, and waits until its last output has been shown.
+    fn drop(&mut self) {
+        end_descendants(&self.strangers);
+        for gatherer in self.gatherers.drain(..) {
+            let _ = gatherer.join();
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Gathers the output of a machine's workers into whole lines.
+//!
+//! All of them write to one socket. That keeps the order of their writes, which a pipe for each would
+//! lose, and the kernel says which process wrote each piece.
+
+use lockclock_protocol::WorkerId;
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg, sockopt};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, HashMap};
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+/// The most that is read at once.
+const CHUNK_BYTES: usize = 256 << 10;
+/// The longest line that is kept whole. A longer one is passed on in pieces.
+const MAX_LINE: usize = 16 << 20;
+/// How long a tag waits for the news of a worker's start, which its first line can overtake.
+const TAG_PATIENCE: Duration = Duration::from_millis(500);
+
+/// Standard output or standard error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stream {
+    Out,
+    Err,
+}
+
+/// How output is treated.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Style {
+    /// Keep an unfinished line back. A threads program's runtime does that itself, in a better order.
+    pub whole_lines: bool,
+    /// Start each line with its worker's number.
+    pub tagged: bool,
+    /// Both streams end in one place, so their order matters: treat them as one.
+    pub merged: bool,
+}
+
+/// Which worker each process is. A process that is none, such as a worker's child, has no tag.
+#[derive(Default)]
+pub struct Tags {
+    workers: Mutex<HashMap<u32, Option<WorkerId>>>,
+    added: Condvar,
+}
+
+impl Tags {
+    pub fn add(&self, pid: u32, worker: Option<WorkerId>) {
+        self.workers.lock().expect("a panic aborts").insert(pid, worker);
+        self.added.notify_all();
+    }
+
+    fn of(&self, pid: u32) -> String {
+        let workers = self.workers.lock().expect("a panic aborts");
+        let waited = self.added.wait_timeout_while(workers, TAG_PATIENCE, |known| !known.contains_key(&pid));
+        let worker = *waited.expect("a panic aborts").0.entry(pid).or_default();
+        worker.map(|WorkerId(id)| format!("[{id}] ")).unwrap_or_default()
+    }
+}
+
+/// Makes a socket for processes to write to, and a thread that hands their lines to `sink`.
+/// The thread ends when the last copy of the socket is closed.
+pub fn gather(
+    style: Style,
+    tags: Arc<Tags>,
+    sink: impl Fn(&[u8]) + Send + 'static,
+) -> io::Result<(UnixStream, JoinHandle<()>)> {
+    let (reader, writer) = UnixStream::pair()?;
+    sockopt::set_socket_passcred(&reader, true)?;
+    let thread = thread::Builder::new().name("output".into()).spawn(move || {
+        let mut lines = Lines { style, tags, unfinished: BTreeMap::new() };
+        let mut buffer = vec![0; CHUNK_BYTES];
+        while let Some((pid, count)) = receive(&reader, &mut buffer) {
+            sink(&lines.take(pid, &buffer[..count]));
+        }
+        sink(&lines.finish());
+    })?;
+    Ok((writer, thread))
+}
+
+/// The next bytes that one process wrote: who, and how many.
+fn receive(reader: &UnixStream, buffer: &mut [u8]) -> Option<(u32, usize)> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let read = || recvmsg(reader, &mut [IoSliceMut::new(buffer)], &mut control, RecvFlags::empty());
+    let count = rustix::io::retry_on_intr(read).ok().filter(|message| message.bytes > 0)?.bytes;
+    let pid = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmCredentials(writer) => Some(writer.pid.as_raw_pid() as u32),
+        _ => None,
+    });
+    Some((pid.unwrap_or(0), count))
+}
+
+struct Lines {
+    style: Style,
+    tags: Arc<Tags>,
+    unfinished: BTreeMap<u32, Vec<u8>>,
+}
+
+impl Lines {
+    /// Takes what a process wrote, and gives what may be shown now.
+    fn take(&mut self, pid: u32, bytes: &[u8]) -> Vec<u8> {
+        let mut text = self.unfinished.remove(&pid).unwrap_or_default();
+        // A carriage return ends a progress bar's line.
+        let end =
+            bytes.iter().rposition(|byte| b"\n\r".contains(byte)).map_or(0, |last| text.len() + last + 1);
+        text.extend_from_slice(bytes);
+        let keep_back = self.style.whole_lines || self.style.tagged || bytes.len() == CHUNK_BYTES;
+        if keep_back && (1..MAX_LINE).contains(&(text.len() - end)) {
+            let rest = if end == 0 { std::mem::take(&mut text) } else { text.split_off(end) };
+            self.unfinished.insert(pid, rest);
+        }
+        self.tagged(pid, text)
+    }
+
+    /// The lines that were never finished, kept apart by newlines.
+    fn finish(mut self) -> Vec<u8> {
+        let unfinished = std::mem::take(&mut self.unfinished);
+        unfinished.into_iter().map(|(pid, text)| self.tagged(pid, text)).collect::<Vec<_>>().join(&b'\n')
+    }
+
+    fn tagged(&self, pid: u32, text: Vec<u8>) -> Vec<u8> {
+        if !self.style.tagged {
+            return text;
+        }
+        let tag = self.tags.of(pid);
+        let lines = text.split_inclusive(|&byte| byte == b'\n');
+        lines.flat_map(|line| [tag.as_bytes(), line]).flatten().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pieces_of_lines_are_joined_and_tagged() {
+        let style = Style { whole_lines: true, tagged: true, merged: false };
+        let mut lines = Lines { style, tags: Arc::default(), unfinished: BTreeMap::new() };
+        lines.tags.add(10, Some(WorkerId(0)));
+        lines.tags.add(11, Some(WorkerId(1)));
+        let pieces = [(10, "one "), (11, "un\ndeux"), (10, "two\nthree\nfour"), (11, " trois")];
+        let mut shown: Vec<u8> =
+            pieces.iter().flat_map(|(pid, text)| lines.take(*pid, text.as_bytes())).collect();
+        shown.extend(lines.finish());
+        assert_eq!(
+            String::from_utf8(shown).unwrap(),
+            "[1] un\n[0] one two\n[0] three\n[0] four\n[1] deux trois"
+        );
+    }
+}

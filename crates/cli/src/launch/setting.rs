@@ -1,0 +1,107 @@
+//! All that is settled about a job before any process is started.
+
+use super::cluster::{Cluster, Role};
+use crate::options::RunOptions;
+use anyhow::{Context, ensure};
+use lockclock_node::control::Plan;
+use lockclock_node::seal::{JobKey, fingerprint, random};
+use lockclock_protocol::job::{Job, Mode};
+use lockclock_protocol::{Slot, WorkerId};
+use std::ffi::OsString;
+use std::ops::Range;
+use std::path::Path;
+
+/// The ports that a job starts from when none is given: above well-known services, below the kernel's own.
+const FIRST_PORTS: Range<u16> = 10_240..16_000;
+
+/// A job's name, machines, settings and secret.
+pub struct Setting {
+    pub name: String,
+    pub cluster: Cluster,
+    pub job: Job,
+    pub program: Vec<OsString>,
+    key: JobKey,
+    port: Option<u16>,
+    mtu: Option<usize>,
+}
+
+fn read_key(path: &Path) -> anyhow::Result<JobKey> {
+    let remedy = format!("make one with: (umask 077; head -c 32 /dev/urandom > {})", path.display());
+    let contents = std::fs::read(path)
+        .map_err(|error| anyhow::anyhow!("cannot read the key file {}: {error}; {remedy}", path.display()))?;
+    ensure!(!contents.is_empty(), "the key file {} is empty; {remedy}", path.display());
+    Ok(JobKey::from_contents(&contents))
+}
+
+impl Setting {
+    pub fn new(options: &RunOptions, cluster: Cluster, program: &[OsString]) -> anyhow::Result<Self> {
+        let job = options.job(cluster.hosts.len())?;
+        let key = match (&options.key_file, &cluster.role) {
+            (Some(path), _) => read_key(path)?,
+            (None, Role::Task(step)) => step.key()?,
+            (None, _) => JobKey::fresh(),
+        };
+        let file = Path::new(&program[0]).file_name().context("the program's name is empty")?;
+        let name = options.name.clone().unwrap_or_else(|| file.to_string_lossy().into_owned());
+        let (port, mtu) = (options.port, options.mtu.map(usize::from));
+        Ok(Self { name, cluster, job, program: program.into(), key, port, mtu })
+    }
+
+    /// Whether each machine has a launcher of its own.
+    pub fn is_apart(&self) -> bool {
+        self.cluster.own_machine().is_some()
+    }
+
+    /// Whether another call of [`Self::plan`] gives other ports.
+    pub fn can_change_ports(&self) -> bool {
+        self.port.is_none() && !self.is_apart()
+    }
+
+    /// The plan for the nodes. Launchers that are apart reach the same one without a word between them.
+    pub fn plan(&self) -> anyhow::Result<Plan> {
+        let names: Vec<_> = self.cluster.hosts.iter().map(|host| &host.network_name).collect();
+        let step = if let Role::Task(step) = &self.cluster.role { step.id.as_str() } else { "" };
+        let description = format!("{} {:?}", env!("CARGO_PKG_VERSION"), (&self.name, step, names, self.port));
+        // Neither the key nor the job's options choose the port, so that a mistake in them can be reported.
+        let dice = if self.is_apart() { fingerprint(description.as_bytes()) } else { random() };
+        let offset = u16::from_le_bytes([dice[0], dice[1]]) % FIRST_PORTS.len() as u16;
+        let port = self.port.unwrap_or(FIRST_PORTS.start + offset);
+        Ok(Plan {
+            job: self.job.clone(),
+            key: self.key.clone(),
+            identity: fingerprint(format!("{description} {:?}", self.job).as_bytes()),
+            addresses: self.cluster.addresses(self.job.nodes_per_host, port)?,
+            mtu: self.mtu,
+            apart: self.is_apart(),
+        })
+    }
+
+    /// The slots of one machine.
+    pub fn slots_of(&self, machine: u16) -> Range<u16> {
+        machine * self.job.nodes_per_host..(machine + 1) * self.job.nodes_per_host
+    }
+
+    /// The slots whose nodes this launcher starts.
+    pub fn own_slots(&self) -> Range<u16> {
+        self.cluster.own_machine().map_or(0..self.job.slots(), |machine| self.slots_of(machine))
+    }
+
+    /// The name of a slot's machine.
+    pub fn host(&self, slot: Slot) -> &str {
+        &self.cluster.hosts[usize::from(self.job.machine_of(slot).0)].name
+    }
+
+    /// How messages name a node.
+    pub fn node(&self, slot: Slot) -> String {
+        format!("node {} on {}", slot.0, self.host(slot))
+    }
+
+    /// How messages name a worker.
+    pub fn worker(&self, WorkerId(id): WorkerId) -> String {
+        match self.job.mode {
+            Mode::Ranks(_) => format!("rank {id}"),
+            Mode::Threads if id == 0 => "main".into(),
+            Mode::Threads => format!("thread {id}"),
+        }
+    }
+}

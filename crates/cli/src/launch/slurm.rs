@@ -1,0 +1,101 @@
+//! Finds a job's machines and its secret from inside a Slurm step.
+
+use anyhow::{Context, ensure};
+use lockclock_node::seal::{JobKey, random};
+use std::collections::HashMap;
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+/// The user's standing secret, below the home directory, which a cluster's machines share.
+const KEY_FILE: &str = ".config/lockclock/key";
+/// Slurm numbers its own steps, such as an interactive shell's, from here up.
+const FIRST_SPECIAL_STEP: u32 = 0xFFFF_FFF0;
+
+/// The `srun` that started this process.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step {
+    /// `JOB.STEP`.
+    pub id: String,
+    node_list: String,
+    /// This machine's place in the list.
+    pub machine: u16,
+    /// Whether this is the machine's first task. Any others have nothing to do.
+    pub is_first_task: bool,
+}
+
+fn scontrol(arguments: &[&str]) -> anyhow::Result<String> {
+    let remedy =
+        "cannot ask scontrol about this Slurm step; give --hosts, --host-index and --key-file instead";
+    let output = Command::new("scontrol").args(arguments).output().context(remedy)?;
+    ensure!(output.status.success(), "{remedy}: {}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(String::from_utf8_lossy(&output.stdout).into_owned())
+}
+
+fn field<'a>(record: &'a str, name: &str) -> Option<&'a str> {
+    record.split_whitespace().find_map(|pair| pair.strip_prefix(name)?.strip_prefix('='))
+}
+
+impl Step {
+    /// The step that this process is a task of, if any.
+    pub fn current() -> Option<Self> {
+        let variable = |name: &str| env::var(name).ok();
+        let step =
+            variable("SLURM_STEP_ID")?.parse::<u32>().ok().filter(|&step| step < FIRST_SPECIAL_STEP)?;
+        // Under `srun --pty bash`, a command typed at that one shell is not run on the other machines.
+        variable("SLURM_PTY_PORT").is_none().then_some(())?;
+        Some(Self {
+            id: format!("{}.{step}", variable("SLURM_JOB_ID")?),
+            node_list: variable("SLURM_STEP_NODELIST")?,
+            machine: variable("SLURM_NODEID")?.parse().ok()?,
+            is_first_task: variable("SLURM_LOCALID")? == "0",
+        })
+    }
+
+    /// Each machine's name in Slurm, and its name on the network.
+    pub fn hosts(&self) -> anyhow::Result<Vec<(String, String)>> {
+        let records = scontrol(&["--oneliner", "show", "node", &self.node_list]).unwrap_or_default();
+        let address = |record| field(record, "NodeName").zip(field(record, "NodeAddr"));
+        let addresses: HashMap<_, _> = records.lines().filter_map(address).collect();
+        let names = scontrol(&["show", "hostnames", &self.node_list])?;
+        Ok(names
+            .lines()
+            .map(|name| (name.into(), addresses.get(name).unwrap_or(&name).to_string()))
+            .collect())
+    }
+
+    /// Why the loss of one machine would make Slurm end the whole step, if it would.
+    pub fn fragility(&self) -> Option<&'static str> {
+        None
+    }
+
+    /// This step's secret, which is derived from the user's standing one. That is made on first use.
+    pub fn key(&self) -> anyhow::Result<JobKey> {
+        let path = env::home_dir().context("there is no home directory; give --key-file")?.join(KEY_FILE);
+        let read = || {
+            if !path.exists() {
+                create_key(&path)?;
+            }
+            fs::read(&path)
+        };
+        let secret = read().with_context(|| format!("cannot use {}; give --key-file", path.display()))?;
+        Ok(JobKey::from_contents(&[&secret, self.id.as_bytes()].concat()))
+    }
+}
+
+/// Every task may try this at once. A link is atomic, on NFS too, so they all end up with one whole key.
+fn create_key(path: &Path) -> std::io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path.parent().expect("it has a directory"))?;
+    let draft = path.with_extension(format!("{:x}", u64::from_le_bytes(random())));
+    fs::OpenOptions::new()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(&draft)?
+        .write_all(&random::<32>())?;
+    let linked = fs::hard_link(&draft, path);
+    fs::remove_file(draft)?;
+    linked.or_else(|error| if error.kind() == ErrorKind::AlreadyExists { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,83 @@
+//! Gets every node of this launcher listening, before any of them forms the job.
+
+use super::cluster::Role;
+use super::event::{Event, News};
+use super::setting::Setting;
+use super::{Interrupted, Nodes};
+use anyhow::bail;
+use indicatif::{ProgressBar, ProgressStyle};
+use lockclock_node::control::{Notice, Order, Plan};
+use lockclock_protocol::Slot;
+use std::collections::BTreeSet;
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+/// Sets of ports that are tried, when the user has not chosen.
+const PORT_ATTEMPTS: usize = 20;
+/// How long to wait for the next machine to answer over ssh. It is just longer than ssh itself tries.
+const SSH_PATIENCE: Duration = Duration::from_secs(12);
+
+/// Sends plans until one suits every node, tells them to go, and gives that plan.
+pub fn start(
+    setting: &Setting,
+    nodes: &mut dyn Nodes,
+    events: &Receiver<Event>,
+    quiet: bool,
+) -> anyhow::Result<Plan> {
+    let slots = setting.own_slots().map(Slot);
+    let progress = match setting.cluster.role {
+        Role::Head if !quiet => ProgressBar::new(slots.len() as u64),
+        _ => ProgressBar::hidden(),
+    };
+    progress.set_style(ProgressStyle::with_template("lockclock: starting nodes {bar:40} {pos}/{len}")?);
+    let mut attempts = if setting.can_change_ports() { PORT_ATTEMPTS } else { 1 };
+    loop {
+        let plan = setting.plan()?;
+        let order = Order::Bind(Box::new(plan.clone()));
+        slots.clone().for_each(|slot| nodes.order(slot, &order));
+        attempts -= 1;
+        match await_answers(setting, events, &progress)? {
+            Some(conflict) if attempts == 0 => bail!(conflict),
+            Some(_) => progress.reset(),
+            None => {
+                slots.for_each(|slot| nodes.order(slot, &Order::Go));
+                return Ok(plan);
+            }
+        }
+    }
+}
+
+/// Waits for each node's answer to a plan, and gives the message of one whose port is taken.
+fn await_answers(
+    setting: &Setting,
+    events: &Receiver<Event>,
+    progress: &ProgressBar,
+) -> anyhow::Result<Option<String>> {
+    let patience = if setting.cluster.role == Role::Head { SSH_PATIENCE } else { Duration::MAX };
+    let mut awaited: BTreeSet<_> = setting.own_slots().map(Slot).collect();
+    let mut conflict = None;
+    while let Some(&first) = awaited.first() {
+        progress.tick();
+        let Ok(event) = events.recv_timeout(patience) else {
+            let host = setting.host(first);
+            bail!("host {host} does not answer; check that `ssh {host} true` works without a prompt");
+        };
+        let (slot, news) = match event {
+            Event::News(slot, news) => (slot, news),
+            Event::Signal(signal) => bail!(Interrupted(signal)),
+            // Closed without an answer, which `status` takes to mean that the job is not running yet.
+            Event::Query(_) => continue,
+        };
+        match news {
+            News::Gone(how) => bail!("{} {how}", setting.node(slot)),
+            News::Notice(Notice::Unbound { port_taken, reason }) => {
+                let message = format!("on {}: {reason}", setting.host(slot));
+                anyhow::ensure!(port_taken, message);
+                conflict.get_or_insert(message);
+            }
+            News::Notice(_) => progress.inc(1),
+        }
+        awaited.remove(&slot);
+    }
+    Ok(conflict)
+}

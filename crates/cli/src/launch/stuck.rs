@@ -1,0 +1,77 @@
+//! Notices when every living worker is blocked for good.
+//!
+//! That is so when every member answers, under a lease and in one view; every worker waits, without a
+//! deadline, for something that only another worker can do; and for a good while neither a request nor a
+//! message has been made or repeated. A message that is merely late is being repeated, so it shows.
+
+use super::survey::Survey;
+use lockclock_node::snapshot::{Snapshot, Wait, WorkerState};
+use lockclock_protocol::Epoch;
+use std::time::{Duration, Instant};
+
+/// How long nothing must move. It also leaves time to look at the job with `status`.
+const STILL_FOR: Duration = Duration::from_secs(10);
+/// Traffic that goes on whatever the workers do.
+const BACKGROUND: [&str; 2] = ["membership", "link"];
+
+/// What would change if anything moved.
+#[derive(PartialEq, Eq)]
+struct Pose {
+    epoch: Option<Epoch>,
+    workers: usize,
+    requests: u64,
+    bytes: u64,
+}
+
+/// Watches one survey after another.
+#[derive(Default)]
+pub struct Stillness {
+    suspected: bool,
+    since: Option<(Pose, Instant)>,
+}
+
+fn is_blocked(worker: &WorkerState) -> bool {
+    let on_others = matches!(
+        worker.waits,
+        Some((Wait::Lock(_) | Wait::Signal(_) | Wait::Barrier | Wait::Join(_) | Wait::Leave, _))
+    );
+    on_others && !worker.has_deadline
+}
+
+fn is_still(node: &Snapshot) -> bool {
+    node.status.leased && node.starting == 0 && node.workers.iter().all(is_blocked)
+}
+
+impl Stillness {
+    /// Whether this launcher's own workers are all blocked, so that it should look at the whole job.
+    pub fn is_suspected(&self) -> bool {
+        self.suspected
+    }
+
+    /// Takes a round's answers, and says whether the job is stuck. `whole` is whether all were asked.
+    pub fn observe(&mut self, survey: &Survey, whole: bool) -> bool {
+        let Some(status) = survey.best().map(|best| &best.status) else { return false };
+        // Only the launcher of the first living node judges.
+        let first = status.nodes.iter().map(|node| node.slot).min();
+        self.suspected = survey.answers().all(is_still) && survey.own().any(|(slot, _)| Some(slot) == first);
+        let in_view =
+            survey.answers().filter(|node| node.status.epoch == status.epoch && node.status.id.is_some());
+        let workers = || survey.answers().flat_map(|node| &node.workers);
+        let purposes = survey.answers().flat_map(|node| &node.figures.bytes_by_purpose);
+        let pose = Pose {
+            epoch: status.epoch,
+            workers: workers().count(),
+            requests: workers().map(|worker| worker.requests).sum(),
+            bytes: purposes
+                .filter(|(name, _)| !BACKGROUND.contains(&name.as_str()))
+                .map(|(_, bytes)| bytes)
+                .sum(),
+        };
+        if !(self.suspected && whole && in_view.count() == status.nodes.len() && pose.workers > 0) {
+            self.since = None;
+            return false;
+        }
+        self.since.take_if(|(earlier, _)| *earlier != pose);
+        self.since.get_or_insert((pose, Instant::now())).1.elapsed() >= STILL_FOR
+    }
+}

@@ -1,0 +1,284 @@
+//! Stays with a running job: hears its nodes, answers `status`, and decides when the launcher is done.
+
+use super::cluster::Role;
+use super::console::say;
+use super::event::{Event, News};
+use super::setting::Setting;
+use super::stuck::Stillness;
+use super::survey::Survey;
+use super::{Interrupted, Nodes, diagnosis};
+use crate::FAILED;
+use crate::status::picture::{Failure, Picture};
+use crate::status::{painter::Painter, socket};
+use lockclock_node::control::{Notice, Order};
+use lockclock_protocol::job::{Ending, Exit, Mode, OnFailure};
+use lockclock_protocol::{Slot, WorkerId};
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
+
+/// The longest that the loop sleeps.
+const TICK: Duration = Duration::from_millis(50);
+/// How often the launcher looks at its nodes unasked.
+const CHECK_GAP: Duration = Duration::from_secs(2);
+/// How long nodes may take to form the job, before the launcher looks for a reason.
+const FORMING_PATIENCE: Duration = Duration::from_secs(8);
+/// After the job's end, how long nodes that all know of it get to leave by themselves.
+const LEAVING_PATIENCE: Duration = Duration::from_secs(1);
+/// After the job's end, how long any node gets.
+const ENDING_PATIENCE: Duration = Duration::from_secs(12);
+/// Different warnings that are shown. Further ones are not.
+const MAX_WARNINGS: usize = 100;
+
+/// The launcher's loop.
+pub struct Supervisor<'a> {
+    setting: &'a Setting,
+    nodes: Box<dyn Nodes>,
+    survey: Survey,
+    painter: Painter<'a>,
+    started: Instant,
+    checked: Instant,
+    /// Whether one of the launcher's nodes has been a member.
+    formed: bool,
+    stillness: Stillness,
+    /// Askers for the round in progress, and for the next.
+    served: Vec<UnixStream>,
+    queued: Vec<UnixStream>,
+    warnings: BTreeSet<String>,
+    /// Slots that the user has been told are lost.
+    lost: BTreeSet<Slot>,
+    ending: Option<(Ending, Instant)>,
+    /// Whether to leave without waiting for the nodes.
+    hurried: bool,
+}
+
+impl<'a> Supervisor<'a> {
+    pub fn new(setting: &'a Setting, addresses: Vec<SocketAddr>, nodes: Box<dyn Nodes>) -> Self {
+        Self {
+            setting,
+            nodes,
+            survey: Survey::new(setting.job.slots(), setting.own_slots()),
+            painter: Painter::new(setting, addresses),
+            started: Instant::now(),
+            checked: Instant::now(),
+            formed: false,
+            stillness: Stillness::default(),
+            served: Vec::new(),
+            queued: Vec::new(),
+            warnings: BTreeSet::new(),
+            lost: BTreeSet::new(),
+            ending: None,
+            hurried: false,
+        }
+    }
+
+    /// Returns when no process of the job is left here, and all its output has been shown.
+    pub fn run(mut self, events: &Receiver<Event>) -> (Ending, Picture) {
+        while !self.is_done() {
+            let mut batch: Vec<_> = events.recv_timeout(TICK).into_iter().chain(events.try_iter()).collect();
+            if batch.iter().any(|event| matches!(event, Event::News(_, News::Gone(_))))
+                && self.ending.is_none()
+            {
+                // Ctrl-C kills nodes too, and their deaths may be heard of before the signal is.
+                std::thread::sleep(TICK);
+                batch.extend(events.try_iter());
+                batch.sort_by_key(|event| !matches!(event, Event::Signal(_)));
+            }
+            batch.into_iter().for_each(|event| self.handle(event));
+            self.nodes.tidy();
+            self.advance_survey();
+        }
+        let ending = self.ending.take().map_or_else(|| self.bereaved(), |(ending, _)| ending);
+        let picture = self.painter.paint(&self.survey);
+        drop(self.nodes);
+        // Output that was still on its way may have found its reader gone, or the disk full.
+        let late = events.try_iter().find_map(|event| match event {
+            Event::Signal(signal) if ending.status == 0 => Some(Interrupted(signal).status()),
+            _ => None,
+        });
+        (Ending { status: late.unwrap_or(ending.status), ..ending }, picture)
+    }
+
+    fn is_done(&self) -> bool {
+        let mut living = self.survey.own().filter(|(_, known)| known.gone.is_none()).peekable();
+        let since_end = self.ending.as_ref().map_or(Duration::ZERO, |(_, at)| at.elapsed());
+        self.hurried
+            || living.peek().is_none()
+            || since_end >= ENDING_PATIENCE
+            || (since_end >= LEAVING_PATIENCE
+                && !self.setting.is_apart()
+                && living.all(|(_, known)| known.ended && known.workers.is_empty()))
+    }
+
+    /// How the launcher ends when all its nodes have gone before the job's end.
+    fn bereaved(&self) -> Ending {
+        // `srun` exits with the worst status of its tasks, and it is for those still running to give that.
+        let excused = matches!(self.setting.cluster.role, Role::Task(_))
+            && diagnosis::others_go_on(self.setting, self.painter.addresses());
+        let reason = match self.setting.cluster.role {
+            Role::Member(_) => "this machine has left the job; run the same command again to rejoin it",
+            Role::Task(_) => "this machine has left the job",
+            Role::Posing | Role::Head => "every node is gone, and the job's memory is lost with them",
+        };
+        Ending { status: if excused { 0 } else { FAILED.into() }, reason: Some(reason.into()) }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::News(slot, News::Notice(notice)) => self.handle_notice(slot, notice),
+            Event::News(slot, News::Gone(how)) => self.handle_loss(slot, how),
+            Event::Query(asker) => self.queued.push(asker),
+            Event::Signal(signal) => {
+                self.end(Ending { status: Interrupted(signal).status(), reason: None });
+                self.hurried = true;
+            }
+        }
+    }
+
+    fn handle_notice(&mut self, slot: Slot, notice: Notice) {
+        match notice {
+            Notice::Started { worker, .. } => drop(self.survey.at(slot).workers.insert(worker)),
+            Notice::Exited { worker, exit, died } => {
+                self.survey.at(slot).workers.remove(&worker);
+                if died {
+                    self.handle_death(slot, worker, exit);
+                }
+            }
+            Notice::Changed { lost, joined } => self.handle_change(&lost, &joined),
+            Notice::Snapshot(snapshot) => {
+                self.formed |= snapshot.slot == slot && snapshot.status.id.is_some();
+                self.survey.record(*snapshot);
+            }
+            Notice::Warning(text) => self.warn(text),
+            Notice::Ended(ending) => {
+                self.survey.at(slot).ended = true;
+                self.end(ending);
+            }
+            Notice::Left(how) => self.handle_loss(slot, how),
+            Notice::Bound | Notice::Unbound { .. } => {}
+        }
+    }
+
+    fn handle_death(&mut self, slot: Slot, worker: WorkerId, exit: Exit) {
+        let how = match exit {
+            Exit::Signal(signal) => format!("was killed by signal {signal}"),
+            Exit::Status(status) => format!("exited with status {status}"),
+            Exit::MachineLost => "was lost with its machine".into(),
+        };
+        self.record_failure(
+            slot,
+            Some(worker),
+            format!("{} on {} {how}", self.setting.worker(worker), self.setting.host(slot)),
+        );
+    }
+
+    fn handle_change(&mut self, lost: &[Slot], joined: &[Slot]) {
+        for &slot in lost {
+            if self.lost.insert(slot) && self.ending.is_none() {
+                let what = format!("{} went silent, and was dropped from the job", self.setting.node(slot));
+                self.announce(&what);
+                self.record_failure(slot, None, what);
+            }
+        }
+        for slot in joined {
+            if self.lost.remove(slot) {
+                self.announce(&format!("{} has rejoined the job", self.setting.node(*slot)));
+            }
+        }
+    }
+
+    /// Tells the user what every launcher of the job learns, unless another launcher will.
+    fn announce(&self, news: &str) {
+        let first = (0..self.setting.job.slots()).find(|&slot| !self.lost.contains(&Slot(slot)));
+        if first.is_some_and(|first| self.setting.own_slots().contains(&first)) {
+            say(news);
+        }
+    }
+
+    fn handle_loss(&mut self, slot: Slot, how: String) {
+        let what = format!("{} {how}", self.setting.node(slot));
+        let known = self.survey.at(slot);
+        let (was_gone, workers) = (known.gone.replace(how).is_some(), std::mem::take(&mut known.workers));
+        if was_gone || self.ending.is_some() {
+            return;
+        }
+        let job = &self.setting.job;
+        let fatal = |&worker: &WorkerId| {
+            job.on_failure == OnFailure::Stop || (job.mode, worker) == (Mode::Threads, WorkerId(0))
+        };
+        let is_news = self.lost.insert(slot);
+        if is_news {
+            self.record_failure(slot, None, what.clone());
+        }
+        // The others would come to the same end, but only after the failure timeout.
+        match workers.into_iter().find(fatal) {
+            Some(worker) => self.stop(format!("{} died with its node: {what}", self.setting.worker(worker))),
+            None if is_news => say(what),
+            None => {}
+        }
+    }
+
+    fn record_failure(&mut self, slot: Slot, worker: Option<WorkerId>, what: String) {
+        let (at_s, host) = (self.started.elapsed().as_secs_f64(), self.setting.host(slot).into());
+        self.painter.failures.push(Failure { at_s, host, slot: slot.0, worker: worker.map(|id| id.0), what });
+    }
+
+    fn warn(&mut self, text: String) {
+        if self.warnings.len() < MAX_WARNINGS && !self.warnings.contains(&text) {
+            say(&text);
+            self.warnings.insert(text);
+        }
+    }
+
+    /// Notes how the job ended. The first word counts.
+    fn end(&mut self, ending: Ending) {
+        self.ending.get_or_insert((ending, Instant::now()));
+    }
+
+    /// Ends the job everywhere, for a reason that only the launcher can see.
+    fn stop(&mut self, reason: String) {
+        let ending = Ending { status: FAILED.into(), reason: Some(reason) };
+        let order = Order::Stop(ending.clone());
+        self.survey.living().into_iter().for_each(|slot| self.nodes.order(slot, &order));
+        self.end(ending);
+    }
+
+    fn advance_survey(&mut self) {
+        let mut orders = self.survey.poll_retry();
+        if let Some(wide) = self.survey.poll_finished() {
+            if !self.served.is_empty() {
+                socket::answer(std::mem::take(&mut self.served), &self.painter.paint(&self.survey));
+            }
+            if self.ending.is_none() {
+                self.examine(wide);
+            }
+        }
+        let due = self.ending.is_none() && self.checked.elapsed() >= CHECK_GAP;
+        if !self.survey.is_asking() && (due || !self.queued.is_empty()) {
+            self.checked = Instant::now();
+            self.served = std::mem::take(&mut self.queued);
+            orders = self.survey.begin(!self.served.is_empty() || self.stillness.is_suspected());
+        }
+        orders.iter().for_each(|(slot, order)| self.nodes.order(*slot, order));
+    }
+
+    /// Looks, after each round, for a reason why the job can never finish.
+    fn examine(&mut self, wide: bool) {
+        let whole = wide || !self.setting.is_apart();
+        if self.formed {
+            let stuck = self.stillness.observe(&self.survey, whole);
+            let verdict = stuck.then(|| self.painter.paint(&self.survey).deadlock());
+            if let Some(reason) = verdict.or_else(|| diagnosis::lost_majority(self.setting, &self.survey)) {
+                self.stop(reason);
+            }
+        } else if self.started.elapsed() >= FORMING_PATIENCE {
+            match diagnosis::why_unformed(self.setting, self.painter.addresses(), &self.survey) {
+                Some(diagnosis::Obstacle::Lasting(reason)) => self.stop(reason),
+                Some(diagnosis::Obstacle::Passing(remark)) => self.warn(remark),
+                None => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! What is left of a job: the JSON of `--report`, and a few lines on where time and bytes went.
+
+use crate::launch::cluster::Role;
+use crate::launch::say;
+use crate::launch::setting::Setting;
+use crate::options::RunOptions;
+use crate::status::picture::Picture;
+use crate::units::{show_count, show_size, show_time};
+use anyhow::Context;
+use lockclock_protocol::job::Ending;
+use rustix::fs::{Access, access};
+use serde::Serialize;
+use std::io::{self, IsTerminal};
+use std::path::{Path, PathBuf};
+
+/// The share of the workers' time above which one lock is said to dominate.
+const DOMINANT_LOCK: f64 = 0.25;
+/// The share of the bytes above which pages are said to dominate.
+const DOMINANT_PAGES: f64 = 0.5;
+/// Shares below this are not worth a word.
+const NEGLIGIBLE: f64 = 0.01;
+
+/// What the user has asked to be told at exit.
+pub struct Report {
+    file: Option<PathBuf>,
+    summary: bool,
+}
+
+#[derive(Serialize)]
+struct Contents<'a> {
+    exit_status: i32,
+    reason: &'a Option<String>,
+    #[serde(flatten)]
+    picture: &'a Picture,
+}
+
+impl Report {
+    /// Checks now, and not after hours, that the file can be written.
+    pub fn prepare(options: &RunOptions, setting: &Setting) -> anyhow::Result<Self> {
+        // A step's tasks share their files and their terminal, and the first has the whole job's figures.
+        if matches!(&setting.cluster.role, Role::Task(step) if step.machine != 0) {
+            return Ok(Self { file: None, summary: false });
+        }
+        if let Some(file) = &options.report {
+            anyhow::ensure!(!file.is_dir(), "--report takes a file, and {} is a directory", file.display());
+            let directory = file.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
+            let checked = access(if file.exists() { file } else { directory }, Access::WRITE_OK);
+            checked.with_context(|| format!("cannot write the report {}", file.display()))?;
+        }
+        let summary = options.summary || (!options.quiet && io::stderr().is_terminal());
+        Ok(Self { file: options.report.clone(), summary })
+    }
+
+    pub fn deliver(self, ending: &Ending, picture: Picture) -> anyhow::Result<()> {
+        if self.summary && picture.wire_bytes > 0 && ending.status == 0 {
+            summary(&picture).iter().for_each(say);
+        }
+        let Some(file) = self.file else { return Ok(()) };
+        let contents = Contents { exit_status: ending.status, reason: &ending.reason, picture: &picture };
+        let json = serde_json::to_string(&contents)? + "\n";
+        std::fs::write(&file, json).with_context(|| format!("cannot write the report {}", file.display()))
+    }
+}
+
+/// The parts that matter, largest first, as in `acquire 40%, barrier 12%`.
+fn shares<'a>(parts: impl Iterator<Item = (&'a str, f64)>, whole: f64) -> String {
+    let mut parts: Vec<_> = parts.filter(|(_, part)| part / whole >= NEGLIGIBLE).collect();
+    parts.sort_by(|a, b| b.1.total_cmp(&a.1));
+    parts
+        .iter()
+        .map(|(name, part)| format!("{name} {:.0}%", 100.0 * part / whole))
+        .collect::<Vec<_>>()
+        .join(", ")
+}
+
+fn summary(picture: &Picture) -> Vec<String> {
+    let Picture { elapsed_s, worker_s, .. } = *picture;
+    let (sections, wire_bytes) = (picture.sections as f64, picture.wire_bytes as f64);
+    let waits = picture.waits.iter().map(|(kind, waits)| (kind.as_str(), waits.total_s));
+    let computing = worker_s - waits.clone().map(|(_, seconds)| seconds).sum::<f64>();
+    let purposes = picture.bytes_by_purpose.iter().map(|(name, &bytes)| (name.as_str(), bytes as f64));
+    let (count, rate) = (show_count(sections), show_count(sections / elapsed_s));
+    let mut lines = vec![
+        format!("{count} sections in {} ({rate}/s) on {} nodes", show_time(elapsed_s), picture.nodes.len()),
+        format!("workers' time: {}", shares(waits.chain([("running", computing)]), worker_s)),
+        format!("{} on the wire: {}", show_size(wire_bytes), shares(purposes, wire_bytes)),
+    ];
+    lines.extend(advice(picture));
+    lines
+}
+
+/// The likely remedy, if one cause dominates.
+fn advice(picture: &Picture) -> Option<String> {
+    let count = |kind: &str| picture.waits.get(kind).map_or(0, |waits| waits.count);
+    let page_bytes = picture.bytes_by_purpose.get("fetches").copied().unwrap_or(0) as f64;
+    if let Some(lock) =
+        picture.busiest_locks.first().filter(|lock| lock.waited_s > DOMINANT_LOCK * picture.worker_s)
+    {
+        Some(format!(
+            "{:.0}% of the workers' time went in waiting for lock {}: split its data over several locks, \
+             or gather changes privately and take it less often",
+            100.0 * lock.waited_s / picture.worker_s,
+            lock.name
+        ))
+    } else if page_bytes > DOMINANT_PAGES * picture.wire_bytes as f64
+        && count("acquire") > count("barrier")
+        && count("page") * 4 > count("acquire")
+    {
+        Some(
+            "most bytes were pages fetched again after barriers, as happens when many locks guard one page: \
+             give each lock's data pages of its own, or use fewer barriers"
+                .into(),
+        )
+    } else {
+        None
+    }
+}

@@ -1,0 +1,90 @@
+//! `lockclock status`: a running job's nodes, and who holds and who waits for what.
+
+mod names;
+pub mod painter;
+pub mod picture;
+pub mod socket;
+mod text;
+
+use anyhow::bail;
+use picture::{Picture, State};
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
+
+/// Once one launcher has answered, how long the others get. They may be stopped.
+const STRAGGLER_PATIENCE: Duration = Duration::from_millis(700);
+
+/// Which running job.
+#[derive(clap::Args)]
+pub struct Choice {
+    /// The job's name [default: your only job on this machine]
+    #[arg(long, value_name = "JOB")]
+    pub name: Option<String>,
+}
+
+/// The options of `status`.
+#[derive(clap::Args)]
+pub struct StatusOptions {
+    #[command(flatten)]
+    choice: Choice,
+    /// Print everything, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Choice {
+    /// Asks every launcher of the job on this machine, and gives the best-informed one's picture.
+    pub fn picture(&self) -> anyhow::Result<Picture> {
+        let (sender, answers) = mpsc::channel();
+        for name in socket::find(self.name.as_deref())? {
+            let sender = sender.clone();
+            thread::spawn(move || socket::ask(&name).map(|picture| sender.send(picture).is_ok()));
+        }
+        drop(sender);
+        let mut jobs = BTreeMap::<_, Vec<Picture>>::new();
+        let mut next = answers.recv().ok();
+        while let Some(picture) = next {
+            jobs.entry((picture.name.clone(), picture.job.clone())).or_default().push(picture);
+            next = answers.recv_timeout(STRAGGLER_PATIENCE).ok();
+        }
+        match (jobs.len(), &self.name) {
+            (1, _) => Ok(merge(jobs.into_values().flatten().collect())),
+            (0, Some(name)) => bail!("no job of yours called {name} is running on this machine"),
+            (0, None) => bail!("no job of yours is running on this machine"),
+            (count, Some(name)) => bail!("{count} jobs are called {name}; give each its own --name"),
+            (count, None) => {
+                let names: Vec<_> = jobs.into_keys().map(|(name, _)| name).collect();
+                bail!("{count} jobs are running ({}); choose one with --name", names.join(", "))
+            }
+        }
+    }
+}
+
+/// The picture with the newest view, with process ids that only other launchers know.
+fn merge(mut pictures: Vec<Picture>) -> Picture {
+    pictures.sort_by_key(|picture| (picture.epoch, picture.nodes_reporting, picture.failures.len()));
+    let mut best = pictures.pop().expect("some launcher answered");
+    for (node, other) in
+        pictures.iter().flat_map(|picture| &picture.nodes).map(|node| (usize::from(node.slot), node))
+    {
+        if let Some(node) = best.nodes.get_mut(node).filter(|node| node.pid.is_none() && other.pid.is_some())
+        {
+            node.pid = other.pid;
+            node.workers.extend(other.workers.iter().filter(|_| node.state != State::Down));
+        }
+    }
+    best
+}
+
+impl StatusOptions {
+    pub fn show(&self) -> anyhow::Result<u8> {
+        let picture = self.choice.picture()?;
+        let text = if self.json { serde_json::to_string(&picture)? + "\n" } else { picture.to_string() };
+        // A reader such as `head` may have had enough.
+        let _ = std::io::stdout().write_all(text.as_bytes());
+        Ok(0)
+    }
+}

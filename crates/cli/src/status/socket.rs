@@ -1,0 +1,79 @@
+//! The socket on which a launcher describes its job. Whoever connects is sent a picture, as JSON.
+//!
+//! It lies in the abstract namespace, so it leaves no file. That has no permissions, so each end checks
+//! that the other is the same user, and the name ends in a random part, so nobody can take it first.
+
+use super::picture::Picture;
+use lockclock_node::seal::{fingerprint, random};
+use rustix::net::sockopt::socket_peercred;
+use rustix::process::geteuid;
+use std::collections::BTreeSet;
+use std::io::{self, Write};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::thread;
+use std::time::Duration;
+
+/// The environment variable in which workers find the socket's name.
+pub const VARIABLE: &str = "LOCKCLOCK_STATUS";
+/// How long either end waits for the other, which may be stopped.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The part of a socket's name that stands for the job's, which may be long and hold anything.
+fn label(job: &str) -> String {
+    fingerprint(job.as_bytes())[..8].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Root can read any process anyway.
+fn is_trusted(stream: &UnixStream, root_too: bool) -> bool {
+    socket_peercred(stream).is_ok_and(|peer| peer.uid == geteuid() || root_too && peer.uid.is_root())
+}
+
+/// Starts to hand each asker to `accept`, and gives the socket's name.
+pub fn listen(job: &str, accept: impl Fn(UnixStream) + Send + 'static) -> io::Result<String> {
+    let (user, salt) = (geteuid().as_raw(), u64::from_le_bytes(random()));
+    let name = format!("lockclock/{user}/{}/{salt:016x}", label(job));
+    let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
+    thread::spawn(move || {
+        listener.incoming().flatten().filter(|asker| is_trusted(asker, true)).for_each(accept)
+    });
+    Ok(name)
+}
+
+/// Sends the picture to each asker, without waiting for any.
+pub fn answer(askers: Vec<UnixStream>, picture: &Picture) {
+    let json = serde_json::to_vec(picture).expect("a picture can be encoded");
+    thread::spawn(move || {
+        for mut asker in askers {
+            let _ = asker.set_write_timeout(Some(PATIENCE)).and_then(|()| asker.write_all(&json));
+        }
+    });
+}
+
+/// The sockets of this user's launchers on this machine, or those of one job. Root sees everybody's.
+pub fn find(job: Option<&str>) -> io::Result<BTreeSet<String>> {
+    let table = std::fs::read("/proc/net/unix")?;
+    let (user, label) = (geteuid(), job.map(label));
+    let wanted = |name: &&str| match name.split('/').collect::<Vec<_>>()[..] {
+        ["lockclock", owner, job, _] => {
+            (user.is_root() || owner == user.as_raw().to_string())
+                && label.as_ref().is_none_or(|label| label == job)
+        }
+        _ => false,
+    };
+    let table = String::from_utf8_lossy(&table);
+    Ok(table
+        .lines()
+        .filter_map(|line| Some(line.split_once(" @")?.1))
+        .filter(wanted)
+        .map(String::from)
+        .collect())
+}
+
+/// The picture from one socket, unless its launcher is gone, stopped, still starting, or another user's.
+pub fn ask(name: &str) -> Option<Picture> {
+    let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).ok()?).ok()?;
+    (geteuid().is_root() || is_trusted(&stream, false)).then_some(())?;
+    stream.set_read_timeout(Some(PATIENCE)).ok()?;
+    serde_json::from_str(&io::read_to_string(stream).ok()?).ok()
+}

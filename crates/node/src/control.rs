@@ -1,0 +1,119 @@
+//! What a launcher and a node on the same machine say to each other.
+//!
+//! The launcher sends [`Order::Bind`] until every node has answered [`Notice::Bound`], and then
+//! [`Order::Go`]. When the connection closes, the node kills its workers and exits.
+
+use crate::net::frames;
+use crate::seal::JobKey;
+use crate::snapshot::Snapshot;
+use lockclock_protocol::job::{Ending, Exit, Job};
+use lockclock_protocol::{Slot, WorkerId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::io::{self, BufReader, Read, Write};
+use std::net::SocketAddr;
+
+/// The longest control message. A longer one means that the stream is something else.
+const MAX_MESSAGE: usize = 64 << 20;
+
+/// All that a node must know of its job, except the program, which is on its command line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// The job's settings.
+    pub job: Job,
+    /// The job's secret.
+    pub key: JobKey,
+    /// A hash of what tells this job from another with the same key.
+    pub identity: [u8; 32],
+    /// Where each slot listens.
+    pub addresses: Vec<SocketAddr>,
+    /// The largest IP packet to send by UDP, if the routes are not to be trusted.
+    pub mtu: Option<usize>,
+    /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
+    pub apart: bool,
+}
+
+/// From a launcher to a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Listen as this plan says, and let go of any earlier ports.
+    Bind(Box<Plan>),
+    /// Form or join the job.
+    Go,
+    /// Send a snapshot, and ask these other nodes for theirs.
+    Survey {
+        /// Comes back in each snapshot.
+        round: u64,
+        /// Nodes that the launcher cannot ask itself.
+        others: Vec<Slot>,
+    },
+    /// End the job on every node that can be reached, for a reason that the protocol cannot see.
+    Stop(Ending),
+}
+
+/// From a node to its launcher.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Notice {
+    /// It listens.
+    Bound,
+    /// It cannot listen.
+    Unbound {
+        /// Whether another port might do.
+        port_taken: bool,
+        /// What happened, and the remedy.
+        reason: String,
+    },
+    /// A worker's process runs.
+    Started {
+        /// Which worker.
+        worker: WorkerId,
+        /// Its process.
+        pid: u32,
+    },
+    /// A worker's process has ended.
+    Exited {
+        /// Which worker.
+        worker: WorkerId,
+        /// How.
+        exit: Exit,
+        /// False if it had left, or the job was over.
+        died: bool,
+    },
+    /// The job has new members or chains, or this node is a member for the first time.
+    Changed {
+        /// The slots whose nodes were dropped.
+        lost: Vec<Slot>,
+        /// The slots whose nodes came back.
+        joined: Vec<Slot>,
+    },
+    /// Its own state, or another node's.
+    Snapshot(Box<Snapshot>),
+    /// For the user.
+    Warning(String),
+    /// The job is over.
+    Ended(Ending),
+    /// This node stops, though the job may go on. The text says why, after the node's name.
+    Left(String),
+}
+
+/// Writes one message.
+pub fn send(mut stream: impl Write, message: &impl Serialize) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    frames::append(&mut bytes, |out| {
+        postcard::to_io(message, out).expect("a vector has room for any message");
+    });
+    stream.write_all(&bytes)?;
+    stream.flush()
+}
+
+/// The messages on a stream, until it ends or holds something else.
+pub fn messages<M: DeserializeOwned>(stream: impl Read) -> impl Iterator<Item = M> {
+    let mut stream = BufReader::new(stream);
+    std::iter::from_fn(move || {
+        let mut length = [0; 4];
+        stream.read_exact(&mut length).ok()?;
+        let mut bytes = vec![0; Some(u32::from_le_bytes(length) as usize).filter(|&n| n <= MAX_MESSAGE)?];
+        stream.read_exact(&mut bytes).ok()?;
+        postcard::from_bytes(&bytes).ok()
+    })
+}

@@ -1,0 +1,89 @@
+//! The daemon: drives the protocol with sockets and worker processes.
+//!
+//! A node is one event loop (`daemon`), which owns the sealed network ([`net`], [`seal`]) and its workers'
+//! lines. Its launcher tells it the plan and hears what happens ([`control`]).
+
+mod activity;
+mod aside;
+mod clock;
+pub mod control;
+mod daemon;
+mod launcher;
+pub mod net;
+pub mod program;
+pub mod seal;
+pub mod snapshot;
+mod source;
+mod workers;
+
+use control::{Notice, Order, Plan};
+use daemon::Daemon;
+use launcher::Launcher;
+use lockclock_protocol::Slot;
+use mio::{Poll, Waker};
+use net::Network;
+use program::Program;
+use std::ffi::OsString;
+use std::io::{self, ErrorKind};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+use workers::Workers;
+
+/// Is the node in `slot` for the launcher at the other end of `connection`, until its job is over.
+///
+/// Its workers run `command`, and nothing that arrives later can change that.
+pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Result<()> {
+    let poll = Poll::new()?;
+    let waker = Arc::new(Waker::new(poll.registry(), source::Source::Helper.into())?);
+    let launcher = Launcher::new(connection, waker.clone())?;
+    let (plan, network, program) = prepare(slot, command, &launcher, &poll)?;
+    let workers = Workers::new(program, poll.registry(), waker)?;
+    let mut daemon = Daemon::new(slot, plan, network, workers, &launcher);
+    let outcome = daemon.run(poll);
+    // Freeing a store of many gigabytes piece by piece would only delay the exit.
+    std::mem::forget(daemon);
+    launcher.close();
+    outcome
+}
+
+/// Tries each plan that the launcher sends, until it says go.
+fn prepare(
+    slot: Slot,
+    command: &[OsString],
+    launcher: &Launcher,
+    poll: &Poll,
+) -> io::Result<(Plan, Network, Program)> {
+    let mut ready = None;
+    while let Ok(Order::Bind(plan)) = launcher.orders.recv() {
+        drop(ready.take());
+        let refusal = |port_taken, reason| Notice::Unbound { port_taken, reason };
+        launcher.tell(
+            match (Program::new(command, plan.job.mode), Network::bind(slot, &plan, poll.registry())) {
+                (Err(error), _) => refusal(false, error.to_string()),
+                (_, Err(error)) => {
+                    refusal(error.kind() == ErrorKind::AddrInUse, explain(slot, &plan, &error))
+                }
+                (Ok(program), Ok(network)) => {
+                    ready = Some((*plan, network, program));
+                    Notice::Bound
+                }
+            },
+        );
+    }
+    ready.ok_or_else(|| io::Error::other("the launcher said go before this node could listen"))
+}
+
+fn explain(slot: Slot, plan: &Plan, error: &io::Error) -> String {
+    let address = plan.addresses[usize::from(slot.0)];
+    let (ip, port) = (address.ip(), address.port());
+    match error.kind() {
+        ErrorKind::AddrInUse => format!("port {port} is in use; choose another with --port"),
+        ErrorKind::AddrNotAvailable => {
+            format!("{ip} is no address of this machine; check --hosts and --host-index")
+        }
+        ErrorKind::PermissionDenied => {
+            format!("port {port} is not allowed; choose one above 1023 with --port")
+        }
+        _ => format!("cannot listen at {address}: {error}"),
+    }
+}

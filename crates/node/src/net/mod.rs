@@ -1,0 +1,272 @@
+//! Sealed packets to and from the job's other nodes: small ones by UDP, large ones by TCP.
+//!
+//! Any packet may be lost. The first for a peer waits here for the handshake, which that packet starts.
+
+pub(crate) mod frames;
+mod tcp;
+mod udp;
+
+pub use tcp::MAX_PACKET;
+pub use udp::MAX_MTU;
+
+use crate::control::Plan;
+use crate::seal::{self, Carrier, Lane, Refusal, Sealer};
+use crate::source::Source;
+use lockclock_protocol::{Slot, Time};
+use mio::{Interest, Registry, event::Event, unix::SourceFd};
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+use tcp::Tcp;
+use udp::{Inbox, Udp};
+
+/// The least time between two unasked hellos to one peer, so that forged packets cause few.
+const HELLO_GAP: Duration = Duration::from_millis(10);
+/// Packets that wait for one peer's handshake. One more drops the oldest.
+const MAX_HELD: usize = 64;
+/// Batches of datagrams, and turns of connections, that are read before the node answers any.
+const READS_PER_TURN: usize = 8;
+/// Ethernet's MTU, assumed where there is no route to ask.
+const COMMON_MTU: usize = 1500;
+
+/// Where to listen in order to be reached at `mine`.
+///
+/// Many systems resolve their own name to a loopback address, at which other machines cannot reach them.
+pub fn listening_address(mine: SocketAddr, all: &[SocketAddr]) -> SocketAddr {
+    if mine.ip().is_loopback() && all.iter().any(|other| !other.ip().is_loopback()) {
+        SocketAddr::new(any_address(mine), mine.port())
+    } else {
+        mine
+    }
+}
+
+fn any_address(like: SocketAddr) -> IpAddr {
+    if like.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
+}
+
+/// The MTU of this machine's route to `peer`.
+pub fn route_mtu(peer: SocketAddr) -> io::Result<usize> {
+    use rustix::net::sockopt::{ip_mtu, ipv6_mtu};
+    let socket = UdpSocket::bind((any_address(peer), 0))?;
+    socket.connect(peer)?;
+    Ok(if peer.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }? as usize)
+}
+
+/// What has come from another node so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contact {
+    /// Nothing.
+    Silent,
+    /// Hellos, but none that shows that it hears this node.
+    Deaf,
+    /// Hellos signed with another key.
+    OtherKey,
+    /// Hellos of a job with other settings.
+    OtherJob,
+    /// A handshake has succeeded.
+    Made,
+}
+
+/// Counts of what a node has sent and refused.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Wire {
+    /// Bytes sent, with sealing and IP, UDP and TCP headers.
+    pub bytes: u64,
+    /// Datagrams sent.
+    pub datagrams: u64,
+    /// Packets not sent, for want of room or of a route.
+    pub dropped: u64,
+    /// Packets received that were not genuine, or not new.
+    pub refused: u64,
+}
+
+struct Peer {
+    address: SocketAddr,
+    contact: Contact,
+    held: Vec<(Lane, Vec<u8>)>,
+    next_hello: Time,
+}
+
+/// A node's sockets and sessions.
+pub struct Network {
+    sealer: Sealer,
+    udp: Udp,
+    tcp: Tcp,
+    /// Absent only while its datagrams are being handled.
+    inbox: Option<Inbox>,
+    peers: Vec<Peer>,
+    packet_limit: usize,
+    datagrams_ready: bool,
+    listener_ready: bool,
+    refused: u64,
+}
+
+impl Network {
+    /// Listens as the node in slot `me`.
+    pub fn bind(me: Slot, plan: &Plan, registry: &Registry) -> io::Result<Self> {
+        let addresses = &plan.addresses[..];
+        let local = listening_address(addresses[usize::from(me.0)], addresses);
+        let machines = addresses.iter().step_by(plan.job.nodes_per_host.into());
+        let mtu = plan.mtu.or_else(|| machines.map(|&peer| route_mtu(peer).unwrap_or(COMMON_MTU)).min());
+        let udp = Udp::bind(local, addresses)?;
+        registry.register(&mut SourceFd(&udp.fd()), Source::Datagrams.into(), Interest::READABLE)?;
+        let peer =
+            |&address| Peer { address, contact: Contact::Silent, held: Vec::new(), next_hello: Time(0) };
+        Ok(Self {
+            sealer: Sealer::new(me, plan.job.slots(), plan.key.clone(), plan.identity),
+            udp,
+            tcp: Tcp::bind(local, registry)?,
+            inbox: Some(Inbox::new()),
+            peers: addresses.iter().map(peer).collect(),
+            packet_limit: mtu.unwrap_or(COMMON_MTU).min(MAX_MTU) - udp::header_bytes(local) - seal::OVERHEAD,
+            datagrams_ready: false,
+            listener_ready: false,
+            refused: 0,
+        })
+    }
+
+    /// The longest packet that goes by UDP.
+    pub fn packet_limit(&self) -> usize {
+        self.packet_limit
+    }
+
+    /// What has come from each slot.
+    pub fn contacts(&self) -> Vec<Contact> {
+        self.peers.iter().map(|peer| peer.contact).collect()
+    }
+
+    /// The counts so far.
+    pub fn wire(&self) -> Wire {
+        let udp::Sent { datagrams, bytes, dropped } = self.udp.sent;
+        let (bytes, dropped) = (bytes + self.tcp.wire_bytes(), dropped + self.tcp.dropped);
+        Wire { bytes, datagrams, dropped, refused: self.refused }
+    }
+
+    /// Notes that one of the sockets is ready.
+    pub fn handle_event(&mut self, event: &Event) {
+        match event.token().into() {
+            Source::Datagrams => self.datagrams_ready = true,
+            Source::Listener => self.listener_ready = true,
+            Source::Incoming(id) => self.tcp.handle_readable(id),
+            Source::Outgoing(to) if event.is_error() || event.is_write_closed() => self.tcp.disconnect(to),
+            Source::Outgoing(to) => self.tcp.handle_writable(to),
+            Source::Bell | Source::Helper | Source::Exit(_) => {}
+        }
+    }
+
+    /// How soon there is work to do that no event will announce.
+    pub fn due(&self) -> Option<Duration> {
+        if self.datagrams_ready || self.listener_ready || self.tcp.has_unread() {
+            Some(Duration::ZERO)
+        } else {
+            self.udp.has_backlog().then_some(Duration::from_millis(1))
+        }
+    }
+
+    /// Hands what has arrived to `deliver`, up to one turn's share.
+    pub fn receive(&mut self, now: Time, mut deliver: impl FnMut(Lane, Slot, &[u8])) {
+        let mut inbox = self.inbox.take().expect("receiving does not nest");
+        for _ in 0..READS_PER_TURN {
+            if !self.datagrams_ready {
+                break;
+            }
+            self.udp.receive(&mut inbox);
+            self.datagrams_ready = inbox.is_full();
+            for datagram in inbox.datagrams() {
+                self.refused += u64::from(self.handle_datagram(datagram, now, &mut deliver).is_err());
+            }
+        }
+        self.inbox = Some(inbox);
+
+        self.listener_ready = self.listener_ready && self.tcp.accept();
+        for _ in 0..READS_PER_TURN {
+            self.tcp.receive(|packet| {
+                let claim = self.sealer.sender(packet);
+                let opened = claim.zip(self.sealer.open(Carrier::Stream, packet).ok());
+                self.refused += u64::from(opened.is_none());
+                opened.map(|((lane, from), text)| {
+                    deliver(lane, from, text);
+                    from
+                })
+            });
+        }
+    }
+
+    fn handle_datagram(
+        &mut self,
+        datagram: &mut [u8],
+        now: Time,
+        deliver: &mut impl FnMut(Lane, Slot, &[u8]),
+    ) -> Result<(), Refusal> {
+        let (lane, from) = self.sealer.sender(datagram).ok_or(Refusal::Noise)?;
+        let outcome = match lane {
+            Lane::Hello => self.handle_hello(from, datagram, now),
+            _ => self.sealer.open(Carrier::Datagram, datagram).map(|text| deliver(lane, from, text)),
+        };
+        // The sender may have restarted, or have the wrong key: a hello lets it find out.
+        outcome.inspect_err(|&refusal| {
+            if refusal != Refusal::Noise {
+                self.greet(from, now);
+            }
+        })
+    }
+
+    fn handle_hello(&mut self, from: Slot, hello: &[u8], now: Time) -> Result<(), Refusal> {
+        let outcome = self.sealer.handle_hello(hello);
+        let peer = &mut self.peers[usize::from(from.0)];
+        peer.contact = match outcome {
+            _ if self.sealer.has_session(from) => Contact::Made,
+            Ok(_) => Contact::Deaf,
+            Err(Refusal::OtherKey) => Contact::OtherKey,
+            Err(Refusal::OtherJob) => Contact::OtherJob,
+            Err(_) => peer.contact,
+        };
+        let greeted = outcome?;
+        if let Some(answer) = greeted.answer {
+            self.udp.queue(from.0.into(), |out| out.extend(answer));
+        }
+        if greeted.began {
+            self.tcp.disconnect(from);
+            for (lane, text) in std::mem::take(&mut peer.held) {
+                self.send(from, lane, &text, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a hello, unless one has just been sent.
+    pub fn greet(&mut self, to: Slot, now: Time) {
+        let peer = &mut self.peers[usize::from(to.0)];
+        if now >= peer.next_hello {
+            peer.next_hello = now + HELLO_GAP;
+            self.udp.queue(to.0.into(), |out| out.extend(self.sealer.hello(to)));
+        }
+    }
+
+    /// Queues a packet of at most [`MAX_PACKET`] bytes, until [`Self::flush`].
+    pub fn send(&mut self, to: Slot, lane: Lane, text: &[u8], now: Time) {
+        assert!(text.len() <= MAX_PACKET);
+        let peer = &mut self.peers[usize::from(to.0)];
+        if !self.sealer.has_session(to) {
+            if peer.held.len() == MAX_HELD {
+                peer.held.remove(0);
+            }
+            peer.held.push((lane, text.to_vec()));
+            self.greet(to, now);
+        } else if text.len() <= self.packet_limit {
+            self.udp.queue(to.0.into(), |out| self.sealer.seal(to, lane, Carrier::Datagram, text, out));
+        } else {
+            if !self.tcp.is_connected(to) && self.tcp.connect(to, peer.address).is_ok() {
+                self.tcp.queue(to, |out| self.sealer.seal(to, Lane::Preface, Carrier::Stream, &[], out));
+            }
+            self.tcp.queue(to, |out| self.sealer.seal(to, lane, Carrier::Stream, text, out));
+        }
+    }
+
+    /// Sends what has been queued. Datagrams go first, since a handshake must end before its packets come.
+    pub fn flush(&mut self) {
+        self.udp.flush();
+        self.tcp.flush();
+    }
+}

@@ -1,0 +1,248 @@
+//! TCP connections for large packets, opened on first use. Each carries packets one way.
+//!
+//! A connection promises no more than a datagram does: at any trouble it is dropped with all that it
+//! holds, and the link sends again.
+
+use super::frames::{self, Frames};
+use crate::seal::OVERHEAD;
+use crate::source::Source;
+use lockclock_protocol::Slot;
+use mio::net::{TcpListener, TcpStream};
+use mio::{Interest, Registry};
+use rustc_hash::FxHashMap;
+use socket2::{Domain, Socket, Type};
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Write};
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+/// The longest packet that TCP carries, before sealing.
+pub const MAX_PACKET: usize = 1 << 20;
+/// Bytes waiting for one peer. Beyond that, packets are dropped.
+const MAX_BACKLOG: usize = 32 << 20;
+/// Connections that have not yet shown the key. One more closes the oldest.
+const MAX_STRANGERS: usize = 256;
+/// Bytes read from one connection before other work has its turn.
+const READ_BUDGET: usize = 256 << 10;
+/// A connection that makes no progress for this long is dropped, rather than left to TCP's own back-off,
+/// which can outlast a partition by minutes.
+const STALL: Duration = Duration::from_secs(3);
+/// The bytes of IPv4 and TCP headers on a segment, with the timestamp option.
+const HEADER_BYTES: u64 = 52;
+
+struct Outgoing {
+    stream: TcpStream,
+    backlog: Vec<u8>,
+    written: usize,
+}
+
+struct Incoming {
+    stream: TcpStream,
+    frames: Frames,
+    /// Known once a packet on it has opened.
+    peer: Option<Slot>,
+}
+
+/// A node's listening socket and connections.
+pub struct Tcp {
+    listener: TcpListener,
+    registry: Registry,
+    local: SocketAddr,
+    outgoing: FxHashMap<Slot, Outgoing>,
+    incoming: FxHashMap<u32, Incoming>,
+    accepted: u32,
+    strangers: VecDeque<u32>,
+    unflushed: Vec<Slot>,
+    unread: VecDeque<u32>,
+    /// What connections that are closed by now put on the wire.
+    closed_bytes: u64,
+    pub dropped: u64,
+}
+
+/// What a connection has put on the wire, by the kernel's count: headers, acknowledgements and repeats too.
+fn wire_bytes(stream: &TcpStream) -> u64 {
+    // SAFETY: only a raw call gives these counters. All zeroes is a valid `tcp_info`, and the kernel
+    // writes at most `size` bytes of it.
+    let info = unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let mut size = size_of_val(&info) as libc::socklen_t;
+        libc::getsockopt(
+            stream.as_raw_fd(),
+            libc::SOL_TCP,
+            libc::TCP_INFO,
+            (&raw mut info).cast(),
+            &mut size,
+        );
+        info
+    };
+    info.tcpi_bytes_sent + u64::from(info.tcpi_segs_out) * HEADER_BYTES
+}
+
+impl Tcp {
+    pub fn bind(local: SocketAddr, registry: &Registry) -> io::Result<Self> {
+        let mut listener = TcpListener::bind(local)?;
+        registry.register(&mut listener, Source::Listener.into(), Interest::READABLE)?;
+        Ok(Self {
+            listener,
+            registry: registry.try_clone()?,
+            local,
+            outgoing: FxHashMap::default(),
+            incoming: FxHashMap::default(),
+            accepted: 0,
+            strangers: VecDeque::new(),
+            unflushed: Vec::new(),
+            unread: VecDeque::new(),
+            closed_bytes: 0,
+            dropped: 0,
+        })
+    }
+
+    pub fn wire_bytes(&self) -> u64 {
+        let outgoing = self.outgoing.values().map(|connection| &connection.stream);
+        let incoming = self.incoming.values().filter(|one| one.peer.is_some()).map(|one| &one.stream);
+        self.closed_bytes + outgoing.chain(incoming).map(wire_bytes).sum::<u64>()
+    }
+
+    pub fn is_connected(&self, to: Slot) -> bool {
+        self.outgoing.contains_key(&to)
+    }
+
+    /// Begins to connect, from this node's own address so that firewalls see whose packets they are.
+    pub fn connect(&mut self, to: Slot, address: SocketAddr) -> io::Result<()> {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_user_timeout(Some(STALL))?;
+        socket.bind(&SocketAddr::new(self.local.ip(), 0).into())?;
+        match socket.connect(&address.into()) {
+            Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
+            _ => {}
+        }
+        let mut stream = TcpStream::from_std(socket.into());
+        self.registry.register(&mut stream, Source::Outgoing(to).into(), Interest::WRITABLE)?;
+        self.outgoing.insert(to, Outgoing { stream, backlog: Vec::new(), written: 0 });
+        Ok(())
+    }
+
+    pub fn disconnect(&mut self, to: Slot) {
+        self.closed_bytes += self.outgoing.remove(&to).map_or(0, |connection| wire_bytes(&connection.stream));
+    }
+
+    /// Queues the packet that `write` appends to a buffer.
+    pub fn queue(&mut self, to: Slot, write: impl FnOnce(&mut Vec<u8>)) {
+        match self.outgoing.get_mut(&to) {
+            Some(Outgoing { backlog, written, .. }) if backlog.len() - *written < MAX_BACKLOG => {
+                if backlog.is_empty() {
+                    self.unflushed.push(to);
+                }
+                frames::append(backlog, write);
+            }
+            _ => self.dropped += 1,
+        }
+    }
+
+    /// Writes what has been queued since the last call.
+    pub fn flush(&mut self) {
+        while let Some(to) = self.unflushed.pop() {
+            self.handle_writable(to);
+        }
+    }
+
+    pub fn handle_writable(&mut self, to: Slot) {
+        let Some(Outgoing { stream, backlog, written }) = self.outgoing.get_mut(&to) else { return };
+        while *written < backlog.len() {
+            match stream.write(&backlog[*written..]) {
+                Ok(count) => *written += count,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(_) => return self.disconnect(to),
+            }
+        }
+        if *written >= backlog.len() / 2 {
+            backlog.drain(..std::mem::take(written));
+        }
+        if backlog.is_empty() {
+            backlog.shrink_to(MAX_PACKET);
+        }
+    }
+
+    /// Takes up to [`MAX_STRANGERS`] new connections, and says whether there may be more. So each is
+    /// read before it can become the oldest stranger.
+    pub fn accept(&mut self) -> bool {
+        for _ in 0..MAX_STRANGERS {
+            let mut stream = match self.listener.accept() {
+                Ok((stream, _)) => stream,
+                Err(error) if error.kind() == ErrorKind::ConnectionAborted => continue,
+                Err(_) => return false,
+            };
+            let id = self.accepted;
+            self.accepted = id.wrapping_add(1);
+            if self.registry.register(&mut stream, Source::Incoming(id).into(), Interest::READABLE).is_err() {
+                continue;
+            }
+            self.incoming.insert(id, Incoming { stream, frames: Frames::default(), peer: None });
+            self.strangers.push_back(id);
+            self.unread.push_front(id);
+            if self.strangers.len() > MAX_STRANGERS {
+                let oldest = self.strangers.pop_front().expect("there are strangers");
+                self.incoming.remove(&oldest);
+            }
+        }
+        true
+    }
+
+    pub fn handle_readable(&mut self, id: u32) {
+        if !self.unread.contains(&id) {
+            self.unread.push_back(id);
+        }
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    /// Gives one connection its turn. `open` takes each packet, and names the sender if it is genuine.
+    pub fn receive(&mut self, open: impl FnMut(&mut [u8]) -> Option<Slot>) {
+        let Some(id) = self.unread.pop_front() else { return };
+        let Some(connection) = self.incoming.get_mut(&id) else { return };
+        let was_stranger = connection.peer.is_none();
+        let outcome = connection.read(open);
+        if was_stranger && let Some(peer) = connection.peer {
+            self.strangers.retain(|&stranger| stranger != id);
+            // A peer has one connection. Any older one was cut without a word.
+            let older = self.incoming.iter().find(|&(&other, one)| other != id && one.peer == Some(peer));
+            if let Some((&older, _)) = older {
+                self.close(older);
+            }
+        }
+        match outcome {
+            Ok(()) => self.unread.push_back(id),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+            Err(_) => self.close(id),
+        }
+    }
+
+    fn close(&mut self, id: u32) {
+        match self.incoming.remove(&id) {
+            Some(Incoming { stream, peer: Some(_), .. }) => self.closed_bytes += wire_bytes(&stream),
+            _ => self.strangers.retain(|&stranger| stranger != id),
+        }
+    }
+}
+
+impl Incoming {
+    /// Reads until the budget is used up, which is the only success.
+    fn read(&mut self, mut open: impl FnMut(&mut [u8]) -> Option<Slot>) -> io::Result<()> {
+        let mut bytes = 0;
+        while bytes < READ_BUDGET {
+            match self.frames.fill(&self.stream)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                count => bytes += count,
+            }
+            // A stranger may send only the empty preface, so it cannot make the buffer grow.
+            while let Some(packet) = self.frames.next(OVERHEAD + self.peer.map_or(0, |_| MAX_PACKET))? {
+                self.peer = Some(open(packet).ok_or(ErrorKind::InvalidData)?);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,166 @@
+//! A UDP socket that moves many datagrams with each system call.
+
+use socket2::{Domain, SockAddr, Socket, Type};
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
+
+/// The largest IP packet that a node sends by UDP, whatever the route allows: a jumbo frame.
+pub const MAX_MTU: usize = 9000;
+/// Datagrams in one system call.
+const BATCH: usize = 64;
+/// The socket buffers to ask for. The kernel gives at most `net.core.rmem_max` and `wmem_max`.
+const BUFFER_BYTES: usize = 16 << 20;
+/// Bytes kept while the kernel's buffer is full. Beyond that they are dropped, and the link sends again.
+const MAX_BACKLOG: usize = 4 << 20;
+
+/// The bytes of IP and UDP headers on a datagram.
+pub fn header_bytes(address: SocketAddr) -> usize {
+    if address.is_ipv4() { 20 + 8 } else { 40 + 8 }
+}
+
+/// What the socket has sent and failed to send.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sent {
+    pub datagrams: u64,
+    /// Headers included.
+    pub bytes: u64,
+    pub dropped: u64,
+}
+
+/// Room for one batch of received datagrams.
+pub struct Inbox {
+    buffers: Box<[[u8; MAX_MTU]]>,
+    lengths: Vec<usize>,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        Self { buffers: vec![[0; MAX_MTU]; BATCH].into(), lengths: Vec::with_capacity(BATCH) }
+    }
+
+    /// Whether the last batch may have left more in the socket.
+    pub fn is_full(&self) -> bool {
+        self.lengths.len() == BATCH
+    }
+
+    pub fn datagrams(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        self.buffers.iter_mut().zip(&self.lengths).map(|(buffer, &length)| &mut buffer[..length])
+    }
+}
+
+/// A node's one UDP socket, and the datagrams waiting to leave by it.
+pub struct Udp {
+    socket: Socket,
+    peers: Vec<SockAddr>,
+    header_bytes: usize,
+    /// The waiting datagrams, one after another.
+    backlog: Vec<u8>,
+    /// Each one's peer and length.
+    waiting: Vec<(usize, usize)>,
+    pub sent: Sent,
+}
+
+fn message(data: &mut libc::iovec) -> libc::mmsghdr {
+    // SAFETY: the struct has private padding on some targets, and all zeroes is a valid value of it.
+    let mut message: libc::mmsghdr = unsafe { std::mem::zeroed() };
+    message.msg_hdr.msg_iov = data;
+    message.msg_hdr.msg_iovlen = 1;
+    message
+}
+
+impl Udp {
+    pub fn bind(address: SocketAddr, peers: &[SocketAddr]) -> io::Result<Self> {
+        let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+        socket.set_recv_buffer_size(BUFFER_BYTES)?;
+        socket.set_send_buffer_size(BUFFER_BYTES)?;
+        socket.bind(&address.into())?;
+        Ok(Self {
+            socket,
+            peers: peers.iter().map(|&peer| peer.into()).collect(),
+            header_bytes: header_bytes(address),
+            backlog: Vec::new(),
+            waiting: Vec::new(),
+            sent: Sent::default(),
+        })
+    }
+
+    pub fn fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+
+    /// Fills `inbox` with what has arrived. Senders' addresses prove nothing, and are not asked for.
+    pub fn receive(&self, inbox: &mut Inbox) {
+        let mut data: [_; BATCH] = std::array::from_fn(|index| libc::iovec {
+            iov_base: inbox.buffers[index].as_mut_ptr().cast(),
+            iov_len: MAX_MTU,
+        });
+        let mut messages = data.each_mut().map(message);
+        // SAFETY: no safe wrapper of this call is free of allocation. Each of the `BATCH` messages points
+        // to a buffer of the stated length, and all of them outlive the call.
+        let count =
+            unsafe { libc::recvmmsg(self.fd(), messages.as_mut_ptr(), BATCH as _, 0, std::ptr::null_mut()) };
+        inbox.lengths.clear();
+        inbox.lengths.extend(messages[..count.max(0) as usize].iter().map(|one| one.msg_len as usize));
+    }
+
+    /// Queues the datagram that `write` appends to a buffer.
+    pub fn queue(&mut self, peer: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.backlog.len();
+        if start >= MAX_BACKLOG {
+            self.sent.dropped += 1;
+            return;
+        }
+        write(&mut self.backlog);
+        self.waiting.push((peer, self.backlog.len() - start));
+        if self.waiting.len() == BATCH {
+            self.flush();
+        }
+    }
+
+    /// Whether the kernel had no room for something, so that [`Self::flush`] is due again soon.
+    pub fn has_backlog(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// Sends as much as the kernel takes.
+    pub fn flush(&mut self) {
+        let (mut done, mut offset) = (0, 0);
+        while done < self.waiting.len() {
+            let batch = &self.waiting[done..self.waiting.len().min(done + BATCH)];
+            let (count, delivered) = match self.send(batch, &self.backlog[offset..]) {
+                Ok(count) => (count, true),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                // No route, or a firewall: to the link this is one more lost packet.
+                Err(_) => (1, false),
+            };
+            let bytes: usize = batch[..count].iter().map(|&(_, length)| length).sum();
+            (done, offset) = (done + count, offset + bytes);
+            if delivered {
+                self.sent.datagrams += count as u64;
+                self.sent.bytes += (bytes + count * self.header_bytes) as u64;
+            } else {
+                self.sent.dropped += 1;
+            }
+        }
+        self.waiting.drain(..done);
+        self.backlog.drain(..offset);
+    }
+
+    fn send(&self, batch: &[(usize, usize)], mut bytes: &[u8]) -> io::Result<usize> {
+        let mut data = [libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }; BATCH];
+        for (data, &(_, length)) in data.iter_mut().zip(batch) {
+            let datagram = bytes.split_off(..length).expect("the backlog holds every waiting datagram");
+            *data = libc::iovec { iov_base: datagram.as_ptr().cast_mut().cast(), iov_len: length };
+        }
+        let mut messages = data.each_mut().map(message);
+        for (message, &(peer, _)) in messages.iter_mut().zip(batch) {
+            message.msg_hdr.msg_name = self.peers[peer].as_ptr().cast_mut().cast();
+            message.msg_hdr.msg_namelen = self.peers[peer].len();
+        }
+        // SAFETY: as in `receive`. The first `batch.len()` messages point to live datagrams and addresses,
+        // which the kernel only reads.
+        let count = unsafe { libc::sendmmsg(self.fd(), messages.as_mut_ptr(), batch.len() as _, 0) };
+        usize::try_from(count).map_err(|_| io::Error::last_os_error())
+    }
+}

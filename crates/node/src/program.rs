@@ -1,0 +1,123 @@
+//! The program that a node's workers run, and the surroundings that they run it in.
+
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::job::Mode;
+use lockclock_sys::channel::Plug;
+use lockclock_sys::process::{Process, Recipe};
+use rustix::fs::Access;
+use std::collections::BTreeMap;
+use std::env;
+use std::ffi::{CString, OsStr, OsString};
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+const LIBRARY: &str = "liblockclock.so";
+/// How far workers stand back for their node, whose silence would look like a failure.
+const NICENESS: i32 = 10;
+
+/// Why a program cannot be run.
+#[derive(Debug, thiserror::Error)]
+pub enum ProgramError {
+    /// No such file.
+    #[error("cannot find the program {0}; give its path, and put it in the same place on every machine")]
+    Missing(PathBuf),
+    /// No permission, or no file.
+    #[error("cannot run {0}: it is not an executable file")]
+    NotExecutable(PathBuf),
+    /// The installation is incomplete.
+    #[error("cannot find {LIBRARY} beside the command or in ../lib; build it with `cargo build --release`")]
+    NoLibrary,
+}
+
+/// The file that a shell would run for `name`.
+pub fn find_program(name: &OsStr) -> Result<PathBuf, ProgramError> {
+    let runnable = |path: &Path| path.is_file() && rustix::fs::access(path, Access::EXEC_OK).is_ok();
+    let path = Path::new(name);
+    if !name.as_bytes().contains(&b'/') {
+        let search = env::var_os("PATH").unwrap_or_default();
+        let found =
+            env::split_paths(&search).map(|directory| directory.join(name)).find(|path| runnable(path));
+        found.ok_or_else(|| ProgramError::Missing(path.into()))
+    } else if runnable(path) {
+        Ok(path.into())
+    } else if path.exists() {
+        Err(ProgramError::NotExecutable(path.into()))
+    } else {
+        Err(ProgramError::Missing(path.into()))
+    }
+}
+
+/// The library that belongs to this command: beside it, or in `../lib`.
+pub fn find_library() -> Result<PathBuf, ProgramError> {
+    let command = env::current_exe().map_err(|_| ProgramError::NoLibrary)?;
+    let places = [command.with_file_name(LIBRARY), command.with_file_name("../lib").join(LIBRARY)];
+    let found = places.into_iter().find(|path| path.is_file()).ok_or(ProgramError::NoLibrary)?;
+    Ok(found
+        .parent()
+        .and_then(|directory| directory.canonicalize().ok())
+        .map_or(found, |to| to.join(LIBRARY)))
+}
+
+/// A command line, ready to be started many times.
+pub struct Program {
+    path: CString,
+    arguments: Vec<CString>,
+    environment: Vec<CString>,
+    threads: bool,
+}
+
+fn c_string(text: impl AsRef<OsStr>) -> CString {
+    CString::new(text.as_ref().as_bytes()).expect("arguments and variables hold no zero byte")
+}
+
+impl Program {
+    /// Finds the program and, for threads, the library to load into it.
+    pub fn new(command: &[OsString], mode: Mode) -> Result<Self, ProgramError> {
+        let path = find_program(&command[0])?;
+        let threads = mode == Mode::Threads;
+        let mut variables: BTreeMap<OsString, OsString> = env::vars_os().collect();
+        let mut prepend = |name: &str, first: &Path| {
+            let rest = variables.remove(OsStr::new(name)).filter(|rest| !rest.is_empty());
+            let list = [Some(first.into()), rest].into_iter().flatten().collect::<Vec<OsString>>();
+            variables.insert(name.into(), list.join(OsStr::new(":")));
+        };
+        match find_library() {
+            Ok(library) => {
+                prepend("LD_LIBRARY_PATH", library.parent().expect("a file lies in a directory"));
+                if threads {
+                    prepend("LD_PRELOAD", &library);
+                    variables.insert("LOCKCLOCK_THREADS".into(), "1".into());
+                }
+            }
+            // A Rust program of ranks carries the runtime inside it.
+            Err(error) if threads => return Err(error),
+            Err(_) => {}
+        }
+        let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
+        Ok(Self {
+            path: c_string(path),
+            arguments: command.iter().map(c_string).collect(),
+            environment: variables.into_iter().map(entry).collect(),
+            threads,
+        })
+    }
+
+    /// Starts one worker. Only the first gets the job's input.
+    pub(crate) fn start(&self, worker: WorkerId, plug: &Plug) -> io::Result<Process> {
+        let nothing = File::open("/dev/null")?;
+        let recipe = Recipe {
+            path: &self.path,
+            arguments: &self.arguments,
+            environment: &[&self.environment[..], &[c_string(plug.variable())]].concat(),
+            input: (worker != WorkerId(0)).then(|| nothing.as_fd()),
+            inherited: &plug.descriptors(),
+            niceness: NICENESS,
+            fixed_layout: self.threads,
+        };
+        let name = self.path.to_string_lossy();
+        recipe.start().map_err(|error| io::Error::new(error.kind(), format!("cannot start {name}: {error}")))
+    }
+}

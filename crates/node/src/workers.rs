@@ -1,0 +1,193 @@
+//! A node's worker processes: their births, their lines and their deaths.
+
+use crate::activity::{Activity, Tally};
+use crate::clock;
+use crate::program::Program;
+use crate::snapshot::{Figures, LockUse, WorkerState};
+use crate::source::Source;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::job::{Exit, Welcome};
+use lockclock_protocol::request::{Reply, Request};
+use lockclock_sys::channel::{Garbled, LineId, Plug, Switchboard};
+use lockclock_sys::process::Process;
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Waker};
+use rustc_hash::FxHashMap;
+use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
+use std::os::fd::{AsFd, AsRawFd};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::{io, thread};
+
+struct Worker {
+    line: LineId,
+    /// Absent while it is being started.
+    process: Option<Process>,
+    activity: Activity,
+}
+
+impl Worker {
+    fn kill(&self) {
+        if let Some(process) = &self.process {
+            // The id is still this child's, since it has not been reaped.
+            let _ = kill_process(process.pid, Signal::KILL);
+        }
+    }
+}
+
+/// What is left of a worker whose process has ended.
+pub struct Remains {
+    pub exit: Exit,
+    /// The requests that the node had not yet read.
+    pub requests: Vec<Request>,
+    /// Whether it ended without meaning to, and not because the job did.
+    pub died: bool,
+}
+
+/// All the workers of one node.
+pub struct Workers {
+    switchboard: Switchboard,
+    registry: Registry,
+    workers: FxHashMap<WorkerId, Worker>,
+    lines: FxHashMap<LineId, WorkerId>,
+    /// To and from the thread that starts processes, so that a slow `exec` never holds up the node.
+    to_start: Sender<(WorkerId, Plug)>,
+    started: Receiver<(WorkerId, io::Result<Process>)>,
+    stopping: bool,
+    tally: Tally,
+}
+
+impl Workers {
+    pub fn new(program: Program, registry: &Registry, waker: Arc<Waker>) -> io::Result<Self> {
+        let switchboard = Switchboard::new()?;
+        let bell = switchboard.as_fd().as_raw_fd();
+        registry.register(&mut SourceFd(&bell), Source::Bell.into(), Interest::READABLE)?;
+        let (to_start, requests) = mpsc::channel::<(WorkerId, Plug)>();
+        let (results, started) = mpsc::channel();
+        thread::Builder::new().name("starter".into()).spawn(move || {
+            for (worker, plug) in requests {
+                let _ = results.send((worker, program.start(worker, &plug)));
+                let _ = waker.wake();
+            }
+        })?;
+        let (workers, lines, tally) = Default::default();
+        let registry = registry.try_clone()?;
+        Ok(Self { switchboard, registry, workers, lines, to_start, started, stopping: false, tally })
+    }
+
+    /// Begins to start a worker. [`Self::poll_started`] tells the outcome.
+    pub fn start(&mut self, welcome: &Welcome) -> io::Result<()> {
+        let (line, plug) = self.switchboard.connect(welcome)?;
+        self.lines.insert(line, welcome.worker);
+        self.workers
+            .insert(welcome.worker, Worker { line, process: None, activity: Activity::new(clock::now()) });
+        self.to_start.send((welcome.worker, plug)).map_err(io::Error::other)
+    }
+
+    /// A worker that now runs, with its process id, or that could not be started and is forgotten.
+    pub fn poll_started(&mut self) -> Option<(WorkerId, io::Result<u32>)> {
+        let (id, result) = self.started.try_recv().ok()?;
+        let watched = result.and_then(|process| {
+            let (handle, pid) = (process.handle.as_raw_fd(), process.pid.as_raw_pid() as u32);
+            let worker = self.workers.get_mut(&id).expect("a worker stays until its process has ended");
+            worker.process = Some(process);
+            let watched =
+                self.registry.register(&mut SourceFd(&handle), Source::Exit(id).into(), Interest::READABLE);
+            if watched.is_err() || (self.stopping && !worker.activity.has_left()) {
+                worker.kill();
+            }
+            watched.map(|()| pid)
+        });
+        if watched.is_err() {
+            self.remove(id);
+        }
+        Some((id, watched))
+    }
+
+    /// Buries a worker if its process has ended.
+    pub fn reap(&mut self, id: WorkerId) -> Option<Remains> {
+        let pid = self.workers.get(&id)?.process.as_ref()?.pid;
+        let (_, status) = waitpid(Some(pid), WaitOptions::NOHANG).ok()??;
+        let exit =
+            status.exit_status().map(Exit::Status).or(status.terminating_signal().map(Exit::Signal))?;
+        let (worker, requests) = self.remove(id);
+        Some(Remains {
+            exit,
+            requests,
+            died: !self.stopping && !worker.activity.leaving && exit != Exit::Status(0),
+        })
+    }
+
+    fn remove(&mut self, id: WorkerId) -> (Worker, Vec<Request>) {
+        let worker = self.workers.remove(&id).expect("a worker is removed once");
+        self.lines.remove(&worker.line);
+        self.tally.handle_exit(&worker.activity, clock::now());
+        let requests = self.switchboard.disconnect(worker.line);
+        (worker, requests)
+    }
+
+    /// The next request of any worker. One that has garbled its line is killed.
+    pub fn receive(&mut self) -> Option<(WorkerId, Result<Request, Garbled>)> {
+        let (line, request) = self.switchboard.receive()?;
+        let id = self.lines[&line];
+        let worker = self.workers.get_mut(&id).expect("every line has its worker");
+        match &request {
+            Ok(request) => worker.activity.handle_request(request, clock::now()),
+            Err(Garbled) => worker.kill(),
+        }
+        Some((id, request))
+    }
+
+    /// Queues a reply until [`Self::flush`].
+    pub fn send(&mut self, id: WorkerId, reply: &Reply) {
+        let Some(worker) = self.workers.get_mut(&id) else { return };
+        if let Reply::Done(done) = reply {
+            self.tally.handle_answer(&mut worker.activity, done.outcome, clock::now());
+        }
+        self.switchboard.send(worker.line, reply, reply.is_urgent());
+    }
+
+    pub fn flush(&mut self) {
+        self.switchboard.flush();
+    }
+
+    /// Whether no request waits. If so, the next one wakes the node.
+    pub fn may_sleep(&mut self) -> bool {
+        self.switchboard.may_sleep()
+    }
+
+    /// Spares the workers the system call that wakes the node.
+    pub fn woke(&mut self) {
+        self.switchboard.woke();
+    }
+
+    /// Kills every worker but those that have left, which may finish their exit.
+    pub fn stop(&mut self) {
+        self.stopping = true;
+        self.workers.values().filter(|worker| !worker.activity.has_left()).for_each(Worker::kill);
+    }
+
+    pub fn count(&self) -> usize {
+        self.workers.len()
+    }
+
+    /// The running workers, in order.
+    pub fn states(&self) -> Vec<WorkerState> {
+        let now = clock::now();
+        let state = |(&id, worker): (&WorkerId, &Worker)| {
+            let pid = worker.process.as_ref()?.pid.as_raw_pid() as u32;
+            Some(worker.activity.state(id, pid, self.switchboard.has_deadline(worker.line), now))
+        };
+        let mut states: Vec<_> = self.workers.iter().filter_map(state).collect();
+        states.sort_unstable_by_key(|state| state.id);
+        states
+    }
+
+    pub fn figures(&self) -> Figures {
+        self.tally.figures(self.workers.values().map(|worker| &worker.activity), clock::now())
+    }
+
+    pub fn busiest(&self) -> Vec<LockUse> {
+        self.tally.busiest()
+    }
+}

@@ -1,0 +1,47 @@
+// Every rank adds to one counter, and keeps a count of its own under the same lock.
+//
+//   counter N      N times each
+//   counter FILE   until FILE exists
+//
+// The first living rank prints the total, and fails unless it is the sum of the ranks' own counts.
+#include <ctype.h>
+#include <lockclock.h>
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+typedef struct {
+    pthread_mutex_t lock;
+    long total;
+    long counts[];
+} Shared;
+
+int main(int argc, char **argv) {
+    if (argc != 2) return 2;
+    int rank = lockclock_rank(), ranks = lockclock_ranks();
+    long limit = isdigit(argv[1][0]) ? atol(argv[1]) : -1;
+    Shared *shared = lockclock_region("counter", sizeof(Shared) + ranks * sizeof(long));
+    lockclock_barrier();
+    if (limit < 0) {
+        printf("rank %d is running\n", rank);
+        fflush(stdout);
+    }
+
+    long mine = 0;
+    for (; limit < 0 ? access(argv[1], F_OK) != 0 : mine < limit; mine++) {
+        pthread_mutex_lock(&shared->lock);
+        shared->total++;
+        shared->counts[rank]++;
+        pthread_mutex_unlock(&shared->lock);
+        if (limit < 0) usleep(1000);
+    }
+    lockclock_barrier();
+
+    long sum = 0;
+    int first = 0;
+    for (int other = 0; other < ranks; other++) sum += shared->counts[other];
+    while (!lockclock_alive(first)) first++;
+    if (rank == first) printf("total %ld\n", shared->total);
+    return sum != shared->total || shared->counts[rank] != mine;
+}
