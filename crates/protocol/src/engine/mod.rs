@@ -217,6 +217,7 @@ impl Engine {
         if message.needs_recovery() && !(self.home.is_serving() && self.parked.is_empty()) {
             return self.parked.push((from, message));
         }
+        log::trace!("from n{}: {message:?}", from.0);
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
             Message::Entered(_) => {}

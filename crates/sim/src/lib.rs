@@ -1,0 +1,20 @@
+//! A seeded simulator: the real protocol on simulated machines, judged by an oracle of the memory model.
+//!
+//! [`run`] turns a seed into a job, a random program, a network and a series of faults, and a seed always replays
+//! exactly. A [`World`] can also be driven by hand, to tell one story. See `docs/TESTING.md`.
+#![forbid(unsafe_code)]
+
+mod dice;
+mod nemesis;
+mod oracle;
+pub mod program;
+mod run;
+mod tally;
+pub mod trace;
+mod world;
+
+pub use dice::Dice;
+pub use oracle::Oracle;
+pub use run::{Trial, run};
+pub use tally::Tally;
+pub use world::{Main, Setup, Weather, World};

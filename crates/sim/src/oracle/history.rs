@@ -1,0 +1,127 @@
+//! Every write ever made to every byte, and what that allows a load or a store to do.
+
+use fixedbitset::FixedBitSet;
+use lockclock_memory::{Address, PAGE_SIZE, Page};
+use lockclock_protocol::{LockId, WorkerId};
+use rustc_hash::FxHashMap;
+
+/// A batch, by its place in [`History::batches`].
+pub type BatchId = usize;
+
+/// The writes that one worker makes between two steps of synchronisation. They share one fate.
+#[derive(Debug)]
+pub struct Batch {
+    pub writer: WorkerId,
+    /// The locks that they are bound to: all that were held.
+    pub locks: Vec<LockId>,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// Made outside any lock, and not yet published. Others may see it all the same.
+    Private,
+    /// Made in a section that is still open. Nobody else may see it.
+    Open,
+    /// An unlock or a publication has begun to pass it on.
+    Offered,
+    /// Discarded. Nobody may see it.
+    Lost,
+}
+
+/// The batches that someone is entitled to see.
+#[derive(Clone, Debug, Default)]
+pub struct Knowledge(FixedBitSet);
+
+impl Knowledge {
+    pub fn add(&mut self, batch: BatchId) {
+        self.0.grow_and_insert(batch);
+    }
+
+    pub fn learn(&mut self, other: &Self) {
+        self.0.union_with(&other.0);
+    }
+
+    pub fn has(&self, batch: BatchId) -> bool {
+        self.0.contains(batch)
+    }
+
+    pub fn without(&self, batches: &[BatchId]) -> Self {
+        let mut rest = self.clone();
+        batches.iter().for_each(|&batch| rest.0.remove(batch));
+        rest
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Write {
+    pub batch: BatchId,
+    /// `None` in memory that was freed or is being reused, which may hold anything.
+    pub value: Option<u8>,
+    /// The write before it, to the same byte.
+    earlier: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct History {
+    pub batches: Vec<Batch>,
+    writes: Vec<Write>,
+    latest: FxHashMap<Page, Vec<Option<u32>>>,
+}
+
+impl History {
+    pub fn new_batch(&mut self, writer: WorkerId, locks: Vec<LockId>) -> BatchId {
+        let fate = if locks.is_empty() { Fate::Private } else { Fate::Open };
+        self.batches.push(Batch { writer, locks, fate });
+        self.batches.len() - 1
+    }
+
+    pub fn record(&mut self, at: Address, batch: BatchId, value: Option<u8>) {
+        let latest = &mut self.latest.entry(at.page()).or_insert_with(|| vec![None; PAGE_SIZE])[at.offset()];
+        self.writes.push(Write { batch, value, earlier: latest.replace(self.writes.len() as u32) });
+    }
+
+    /// The writes to a byte that are not lost, latest first.
+    pub fn writes(&self, at: Address) -> impl Iterator<Item = Write> {
+        let write = |index: Option<u32>| Some(self.writes[index? as usize]);
+        let latest = self.latest.get(&at.page()).and_then(|page| write(page[at.offset()]));
+        std::iter::successors(latest, move |later| write(later.earlier))
+            .filter(|write| self.batches[write.batch].fate != Fate::Lost)
+    }
+
+    /// Whether a worker with this knowledge can use the byte without a race.
+    pub fn is_settled(&self, at: Address, known: &Knowledge) -> bool {
+        self.writes(at).next().is_none_or(|latest| known.has(latest.batch))
+    }
+
+    /// A load gives the latest write that the reader knows of. If it races with later ones it may give one of
+    /// those instead, but never an older one, a lost one, or one from another's open section.
+    pub fn allows(&self, at: Address, known: &Knowledge, value: u8) -> bool {
+        for write in self.writes(at) {
+            let matches = write.value.is_none_or(|written| written == value);
+            if known.has(write.batch) {
+                return matches;
+            }
+            if matches && self.batches[write.batch].fate != Fate::Open {
+                return true;
+            }
+        }
+        value == 0
+    }
+
+    /// The latest value of the 8 bytes at `at`.
+    pub fn word(&self, at: Address) -> u64 {
+        let byte = |index| self.writes(Address(at.0 + index as u64)).next().and_then(|write| write.value);
+        u64::from_le_bytes(std::array::from_fn(|index| byte(index).unwrap_or(0)))
+    }
+
+    /// A byte's recent past, for the report of a wrong load.
+    pub fn explain(&self, at: Address, known: &Knowledge) -> String {
+        const SHOWN: usize = 6;
+        let line = |Write { batch, value, .. }| {
+            let seen = if known.has(batch) { "known" } else { "not known" };
+            format!("\n  {value:?} in batch {batch}, {seen}: {:?}", self.batches[batch])
+        };
+        self.writes(at).take(SHOWN).map(line).collect()
+    }
+}

@@ -1,0 +1,370 @@
+//! The memory model, as a judge of everything that workers do. It knows nothing of the protocol.
+//!
+//! The oracle keeps every write, and for each worker the set of writes that the model entitles it to see. Locks,
+//! barriers, threads and publications pass those sets on. Every byte loaded is checked against them, and a store
+//! is let through only where the worker is entitled to the latest write, so any program is free of write races.
+//!
+//! A broken promise is a panic that says which.
+
+mod barriers;
+mod history;
+mod sections;
+
+use crate::Tally;
+use barriers::Barriers;
+use history::{BatchId, Fate, History, Knowledge};
+use lockclock_memory::{Address, PAGE_SIZE, Page};
+use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
+use lockclock_protocol::job::{Consistency, Job, Mode};
+use lockclock_protocol::{CondId, LockId, WorkerId};
+use sections::{Lock, Release, ReleaseId};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// The judge of one job.
+pub struct Oracle {
+    consistency: Consistency,
+    history: History,
+    workers: Vec<Worker>,
+    locks: BTreeMap<LockId, Lock>,
+    releases: Vec<Release>,
+    barriers: Barriers,
+    /// Batches whose unlock has returned.
+    saved: Knowledge,
+    /// What completed publications have passed on: any later acquire shows it.
+    published: Knowledge,
+    /// Waiters that the signals so far may still wake.
+    wakeups: BTreeMap<CondId, usize>,
+    regions: BTreeMap<String, Address>,
+    /// Whether any worker or machine has failed.
+    troubled: bool,
+    pub(crate) tally: Tally,
+}
+
+#[derive(Default)]
+struct Worker {
+    life: Life,
+    known: Knowledge,
+    /// The batch that stores go to.
+    batch: Option<BatchId>,
+    /// Its batches that are [`Fate::Private`] or [`Fate::Open`].
+    private: Vec<BatchId>,
+    open: Vec<BatchId>,
+    /// The bytes whose value each open batch changed.
+    changed: Vec<(BatchId, Address)>,
+    /// The locks that it holds, and whether each is sure to publish.
+    held: BTreeMap<LockId, bool>,
+    just_unlocked: Option<LockId>,
+    /// Releases that it has made or been shown, which must be saved before anything of its own is.
+    depends_on: Vec<ReleaseId>,
+    call: Option<Pending>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Life {
+    #[default]
+    Running,
+    Left(u64),
+    Dead {
+        /// Whether it had begun to leave, and with what value.
+        left: Option<u64>,
+    },
+}
+
+/// A call in progress, and how things stood when it began.
+struct Pending {
+    call: Call,
+    begun_alive: bool,
+    published: Knowledge,
+    publishes: bool,
+}
+
+fn addresses(range: Range<Address>) -> impl Iterator<Item = Address> {
+    (range.start.0..range.end.0).map(Address)
+}
+
+impl Oracle {
+    /// The judge of a job that is about to start.
+    pub fn new(job: &Job) -> Self {
+        let workers = if let Mode::Ranks(ranks) = job.mode { ranks } else { 1 };
+        Self {
+            consistency: job.consistency,
+            history: History::default(),
+            workers: (0..workers).map(|_| Worker::default()).collect(),
+            locks: BTreeMap::new(),
+            releases: Vec::new(),
+            barriers: Barriers::default(),
+            saved: Knowledge::default(),
+            published: Knowledge::default(),
+            wakeups: BTreeMap::new(),
+            regions: BTreeMap::new(),
+            troubled: false,
+            tally: Tally::default(),
+        }
+    }
+
+    fn worker(&self, id: WorkerId) -> &Worker {
+        &self.workers[id.0 as usize]
+    }
+
+    fn worker_mut(&mut self, id: WorkerId) -> &mut Worker {
+        &mut self.workers[id.0 as usize]
+    }
+
+    /// Whether the worker was killed or its node dropped. It may be running still.
+    pub fn is_dead(&self, id: WorkerId) -> bool {
+        self.workers.get(id.0 as usize).is_some_and(|worker| matches!(worker.life, Life::Dead { .. }))
+    }
+
+    /// Every worker that the job has had, or been asked for.
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
+        (0..self.workers.len() as u32).map(WorkerId)
+    }
+
+    /// Whether the worker has made its last call.
+    pub fn has_left(&self, id: WorkerId) -> bool {
+        matches!(self.worker(id).life, Life::Left(_) | Life::Dead { left: Some(_) })
+    }
+
+    /// Whether every worker has left or died.
+    pub fn all_done(&self) -> bool {
+        self.workers.iter().all(|worker| worker.life != Life::Running)
+    }
+
+    /// Whether `page` could have been kept by a dead worker alone: it wrote there unlocked, and the page holds no
+    /// saved write.
+    pub fn may_be_lost(&self, page: Page) -> bool {
+        let bytes = || addresses(page.start()..Address(page.start().0 + PAGE_SIZE as u64));
+        let latest = || bytes().filter_map(|at| self.history.writes(at).next());
+        let by_the_dead = |batch: BatchId| {
+            let batch = &self.history.batches[batch];
+            batch.locks.is_empty() && self.is_dead(batch.writer)
+        };
+        latest().any(|write| by_the_dead(write.batch)) && !latest().any(|write| self.saved.has(write.batch))
+    }
+
+    /// Checks what a worker loaded.
+    pub fn load(&mut self, id: WorkerId, start: Address, values: &[u8]) {
+        if self.is_dead(id) {
+            return;
+        }
+        let known = &self.workers[id.0 as usize].known;
+        for (at, &value) in (start.0..).map(Address).zip(values) {
+            assert!(
+                self.history.allows(at, known, value),
+                "wrong byte: {id:?} loaded {value} at page {} offset {}. Its writes, latest first:{}",
+                at.page().0,
+                at.offset(),
+                self.history.explain(at, known),
+            );
+            self.tally.bytes_checked += u64::from(self.history.is_settled(at, known));
+        }
+    }
+
+    /// Tells whether a worker may store this byte without a race, and if so records that it did.
+    pub fn store(&mut self, id: WorkerId, at: Address, value: u8) -> bool {
+        if self.is_dead(id) {
+            return true;
+        }
+        if !self.history.is_settled(at, &self.worker(id).known) {
+            return false;
+        }
+        let latest = self.history.writes(at).next();
+        let old = latest.map_or(Some(0), |write| write.value);
+        let worker = self.worker(id);
+        // Two stores in one batch could cancel out, and then neither would bind anything.
+        if old.is_some() && latest.is_some_and(|write| Some(write.batch) == worker.batch) {
+            return false;
+        }
+        let initialised = latest.is_some_and(|write| worker.private.contains(&write.batch));
+        if old != Some(value) || (initialised && !worker.held.is_empty()) {
+            let batch = self.batch_of(id);
+            self.history.record(at, batch, Some(value));
+            if old != Some(value) {
+                self.note_change(id, batch, at);
+            }
+        }
+        true
+    }
+
+    /// Takes `range` out of use until it is rewritten, if the worker could free it without a race.
+    pub fn free(&mut self, id: WorkerId, range: Range<Address>) -> bool {
+        let Worker { known, held, .. } = self.worker(id);
+        let usable = |at| self.history.is_settled(at, known);
+        let allowed = !self.is_dead(id) && held.is_empty() && addresses(range.clone()).all(usable);
+        if allowed {
+            let known_to_nobody = self.history.new_batch(id, Vec::new());
+            addresses(range).for_each(|at| self.history.record(at, known_to_nobody, None));
+        }
+        allowed
+    }
+
+    fn rewrite(&mut self, id: WorkerId, range: Range<Address>) {
+        let batch = self.batch_of(id);
+        for at in addresses(range) {
+            self.history.record(at, batch, None);
+            self.note_change(id, batch, at);
+        }
+    }
+
+    fn note_change(&mut self, id: WorkerId, batch: BatchId, at: Address) {
+        let worker = self.worker_mut(id);
+        if !worker.held.is_empty() {
+            worker.changed.push((batch, at));
+        }
+    }
+
+    fn batch_of(&mut self, id: WorkerId) -> BatchId {
+        let worker = &mut self.workers[id.0 as usize];
+        *worker.batch.get_or_insert_with(|| {
+            let batch = self.history.new_batch(id, worker.held.keys().copied().collect());
+            worker.known.add(batch);
+            if worker.held.is_empty() { &mut worker.private } else { &mut worker.open }.push(batch);
+            batch
+        })
+    }
+
+    /// A worker makes a call.
+    pub fn begin(&mut self, id: WorkerId, call: &Call) {
+        let begun_alive = !self.is_dead(id);
+        let publishes = match *call {
+            Call::Lock(lock) | Call::TryLock(lock) => self.publishes(lock),
+            Call::Unlock(lock) => self.worker(id).held.get(&lock) == Some(&true),
+            Call::Wait { lock, publishes, .. } => {
+                self.worker(id).held.get(&lock) == Some(&true)
+                    || publishes && self.consistency == Consistency::Auto
+            }
+            _ => false,
+        };
+        let pending =
+            Pending { call: call.clone(), begun_alive, published: self.published.clone(), publishes };
+        self.worker_mut(id).call = Some(pending);
+        if !begun_alive {
+            return;
+        }
+        match call {
+            &(Call::Unlock(lock) | Call::Wait { lock, .. }) => self.unlock(id, lock, publishes),
+            &Call::Signal { cond, all, .. } => {
+                *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
+            }
+            Call::Publish => self.save_so_far(id),
+            Call::Rewrite { range, .. } => self.rewrite(id, range.clone()),
+            &Call::Ask(Question::Barrier(barrier)) => self.enter(id, barrier),
+            Call::Ask(Question::Spawn { .. }) => {
+                self.save_so_far(id);
+                self.workers.push(Worker { known: self.worker(id).known.clone(), ..Worker::default() });
+            }
+            &Call::Ask(Question::Leave { value }) => {
+                self.discard_sections(id);
+                self.worker_mut(id).life = Life::Left(value);
+            }
+            Call::Ask(Question::End { .. }) => self.worker_mut(id).life = Life::Left(0),
+            _ => {}
+        }
+    }
+
+    /// A worker's call returns.
+    pub fn end(&mut self, id: WorkerId, outcome: Outcome) {
+        let pending = self.worker_mut(id).call.take().expect("an outcome answers a call");
+        if self.is_dead(id) {
+            return self.end_for_the_dead(id, &pending, outcome);
+        }
+        let just_unlocked = self.worker_mut(id).just_unlocked.take();
+        match (&pending.call, outcome) {
+            (&(Call::Lock(lock) | Call::TryLock(lock)), Ok(Answer::Done)) => self.acquire(id, lock, &pending),
+            (Call::Lock(_), Err(Refusal::TimedOut)) | (Call::TryLock(_), Err(Refusal::Busy)) => {}
+            (&Call::Unlock(lock), Ok(Answer::Done)) => {
+                self.confirm(id);
+                self.worker_mut(id).just_unlocked = Some(lock);
+                self.tally.sections += 1;
+            }
+            (&Call::Wait { cond, lock, .. }, Ok(Answer::Done) | Err(Refusal::TimedOut)) => {
+                self.confirm(id);
+                self.acquire(id, lock, &pending);
+                self.wake(id, cond, outcome.is_ok());
+            }
+            (&Call::Signal { publishes, .. }, Ok(Answer::Done)) => self.signal(id, publishes, just_unlocked),
+            (Call::Publish, Ok(Answer::Done)) => self.publish(id),
+            (Call::Rewrite { .. } | Call::Ask(Question::Leave { .. }), Ok(_)) => {}
+            (&Call::Alive(other), Ok(Answer::Alive(alive))) => {
+                let running = self.worker(other).life == Life::Running;
+                assert!(alive || !running, "{id:?} was told that {other:?} is dead, but it is not");
+            }
+            (Call::Ask(question), _) => self.answer(id, question, outcome),
+            (call, _) => panic!("{id:?} called {call:?} and got {outcome:?}"),
+        }
+    }
+
+    fn answer(&mut self, id: WorkerId, question: &Question, outcome: Outcome) {
+        match (question, outcome) {
+            (&Question::Barrier(barrier), _) => self.pass(id, barrier, outcome),
+            (Question::Region { name, .. }, Ok(Answer::Address(address))) => {
+                let first = *self.regions.entry(name.clone()).or_insert(address);
+                assert_eq!(address, first, "region {name} has two addresses");
+            }
+            (Question::Spawn { .. }, Ok(Answer::Spawned(child))) => {
+                assert_eq!(child.0 as usize, self.workers.len() - 1, "threads are numbered in order");
+                self.publish(id);
+            }
+            (&Question::Join(child), Ok(Answer::Joined(value))) => {
+                let Worker { life, known, .. } = self.worker(child);
+                let left = [Life::Left(value), Life::Dead { left: Some(value) }].contains(life);
+                assert!(left, "{child:?} was joined with {value}, but it is {life:?}");
+                let known = known.clone();
+                self.worker_mut(id).known.learn(&known);
+            }
+            (&Question::Join(child), Err(Refusal::OwnerDead)) => {
+                assert!(self.troubled, "{child:?} was reported dead, though nothing failed");
+                self.die(child);
+            }
+            _ => panic!("{id:?} asked {question:?} and got {outcome:?}"),
+        }
+    }
+
+    /// A worker whose node was dropped may still hear of what it began before, but can begin nothing more.
+    fn end_for_the_dead(&mut self, id: WorkerId, pending: &Pending, outcome: Outcome) {
+        match (&pending.call, outcome) {
+            (Call::Unlock(_), Ok(_)) if pending.begun_alive => self.confirm(id),
+            (call @ (Call::Lock(_) | Call::TryLock(_) | Call::Unlock(_)), Ok(_)) => {
+                assert!(
+                    pending.begun_alive,
+                    "{id:?} began {call:?} after its node was dropped, and it succeeded"
+                );
+            }
+            _ => {}
+        }
+    }
+
+    fn wake(&mut self, id: WorkerId, cond: CondId, signalled: bool) {
+        self.tally.waits += 1;
+        if signalled && !self.troubled {
+            let wakeups = self.wakeups.entry(cond).or_default();
+            assert!(*wakeups > 0, "{id:?} woke from {cond:?} with no signal and no failure");
+            *wakeups -= 1;
+        }
+    }
+
+    /// A machine failed, whether or not it had workers.
+    pub fn trouble(&mut self) {
+        self.troubled = true;
+    }
+
+    /// A worker was killed, or its node was dropped.
+    pub fn die(&mut self, id: WorkerId) {
+        self.troubled = true;
+        self.discard_sections(id);
+        let life = &mut self.worker_mut(id).life;
+        match *life {
+            Life::Running => *life = Life::Dead { left: None },
+            Life::Left(value) => *life = Life::Dead { left: Some(value) },
+            Life::Dead { .. } => {}
+        }
+    }
+
+    /// Records that a publication has begun, and returns all that it passes on.
+    fn offer_private(&mut self, id: WorkerId) -> Knowledge {
+        let worker = &mut self.workers[id.0 as usize];
+        worker.private.drain(..).for_each(|batch| self.history.batches[batch].fate = Fate::Offered);
+        worker.known.without(&worker.open)
+    }
+}

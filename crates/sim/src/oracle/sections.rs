@@ -1,0 +1,239 @@
+//! Locks: who holds each, what it carries, and what became of releases whose maker died.
+//!
+//! The model lets an unlock in doubt be saved or not, so the oracle has to find out which. In a job with faults,
+//! every release that has writes also stores a fresh *mark* in the word at each held lock's address. The next holder
+//! loads that word, and from then on everything must agree with what it saw: the section is whole or absent,
+//! through every lock and at every later time.
+
+use super::history::{Batch, BatchId, Fate, Knowledge};
+use super::{Oracle, Pending, addresses};
+use lockclock_memory::Address;
+use lockclock_protocol::job::Consistency;
+use lockclock_protocol::{LockId, WorkerId};
+use std::collections::BTreeSet;
+
+/// A release, by its place in [`Oracle::releases`].
+pub type ReleaseId = usize;
+
+/// Writes that are saved together or not at all.
+pub struct Release {
+    maker: WorkerId,
+    batches: Vec<BatchId>,
+    depends_on: Vec<ReleaseId>,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Begun,
+    Saved,
+    Lost,
+}
+
+#[derive(Default)]
+pub struct Lock {
+    holder: Option<WorkerId>,
+    publishing: bool,
+    /// In clock order.
+    versions: Vec<Version>,
+}
+
+/// A lock's state after one release.
+struct Version {
+    release: ReleaseId,
+    mark: u64,
+    carries: Knowledge,
+}
+
+impl Oracle {
+    fn lock(&mut self, id: LockId) -> &mut Lock {
+        self.locks.entry(id).or_default()
+    }
+
+    pub(super) fn publishes(&mut self, lock: LockId) -> bool {
+        self.consistency == Consistency::Release || self.lock(lock).publishing
+    }
+
+    pub(super) fn signal(&mut self, id: WorkerId, publishes: bool, just_unlocked: Option<LockId>) {
+        if publishes && self.consistency == Consistency::Auto {
+            let held = &mut self.workers[id.0 as usize].held;
+            held.values_mut().for_each(|publishing| *publishing = true);
+            for lock in held.keys().copied().chain(just_unlocked.filter(|_| held.is_empty())) {
+                self.locks.entry(lock).or_default().publishing = true;
+            }
+        }
+    }
+
+    pub(super) fn acquire(&mut self, id: WorkerId, lock: LockId, pending: &Pending) {
+        if let Some(holder) = self.lock(lock).holder.replace(id) {
+            panic!("two holders: {id:?} was granted {lock:?}, which {holder:?} holds");
+        }
+        self.lock(lock).publishing |= pending.publishes;
+        let worker = self.worker_mut(id);
+        worker.held.insert(lock, pending.publishes);
+        worker.batch = None;
+        worker.known.learn(&pending.published);
+        if !self.in_doubt(lock) {
+            self.show(id, lock);
+        }
+    }
+
+    /// Whether the maker of the lock's last release died before it was known to be saved.
+    pub fn in_doubt(&mut self, lock: LockId) -> bool {
+        let versions = &mut self.locks.entry(lock).or_default().versions;
+        versions.retain(|version| self.releases[version.release].state != State::Lost);
+        let last = versions.last().map(|version| &self.releases[version.release]);
+        last.is_some_and(|release| release.state == State::Begun && self.is_dead(release.maker))
+    }
+
+    /// The holder of a lock that was in doubt found this mark, which tells which releases it follows.
+    pub fn resolve(&mut self, id: WorkerId, lock: LockId, mark: u64) {
+        if self.is_dead(id) {
+            return;
+        }
+        while self.in_doubt(lock) {
+            let versions = &mut self.locks.get_mut(&lock).expect("it is in doubt").versions;
+            let last = versions.last().expect("it is in doubt");
+            let (release, found) = (last.release, last.mark == mark);
+            if self.releases[release].batches.is_empty() {
+                versions.pop();
+            } else if found {
+                break;
+            } else {
+                self.lose(release);
+            }
+        }
+        let expected = self.lock(lock).versions.last().map_or(0, |version| version.mark);
+        assert_eq!(mark, expected, "{id:?} was granted {lock:?} without its last saved release");
+        self.show(id, lock);
+    }
+
+    fn show(&mut self, id: WorkerId, lock: LockId) {
+        let worker = &mut self.workers[id.0 as usize];
+        if let Some(last) = self.locks[&lock].versions.last() {
+            worker.known.learn(&last.carries);
+            worker.depends_on.push(last.release);
+        }
+    }
+
+    /// Whether unlocking `lock`, or saving all sections if there is none, would save any write.
+    pub fn has_writes(&self, id: WorkerId, lock: Option<LockId>) -> bool {
+        !self.bound_to(id, lock).is_empty()
+    }
+
+    fn bound_to(&self, id: WorkerId, lock: Option<LockId>) -> Vec<BatchId> {
+        let bound =
+            |&batch: &BatchId| lock.is_none_or(|lock| self.history.batches[batch].locks.contains(&lock));
+        self.worker(id).open.iter().copied().filter(bound).collect()
+    }
+
+    pub(super) fn unlock(&mut self, id: WorkerId, lock: LockId, publishes: bool) {
+        let release = self.release(id, Some(lock));
+        let mut passed_on = self.published.clone();
+        if publishes {
+            passed_on.learn(&self.offer_private(id));
+        }
+        if self.releases[release].batches.is_empty() {
+            self.add_version(lock, release);
+        }
+        let state = self.lock(lock);
+        state.holder = None;
+        state.versions.last_mut().expect("one was just added").carries.learn(&passed_on);
+        self.worker_mut(id).held.remove(&lock);
+    }
+
+    /// The start of a publication other than an unlock.
+    pub(super) fn save_so_far(&mut self, id: WorkerId) {
+        self.release(id, None);
+        self.offer_private(id);
+    }
+
+    fn release(&mut self, id: WorkerId, lock: Option<LockId>) -> ReleaseId {
+        let mut batches = self.bound_to(id, lock);
+        let worker = &mut self.workers[id.0 as usize];
+        worker.batch = None;
+        worker.open.retain(|batch| !batches.contains(batch));
+        let changed: Vec<_> = worker.changed.extract_if(.., |(batch, _)| batches.contains(batch)).collect();
+        for outer in worker.open.clone() {
+            batches.extend(self.take_along(outer, changed.iter().map(|&(_, at)| at)));
+        }
+        batches.iter().for_each(|&batch| self.history.batches[batch].fate = Fate::Offered);
+
+        let release = self.releases.len();
+        let depends_on = std::mem::replace(&mut self.worker_mut(id).depends_on, vec![release]);
+        let concerned =
+            self.worker(id).held.keys().copied().filter(|_| !batches.is_empty()).collect::<Vec<_>>();
+        self.releases.push(Release { maker: id, batches, depends_on, state: State::Begun });
+        concerned.into_iter().for_each(|lock| self.add_version(lock, release));
+        release
+    }
+
+    /// An outer section's bytes are saved with an inner one that changed the same 8-byte word. They move to a batch
+    /// of their own, which is bound to the same locks as before.
+    fn take_along(&mut self, outer: BatchId, changed: impl Iterator<Item = Address>) -> Option<BatchId> {
+        let words: BTreeSet<u64> = changed.map(|at| at.0 & !7).collect();
+        let near = words.into_iter().flat_map(|word| addresses(Address(word)..Address(word + 8)));
+        let latest = near.filter_map(|at| Some((at, self.history.writes(at).next()?)));
+        let taken: Vec<_> = latest.filter(|(_, write)| write.batch == outer).collect();
+        taken.first()?;
+        let Batch { writer, ref locks, .. } = self.history.batches[outer];
+        let batch = self.history.new_batch(writer, locks.clone());
+        taken.into_iter().for_each(|(at, write)| self.history.record(at, batch, write.value));
+        self.worker_mut(writer).known.add(batch);
+        Some(batch)
+    }
+
+    fn add_version(&mut self, lock: LockId, release: ReleaseId) {
+        let versions = &mut self.locks.entry(lock).or_default().versions;
+        let mut carries = versions.last().map(|last| last.carries.clone()).unwrap_or_default();
+        let batches = self.releases[release].batches.iter().copied();
+        batches
+            .filter(|&batch| self.history.batches[batch].locks.contains(&lock))
+            .for_each(|batch| carries.add(batch));
+        versions.push(Version { release, mark: self.history.word(lock.0), carries });
+    }
+
+    /// An unlock or a publication returned, so all that the worker released or was shown is saved.
+    pub(super) fn confirm(&mut self, id: WorkerId) {
+        let mut unconfirmed = std::mem::take(&mut self.worker_mut(id).depends_on);
+        while let Some(next) = unconfirmed.pop() {
+            let release = &mut self.releases[next];
+            let maker = release.maker;
+            assert!(release.state != State::Lost, "{id:?} went on from a release of {maker:?} that was lost");
+            release.state = State::Saved;
+            release.batches.iter().for_each(|&batch| self.saved.add(batch));
+            unconfirmed.append(&mut release.depends_on);
+        }
+    }
+
+    /// A publication other than an unlock returned. It passes its knowledge to no one in particular, so to all.
+    pub(super) fn publish(&mut self, id: WorkerId) {
+        self.confirm(id);
+        let passed_on = self.offer_private(id);
+        self.published.learn(&passed_on);
+    }
+
+    /// A release is absent, and so must be all that were made after seeing it.
+    fn lose(&mut self, first: ReleaseId) {
+        self.tally.releases_lost += 1;
+        for id in first..self.releases.len() {
+            let follows =
+                self.releases[id].depends_on.iter().any(|&other| self.releases[other].state == State::Lost);
+            if id == first || follows {
+                self.releases[id].state = State::Lost;
+                self.releases[id]
+                    .batches
+                    .iter()
+                    .for_each(|&batch| self.history.batches[batch].fate = Fate::Lost);
+            }
+        }
+    }
+
+    pub(super) fn discard_sections(&mut self, id: WorkerId) {
+        let worker = &mut self.workers[id.0 as usize];
+        worker.open.drain(..).for_each(|batch| self.history.batches[batch].fate = Fate::Lost);
+        for lock in std::mem::take(&mut worker.held).into_keys() {
+            self.lock(lock).holder = None;
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Programs for simulated workers.
+
+mod arena;
+mod mix;
+mod random;
+mod thread;
+
+pub use random::RandomProgram;
+pub(crate) use thread::Step;
+pub use thread::{Patience, Task, Thread};

@@ -1,0 +1,254 @@
+//! A random program: stages that all workers go through in the same order, so that it cannot deadlock.
+
+use super::arena::Arena;
+use super::mix::{Habits, Mix};
+use super::{Patience, Task, Thread};
+use crate::Dice;
+use lockclock_memory::Address;
+use lockclock_protocol::call::{Barrier, Call, Question};
+use lockclock_protocol::job::Mode;
+use lockclock_protocol::{CondId, LockId, WorkerId};
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// What every worker of one job runs.
+pub struct RandomProgram {
+    seed: u64,
+    mode: Mode,
+    workers: u32,
+    arena: Arena,
+    habits: Habits,
+    stages: Vec<Stage>,
+    /// The barrier of all workers.
+    everyone: Barrier,
+    /// Some workers, and their barrier.
+    team: (Vec<WorkerId>, Barrier),
+    team_has_met: Cell<bool>,
+}
+
+#[derive(Debug)]
+enum Stage {
+    /// This many random moves.
+    Mix(u64),
+    Barrier,
+    TeamBarrier,
+    Queue(Queue),
+    /// Each worker rewrites its slab, barrier after barrier, and in the rounds marked reads from another's.
+    Stencil(Vec<bool>),
+}
+
+/// Items that are only a count, with as many producers as consumers.
+#[derive(Debug)]
+struct Queue {
+    lock: LockId,
+    /// The count of items. It is also the condition variable's address.
+    count: Address,
+    producers: Vec<WorkerId>,
+    consumers: Vec<WorkerId>,
+}
+
+impl RandomProgram {
+    /// A program for this many ranks, or threads with `main` among them.
+    pub fn draw(mode: Mode, workers: u32, dice: &mut Dice) -> Self {
+        let mut arena = Arena::draw(workers, dice);
+        let mut ids: Vec<_> = (0..workers).map(WorkerId).collect();
+        let mut counted = |count| Barrier::At { address: arena.word(), count, instance: 1 };
+        let everyone = if mode == Mode::Threads || dice.chance(20) { counted(workers) } else { Barrier::All };
+        dice.shuffle(&mut ids);
+        let members = if dice.chance(40) { dice.roll(1..=workers.into()) as u32 } else { 0 };
+        let team = (ids[..members as usize].to_vec(), counted(members));
+
+        let mut stages = vec![Stage::TeamBarrier];
+        let kinds: Vec<u8> = (0..4).filter(|_| dice.chance(50)).collect();
+        for _ in 0..dice.roll(1..=6) {
+            let most = dice.pick(&[5, 20, 60]);
+            stages.push(Stage::Mix(dice.roll(1..=most)));
+            stages.extend(dice.any(&kinds).map(|kind| match kind {
+                0 => Stage::Barrier,
+                1 => Stage::TeamBarrier,
+                2 => Stage::Queue(Queue::draw(&mut arena, &mut ids, dice)),
+                _ => Stage::Stencil((0..dice.roll(2..=7)).map(|_| dice.chance(25)).collect()),
+            }));
+        }
+        let (habits, team_has_met) = (Habits::draw(dice), Cell::new(members == 0));
+        log::info!("{workers} workers, {stages:?}, {habits:?}, team {team:?}");
+        Self {
+            seed: dice.roll(0..=u64::MAX),
+            mode,
+            workers,
+            arena,
+            habits,
+            stages,
+            everyone,
+            team,
+            team_has_met,
+        }
+    }
+
+    /// Whether it can end if a worker dies now. A barrier of some workers only notices the deaths of its users.
+    pub fn bears_deaths(&self) -> bool {
+        self.team_has_met.get()
+    }
+
+    /// One worker's whole life.
+    pub fn task(self: Rc<Self>, thread: Thread) -> Task {
+        Box::pin(async move {
+            let mut dice = Dice::new(self.seed ^ u64::from(thread.id.0));
+            let mut mix = Mix { thread: &thread, arena: &self.arena, habits: &self.habits, dice: &mut dice };
+            if self.mode == Mode::Threads && thread.id == WorkerId(0) {
+                return self.main(&mut mix).await;
+            }
+            _ = thread.ask(Question::Region { name: format!("r{}", mix.dice.index(2)), bytes: 100 }).await;
+            self.work(&mut mix).await;
+            let value = if self.mode == Mode::Threads { u64::from(thread.id.0) + 7 } else { 0 };
+            _ = thread.ask(Question::Leave { value }).await;
+        })
+    }
+
+    async fn main(&self, mix: &mut Mix<'_>) {
+        for _ in 1..self.workers {
+            mix.run(3).await;
+            _ = mix.thread.ask(Question::Spawn { start: vec![1] }).await;
+        }
+        self.work(mix).await;
+        for child in 1..self.workers {
+            _ = mix.thread.ask(Question::Join(WorkerId(child))).await;
+        }
+        self.survey(mix.thread).await;
+        _ = mix.thread.ask(Question::End { status: 0, reason: None }).await;
+    }
+
+    async fn work(&self, mix: &mut Mix<'_>) {
+        for stage in &self.stages {
+            match stage {
+                Stage::Mix(moves) => mix.run(*moves).await,
+                Stage::Barrier => self.meet(mix, self.everyone).await,
+                Stage::TeamBarrier if self.team.0.contains(&mix.thread.id) => {
+                    self.meet(mix, self.team.1).await;
+                    self.team_has_met.set(true);
+                }
+                Stage::TeamBarrier => {}
+                Stage::Queue(queue) if queue.producers.contains(&mix.thread.id) => queue.produce(mix).await,
+                Stage::Queue(queue) if queue.consumers.contains(&mix.thread.id) => queue.consume(mix).await,
+                Stage::Queue(_) => {}
+                Stage::Stencil(rounds) => self.stencil(mix, rounds).await,
+            }
+        }
+        for &lock in &self.arena.locks {
+            mix.thread.lock(lock).await;
+            mix.thread.unlock(lock).await;
+        }
+        _ = mix.thread.ask(Question::Barrier(self.everyone)).await;
+        if mix.dice.chance(50) {
+            self.survey(mix.thread).await;
+        }
+        mix.run(2).await;
+    }
+
+    /// Waits at a barrier, now and then in the middle of a section.
+    async fn meet(&self, mix: &mut Mix<'_>, barrier: Barrier) {
+        let own = mix.dice.chance(10).then_some(self.arena.own_locks[mix.thread.id.0 as usize]);
+        if let Some(lock) = own {
+            mix.thread.lock(lock).await;
+            mix.use_field().await;
+        }
+        _ = mix.thread.ask(Question::Barrier(barrier)).await;
+        if let Some(lock) = own {
+            mix.use_field().await;
+            mix.thread.unlock(lock).await;
+        }
+    }
+
+    async fn stencil(&self, mix: &mut Mix<'_>, rounds: &[bool]) {
+        let (thread, own) = (mix.thread, &self.arena.slabs[mix.thread.id.0 as usize]);
+        for &looks in rounds {
+            for start in (own.start.0..own.end.0).step_by(2048) {
+                let part = piece(&(Address(start)..own.end), 2048, mix.dice);
+                thread.store(part.start, &self.habits.values(&part, mix.dice)).await;
+            }
+            _ = thread.ask(Question::Barrier(self.everyone)).await;
+            if looks {
+                self.visit(mix).await;
+            }
+        }
+    }
+
+    /// Uses part of any slab, which may be exclusive to its owner and may be being rewritten.
+    async fn visit(&self, mix: &mut Mix<'_>) {
+        let (thread, slab) = (mix.thread, mix.dice.pick(&self.arena.slabs));
+        let part = piece(&slab, u64::MAX, mix.dice);
+        let lock = mix.dice.chance(20).then(|| mix.dice.pick(&self.arena.locks));
+        if let Some(lock) = lock {
+            thread.lock(lock).await;
+        }
+        thread.load(part.clone()).await;
+        if mix.dice.chance(30) {
+            thread.store(part.start, &self.habits.values(&part, mix.dice)).await;
+        }
+        if let Some(lock) = lock {
+            thread.unlock(lock).await;
+        }
+    }
+
+    /// Loads all the data.
+    async fn survey(&self, thread: &Thread) {
+        for bytes in self.arena.fields.iter().map(|field| &field.bytes).chain(&self.arena.slabs) {
+            thread.load(bytes.clone()).await;
+        }
+    }
+}
+
+/// A short piece of a range that starts within `reach` of its start.
+fn piece(range: &Range<Address>, reach: u64, dice: &mut Dice) -> Range<Address> {
+    let start = range.start.0 + dice.roll(0..=reach.min(range.end.0 - range.start.0) - 1);
+    Address(start)..range.end.min(Address(start + dice.roll(1..=300)))
+}
+
+impl Queue {
+    fn draw(arena: &mut Arena, workers: &mut [WorkerId], dice: &mut Dice) -> Self {
+        dice.shuffle(workers);
+        let (producers, rest) = workers.split_at(workers.len() / 2);
+        let (producers, consumers) = (producers.to_vec(), rest[..producers.len()].to_vec());
+        Self { lock: dice.pick(&arena.locks), count: arena.word(), producers, consumers }
+    }
+
+    async fn produce(&self, mix: &mut Mix<'_>) {
+        let (thread, all, inside) = (mix.thread, mix.dice.chance(30), mix.dice.chance(50));
+        thread.compute(mix.dice.up_to(Duration::from_millis(5))).await;
+        mix.use_field().await;
+        thread.lock(self.lock).await;
+        thread.set(self.count, thread.get(self.count).await.wrapping_add(1)).await;
+        if inside {
+            thread.signal(CondId(self.count), all).await;
+        }
+        thread.unlock(self.lock).await;
+        if !inside {
+            thread.signal(CondId(self.count), all).await;
+        }
+    }
+
+    /// Hangs if a wake-up is lost, unless one of the queue's own workers has died.
+    async fn consume(&self, mix: &mut Mix<'_>) {
+        let (thread, users) = (mix.thread, [&self.producers[..], &self.consumers].concat());
+        let wait = Call::Wait { cond: CondId(self.count), lock: self.lock, publishes: mix.dice.chance(80) };
+        let mut timed = mix.dice.pick(&[0, 0, 1, 3]);
+        thread.lock(self.lock).await;
+        loop {
+            if let Some(rest) = thread.get(self.count).await.checked_sub(1) {
+                break thread.set(self.count, rest).await;
+            }
+            if users.iter().any(|&user| thread.oracle.borrow().is_dead(user)) {
+                break;
+            }
+            mix.use_field().await;
+            let brief = Patience::For(mix.dice.up_to(Duration::from_millis(5)));
+            _ = thread
+                .call(wait.clone(), if timed > 0 { brief } else { Patience::WhileAlive(users.clone()) })
+                .await;
+            timed -= 1;
+        }
+        thread.unlock(self.lock).await;
+    }
+}

@@ -1,0 +1,193 @@
+//! What a simulated program can do. Programs are `async` functions, which stop at each load, store and call.
+
+use crate::Oracle;
+use lockclock_memory::{Address, Stamp};
+use lockclock_protocol::call::{Call, Outcome, Question};
+use lockclock_protocol::{CondId, LockId, WorkerId};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+/// A program in progress.
+pub type Task = Pin<Box<dyn Future<Output = ()>>>;
+
+/// One step of a program, for its process to carry out.
+#[derive(Debug)]
+pub enum Step {
+    Call(Call, Patience),
+    /// Within one page.
+    Load(Address, usize),
+    /// Within one page. Bytes that would race are left out.
+    Store(Address, Vec<u8>),
+    Compute(Duration),
+}
+
+/// When a call's deadline passes.
+#[derive(Clone, Debug)]
+pub enum Patience {
+    /// Never.
+    Endless,
+    /// After this long.
+    For(Duration),
+    /// Some time after one of these has died.
+    WhileAlive(Vec<WorkerId>),
+}
+
+/// Where a program leaves its next step, and finds the result.
+#[derive(Default)]
+pub struct Mailbox {
+    pub step: Cell<Option<Step>>,
+    pub outcome: Cell<Option<Outcome>>,
+    pub loaded: Cell<Vec<u8>>,
+    pub time: Cell<Stamp>,
+}
+
+/// A program's handle on its worker.
+#[derive(Clone)]
+pub struct Thread {
+    /// Which worker this is.
+    pub id: WorkerId,
+    pub(crate) mailbox: Rc<Mailbox>,
+    pub(crate) oracle: Rc<RefCell<Oracle>>,
+    held: Rc<RefCell<BTreeSet<LockId>>>,
+    /// The last mark that it stored, if it leaves marks for the oracle.
+    mark: Option<Rc<Cell<u64>>>,
+}
+
+impl Thread {
+    pub(crate) fn new(id: WorkerId, oracle: Rc<RefCell<Oracle>>, marks: bool) -> Self {
+        let mark = marks.then(|| Rc::new(Cell::new(u64::from(id.0) << 32)));
+        Self { id, mailbox: Rc::default(), oracle, held: Rc::default(), mark }
+    }
+
+    async fn take(&self, step: Step) {
+        let mut step = Some(step);
+        std::future::poll_fn(|_| {
+            let Some(step) = step.take() else { return Poll::Ready(()) };
+            self.mailbox.step.set(Some(step));
+            Poll::Pending
+        })
+        .await;
+    }
+
+    /// Lets time pass.
+    pub async fn compute(&self, time: Duration) {
+        self.take(Step::Compute(time)).await;
+    }
+
+    /// Loads bytes, which the oracle checks.
+    pub async fn load(&self, range: Range<Address>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for (at, length) in by_page(range) {
+            self.take(Step::Load(at, length)).await;
+            bytes.append(&mut self.mailbox.loaded.take());
+        }
+        bytes
+    }
+
+    /// Stores those of the bytes that it can without a race.
+    pub async fn store(&self, start: Address, bytes: &[u8]) {
+        for (at, length) in by_page(start..Address(start.0 + bytes.len() as u64)) {
+            self.take(Step::Store(at, bytes[(at.0 - start.0) as usize..][..length].to_vec())).await;
+        }
+    }
+
+    /// Loads 8 bytes as a number.
+    pub async fn get(&self, at: Address) -> u64 {
+        u64::from_le_bytes(self.load(at..Address(at.0 + 8)).await.try_into().expect("8 bytes were loaded"))
+    }
+
+    /// Stores a number in 8 bytes.
+    pub async fn set(&self, at: Address, value: u64) {
+        self.store(at, &value.to_le_bytes()).await;
+    }
+
+    /// The locks that it holds, in order.
+    pub fn held(&self) -> Vec<LockId> {
+        self.held.borrow().iter().copied().collect()
+    }
+
+    /// Makes any call. Around it go the stores and loads of marks, by which the oracle settles unlocks in doubt.
+    pub async fn call(&self, call: Call, patience: Patience) -> Outcome {
+        let (released, acquired) = match call {
+            Call::Lock(lock) | Call::TryLock(lock) => (None, Some(lock)),
+            Call::Unlock(lock) => (Some(lock), None),
+            Call::Wait { lock, .. } => (Some(lock), Some(lock)),
+            _ => (None, None),
+        };
+        let publishes =
+            matches!(call, Call::Publish | Call::Ask(Question::Barrier(_) | Question::Spawn { .. }));
+        if released.is_some() || publishes {
+            self.leave_marks(released).await;
+        }
+        self.take(Step::Call(call, patience)).await;
+        let outcome = self.mailbox.outcome.take().expect("the call has returned");
+        if let Some(lock) = acquired.filter(|_| outcome.is_ok() || released.is_some()) {
+            self.held.borrow_mut().insert(lock);
+            self.find_mark(lock).await;
+        } else if let Some(lock) = released {
+            self.held.borrow_mut().remove(&lock);
+        }
+        outcome
+    }
+
+    async fn leave_marks(&self, released: Option<LockId>) {
+        let Some(mark) = &self.mark else { return };
+        if self.oracle.borrow().has_writes(self.id, released) {
+            mark.set(mark.get() + 1);
+            for lock in self.held() {
+                self.set(lock.0, mark.get()).await;
+            }
+        }
+    }
+
+    async fn find_mark(&self, lock: LockId) {
+        if self.oracle.borrow_mut().in_doubt(lock) {
+            let mark = self.get(lock.0).await;
+            self.oracle.borrow_mut().resolve(self.id, lock, mark);
+        }
+    }
+
+    /// Makes a call whose outcome only the oracle cares about.
+    pub async fn just(&self, call: Call) {
+        _ = self.call(call, Patience::Endless).await;
+    }
+
+    /// Takes a mutex.
+    pub async fn lock(&self, lock: LockId) {
+        self.just(Call::Lock(lock)).await;
+    }
+
+    /// Ends a section.
+    pub async fn unlock(&self, lock: LockId) {
+        self.just(Call::Unlock(lock)).await;
+    }
+
+    /// Wakes one waiter, or all.
+    pub async fn signal(&self, cond: CondId, all: bool) {
+        self.just(Call::Signal { cond, all, publishes: true }).await;
+    }
+
+    /// Asks the registry.
+    pub async fn ask(&self, question: Question) -> Outcome {
+        self.call(Call::Ask(question), Patience::Endless).await
+    }
+
+    /// The worker's Lamport time.
+    pub fn time(&self) -> Stamp {
+        self.mailbox.time.get()
+    }
+}
+
+/// The start and length of each page's share of a range.
+fn by_page(mut range: Range<Address>) -> impl Iterator<Item = (Address, usize)> {
+    std::iter::from_fn(move || {
+        let start = range.start;
+        range.start = start.page().next().start().min(range.end);
+        (start < range.end).then(|| (start, (range.start.0 - start.0) as usize))
+    })
+}

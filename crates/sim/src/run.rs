@@ -1,0 +1,117 @@
+//! One seed, from the choice of a job to the verdict on how it ended.
+
+use crate::nemesis::{Excuses, Nemesis};
+use crate::program::RandomProgram;
+use crate::{Dice, Setup, Tally, Weather, World, trace};
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// Failure timeouts without any call returning, after which a job has hung.
+const TIMEOUTS_TO_HANG: u32 = 30;
+
+/// What a seed's job has to bear.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trial {
+    /// Lost, repeated and reordered packets, slow rings and drifting clocks.
+    Noise,
+    /// Those, and kills, crashes, restarts, pauses and partitions.
+    Faults,
+}
+
+/// Runs the job that a seed stands for.
+///
+/// # Panics
+/// If the job breaks a promise, hangs, or stops without a reason that the memory model allows.
+pub fn run(seed: u64, trial: Trial) -> Tally {
+    trace::set_time(Duration::ZERO);
+    trace::set_actor(trace::Actor::Fate);
+    let mut dice = Dice::new(seed);
+    let workers = dice.pick(&[2, 3, 3, 4, 4, 5, 6, 8, 12]);
+    let setup = draw_setup(workers, trial, &mut dice);
+    log::info!("{setup:?}");
+    let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
+    let main = program.clone();
+    let mut world = World::new(setup, dice.fork(), Box::new(move |thread| Some(main.clone().task(thread))));
+
+    let mut excuses = Excuses::default();
+    if trial == Trial::Faults {
+        let underway = |world: &World| world.workers().next().is_some() && program.bears_deaths();
+        if run_while_alive(&mut world, |world| underway(world) || world.ending().is_some()) {
+            excuses = Nemesis::new(&mut world, dice).run();
+        }
+    }
+    if !run_while_alive(&mut world, |world| world.ending().is_some()) {
+        assert!(excuses.may_block, "the job hangs{}", world.describe());
+        return Tally { blocked: 1, ..world.tally() };
+    }
+    let verdict = judge_ending(&world, excuses);
+    let all_exit =
+        run_while_alive(&mut world, |world| world.nodes().all(|(_, node)| node.engine().is_none()));
+    assert!(all_exit || world.has_suspects(), "the job ended, but nodes remain{}", world.describe());
+    verdict + world.tally()
+}
+
+/// Runs until `done`, unless calls stop returning.
+fn run_while_alive(world: &mut World, done: impl Fn(&World) -> bool) -> bool {
+    let patience = world.job().failure_timeout * TIMEOUTS_TO_HANG;
+    while !world.run_until(patience, &done) {
+        if world.stalled_for() >= patience {
+            return false;
+        }
+    }
+    true
+}
+
+fn judge_ending(world: &World, excuses: Excuses) -> Tally {
+    let (job, oracle, ending) = (world.job(), world.oracle(), world.ending().expect("the job has ended"));
+    let fatal = |id| {
+        oracle.is_dead(id) && (job.on_failure == OnFailure::Stop || (job.mode == Mode::Threads && id.0 == 0))
+    };
+    let excused = excuses.may_lose_data
+        || world.wanted_lost_page()
+        || oracle.workers().any(fatal)
+        || oracle.workers().all(|id| oracle.is_dead(id))
+        || (job.on_failure == OnFailure::Stop && job.mode == Mode::Threads && world.has_suspects());
+    if ending.status == 0 {
+        let done = if job.mode == Mode::Threads { oracle.has_left(WorkerId(0)) } else { oracle.all_done() };
+        assert!(done, "the job ended well before its program did{}", world.describe());
+        return Tally { finished: 1, ..Tally::default() };
+    }
+    assert!(
+        excused && ending.reason.is_some(),
+        "the job stopped without need: {ending:?}{}",
+        world.describe()
+    );
+    Tally { stopped: 1, ..Tally::default() }
+}
+
+fn draw_setup(workers: u32, trial: Trial, dice: &mut Dice) -> Setup {
+    let machines =
+        dice.pick(if trial == Trial::Noise { &[1, 2, 3, 3, 4, 6] } else { &[3, 3, 4, 4, 5, 5, 6, 7] });
+    let job = Job {
+        machines,
+        nodes_per_host: dice.pick(&[1, 1, 1, 2]),
+        copies: dice.pick(&[2, 2, 3]).min(machines as u8),
+        mode: if dice.chance(25) { Mode::Threads } else { Mode::Ranks(workers) },
+        consistency: dice.pick(&[
+            Consistency::Entry,
+            Consistency::Auto,
+            Consistency::Auto,
+            Consistency::Release,
+        ]),
+        on_failure: if dice.chance(5) { OnFailure::Stop } else { OnFailure::Continue },
+        failure_timeout: Duration::from_secs(1),
+        memory: 1 << 36,
+        cache: dice.pick(&[None, None, Some(2), Some(16)]).map(|pages| pages * PAGE_SIZE as u64),
+    };
+    Setup {
+        job,
+        weather: Weather::draw(dice),
+        packet_limit: dice.pick(&[500, 1400, 1400, 60_000]),
+        room: dice.pick(&[usize::MAX, usize::MAX, 3, 10]),
+        mortal: trial == Trial::Faults,
+    }
+}

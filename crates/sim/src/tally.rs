@@ -1,0 +1,58 @@
+//! What runs did, so that a pass can be told from a run in which nothing happened.
+
+use std::hash::BuildHasher;
+use std::ops::Add;
+use std::time::Duration;
+
+macro_rules! tally {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// Counts of what happened.
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        pub struct Tally {
+            $($(#[$doc])* pub $name: u64,)*
+        }
+
+        impl Add for Tally {
+            type Output = Self;
+            fn add(self, other: Self) -> Self {
+                Self { $($name: self.$name.wrapping_add(other.$name),)* }
+            }
+        }
+    };
+}
+
+tally! {
+    /// Jobs whose program ran to its end.
+    finished,
+    /// Jobs that stopped, for a reason that the memory model allows.
+    stopped,
+    /// Jobs that waited for ever, having lost most of their voters.
+    blocked,
+    /// Unlocks that returned.
+    sections,
+    /// Condition waits that returned.
+    waits,
+    /// Barriers that completed.
+    barriers,
+    /// Bytes loaded for which just one value was right.
+    bytes_checked,
+    /// Times that a worker was asked for exclusive pages.
+    recalls,
+    /// Kills, crashes, pauses and partitions.
+    faults,
+    /// Epochs after the first.
+    views,
+    /// Unlocks in doubt that turned out not to be saved.
+    releases_lost,
+    /// Packets sent.
+    packets,
+    /// A hash of every packet and its time: equal for equal runs.
+    fingerprint,
+}
+
+impl Tally {
+    pub(crate) fn count_packet(&mut self, time: Duration, bytes: &[u8]) {
+        self.packets += 1;
+        self.fingerprint = rustc_hash::FxBuildHasher.hash_one((self.fingerprint, time, bytes));
+    }
+}

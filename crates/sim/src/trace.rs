@@ -1,0 +1,105 @@
+//! A readable account of one run: the simulator's and the protocol's log lines, each with its time and actor.
+
+use lockclock_memory::Address;
+use lockclock_protocol::{Slot, WorkerId};
+use log::{Level, LevelFilter, Log, Metadata, Record};
+use std::cell::{Cell, RefCell};
+use std::fmt;
+use std::time::Duration;
+
+/// Who is acting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Actor {
+    /// Whatever makes machines fail.
+    Fate,
+    /// A node.
+    Node(Slot),
+    /// A worker.
+    Worker(WorkerId),
+}
+
+/// One line of the account.
+pub struct Line<'a> {
+    /// True time.
+    pub time: Duration,
+    /// Who acted.
+    pub actor: Actor,
+    /// Programs and faults are `Info`, rings are `Debug`, and messages between nodes are `Trace`.
+    pub level: Level,
+    /// What happened.
+    pub text: &'a fmt::Arguments<'a>,
+}
+
+type Reader = Box<dyn FnMut(Line<'_>)>;
+
+thread_local! {
+    static TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    static ACTOR: Cell<Actor> = const { Cell::new(Actor::Fate) };
+    static READER: RefCell<Option<Reader>> = const { RefCell::new(None) };
+}
+
+pub(crate) fn set_time(time: Duration) {
+    TIME.set(time);
+}
+
+pub(crate) fn set_actor(actor: Actor) {
+    ACTOR.set(actor);
+}
+
+/// Hands `reader` every line of this thread from now on.
+pub fn follow(reader: impl FnMut(Line<'_>) + 'static) {
+    _ = log::set_logger(&ToReader);
+    log::set_max_level(LevelFilter::Trace);
+    READER.set(Some(Box::new(reader)));
+}
+
+struct ToReader;
+
+impl Log for ToReader {
+    fn enabled(&self, metadata: &Metadata<'_>) -> bool {
+        metadata.target().starts_with("lockclock")
+    }
+
+    fn log(&self, record: &Record<'_>) {
+        READER.with_borrow_mut(|reader| {
+            if let Some(reader) = reader.as_mut().filter(|_| self.enabled(record.metadata())) {
+                reader(Line {
+                    time: TIME.get(),
+                    actor: ACTOR.get(),
+                    level: record.level(),
+                    text: record.args(),
+                });
+            }
+        });
+    }
+
+    fn flush(&self) {}
+}
+
+impl fmt::Display for Actor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Fate => f.pad("**"),
+            Self::Node(slot) => f.pad(&format!("n{}", slot.0)),
+            Self::Worker(worker) => f.pad(&format!("w{}", worker.0)),
+        }
+    }
+}
+
+impl fmt::Display for Line<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:11.6} {:3} {}", self.time.as_secs_f64(), self.actor, self.text)
+    }
+}
+
+/// Bytes at an address, with the place written as a patch writes it.
+pub(crate) struct Bytes<'a>(pub Address, pub &'a [u8]);
+
+impl fmt::Display for Bytes<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const SHOWN: usize = 16;
+        let Self(at, bytes) = *self;
+        write!(f, "{}: {:?} ", at.page().0, at.offset()..at.offset() + bytes.len())?;
+        write!(f, "{:?}{}", &bytes[..bytes.len().min(SHOWN)], if bytes.len() > SHOWN { "..." } else { "" })
+    }
+}

@@ -1,0 +1,151 @@
+//! The daemon's part: drives a node with packets, rings and a clock of its own.
+
+use super::{Event, Setup, World};
+use crate::{Dice, trace};
+use lockclock_protocol::job::{Ending, Mode};
+use lockclock_protocol::node::{self, Node, Transmit};
+use lockclock_protocol::view::Member;
+use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
+use std::time::Duration;
+
+const MILLION: u64 = 1_000_000;
+
+/// A slot, and the node in it.
+pub struct Host {
+    pub node: Option<Node>,
+    pub paused_until: Duration,
+    clock: Clock,
+    /// When the node asked to be woken.
+    alarm: Option<Duration>,
+    draining: bool,
+}
+
+/// A machine's monotonic clock, which starts anywhere and runs a little fast or slow.
+#[derive(Clone, Copy)]
+struct Clock {
+    start: u64,
+    micros_per_second: u64,
+}
+
+impl Clock {
+    fn read(self, now: Duration) -> Time {
+        Time(self.start + now.as_micros() as u64 * self.micros_per_second / MILLION)
+    }
+
+    /// The first true time at which it reads `time`.
+    fn reaches(self, time: Time) -> Duration {
+        let ticks = time.0.saturating_sub(self.start).saturating_mul(MILLION);
+        Duration::from_micros(ticks.div_ceil(self.micros_per_second))
+    }
+}
+
+impl Host {
+    pub fn all(setup: &Setup, dice: &mut Dice) -> Vec<Self> {
+        let drift = setup.weather.drift;
+        let clocks = (0..setup.job.machines).map(|_| Clock {
+            start: dice.roll(0..=100 * MILLION),
+            micros_per_second: dice.pick(&[MILLION - drift, MILLION, MILLION + drift]),
+        });
+        let host =
+            |clock| Self { node: None, paused_until: Duration::ZERO, clock, alarm: None, draining: false };
+        clocks.flat_map(|clock| (0..setup.job.nodes_per_host).map(move |_| host(clock))).collect()
+    }
+}
+
+impl World {
+    pub(super) fn boot(&mut self, slot: Slot) {
+        let (boot, now) = (self.dice.roll(0..=u64::MAX), self.host(slot).clock.read(self.now()));
+        trace::set_actor(trace::Actor::Node(slot));
+        self.host_mut(slot).node =
+            Some(Node::new(slot, self.job().clone(), boot, self.setup.packet_limit, now));
+        self.input(slot, |_, _| {});
+    }
+
+    /// Gives a node an input, if it is running, and soon collects its outputs.
+    pub(super) fn input(&mut self, slot: Slot, give: impl FnOnce(&mut Node, Time)) {
+        let host = &mut self.hosts[usize::from(slot.0)];
+        let Some(node) = &mut host.node else { return };
+        trace::set_actor(trace::Actor::Node(slot));
+        give(node, host.clock.read(self.agenda.now()));
+        if !std::mem::replace(&mut host.draining, true) {
+            self.agenda.after(self.dice.up_to(self.setup.weather.batch), Event::Drain(slot));
+        }
+    }
+
+    pub(super) fn timeout(&mut self, slot: Slot) {
+        let now = self.now();
+        if self.host_mut(slot).alarm.take_if(|alarm| *alarm <= now).is_some() {
+            self.input(slot, Node::handle_timeout);
+        }
+    }
+
+    pub(super) fn drain(&mut self, slot: Slot) {
+        let host = &mut self.hosts[usize::from(slot.0)];
+        host.draining = false;
+        let Some(node) = &mut host.node else { return };
+        trace::set_actor(trace::Actor::Node(slot));
+        let now = host.clock.read(self.agenda.now());
+        let events: Vec<_> = std::iter::from_fn(|| node.poll_event(now)).collect();
+        let transmits: Vec<_> = std::iter::from_fn(|| node.poll_transmit(now)).collect();
+        let wanted = node.poll_timeout().map(|time| host.clock.reaches(time));
+        if let Some(time) = wanted.filter(|&time| host.alarm.is_none_or(|alarm| time < alarm)) {
+            host.alarm = Some(time);
+            self.agenda.at(time, Event::Timeout(slot));
+        }
+        transmits.into_iter().for_each(|transmit| self.transmit(slot, transmit));
+        events.into_iter().for_each(|event| self.act_on(slot, event));
+    }
+
+    fn transmit(&mut self, from: Slot, Transmit { to, bytes }: Transmit) {
+        self.tally.count_packet(self.agenda.now(), &bytes);
+        for delay in self.network.carry(from, to, &mut self.dice) {
+            self.agenda.after(delay, Event::Packet { from, to, bytes: bytes.clone() });
+        }
+    }
+
+    fn act_on(&mut self, slot: Slot, event: node::Event) {
+        if !matches!(event, node::Event::Reply { .. }) {
+            log::info!("{event:?}");
+        }
+        match event {
+            node::Event::Reply { worker, reply } => self.reply(worker, &reply),
+            node::Event::Start { worker, .. } => self.spawn(worker, slot),
+            node::Event::Warning(_) => {}
+            node::Event::NewView { epoch, lost, .. } => {
+                self.tally.views += u64::from(epoch > self.epoch);
+                self.epoch = self.epoch.max(epoch);
+                lost.into_iter().for_each(|member| self.dropped(member));
+            }
+            node::Event::Ended(ending) => self.ended(slot, ending),
+            node::Event::Finished => self.host_mut(slot).node = None,
+            node::Event::Expelled | node::Event::GaveUp(_) => self.halt(slot),
+        }
+    }
+
+    /// From now on the node's workers count as dead, though they may be running still.
+    fn dropped(&mut self, member: Member) {
+        let machine = self.job().machine_of(member.slot);
+        let excused = self.suspects.contains(&machine) || self.ending.is_some();
+        assert!(excused, "{member:?} was dropped, though its machine had not failed");
+        self.bury(member.id);
+    }
+
+    pub(super) fn bury(&mut self, node: NodeId) {
+        let started = self.processes.iter().filter(|(_, process)| process.node == node).map(|(&id, _)| id);
+        let ranks = if let Mode::Ranks(ranks) = self.job().mode { ranks } else { 1 };
+        let dealt = (0..ranks).filter(|rank| rank % u32::from(self.job().slots()) == node.0).map(WorkerId);
+        let mut oracle = self.oracle.borrow_mut();
+        oracle.trouble();
+        started.chain(dealt).for_each(|id| oracle.die(id));
+    }
+
+    /// A node that never got into the job has only its own end to tell.
+    fn ended(&mut self, slot: Slot, ending: Ending) {
+        let member = self.host(slot).node.as_ref().is_some_and(|node| node.status().id.is_some());
+        if self.ending.is_none() && (member || self.suspects.is_empty()) {
+            self.wanted_at_end = self.processes.values().flat_map(|process| process.wanted_pages()).collect();
+            self.ending = Some(ending);
+        }
+        self.processes.values_mut().filter(|process| process.slot == slot).for_each(|process| process.stop());
+    }
+}

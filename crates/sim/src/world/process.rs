@@ -1,0 +1,329 @@
+//! The runtime's part: drives a worker's page logic with a program's loads, stores and calls.
+
+use super::memory::Pages;
+use super::{Event, World};
+use crate::program::{Patience, Step, Task, Thread};
+use crate::trace;
+use lockclock_memory::{Address, Page};
+use lockclock_protocol::call::{Access, Call, Outcome};
+use lockclock_protocol::job::Exit;
+use lockclock_protocol::request::{Reply, Request};
+use lockclock_protocol::worker::Worker;
+use lockclock_protocol::{NodeId, Slot, WorkerId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::collections::VecDeque;
+use std::fmt;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+/// Faults for one access, beyond which it will never succeed.
+const MOST_FAULTS: u32 = 50;
+/// How often a waiter looks whether those it waits for are still alive.
+const VIGIL: Duration = Duration::from_millis(50);
+
+/// A worker's process.
+pub struct Process {
+    pub slot: Slot,
+    pub node: NodeId,
+    pub paused_until: Duration,
+    worker: Worker,
+    memory: Pages,
+    thread: Thread,
+    task: Option<Task>,
+    /// Whether it exits when its task is done.
+    is_main: bool,
+    state: State,
+    calls: u64,
+    to_node: VecDeque<Result<Request, Exit>>,
+    to_worker: VecDeque<Reply>,
+}
+
+#[derive(Debug)]
+enum State {
+    /// Its program is ready, computing, or done.
+    Running,
+    /// It has a call to begin once the world allows more.
+    Parked(Step),
+    Calling(Call, Patience),
+    /// An access faulted, for the n-th time.
+    Faulting(Step, u32),
+    Gone,
+}
+
+impl Process {
+    pub fn stop(&mut self) {
+        self.state = State::Gone;
+    }
+
+    pub fn wanted_pages(&self) -> Vec<Page> {
+        match &self.state {
+            State::Faulting(Step::Load(at, _) | Step::Store(at, _), _) => vec![at.page()],
+            State::Calling(Call::Rewrite { range, .. }, _) => {
+                (range.start.page().0..=range.end.page().0).map(Page).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl fmt::Display for Process {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "on {:?}, holding {:?}: ", self.slot, self.thread.held())?;
+        match &self.state {
+            State::Faulting(..) => write!(f, "waiting for {:?}", self.wanted_pages()),
+            state => write!(f, "{state:?}"),
+        }
+    }
+}
+
+/// What comes out of a ring has been encoded and decoded.
+fn through_ring<T: Serialize + DeserializeOwned>(message: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(message).expect("it encodes")).expect("it decodes")
+}
+
+impl World {
+    fn process(&mut self, id: WorkerId) -> &mut Process {
+        self.processes.get_mut(&id).expect("the worker was started")
+    }
+
+    /// The workers whose processes are running.
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
+        self.processes.iter().filter(|(_, process)| !matches!(process.state, State::Gone)).map(|(&id, _)| id)
+    }
+
+    /// Whether a worker has been started and has no task, or has finished it.
+    pub fn is_idle(&self, id: WorkerId) -> bool {
+        self.processes.get(&id).is_some_and(|process| process.task.is_none())
+    }
+
+    /// Gives an idle worker something to do.
+    pub fn assign(&mut self, id: WorkerId, task: impl FnOnce(Thread) -> Task) {
+        assert!(self.is_idle(id), "{id:?} is busy");
+        let process = self.process(id);
+        process.task = Some(task(process.thread.clone()));
+        self.agenda.after(Duration::ZERO, Event::Resume(id));
+    }
+
+    /// Lets programs begin this many more calls in all. After that they compute, wherever they are.
+    pub fn allow(&mut self, calls: u64) {
+        self.allowance = calls;
+        for id in std::mem::take(&mut self.parked) {
+            self.agenda.after(self.dice.up_to(self.setup.weather.ring), Event::Resume(id));
+        }
+    }
+
+    /// The calls that are left of those allowed.
+    pub fn allowance(&self) -> u64 {
+        self.allowance
+    }
+
+    pub(super) fn spawn(&mut self, id: WorkerId, slot: Slot) {
+        let thread = Thread::new(id, self.oracle.clone(), self.setup.mortal);
+        let task = (self.main)(thread.clone());
+        let process = Process {
+            slot,
+            node: self
+                .host(slot)
+                .node
+                .as_ref()
+                .and_then(|node| node.status().id)
+                .expect("only members start workers"),
+            paused_until: Duration::ZERO,
+            worker: Worker::new(id, self.job()),
+            memory: Pages::new(self.setup.room),
+            is_main: task.is_some(),
+            thread,
+            task,
+            state: State::Running,
+            calls: 0,
+            to_node: VecDeque::new(),
+            to_worker: VecDeque::new(),
+        };
+        assert!(self.processes.insert(id, process).is_none(), "{id:?} was started twice");
+        self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::Resume(id));
+    }
+
+    /// Ends a process. Its node hears of it after the requests that are in the ring.
+    pub(super) fn exit(&mut self, id: WorkerId, exit: Exit) {
+        self.process(id).stop();
+        self.send(id, Err(exit));
+    }
+
+    /// Stops a process whose node is gone.
+    pub(super) fn orphan(&mut self, id: WorkerId) {
+        self.process(id).stop();
+        self.process(id).to_node.clear();
+    }
+
+    /// A process that is killed may not have got as far as writing its last requests.
+    pub(super) fn tear_ring(&mut self, id: WorkerId) {
+        let unread = self.process(id).to_node.len();
+        let written = self.dice.index(unread + 1);
+        self.process(id).to_node.truncate(written);
+    }
+
+    fn send(&mut self, id: WorkerId, message: Result<Request, Exit>) {
+        self.process(id).to_node.push_back(message);
+        self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::ToNode(id));
+    }
+
+    pub(super) fn ring_to_node(&mut self, id: WorkerId) {
+        let process = self.process(id);
+        let (slot, Some(message)) = (process.slot, process.to_node.pop_front()) else { return };
+        self.input(slot, |node, now| {
+            log::debug!("from worker {}: {message:?}", id.0);
+            match message {
+                Ok(request) => node.handle_request(id, request, now),
+                Err(exit) => node.handle_exit(id, exit, now),
+            }
+        });
+    }
+
+    pub(super) fn reply(&mut self, id: WorkerId, reply: &Reply) {
+        self.process(id).to_worker.push_back(through_ring(reply));
+        self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::ToWorker(id));
+    }
+
+    pub(super) fn ring_to_worker(&mut self, id: WorkerId) {
+        let process = self.process(id);
+        let reply = process.to_worker.pop_front().expect("each reply has its event");
+        if !matches!(process.state, State::Gone) {
+            let recall = reply.is_urgent();
+            trace::set_actor(trace::Actor::Worker(id));
+            log::debug!("from its node: {reply:?}");
+            process.worker.handle_reply(reply, &mut process.memory);
+            self.tally.recalls += u64::from(recall);
+            self.follow_up(id);
+        }
+    }
+
+    pub(super) fn deadline(&mut self, id: WorkerId, call: u64) {
+        let process = &self.processes[&id];
+        let (State::Calling(_, patience), true) = (&process.state, process.calls == call) else { return };
+        if matches!(patience, Patience::WhileAlive(others) if !others.iter().any(|&other| self.oracle().is_dead(other)))
+        {
+            return self.agenda.after(VIGIL, Event::Deadline(id, call));
+        }
+        trace::set_actor(trace::Actor::Worker(id));
+        log::info!("the deadline passes");
+        self.process(id).worker.handle_deadline();
+        self.follow_up(id);
+    }
+
+    /// Passes on what the page logic has to say: requests to the node, and an outcome to the program.
+    fn follow_up(&mut self, id: WorkerId) {
+        while let Some(request) = self.process(id).worker.poll_request() {
+            self.send(id, Ok(through_ring(&request)));
+        }
+        if let Some(outcome) = self.process(id).worker.poll_outcome() {
+            self.last_outcome = self.now();
+            self.finish(id, outcome);
+        }
+    }
+
+    fn finish(&mut self, id: WorkerId, outcome: Outcome) {
+        match std::mem::replace(&mut self.process(id).state, State::Running) {
+            State::Faulting(access, faults) => {
+                assert!(outcome.is_ok(), "a fault of {id:?} ended with {outcome:?}");
+                self.access(id, access, faults);
+            }
+            State::Calling(call, _) => {
+                log::info!("{call:?} returns {outcome:?}");
+                self.oracle.borrow_mut().end(id, outcome);
+                self.process(id).thread.mailbox.outcome.set(Some(outcome));
+                self.agenda.after(Duration::ZERO, Event::Resume(id));
+            }
+            state => panic!("{id:?} got {outcome:?} while {state:?}"),
+        }
+    }
+
+    /// Runs a program up to its next step, and begins that.
+    pub(super) fn resume(&mut self, id: WorkerId) {
+        trace::set_actor(trace::Actor::Worker(id));
+        let process = self.process(id);
+        let step = match std::mem::replace(&mut process.state, State::Running) {
+            State::Parked(step) => step,
+            State::Gone => return process.stop(),
+            State::Running => {
+                let Some(task) = &mut process.task else { return };
+                process.thread.mailbox.time.set(process.worker.time());
+                if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+                    process.task = None;
+                    return if process.is_main {
+                        self.exit(id, Exit::Status(0))
+                    };
+                }
+                process.thread.mailbox.step.take().expect("a program waits only for its steps")
+            }
+            state => unreachable!("{id:?} was resumed while {state:?}"),
+        };
+        match step {
+            Step::Compute(time) => self.agenda.after(time, Event::Resume(id)),
+            Step::Call(..) if self.allowance == 0 => {
+                self.process(id).state = State::Parked(step);
+                self.parked.push(id);
+            }
+            Step::Call(call, patience) => self.call(id, call, patience),
+            Step::Load(..) | Step::Store(..) => self.access(id, step, 0),
+        }
+    }
+
+    fn call(&mut self, id: WorkerId, call: Call, patience: Patience) {
+        log::info!("{call:?}");
+        self.allowance -= 1;
+        self.oracle.borrow_mut().begin(id, &call);
+        self.process(id).calls += 1;
+        let deadline = Event::Deadline(id, self.process(id).calls);
+        match patience {
+            Patience::Endless => {}
+            Patience::For(time) => self.agenda.after(time, deadline),
+            Patience::WhileAlive(_) => self.agenda.after(VIGIL, deadline),
+        }
+        self.begin(id, call.clone(), State::Calling(call, patience));
+    }
+
+    fn begin(&mut self, id: WorkerId, call: Call, state: State) {
+        let process = self.process(id);
+        process.state = state;
+        process.worker.begin(call, &mut process.memory);
+        self.follow_up(id);
+    }
+
+    fn access(&mut self, id: WorkerId, step: Step, faults: u32) {
+        assert!(faults < MOST_FAULTS, "{id:?} faults for ever on {step:?}");
+        let (at, needed) = match step {
+            Step::Load(at, _) => (at, Access::Read),
+            Step::Store(at, _) => (at, Access::Write),
+            _ => unreachable!("{step:?} is no access"),
+        };
+        let process = self.processes.get_mut(&id).expect("the worker was started");
+        let bytes = match process.memory.reach(at.page(), needed) {
+            Ok(page) => &mut page[at.offset()..],
+            Err(access) => {
+                return self.begin(
+                    id,
+                    Call::Touch { page: at.page(), access },
+                    State::Faulting(step, faults + 1),
+                );
+            }
+        };
+        let mut oracle = self.oracle.borrow_mut();
+        match step {
+            Step::Load(_, length) => {
+                log::info!("loads {}", trace::Bytes(at, &bytes[..length]));
+                oracle.load(id, at, &bytes[..length]);
+                process.thread.mailbox.loaded.set(bytes[..length].to_vec());
+            }
+            Step::Store(_, values) => {
+                let targets = bytes.iter_mut().zip((at.0..).map(Address)).zip(values.iter().copied());
+                targets
+                    .filter(|&((_, at), value)| oracle.store(id, at, value))
+                    .for_each(|((byte, _), value)| *byte = value);
+                log::info!("stores {}", trace::Bytes(at, &bytes[..values.len()]));
+            }
+            _ => {}
+        }
+        self.agenda.after(Duration::ZERO, Event::Resume(id));
+    }
+}

@@ -1,0 +1,6 @@
+//! Worlds driven by hand: stories of failures, and golden traces of the common paths.
+
+mod failures;
+mod golden;
+mod races;
+mod story;

@@ -1,0 +1,180 @@
+//! Eight races, each of which broke an early draft of the design.
+
+use crate::story::{Story, after, barrier_of, read, write};
+use lockclock_memory::Address;
+use lockclock_protocol::call::{Answer, Call, Question};
+use lockclock_protocol::{ShardId, WorkerId};
+use lockclock_sim::program::Thread;
+
+#[test]
+fn a_token_carries_a_release_that_its_maker_never_got_to_the_home() {
+    let mut story = Story::new(5, 5);
+    let x = story.page_at(&[4]);
+    let lock = story.lock_at(&[0, 4], x);
+    story.does(1, async move |t| {
+        t.lock(lock).await;
+        t.set(x, 5).await;
+    });
+    let next = story.blocks(2, async move |t| t.lock(lock).await);
+    story.cut(1, 0);
+    story.blocks(1, async move |t| t.unlock(lock).await);
+    assert!(story.is_done(&next), "the token goes straight to the next node");
+    story.crash(1);
+
+    assert_eq!(story.does(2, async move |t| t.get(x).await), 5);
+    story.does(2, async move |t| t.unlock(lock).await);
+    assert_eq!(story.reads(3, lock, x), 5);
+}
+
+#[test]
+fn a_primary_dies_with_the_releaser_before_the_backup_has_the_release() {
+    let mut story = Story::new(5, 5);
+    let x = story.page_at(&[4]);
+    let lock = story.lock_at(&[0, 1], x);
+    story.writes(0, lock, x, 4);
+    story.cut(0, 1);
+    story.blocks(0, async move |t| write(&t, lock, x, 5).await);
+    let acquirer = story.starts(2, async move |t| read(&t, lock, x).await);
+    let folder = story.starts(3, async move |t| {
+        _ = t.ask(Question::Barrier(barrier_of(&[3]))).await;
+        t.get(x).await
+    });
+    story.settle();
+    story.crash(0);
+
+    let (shown, folded) = (story.finishes(acquirer), story.finishes(folder));
+    let kept = story.reads(4, lock, x);
+    assert_eq!(kept, shown, "what an acquirer saw and went on from is saved");
+    assert!(folded <= kept, "what was folded into the page is saved");
+}
+
+#[test]
+fn a_release_waits_for_the_unsaved_one_that_its_maker_was_shown() {
+    let mut story = Story::new(5, 7);
+    let (x, y) = (story.page_at(&[4]), after(story.page_at(&[4]), 8));
+    let (a, b) = (story.lock_at(&[0, 4], x), story.lock_at(&[2, 3], x));
+    story.does(1, async move |t| {
+        t.lock(a).await;
+        t.set(x, 5).await;
+    });
+    story.blocks(6, async move |t| {
+        t.lock(a).await;
+        write(&t, b, y, t.get(x).await).await;
+    });
+    story.cut(1, 0);
+    story.blocks(1, async move |t| t.unlock(a).await);
+    let watcher = story.blocks(3, async move |t| read(&t, b, y).await);
+    story.crash(1);
+
+    assert_eq!(story.finishes(watcher), 0, "B must not show what was derived from a release that is lost");
+    assert_eq!(story.reads(3, a, x), 0);
+}
+
+#[test]
+fn a_nested_release_saves_whole_words() {
+    let mut story = Story::new(4, 4);
+    let (x, apart) = (story.page_at(&[0]), after(story.page_at(&[0]), 8));
+    let (a, b) = (story.lock_at(&[2], x), story.lock_at(&[3], x));
+    story.writes(0, a, x, 0x00ff);
+    story.does(1, async move |t| {
+        t.lock(a).await;
+        t.set(x, 0x0100).await;
+        t.set(apart, 7).await;
+        write(&t, b, x, 0x0101).await;
+    });
+    story.world.kill(WorkerId(1));
+
+    assert_eq!(story.reads(2, a, x), 0x0101);
+    assert_eq!(story.reads(2, a, apart), 0, "what was written under the outer lock alone is discarded");
+    assert_eq!(story.reads(3, b, x), 0x0101);
+}
+
+#[test]
+fn a_fold_does_not_restore_the_old_bytes_of_a_reused_block() {
+    let mut story = Story::new(4, 4);
+    let block = story.page_at(&[0]);
+    let (lock, range) = (story.lock_at(&[3], block), block..after(block, 8));
+    (1..=200).for_each(|value| story.writes(1, lock, block, value << 8));
+    let freed = story.does(1, async |t| t.time());
+    assert!(story.does(2, async |t| t.time()) < freed);
+    story.does(2, async move |t| {
+        t.just(Call::Rewrite { range, after: freed }).await;
+        t.set(block, 0).await;
+    });
+
+    story.meet(&[0, 1, 2, 3]);
+    (0..4).for_each(|worker| assert_eq!(story.does(worker, async move |t| t.get(block).await), 0));
+}
+
+#[test]
+fn a_lock_keeps_folded_bytes_until_every_cache_has_had_its_notice() {
+    let mut story = Story::new(5, 5);
+    let x = story.page_at(&[0, 4]);
+    let lock = story.lock_at(&[3, 4], x);
+    assert_eq!(story.does(2, async move |t| t.get(x).await), 0);
+    story.writes(1, lock, x, 5);
+    story.cut(0, 2);
+    let fold = story.blocks(1, async |t| t.just(Call::Publish).await);
+    let acquirer = story.starts(2, async move |t| read(&t, lock, x).await);
+    story.settle();
+    story.world.mend();
+
+    assert_eq!(story.finishes(acquirer), 5);
+    story.finishes(fold);
+}
+
+/// Worker 1 rewrites a page, barrier after barrier, until it is exclusive.
+fn monopolise(story: &mut Story, page: Address) {
+    for value in 1..=6 {
+        story.does(1, async move |t| t.set(page, value).await);
+        story.meet(&[1, 2]);
+    }
+    let claimed =
+        story.world.nodes().filter_map(|(_, node)| node.engine()).map(|it| it.counters().pages_claimed);
+    assert_eq!(claimed.sum::<u64>(), 1);
+}
+
+#[test]
+fn a_new_page_home_knows_that_the_page_was_exclusive_to_a_dead_worker() {
+    let mut story = Story::new(4, 4);
+    let page = story.page_at(&[1]);
+    monopolise(&mut story, page);
+    story.crash(1);
+
+    let reader = story.starts(2, async move |t| t.get(page).await);
+    assert!(story.stops().contains("page"));
+    assert!(!story.is_done(&reader), "old data is never served");
+}
+
+#[test]
+fn a_new_page_home_finds_the_living_owner_and_the_caches() {
+    let mut story = Story::new(4, 3);
+    let (page, cached) = (story.page_at(&[3]), after(story.page_at(&[3]), 4096));
+    monopolise(&mut story, page);
+    assert_eq!(story.does(2, async move |t| t.get(cached).await), 0);
+    story.crash(3);
+
+    story.does(0, async move |t| t.set(cached, 9).await);
+    story.meet(&[0, 2]);
+    assert_eq!(story.does(2, async move |t| (t.get(page).await, t.get(cached).await)), (6, 9));
+}
+
+#[test]
+fn the_root_of_a_barrier_dies_having_answered_some_waiters() {
+    let mut story = Story::new(5, 5);
+    let root = story.keepers(ShardId::REGISTRY)[0];
+    let waiters: Vec<u32> = (0..5).filter(|&worker| worker != u32::from(root)).collect();
+    let barrier = barrier_of(&waiters);
+    let arrive = async move |t: Thread| t.ask(Question::Barrier(barrier)).await;
+    let errands: Vec<_> = waiters.iter().map(|&worker| story.starts(worker, arrive)).collect();
+    let rounds = |node: &lockclock_protocol::node::Node| node.engine().map(|engine| engine.counters().rounds);
+    story.until("the round has begun", |world| world.nodes().all(|(_, node)| rounds(node) == Some(1)));
+    story.cut(root, waiters[0] as u16);
+    story.settle();
+    assert!(!story.is_done(&errands[0]) && story.is_done(&errands[1]));
+    story.crash(root);
+
+    let outcomes: Vec<_> = errands.into_iter().map(|errand| story.finishes(errand)).collect();
+    let count = |serial| outcomes.iter().filter(|&&outcome| outcome == Ok(Answer::Passed { serial })).count();
+    assert_eq!((count(true), count(false)), (1, 3));
+}

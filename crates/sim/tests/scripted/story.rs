@@ -1,0 +1,187 @@
+//! The means to tell a story: a still network, workers that do as they are told, and data placed at will.
+
+use lockclock_memory::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page};
+use lockclock_protocol::call::{Barrier, Question};
+use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure, SHARED_BASE};
+use lockclock_protocol::view::View;
+use lockclock_protocol::{LockId, Machine, ShardId, WorkerId};
+use lockclock_sim::program::Thread;
+use lockclock_sim::{Dice, Setup, Weather, World};
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+pub const TIMEOUT: Duration = Duration::from_secs(1);
+/// Long enough for every message to arrive that can, and too short for anyone to be suspected.
+const MOMENT: Duration = Duration::from_millis(30);
+
+/// Each machine has one node, and worker `w` runs on machine `w % machines`. The oracle watches throughout.
+pub struct Story {
+    pub world: World,
+}
+
+/// What a worker was told to do, and in time its result.
+pub struct Errand<T>(u32, Rc<Cell<Option<T>>>);
+
+impl Story {
+    /// A job of two copies, whose workers may die.
+    pub fn new(machines: u16, ranks: u32) -> Self {
+        Self::with(machines, ranks, |_| {})
+    }
+
+    pub fn with(machines: u16, ranks: u32, adjust: impl FnOnce(&mut Setup)) -> Self {
+        let job = Job {
+            machines,
+            nodes_per_host: 1,
+            copies: 2,
+            mode: Mode::Ranks(ranks),
+            consistency: Consistency::Auto,
+            on_failure: OnFailure::Continue,
+            failure_timeout: TIMEOUT,
+            memory: 1 << 36,
+            cache: None,
+        };
+        let mut setup =
+            Setup { job, weather: Weather::STILL, packet_limit: 1400, room: usize::MAX, mortal: true };
+        adjust(&mut setup);
+        let mut story = Self { world: World::new(setup, Dice::new(0), Box::new(|_| None)) };
+        story.until("the job forms", |world| world.is_healthy() && world.workers().count() == ranks as usize);
+        story
+    }
+
+    pub fn until(&mut self, what: &str, done: impl FnMut(&World) -> bool) {
+        assert!(
+            self.world.run_until(TIMEOUT * 20, done),
+            "waited in vain until {what}{}",
+            self.world.describe()
+        );
+    }
+
+    pub fn settle(&mut self) {
+        self.world.run_for(MOMENT);
+    }
+
+    pub fn view(&self) -> &View {
+        self.world
+            .nodes()
+            .filter_map(|(_, node)| node.view())
+            .max_by_key(|view| view.epoch)
+            .expect("it is formed")
+    }
+
+    /// The machines that keep a shard, the primary's first.
+    pub fn keepers(&self, shard: ShardId) -> Vec<u16> {
+        self.view().chain(shard).copies.iter().map(|copy| self.world.job().slot_of(copy.node).0).collect()
+    }
+
+    /// The start of a block whose chain starts with these machines.
+    pub fn page_at(&self, chain: &[u16]) -> Address {
+        let mut blocks = (SHARED_BASE.page().block().0..).take(10_000).map(Block);
+        let block = blocks.find(|&block| self.keepers(self.view().shard_of_block(block)).starts_with(chain));
+        Page(block.expect("some shard has that chain").0 * BLOCK_PAGES).start()
+    }
+
+    /// A lock whose chain starts with these machines. It lies in the second half of the page that starts at `page`.
+    pub fn lock_at(&self, chain: &[u16], page: Address) -> LockId {
+        let mut locks =
+            (PAGE_SIZE / 2..PAGE_SIZE).step_by(8).map(|offset| LockId(after(page, offset as u64)));
+        let lock = locks.find(|&lock| self.keepers(self.view().shard_of_lock(lock)).starts_with(chain));
+        lock.expect("some shard has that chain")
+    }
+
+    /// Sets a worker going, and lets no time pass.
+    pub fn starts<T: 'static>(
+        &mut self,
+        worker: u32,
+        task: impl AsyncFnOnce(Thread) -> T + 'static,
+    ) -> Errand<T> {
+        let result = Rc::new(Cell::new(None));
+        let errand = Errand(worker, result.clone());
+        self.world
+            .assign(WorkerId(worker), |thread| Box::pin(async move { result.set(Some(task(thread).await)) }));
+        errand
+    }
+
+    /// Sets a worker going, and checks that it has to wait.
+    pub fn blocks<T: 'static>(
+        &mut self,
+        worker: u32,
+        task: impl AsyncFnOnce(Thread) -> T + 'static,
+    ) -> Errand<T> {
+        let errand = self.starts(worker, task);
+        self.settle();
+        assert!(!self.is_done(&errand), "worker {worker} should have had to wait");
+        errand
+    }
+
+    pub fn is_done<T>(&self, errand: &Errand<T>) -> bool {
+        self.world.is_idle(WorkerId(errand.0))
+    }
+
+    pub fn finishes<T>(&mut self, Errand(worker, result): Errand<T>) -> T {
+        self.until(&format!("worker {worker} is done"), |world| world.is_idle(WorkerId(worker)));
+        result.take().expect("it is done")
+    }
+
+    pub fn does<T: 'static>(&mut self, worker: u32, task: impl AsyncFnOnce(Thread) -> T + 'static) -> T {
+        let errand = self.starts(worker, task);
+        self.finishes(errand)
+    }
+
+    /// A whole section that stores a number.
+    pub fn writes(&mut self, worker: u32, lock: LockId, at: Address, value: u64) {
+        self.does(worker, async move |t| write(&t, lock, at, value).await);
+    }
+
+    /// A whole section that loads a number.
+    pub fn reads(&mut self, worker: u32, lock: LockId, at: Address) -> u64 {
+        self.does(worker, async move |t| read(&t, lock, at).await)
+    }
+
+    /// These workers meet at a barrier.
+    pub fn meet(&mut self, workers: &[u32]) {
+        let barrier = barrier_of(workers);
+        let arrive = async move |t: Thread| t.ask(Question::Barrier(barrier)).await;
+        let errands: Vec<_> = workers.iter().map(|&worker| self.starts(worker, arrive)).collect();
+        errands.into_iter().for_each(|errand| assert!(self.finishes(errand).is_ok()));
+    }
+
+    pub fn cut(&mut self, from: u16, to: u16) {
+        self.world.cut(Machine(from), Machine(to));
+    }
+
+    pub fn crash(&mut self, machine: u16) {
+        self.world.crash(Machine(machine));
+    }
+
+    /// Why the job stopped.
+    pub fn stops(&mut self) -> String {
+        self.until("the job stops", |world| world.ending().is_some());
+        let ending = self.world.ending().expect("it has stopped");
+        assert_ne!(ending.status, 0);
+        ending.reason.clone().expect("a job that stops says why")
+    }
+}
+
+pub fn after(start: Address, offset: u64) -> Address {
+    Address(start.0 + offset)
+}
+
+/// The barrier of just these workers.
+pub fn barrier_of(workers: &[u32]) -> Barrier {
+    let members: u64 = workers.iter().map(|worker| 1 << worker).sum();
+    Barrier::At { address: Address(members), count: workers.len() as u32, instance: 0 }
+}
+
+pub async fn write(t: &Thread, lock: LockId, at: Address, value: u64) {
+    t.lock(lock).await;
+    t.set(at, value).await;
+    t.unlock(lock).await;
+}
+
+pub async fn read(t: &Thread, lock: LockId, at: Address) -> u64 {
+    t.lock(lock).await;
+    let value = t.get(at).await;
+    t.unlock(lock).await;
+    value
+}

@@ -1,0 +1,32 @@
+//! A small share of the seeds, for every run of the tests. `lockclock-sim` runs as many as there is time for.
+
+use lockclock_sim::{Tally, Trial, run};
+use std::panic::catch_unwind;
+
+fn run_all(seeds: u64, trial: Trial) -> Tally {
+    let one = |seed| {
+        catch_unwind(|| run(seed, trial)).unwrap_or_else(|_| panic!("seed {seed} fails with {trial:?}"))
+    };
+    (0..seeds).map(one).fold(Tally::default(), |sum, tally| sum + tally)
+}
+
+#[test]
+fn programs_are_right_under_noise() {
+    let tally = run_all(500, Trial::Noise);
+    assert_eq!((tally.finished, tally.views), (500, 0));
+    assert!(tally.sections > 0 && tally.waits > 0 && tally.barriers > 0 && tally.recalls > 0, "{tally:?}");
+}
+
+#[test]
+fn programs_are_right_under_faults() {
+    let tally = run_all(500, Trial::Faults);
+    assert!(
+        tally.finished > 250 && tally.stopped > 0 && tally.views > 0 && tally.releases_lost > 0,
+        "{tally:?}"
+    );
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    assert_eq!(run_all(30, Trial::Faults), run_all(30, Trial::Faults));
+}
