@@ -14,6 +14,8 @@ pub(super) struct Section {
     pub lock: LockId,
     pub publishing: bool,
     changes: Changes,
+    /// Unpublished bytes that go with the changes.
+    luggage: Changes,
 }
 
 #[derive(Default)]
@@ -35,7 +37,12 @@ impl Writes {
     }
 
     pub fn enter(&mut self, lock: LockId, publishing: bool) {
-        self.sections.push(Section { lock, publishing, changes: Changes::default() });
+        self.sections.push(Section {
+            lock,
+            publishing,
+            changes: Changes::default(),
+            luggage: Changes::default(),
+        });
     }
 
     pub fn leave(&mut self, lock: LockId) {
@@ -54,7 +61,7 @@ impl Writes {
             section.changes.add(page, &patch);
             if let Some(own) = self.unpublished.get_mut(&page) {
                 let carried = own.carried.insert(section.lock, own.patch.latest()).unwrap_or_default();
-                section.changes.add(page, &own.patch.stamped_after(carried));
+                section.luggage.absorb(page, own.patch.stamped_after(carried));
             }
         }
     }
@@ -64,7 +71,9 @@ impl Writes {
     /// That includes the other open sections' bytes in each word that it changes: if they are then
     /// discarded, a counter is not left with one byte from each of two values.
     pub fn take_section(&mut self, lock: LockId) -> Changes {
-        let mut changes = std::mem::take(&mut self.section(lock).expect("the lock is held").changes);
+        let section = self.section(lock).expect("the lock is held");
+        let (mut changes, luggage) =
+            (std::mem::take(&mut section.changes), std::mem::take(&mut section.luggage));
         let mut completions = Changes::default();
         for other in self.sections.iter().filter(|other| !other.changes.is_empty()) {
             for (page, patch) in changes.iter() {
@@ -73,7 +82,7 @@ impl Writes {
                 }
             }
         }
-        changes.merge(&completions);
+        changes.extend(completions.into_iter().chain(luggage));
         changes
     }
 
@@ -104,7 +113,11 @@ impl Writes {
 
     /// The earliest stamp of any unsent byte.
     pub fn oldest(&self) -> Option<Stamp> {
-        let bound = self.sections.iter().filter_map(|section| section.changes.oldest());
+        let bound = self
+            .sections
+            .iter()
+            .flat_map(|section| [&section.changes, &section.luggage])
+            .filter_map(Changes::oldest);
         bound.chain(self.unpublished.values().filter_map(|own| own.patch.oldest())).min()
     }
 }
