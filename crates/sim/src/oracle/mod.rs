@@ -43,6 +43,7 @@ pub struct Oracle {
 
 #[derive(Default)]
 struct Worker {
+    started: bool,
     life: Life,
     known: Knowledge,
     /// The batch that stores go to.
@@ -287,8 +288,9 @@ impl Oracle {
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
             (Call::Rewrite { .. } | Call::Ask(Question::Leave { .. }), Ok(_)) => {}
             (&Call::Alive(other), Ok(Answer::Alive(alive))) => {
-                let running = self.worker(other).life == Life::Running;
-                assert!(alive || !running, "{id:?} was told that {other:?} is dead, but it is not");
+                if !alive && !self.has_left(other) {
+                    self.reported_dead(other);
+                }
             }
             (Call::Ask(question), _) => self.answer(id, question, outcome),
             (call, _) => panic!("{id:?} called {call:?} and got {outcome:?}"),
@@ -313,12 +315,16 @@ impl Oracle {
                 let known = known.clone();
                 self.worker_mut(id).known.learn(&known);
             }
-            (&Question::Join(child), Err(Refusal::OwnerDead)) => {
-                assert!(self.troubled, "{child:?} was reported dead, though nothing failed");
-                self.die(child);
-            }
+            (&Question::Join(child), Err(Refusal::OwnerDead)) => self.reported_dead(child),
             _ => panic!("{id:?} asked {question:?} and got {outcome:?}"),
         }
+    }
+
+    /// Nobody tells the oracle of a thread that was dealt to a failing node and never started.
+    fn reported_dead(&mut self, id: WorkerId) {
+        let stillborn = self.troubled && !self.worker(id).started;
+        assert!(self.is_dead(id) || stillborn, "{id:?} was reported dead, but it is not");
+        self.die(id);
     }
 
     /// A worker whose node was dropped may still hear of what it began before, but can begin nothing more.
@@ -342,6 +348,11 @@ impl Oracle {
             assert!(*wakeups > 0, "{id:?} woke from {cond:?} with no signal and no failure");
             *wakeups -= 1;
         }
+    }
+
+    /// A worker's process is started.
+    pub fn start(&mut self, id: WorkerId) {
+        assert!(!std::mem::replace(&mut self.worker_mut(id).started, true), "{id:?} was started twice");
     }
 
     /// A machine failed, whether or not it had workers.

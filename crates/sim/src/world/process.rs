@@ -140,8 +140,11 @@ impl World {
             to_node: VecDeque::new(),
             to_worker: VecDeque::new(),
         };
-        assert!(self.processes.insert(id, process).is_none(), "{id:?} was started twice");
-        self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::Resume(id));
+        self.oracle.borrow_mut().start(id);
+        if process.is_main {
+            self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::Resume(id));
+        }
+        self.processes.insert(id, process);
     }
 
     /// Ends a process. Its node hears of it after the requests that are in the ring.
