@@ -1,0 +1,110 @@
+/* System calls and streams whose buffers lie in shared memory, on pages that are absent or closed. */
+#include "check.h"
+#include <fcntl.h>
+#include <sys/random.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+enum { LARGE = MEGABYTE + 3 * PAGE + 17, SMALL = 5 * PAGE + 3, MARGIN = 100 };
+enum { PLAIN, AT_OFFSET, VECTORS, VECTORS_AT_OFFSET, STREAM, UNLOCKED_STREAM, SOCKET, ADDRESSED, MESSAGE, WAYS };
+
+static unsigned char pattern(int way, long i) { return 1 + (i * (way + 3) + i / 251) % 255; }
+
+/* Sends `count` bytes from one shared buffer to another through the kernel, and offers room for more. */
+static void pass_through_file(int way, unsigned char *from, unsigned char *to, size_t count) {
+    struct iovec out[] = {{from, 5}, {from + 5, count - 5}}, in[] = {{to, PAGE}, {to + PAGE, count - PAGE + 9}};
+    FILE *stream = tmpfile();
+    int fd = fileno(stream);
+    EQUAL(way == PLAIN               ? write(fd, from, count)
+          : way == AT_OFFSET         ? pwrite(fd, from, count, 0)
+          : way == VECTORS           ? writev(fd, out, 2)
+          : way == VECTORS_AT_OFFSET ? pwritev(fd, out, 2, 0)
+          : way == STREAM            ? (ssize_t)fwrite(from, 1, count, stream)
+                                     : (ssize_t)(fwrite_unlocked(from, count, 1, stream) * count),
+          count);
+    rewind(stream);
+    lseek(fd, 0, SEEK_SET);
+    /* The last of these reads most of one item, and so returns 0. */
+    EQUAL(way == PLAIN               ? read(fd, to, count + 9)
+          : way == AT_OFFSET         ? pread(fd, to, count + 9, 0)
+          : way == VECTORS           ? readv(fd, in, 2)
+          : way == VECTORS_AT_OFFSET ? preadv(fd, in, 2, 0)
+          : way == STREAM            ? (ssize_t)fread(to, 1, count + 9, stream)
+                                     : (ssize_t)(fread_unlocked(to, count + 9, 1, stream) + count),
+          count);
+    OK(fclose(stream));
+}
+
+static void pass_through_socket(int way, unsigned char *from, unsigned char *to, size_t count) {
+    struct iovec out = {from, count}, in = {to, count + 9};
+    struct msghdr sent = {.msg_iov = &out, .msg_iovlen = 1}, received = {.msg_iov = &in, .msg_iovlen = 1};
+    int ends[2];
+    OK(socketpair(AF_UNIX, SOCK_DGRAM, 0, ends));
+    EQUAL(way == SOCKET      ? send(ends[0], from, count, 0)
+          : way == ADDRESSED ? sendto(ends[0], from, count, 0, NULL, 0)
+                             : sendmsg(ends[0], &sent, 0),
+          count);
+    EQUAL(way == SOCKET      ? recv(ends[1], to, count + 9, 0)
+          : way == ADDRESSED ? recvfrom(ends[1], to, count + 9, 0, NULL, NULL)
+                             : recvmsg(ends[1], &received, 0),
+          count);
+}
+
+/* One rank fills a buffer, a second passes it on, under a mutex every other time, and all check the copy. */
+static void move_whole_buffers(void) {
+    struct { unsigned char from[LARGE], before[MARGIN], to[LARGE + MARGIN]; } *all = region("all", WAYS * sizeof *all);
+    pthread_mutex_t *mutex = region("mutex", sizeof *mutex);
+    for (int way = 0; way < WAYS; way++, all++) {
+        long count = way < SOCKET ? LARGE : SMALL;
+        for (long i = 0; rank == way % ranks && i < count; i++) all->from[i] = pattern(way, i);
+        BARRIER();
+        if (rank == (way + 1) % ranks) {
+            if (way % 2) OK(pthread_mutex_lock(mutex));
+            EQUAL(all->to[2 * PAGE], 0);
+            (way < SOCKET ? pass_through_file : pass_through_socket)(way, all->from, all->to, count);
+            if (way % 2) OK(pthread_mutex_unlock(mutex));
+        }
+        BARRIER();
+        for (long i = 0; i < count; i++) EQUAL(all->to[i], pattern(way, i));
+        for (int i = 0; i < MARGIN; i++) EQUAL(all->before[i] | all->to[count + i], 0);
+    }
+}
+
+static void take_paths_and_give_results(void) {
+    enum { LINE = 40 * PAGE };
+    struct {
+        _Alignas(PAGE) char path[32];
+        _Alignas(PAGE) char line[LINE];
+        _Alignas(PAGE) struct stat found;
+        _Alignas(PAGE) long random[4];
+        _Alignas(PAGE) char buffer[BUFSIZ];
+    } *all = region("all", sizeof *all);
+    if (rank == 0) {
+        strcpy(all->path, "named in shared memory");
+        memset(all->line, 'x', LINE - 1);
+    }
+    BARRIER();
+    if (rank == 1) {
+        FILE *stream = fopen(all->path, "w");
+        CHECK(stream);
+        OK(setvbuf(stream, all->buffer, _IOFBF, BUFSIZ));
+        CHECK(fputs(all->line, stream) >= 0);
+        EQUAL(fprintf(stream, "%s", all->line), LINE - 1);
+        OK(fclose(stream));
+    }
+    BARRIER();
+    if (rank == 2) {
+        OK(stat(all->path, &all->found));
+        OK(close(open(all->path, O_RDONLY)));
+        OK(unlink(all->path));
+        EQUAL(getrandom(all->random, sizeof all->random, 0), sizeof all->random);
+        EQUAL(read(-1, all->buffer, 1), -1);
+        EQUAL(errno, EBADF);
+    }
+    BARRIER();
+    EQUAL(all->found.st_size, 2 * (LINE - 1));
+    CHECK(all->random[0] || all->random[3]);
+}
+
+MAIN(CASE(move_whole_buffers), CASE(take_paths_and_give_results))

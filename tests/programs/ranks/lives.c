@@ -1,0 +1,64 @@
+/* How ranks begin and end. */
+#include "check.h"
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
+enum { RETURNS, EXITS, EXITS_AT_ONCE, WRITES_IN_HANDLER, HOLDS_A_MUTEX, WAYS };
+
+static struct { pthread_mutex_t mutex; int farewells[WAYS], unsaved; } *last;
+
+static void write_late(void) {
+    if (last && rank == WRITES_IN_HANDLER) last->farewells[rank] = 1;
+}
+
+/* Registered before the process joins its job, and so run after anything that the runtime registers. */
+__attribute__((constructor)) static void register_early(void) { atexit(write_late); }
+
+/* One more rank than there are ways to go stays behind, and finds what each wrote last. */
+static void exits_publish(void) {
+    last = region("last", sizeof *last);
+    BARRIER();
+    if (rank < WAYS && rank != WRITES_IN_HANDLER) last->farewells[rank] = 1;
+    if (rank == EXITS || rank == EXITS_AT_ONCE) puts("ok");
+    if (rank == EXITS) exit(0);
+    if (rank == EXITS_AT_ONCE) fflush(stdout), _exit(0);
+    if (rank == HOLDS_A_MUTEX) {
+        OK(pthread_mutex_lock(&last->mutex));
+        last->unsaved = 1;
+    }
+    if (rank < WAYS) return;
+    BARRIER();
+    for (int way = 0; way < WAYS; way++) EQUAL(last->farewells[way], 1);
+    OK(pthread_mutex_lock(&last->mutex));
+    EQUAL(last->unsaved, 0);
+    OK(pthread_mutex_unlock(&last->mutex));
+}
+
+static void one_fails(void) {
+    if (rank == 1) exit(size);
+    BARRIER();
+}
+
+/* As a container's filter does. */
+__attribute__((constructor)) static void forbid_userfaultfd(int argc, char **argv) {
+    if (argc < 2 || strcmp(argv[1], "need_no_userfaultfd")) return;
+    struct sock_filter rules[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_userfaultfd, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    OK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0));
+    OK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){sizeof rules / sizeof *rules, rules}));
+}
+
+static void need_no_userfaultfd(void) {
+    int *numbers = region("numbers", ranks * sizeof *numbers);
+    numbers[rank] = rank;
+    BARRIER();
+    for (int other = 0; other < ranks; other++) EQUAL(numbers[other], other);
+}
+
+MAIN(CASE(exits_publish), CASE(one_fails), CASE(need_no_userfaultfd))

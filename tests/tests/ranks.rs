@@ -1,0 +1,126 @@
+//! Ranks programs in C and Rust on a real local cluster, under both ways of finding writes.
+
+use lockclock_tests::{Finished, Running, Sandbox};
+
+const MECHANISMS: [&str; 2] = ["userfaultfd", "mprotect"];
+
+/// Runs `case`, which may be followed by a number, from `tests/programs/ranks/PROGRAM.c`.
+fn run(program: &str, case: &str, options: &str, mechanism: &str) -> Finished {
+    let sandbox = Sandbox::new();
+    sandbox.compile(&format!("tests/programs/ranks/{program}.c"), &["-D_FORTIFY_SOURCE=2", "-llockclock"]);
+    let mut command = sandbox.lockclock(&format!("run {options} -- ./{program} {case}"));
+    // The first is left to be chosen, so that these tests pass where it is forbidden too.
+    command.env("LOCKCLOCK_DETECTION", if mechanism == MECHANISMS[0] { "" } else { mechanism });
+    Running::start(&mut command).finish()
+}
+
+fn passes(program: &str, case: &str, nodes: u32, ranks: usize) {
+    for mechanism in MECHANISMS {
+        let finished = run(program, case, &format!("--nodes {nodes} --ranks {ranks}"), mechanism);
+        assert_eq!(finished.success(), "ok\n".repeat(ranks), "under {mechanism}");
+    }
+}
+
+/// A module of tests for each program, and a test for each case: `case [size] on nodes, ranks`.
+macro_rules! cases {
+    ($($program:ident { $($case:ident $([$size:literal])? on $nodes:literal, $ranks:literal;)* })*) => {$(
+        mod $program {$(
+            #[test]
+            fn $case() {
+                super::passes(stringify!($program), concat!(stringify!($case) $(, " ", $size)?), $nodes, $ranks);
+            }
+        )*}
+    )*};
+}
+
+cases! {
+    regions {
+        start_zeroed_at_one_address on 3, 5;
+        bad_requests_harm_nothing on 3, 3;
+        bytes_interleave on 3, 7;
+        sparse_costs_what_is_touched [101000] on 2, 2;
+        pages_of_one_writer_are_still_shared on 3, 3;
+        a_section_may_be_large on 3, 4;
+    }
+    mutexes {
+        count_exactly on 3, 6;
+        refuse_while_held on 3, 5;
+        keep_their_types on 3, 4;
+        nest on 4, 8;
+        go_hand_over_hand on 3, 6;
+        are_independent on 3, 6;
+        in_private_memory_are_libcs on 2, 2;
+    }
+    neighbours {
+        never_disturb_each_other [40000] on 8, 64;
+    }
+    sleeper {
+        catches_up_with_one_record [1001] on 4, 4;
+    }
+    conditions {
+        carry_a_queue on 3, 8;
+        make_a_barrier_by_hand on 3, 5;
+        time_out_by_either_clock on 3, 4;
+        wake_before_their_deadline on 3, 5;
+        barriers_serve_some_ranks on 3, 7;
+    }
+    files {
+        move_whole_buffers on 3, 3;
+        take_paths_and_give_results on 3, 3;
+    }
+    signals {
+        own_handlers_get_only_real_faults on 2, 2;
+        may_all_be_blocked on 2, 2;
+        handlers_may_touch_shared_memory on 2, 4;
+        children_are_no_part_of_the_job on 2, 2;
+    }
+    lives {
+        exits_publish on 3, 6;
+        need_no_userfaultfd on 2, 3;
+    }
+}
+
+#[test]
+fn a_real_fault_still_looks_like_one() {
+    let mistakes = ["null", "beyond the regions", "jump", "stack overflow", "raised", "truncated file"];
+    for mechanism in MECHANISMS {
+        for (number, mistake) in mistakes.into_iter().enumerate() {
+            let finished = run("signals", &format!("crash {number}"), "--nodes 2 --ranks 2", mechanism);
+            let signal = if mistake == "truncated file" { 7 } else { 11 };
+            assert_eq!(finished.status.code(), Some(128 + signal), "{mistake}, {mechanism}: {finished:?}");
+            assert!(finished.stderr.contains("rank 1"), "{finished:?}");
+        }
+    }
+}
+
+#[test]
+fn a_rank_that_fails_ends_the_job_with_its_status() {
+    let finished = run("lives", "one_fails 42", "--ranks 3", MECHANISMS[0]);
+    assert_eq!(finished.status.code(), Some(42), "{finished:?}");
+    assert!(finished.stderr.contains("rank 1") && finished.stdout.is_empty(), "{finished:?}");
+}
+
+#[test]
+fn a_program_started_by_itself_says_how_to_start_it() {
+    let sandbox = Sandbox::new();
+    let mut command = sandbox.command(sandbox.compile_ranks("tests/programs/ranks/lives.c"));
+    let complaint = Running::start(command.arg("one_fails").env("LD_LIBRARY_PATH", ".")).finish().failure();
+    assert_eq!(complaint.lines().count(), 1, "{complaint}");
+    assert!(complaint.contains("lockclock run --ranks N -- "), "{complaint}");
+}
+
+#[test]
+fn the_rust_examples_run() {
+    let sandbox = Sandbox::new();
+    let example = |name: &str, arguments: &str| {
+        sandbox.install(&format!("examples/{name}"));
+        sandbox.run(&format!("run --ranks 4 -- ./{name} {arguments}")).success()
+    };
+    assert_eq!(example("histogram", ""), "[100, 200, 0, 0, 200, 100, 200, 0, 0, 200]\n");
+    assert_eq!(example("queue", ""), "5050\n");
+
+    let text = "Plain loads and stores.\n".repeat(50_000);
+    std::fs::write(sandbox.path("in"), &text).unwrap();
+    example("upcase", "in out");
+    assert!(std::fs::read_to_string(sandbox.path("out")).unwrap() == text.to_uppercase());
+}
