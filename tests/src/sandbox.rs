@@ -16,7 +16,9 @@ static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
     let test = std::env::current_exe().unwrap();
     let directory = test.ancestors().nth(2).unwrap();
     let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["build", "--quiet", "--workspace"]).current_dir(repository());
+    cargo
+        .args(["build", "--quiet", "--workspace", "--lib", "--bins", "--examples"])
+        .current_dir(repository());
     // Cargo describes this package in the environment, and build scripts that watch it would run again.
     for (name, _) in std::env::vars_os() {
         let text = name.to_string_lossy();
@@ -62,7 +64,7 @@ impl Sandbox {
 
     /// Brings in a file that the workspace builds.
     pub fn install(&self, name: &str) {
-        let (from, to) = (BUILT.join(name), self.path(name));
+        let (from, to) = (BUILT.join(name), self.0.path().join(Path::new(name).file_name().unwrap()));
         if fs::hard_link(&from, &to).is_err() {
             // Were this process to write the copy, another test's fork could keep it open and unrunnable.
             succeed(Command::new("cp").arg(from).arg(to));

@@ -21,7 +21,7 @@ static long sent_for(const char *purpose) {
     return atol(strchr(found, ':') + 1);
 }
 
-static long brought(void) { return sent_for("\"grant\"") + sent_for("\"fetch\""); }
+static long brought(void) { return sent_for("\"grants\"") + sent_for("\"fetches\""); }
 
 /* Each other rank makes `size` sections, and then says so by a file, since a barrier would bring the bytes. */
 static void catches_up_with_one_record(void) {
