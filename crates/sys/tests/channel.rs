@@ -1,0 +1,83 @@
+//! Both ends of the channel in one process, each asleep whenever it may be: a lost wake-up hangs.
+
+use lockclock_sys::channel::{Garbled, Line, LineId, Switchboard};
+use rustix::event::{PollFd, PollFlags, poll};
+use serde::{Serialize, de::DeserializeOwned};
+use std::os::fd::IntoRawFd;
+
+fn connect(switchboard: &mut Switchboard) -> (LineId, Line) {
+    let (id, plug) = switchboard.connect(&"welcome").unwrap();
+    let [a, b, c] = plug.descriptors().map(|file| file.try_clone_to_owned().unwrap().into_raw_fd());
+    // SAFETY: the three copies belong to nobody else.
+    let mut line = unsafe { Line::inherit(&format!("{},{a},{b},{c}", id.0)) }.unwrap();
+    assert_eq!(line.receive::<String>(), Ok(Some("welcome".into())));
+    (id, line)
+}
+
+fn ask<M: Serialize + DeserializeOwned>(line: &mut Line, message: &M) -> M {
+    line.send(message);
+    loop {
+        let ticket = line.news().ticket();
+        line.flush().unwrap();
+        match line.receive().unwrap() {
+            Some(answer) => return answer,
+            None => ticket.wait(None),
+        }
+    }
+}
+
+#[test]
+fn messages_of_any_size_come_back_whole_and_in_order() {
+    const WORKERS: usize = 5;
+    const MESSAGES: usize = 2000;
+    let mut switchboard = Switchboard::new().unwrap();
+    std::thread::scope(|scope| {
+        for worker in 0..WORKERS {
+            let (_, mut line) = connect(&mut switchboard);
+            scope.spawn(move || {
+                for number in 0..MESSAGES {
+                    let repeats = if number % 500 == 7 { 400_000 } else { number };
+                    let message = format!("{worker}:{number};").repeat(repeats);
+                    assert!(ask(&mut line, &message) == message);
+                }
+            });
+        }
+        let mut echoed = 0;
+        while echoed < WORKERS * MESSAGES {
+            if switchboard.may_sleep() {
+                poll(&mut [PollFd::new(&switchboard, PollFlags::IN)], None).unwrap();
+                rustix::io::read(&switchboard, &mut [0; 8]).unwrap();
+            }
+            while let Some((id, message)) = switchboard.receive::<String>() {
+                switchboard.send(id, &message.unwrap(), false);
+                echoed += 1;
+            }
+            switchboard.flush();
+        }
+    });
+}
+
+#[test]
+fn a_garbled_line_is_reported_once_and_harms_no_other() {
+    let mut switchboard = Switchboard::new().unwrap();
+    let [(bad, mut bad_line), (good, mut good_line)] = [(); 2].map(|()| connect(&mut switchboard));
+    for _ in 0..2 {
+        bad_line.send(&u8::MAX);
+        bad_line.flush().unwrap();
+    }
+    good_line.send(&true);
+    good_line.flush().unwrap();
+    let received: Vec<_> = std::iter::from_fn(|| switchboard.receive::<bool>()).collect();
+    assert_eq!(received, [(bad, Err(Garbled)), (good, Ok(true))]);
+    assert_eq!(switchboard.receive::<bool>(), None);
+}
+
+#[test]
+fn a_dead_worker_leaves_only_whole_messages() {
+    let mut switchboard = Switchboard::new().unwrap();
+    let (id, mut line) = connect(&mut switchboard);
+    line.send(&"whole");
+    line.send(&"torn".repeat(1 << 20));
+    assert_eq!(line.flush(), Ok(false));
+    assert_eq!(switchboard.disconnect::<String>(id), ["whole"]);
+}
