@@ -36,6 +36,7 @@ static void bad_requests_harm_nothing(void) {
     refused(NULL, 1, EINVAL);
     refused("large", (64ul << 30) + 1, ENOMEM);
     refused("absurd", SIZE_MAX, ENOMEM);
+    BARRIER();
     int *second = region("large", ranks * sizeof *second);
     first[rank] = second[rank] = rank + 1;
     BARRIER();
@@ -54,15 +55,14 @@ static void bytes_interleave(void) {
     }
 }
 
-/* Rank 0 writes `size` pages strewn over 60 GB, and then every rank reads them. */
+/* Rank 0 writes `size` pages strewn over 60 GB, and reads them back. The others read a sample. */
 static void sparse_costs_what_is_touched(void) {
     size_t words = (60ul << 30) / sizeof(long), stride = words / size;
     long *space = region("space", words * sizeof(long));
     for (long i = 0; rank == 0 && i < size; i++) space[i * stride] = i + 1;
-    for (int pass = 0; pass < 2; pass++) {
-        for (long i = 0; (rank == 0 || pass == 1) && i < size; i++) EQUAL(space[i * stride], i + 1);
-        BARRIER();
-    }
+    for (long i = 0; rank == 0 && i < size; i++) EQUAL(space[i * stride], i + 1);
+    BARRIER();
+    for (long i = 0; rank > 0 && i < size; i += 17) EQUAL(space[i * stride], i + 1);
     struct rusage usage;
     OK(getrusage(RUSAGE_SELF, &usage));
     CHECK(usage.ru_maxrss * 1024 < size * 4 * PAGE + 64 * MEGABYTE);

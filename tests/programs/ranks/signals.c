@@ -33,7 +33,7 @@ static void crash(void) {
     OK(setrlimit(RLIMIT_STACK, &(struct rlimit){MEGABYTE, MEGABYTE}));
     use_shared_memory();
     if (rank == 1) {
-        char *volatile null = NULL;
+        volatile char *volatile null = NULL;
         if (size == 0) *null = 1;
         if (size == 1) pages()[1 << 30] = 1;
         if (size == 2) ((void (*)(void))pages())();
