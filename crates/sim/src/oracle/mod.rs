@@ -117,6 +117,12 @@ impl Oracle {
         self.workers.get(id.0 as usize).is_some_and(|worker| matches!(worker.life, Life::Dead { .. }))
     }
 
+    /// Whether it is dead, or is a thread that has not started and may have been dealt to a node that failed.
+    pub fn may_be_dead(&self, id: WorkerId) -> bool {
+        self.is_dead(id)
+            || (self.troubled && self.workers.get(id.0 as usize).is_some_and(|worker| !worker.started))
+    }
+
     /// Every worker that the job has had, or been asked for.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
         (0..self.workers.len() as u32).map(WorkerId)
@@ -320,10 +326,8 @@ impl Oracle {
         }
     }
 
-    /// Nobody tells the oracle of a thread that was dealt to a failing node and never started.
     fn reported_dead(&mut self, id: WorkerId) {
-        let stillborn = self.troubled && !self.worker(id).started;
-        assert!(self.is_dead(id) || stillborn, "{id:?} was reported dead, but it is not");
+        assert!(self.may_be_dead(id), "{id:?} was reported dead, but it is not");
         self.die(id);
     }
 

@@ -239,7 +239,7 @@ impl Queue {
             if let Some(rest) = thread.get(self.count).await.checked_sub(1) {
                 break thread.set(self.count, rest).await;
             }
-            if users.iter().any(|&user| thread.oracle.borrow().is_dead(user)) {
+            if users.iter().any(|&user| thread.oracle.borrow().may_be_dead(user)) {
                 break;
             }
             mix.use_field().await;

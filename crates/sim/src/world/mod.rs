@@ -118,10 +118,11 @@ impl World {
         let limit = self.now() + patience;
         let (mut instant, mut events) = (self.now(), 0);
         while !done(self) {
-            let Some(event) = self.agenda.next(limit) else { return false };
+            let event = self.agenda.next(limit);
+            trace::set_time(self.now());
+            let Some(event) = event else { return false };
             events = if std::mem::replace(&mut instant, self.now()) == self.now() { events + 1 } else { 0 };
             assert!(events < MOST_EVENTS_AT_ONCE, "time stands still: something asks for its turn for ever");
-            trace::set_time(self.now());
             self.dispatch(event);
         }
         true

@@ -204,7 +204,7 @@ impl World {
     pub(super) fn deadline(&mut self, id: WorkerId, call: u64) {
         let process = &self.processes[&id];
         let (State::Calling(_, patience), true) = (&process.state, process.calls == call) else { return };
-        if matches!(patience, Patience::WhileAlive(others) if !others.iter().any(|&other| self.oracle().is_dead(other)))
+        if matches!(patience, Patience::WhileAlive(others) if !others.iter().any(|&other| self.oracle().may_be_dead(other)))
         {
             return self.agenda.after(VIGIL, Event::Deadline(id, call));
         }
