@@ -1,16 +1,31 @@
 # `make demo` shows lockclock at work, and `make test` runs every test.
 
 CARGO   ?= cargo
+PREFIX  ?= $(HOME)/.local
 CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 
-.PHONY: all demo test lint comparisons clean
+.PHONY: all demo install uninstall test lint comparisons clean
 
 all:
 	$(CARGO) build --release --workspace
 
 demo: all build/rtm build/rtm_threads
 	@examples/demo.sh
+
+install: all
+	install -D -m 755 -t $(DESTDIR)$(PREFIX)/bin $(RELEASE)/lockclock
+	install -D -m 755 -t $(DESTDIR)$(PREFIX)/lib $(RELEASE)/liblockclock.so
+	install -D -m 644 -t $(DESTDIR)$(PREFIX)/include include/lockclock.h
+	install -d $(DESTDIR)$(PREFIX)/lib/pkgconfig
+	sed -e "s|@PREFIX@|$$(realpath -ms $(PREFIX))|" -e "s|@VERSION@|$$($(RELEASE)/lockclock --version | cut -d' ' -f2)|" \
+		include/lockclock.pc.in > $(DESTDIR)$(PREFIX)/lib/pkgconfig/lockclock.pc
+	$(RELEASE)/lockclock manual $(DESTDIR)$(PREFIX)/share
+
+uninstall:
+	cd $(DESTDIR)$(PREFIX) && rm -f bin/lockclock lib/liblockclock.so include/lockclock.h lib/pkgconfig/lockclock.pc \
+		share/man/man1/lockclock.1 share/man/man1/lockclock-*.1 share/bash-completion/completions/lockclock \
+		share/zsh/site-functions/_lockclock share/fish/vendor_completions.d/lockclock.fish
 
 test: all
 	$(CARGO) test --release --workspace

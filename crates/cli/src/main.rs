@@ -2,14 +2,17 @@
 
 mod bench;
 mod chaos;
+mod doctor;
 mod launch;
+mod manual;
 mod memory;
 mod options;
 mod report;
 mod status;
+mod top;
 mod units;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 use options::RunOptions;
 use std::ffi::OsString;
 use std::process::ExitCode;
@@ -37,6 +40,16 @@ enum Command {
     },
     /// Show a running job's nodes, and who holds and who waits for what
     Status(status::StatusOptions),
+    /// Watch a running job: rates, waits, traffic, nodes and the busiest locks
+    Top(status::Choice),
+    /// Give a running job's figures to Prometheus
+    Metrics(status::metrics::MetricsOptions),
+    /// Check that machines and the network between them are fit for lockclock
+    Doctor(doctor::DoctorOptions),
+    #[command(hide = true)]
+    Examine,
+    #[command(hide = true)]
+    Manual { share: std::path::PathBuf },
     #[command(hide = true)]
     Node(launch::local::NodeOptions),
     #[command(hide = true)]
@@ -67,6 +80,11 @@ impl Command {
         match self {
             Self::Run { options, program } => launch::run(&options, &program),
             Self::Status(options) => options.show(),
+            Self::Top(choice) => top::watch(&choice),
+            Self::Metrics(options) => options.serve(),
+            Self::Doctor(options) => options.examine(),
+            Self::Examine => doctor::serve(),
+            Self::Manual { share } => manual::write(Cli::command(), &share),
             Self::Node(options) => options.serve(),
             Self::Relay { program } => launch::relay::serve(&program),
             Self::Bench { bench, options } => bench::launch(&bench, options),

@@ -97,10 +97,11 @@ fn advice(picture: &Picture) -> Option<String> {
         picture.busiest_locks.first().filter(|lock| lock.waited_s > DOMINANT_LOCK * picture.worker_s)
     {
         Some(format!(
-            "{:.0}% of the workers' time went in waiting for lock {}: split its data over several locks, \
+            "{:.0}% of the workers' time went in waiting for lock {}{}: split its data over several locks, \
              or gather changes privately and take it less often",
             100.0 * lock.waited_s / picture.worker_s,
-            lock.name
+            lock.name,
+            lock.taken_at.as_ref().map_or(String::new(), |line| format!(" ({line})"))
         ))
     } else if page_bytes > DOMINANT_PAGES * picture.wire_bytes as f64
         && count("acquire") > count("barrier")

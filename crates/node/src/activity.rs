@@ -106,13 +106,13 @@ pub struct Tally {
 }
 
 impl Tally {
-    pub fn handle_answer(&mut self, worker: &mut Activity, outcome: Outcome, now: Time) {
+    pub fn handle_answer(&mut self, worker: &mut Activity, outcome: Outcome, site: i32, now: Time) {
         let Some((wait, since)) = worker.waits.take() else { return };
         self.waits[wait.kind()].record(now - since);
         match (wait, outcome, worker.releasing.take()) {
             (Wait::Lock(lock), Ok(_), _) => {
                 worker.holds.push(lock);
-                self.count_grant(lock, now - since);
+                self.count_grant(lock, site, now - since);
             }
             (Wait::Save(lock), Ok(_), Some(bytes)) => {
                 if let Some(index) = worker.holds.iter().rposition(|&held| held == lock) {
@@ -129,13 +129,15 @@ impl Tally {
         self.past_time += now - worker.started;
     }
 
-    fn count_grant(&mut self, lock: LockId, waited: Duration) {
+    fn count_grant(&mut self, lock: LockId, site: i32, waited: Duration) {
         if self.locks.len() > TRACKED_LOCKS {
             let kept = self.most_waited(TRACKED_LOCKS / 2);
             self.locks.clear();
             self.locks.extend(kept.into_iter().map(|usage| (usage.lock, usage)));
         }
-        let usage = self.locks.entry(lock).or_insert(LockUse { lock, grants: 0, waited: Duration::ZERO });
+        let usage =
+            self.locks.entry(lock).or_insert(LockUse { lock, site, grants: 0, waited: Duration::ZERO });
+        usage.site = if site == 0 { usage.site } else { site };
         usage.grants += 1;
         usage.waited += waited;
     }

@@ -82,6 +82,8 @@ pub enum Wait {
 pub struct LockUse {
     /// Which lock.
     pub lock: LockId,
+    /// The latest known place in the program that took it, counted from the entry point, or zero.
+    pub site: i32,
     /// Times that it was granted.
     pub grants: u64,
     /// The sum of the waits for it.

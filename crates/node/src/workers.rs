@@ -142,7 +142,8 @@ impl Workers {
     pub fn send(&mut self, id: WorkerId, reply: &Reply) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
         if let Reply::Done(done) = reply {
-            self.tally.handle_answer(&mut worker.activity, done.outcome, clock::now());
+            let site = self.switchboard.hints(worker.line).site;
+            self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
         }
         self.switchboard.send(worker.line, reply, reply.is_urgent());
     }
@@ -176,7 +177,7 @@ impl Workers {
         let now = clock::now();
         let state = |(&id, worker): (&WorkerId, &Worker)| {
             let pid = worker.process.as_ref()?.pid.as_raw_pid() as u32;
-            Some(worker.activity.state(id, pid, self.switchboard.has_deadline(worker.line), now))
+            Some(worker.activity.state(id, pid, self.switchboard.hints(worker.line).has_deadline, now))
         };
         let mut states: Vec<_> = self.workers.iter().filter_map(state).collect();
         states.sort_unstable_by_key(|state| state.id);

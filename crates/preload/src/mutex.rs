@@ -135,9 +135,20 @@ unsafe extern "C" fn pthread_mutex_destroy(mutex: *mut pthread_mutex_t) -> c_int
     if holds(LockId(address)) { libc::EBUSY } else { 0 }
 }
 
+/// Passes its own return address on as a second argument, which only assembly can.
 #[unsafe(no_mangle)]
+#[unsafe(naked)]
 pub(crate) unsafe extern "C" fn pthread_mutex_lock(mutex: *mut pthread_mutex_t) -> c_int {
-    lock(LockId(shared_or_libc!(mutex, pthread_mutex_lock(mutex: *mut pthread_mutex_t))), Patience::Endless)
+    #[cfg(target_arch = "x86_64")]
+    std::arch::naked_asm!("mov rsi, [rsp]", "jmp {}", sym lock_from);
+    #[cfg(target_arch = "aarch64")]
+    std::arch::naked_asm!("mov x1, x30", "b {}", sym lock_from);
+}
+
+unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_int {
+    let address = shared_or_libc!(mutex, pthread_mutex_lock(mutex: *mut pthread_mutex_t));
+    runtime::called_from(caller);
+    lock(LockId(address), Patience::Endless)
 }
 
 #[unsafe(no_mangle)]

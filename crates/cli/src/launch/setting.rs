@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::path::Path;
 
 /// The ports that a job starts from when none is given: above well-known services, below the kernel's own.
-const FIRST_PORTS: Range<u16> = 10_240..16_000;
+pub const FIRST_PORTS: Range<u16> = 10_240..16_000;
 
 /// A job's name, machines, settings and secret.
 pub struct Setting {

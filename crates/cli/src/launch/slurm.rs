@@ -68,7 +68,45 @@ impl Step {
 
     /// Why the loss of one machine would make Slurm end the whole step, if it would.
     pub fn fragility(&self) -> Option<&'static str> {
-        None
+        let is_set = |name: &str| env::var(name).is_ok_and(|value| !["0", "off"].contains(&value.as_str()));
+        let words = self.command_line();
+        let options = || words.iter().flatten().take_while(|word| !word.ends_with("lockclock"));
+        let has = |short: &str, long: &str| {
+            options().any(|word| {
+                (word.starts_with(short) || word.starts_with(long))
+                    && !word.ends_with("off")
+                    && !word.ends_with('0')
+            })
+        };
+        if has("-K", "--kill-on-bad-exit") || is_set("SLURM_KILL_BAD_EXIT") {
+            Some(
+                "warning: Slurm may end the whole job if one machine dies; run srun without --kill-on-bad-exit",
+            )
+        } else if has("-k", "--no-kill") || is_set("SLURM_NO_KILL") {
+            None
+        } else if words.is_some() {
+            Some(
+                "warning: Slurm will end the whole job if one machine dies; give --no-kill to srun, and to sbatch",
+            )
+        } else {
+            Some(
+                "Slurm does not say whether srun was given --no-kill; without it, one machine's death ends the job",
+            )
+        }
+    }
+
+    /// How `srun` was called. Slurm shows that only in its accounts, which not every cluster keeps.
+    fn command_line(&self) -> Option<Vec<String>> {
+        let step = scontrol(&["--oneliner", "show", "step", &self.id]).ok()?;
+        let (host, pid) = field(&step, "SrunHost:Pid")?.rsplit_once(':')?;
+        let here = fs::read_to_string("/proc/sys/kernel/hostname").ok()?;
+        let line = if here.trim().split('.').next() == host.split('.').next() {
+            fs::read(format!("/proc/{pid}/cmdline")).ok()?
+        } else {
+            Command::new("sacct").args(["-nP", "-oSubmitLine", "-j", &self.id]).output().ok()?.stdout
+        };
+        let line = String::from_utf8_lossy(&line);
+        line.contains("srun").then(|| line.split(['\0', ' ']).map(String::from).collect())
     }
 
     /// This step's secret, which is derived from the user's standing one. That is made on first use.

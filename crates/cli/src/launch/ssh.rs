@@ -11,6 +11,7 @@ use anyhow::Context;
 use lockclock_node::control::{self, Order};
 use lockclock_protocol::Slot;
 use rustix::process::{Signal, set_parent_process_death_signal};
+use serde::de::DeserializeOwned;
 use serde_bytes::ByteBuf;
 use std::env;
 use std::ffi::{OsStr, OsString};
@@ -28,6 +29,8 @@ use std::time::{Duration, Instant};
 const SHELL_VARIABLE: &str = "LOCKCLOCK_SSH";
 /// No prompts, which 256 connections cannot share, and no endless wait for a machine that is gone.
 const SSH_OPTIONS: [&str; 4] = ["-T", "-oBatchMode=yes", "-oConnectTimeout=10", "-oServerAliveInterval=15"];
+/// How long to wait for the next machine to answer. It is just longer than ssh itself tries.
+pub const PATIENCE: Duration = Duration::from_secs(12);
 /// Messages waiting for one machine. Beyond that, orders to it are dropped.
 const MAX_QUEUED: usize = 4096;
 /// The most input that is on its way at once.
@@ -35,8 +38,8 @@ const INPUT_BYTES: usize = 1 << 20;
 /// How long a relay that shows no more output has to close by itself.
 const CLOSING_PATIENCE: Duration = Duration::from_secs(2);
 
-/// A command that runs this executable, by the same path, with these arguments on `host`.
-pub fn command(host: &str, arguments: &[OsString]) -> anyhow::Result<Command> {
+/// Runs this executable, by the same path, with these arguments on `host`. Its three streams are pipes.
+pub fn start(host: &str, arguments: &[OsString]) -> anyhow::Result<Child> {
     anyhow::ensure!(!host.starts_with('-'), "{host} is no host name");
     let shell = env::var(SHELL_VARIABLE).unwrap_or_default();
     let mut words = shell.split_whitespace();
@@ -47,7 +50,17 @@ pub fn command(host: &str, arguments: &[OsString]) -> anyhow::Result<Command> {
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     // SAFETY: between fork and exec it only makes a system call.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-    Ok(command)
+    command.spawn().with_context(|| format!("cannot run ssh; install it, or set {SHELL_VARIABLE}"))
+}
+
+/// What the far end says, from its greeting on.
+pub fn messages<M: DeserializeOwned>(stdout: ChildStdout) -> impl Iterator<Item = M> {
+    let mut stdout = BufReader::new(stdout);
+    (&mut stdout)
+        .split(b'\n')
+        .map_while(Result::ok)
+        .find(|line| line.ends_with(GREETING.trim_end().as_bytes()));
+    control::messages(stdout)
 }
 
 /// A word as a shell must be given it.
@@ -99,9 +112,7 @@ impl Remote {
         let directory = env::current_dir().context("the working directory is gone")?;
         let (input_taken, may_send_input) = mpsc::channel();
         for (machine, host) in (0..).zip(&setting.cluster.hosts) {
-            let spawned = command(&host.name, &arguments)?.spawn();
-            let mut ssh =
-                spawned.with_context(|| format!("cannot run ssh; install it, or set {SHELL_VARIABLE}"))?;
+            let mut ssh = start(&host.name, &arguments)?;
             let pipes = ssh.stdin.take().zip(ssh.stdout.take()).zip(ssh.stderr.take());
             let ((mut stdin, stdout), stderr) = pipes.expect("all three are pipes");
             let slots = setting.slots_of(machine);
@@ -149,11 +160,8 @@ struct Listener {
 impl Listener {
     fn listen(self, stdout: ChildStdout, stderr: ChildStderr) {
         let complaints = thread::spawn(|| io::read_to_string(stderr).unwrap_or_default());
-        let mut stdout = BufReader::new(stdout);
-        let greeting = GREETING.trim_end().as_bytes();
-        (&mut stdout).split(b'\n').map_while(Result::ok).find(|line| line.ends_with(greeting));
         let mut heard = false;
-        for message in control::messages(stdout) {
+        for message in messages(stdout) {
             heard = true;
             match message {
                 Up::News(slot, news) if self.slots.contains(&slot.0) => {

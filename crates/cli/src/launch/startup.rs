@@ -3,7 +3,7 @@
 use super::cluster::Role;
 use super::event::{Event, News};
 use super::setting::Setting;
-use super::{Interrupted, Nodes};
+use super::{Interrupted, Nodes, ssh};
 use anyhow::bail;
 use indicatif::{ProgressBar, ProgressStyle};
 use lockclock_node::control::{Notice, Order, Plan};
@@ -14,8 +14,6 @@ use std::time::Duration;
 
 /// Sets of ports that are tried, when the user has not chosen.
 const PORT_ATTEMPTS: usize = 20;
-/// How long to wait for the next machine to answer over ssh. It is just longer than ssh itself tries.
-const SSH_PATIENCE: Duration = Duration::from_secs(12);
 
 /// Sends plans until one suits every node, tells them to go, and gives that plan.
 pub fn start(
@@ -53,7 +51,7 @@ fn await_answers(
     events: &Receiver<Event>,
     progress: &ProgressBar,
 ) -> anyhow::Result<Option<String>> {
-    let patience = if setting.cluster.role == Role::Head { SSH_PATIENCE } else { Duration::MAX };
+    let patience = if setting.cluster.role == Role::Head { ssh::PATIENCE } else { Duration::MAX };
     let mut awaited: BTreeSet<_> = setting.own_slots().map(Slot).collect();
     let mut conflict = None;
     while let Some(&first) = awaited.first() {

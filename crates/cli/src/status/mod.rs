@@ -1,5 +1,6 @@
 //! `lockclock status`: a running job's nodes, and who holds and who waits for what.
 
+pub mod metrics;
 mod names;
 pub mod painter;
 pub mod picture;
@@ -82,9 +83,14 @@ fn merge(mut pictures: Vec<Picture>) -> Picture {
 impl StatusOptions {
     pub fn show(&self) -> anyhow::Result<u8> {
         let picture = self.choice.picture()?;
-        let text = if self.json { serde_json::to_string(&picture)? + "\n" } else { picture.to_string() };
-        // A reader such as `head` may have had enough.
-        let _ = std::io::stdout().write_all(text.as_bytes());
-        Ok(0)
+        Ok(print(&if self.json { serde_json::to_string(&picture)? + "\n" } else { picture.to_string() }))
+    }
+}
+
+/// Prints, and gives the exit status. A reader such as `head` that has had enough is no failure.
+pub fn print(text: &str) -> u8 {
+    match std::io::stdout().write_all(text.as_bytes()) {
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => crate::FAILED,
+        _ => 0,
     }
 }

@@ -1,52 +1,83 @@
-//! Names for shared addresses, in the program's own terms.
+//! Names for shared addresses and for places in the program, in the program's own terms.
 
 use crate::launch::setting::Setting;
+use addr2line::Loader;
 use lockclock_memory::Address;
 use lockclock_protocol::job::Mode;
-use object::{Object, ObjectKind, ObjectSymbol, SymbolKind};
+use object::{Object, ObjectKind, ObjectSymbol, ReadCache, SymbolKind};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 /// Where Linux loads a position-independent program when addresses are not randomised.
 const LOAD_ADDRESS: u64 = if cfg!(target_arch = "aarch64") { 0xAAAA_AAAA_0000 } else { 0x5555_5555_4000 };
 
-/// Global variables, by address: each one's size and name.
-type Variables = BTreeMap<u64, (u64, String)>;
+/// What the program's symbol table says.
+#[derive(Default)]
+struct Symbols {
+    entry: u64,
+    /// Global variables, by their addresses in a threads program: each one's size and name.
+    variables: BTreeMap<u64, (u64, String)>,
+}
 
-/// Names addresses. The program's symbols are read when they are first needed.
+/// Gives names. Each part of the program's file is read when it is first needed.
 pub struct Names {
-    /// The program, if its globals are shared.
     program: Option<PathBuf>,
-    variables: OnceCell<Variables>,
+    shares_globals: bool,
+    symbols: OnceCell<Symbols>,
+    lines: OnceCell<Option<Loader>>,
 }
 
 impl Names {
     pub fn new(setting: &Setting) -> Self {
-        let program = lockclock_node::program::find_program(&setting.program[0]).ok();
-        Self { program: program.filter(|_| setting.job.mode == Mode::Threads), variables: OnceCell::new() }
+        Self {
+            program: lockclock_node::program::find_program(&setting.program[0]).ok(),
+            shares_globals: setting.job.mode == Mode::Threads,
+            symbols: OnceCell::new(),
+            lines: OnceCell::new(),
+        }
+    }
+
+    fn symbols(&self) -> &Symbols {
+        self.symbols.get_or_init(|| self.program.as_deref().and_then(read).unwrap_or_default())
     }
 
     /// As in `queue_lock`, `tiles+640` or `0x200000001040`.
     pub fn of(&self, Address(address): Address) -> String {
-        let variables =
-            self.variables.get_or_init(|| self.program.as_deref().and_then(read).unwrap_or_default());
-        match variables.range(..=address).next_back() {
+        match self.shares_globals.then(|| self.symbols().variables.range(..=address).next_back()).flatten() {
             Some((&start, (_, name))) if address == start => name.clone(),
             Some((&start, (size, name))) if address - start < *size => format!("{name}+{}", address - start),
             _ => format!("{address:#x}"),
         }
     }
+
+    /// The source line, or else the function, of the call that returns to `site` bytes past the entry point.
+    pub fn source_line(&self, site: i32) -> Option<String> {
+        (site != 0).then_some(())?;
+        let call = self.symbols().entry.checked_add_signed(i64::from(site) - 1)?;
+        let lines = self.lines.get_or_init(|| Loader::new(self.program.as_ref()?).ok()).as_ref()?;
+        let mut frames = lines.find_frames(call).ok()?;
+        // C++ takes its mutexes through several inlined functions of the system's headers.
+        let own = std::iter::from_fn(|| frames.next().ok()?).find_map(|frame| {
+            let location = frame.location?;
+            let file = Path::new(location.file.filter(|file| !file.starts_with("/usr/"))?).file_name()?;
+            Some(format!("{}:{}", file.display(), location.line?))
+        });
+        own.or_else(|| lines.find_symbol(call).map(demangled))
+    }
 }
 
-fn read(program: &Path) -> Option<Variables> {
-    let bytes = std::fs::read(program).ok()?;
-    let file = object::File::parse(&*bytes).ok()?;
+fn demangled(name: &str) -> String {
+    addr2line::demangle_auto(name.into(), None).into_owned()
+}
+
+fn read(program: &Path) -> Option<Symbols> {
+    let contents = ReadCache::new(File::open(program).ok()?);
+    let file = object::File::parse(&contents).ok()?;
     let base = if file.kind() == ObjectKind::Dynamic { LOAD_ADDRESS } else { 0 };
     let data = file.symbols().filter(|symbol| symbol.kind() == SymbolKind::Data && symbol.size() > 0);
-    let variable = |symbol: object::Symbol| {
-        let name = addr2line::demangle_auto(symbol.name().ok()?.into(), None).into_owned();
-        Some((base + symbol.address(), (symbol.size(), name)))
-    };
-    Some(data.filter_map(variable).collect())
+    let variables =
+        data.filter_map(|one| Some((base + one.address(), (one.size(), demangled(one.name().ok()?)))));
+    Some(Symbols { entry: file.entry(), variables: variables.collect() })
 }

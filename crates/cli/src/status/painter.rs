@@ -4,12 +4,13 @@ use super::names::Names;
 use super::picture::{self, Failure, LockPicture, NodePicture, Picture, State, WorkerPicture};
 use crate::launch::setting::Setting;
 use crate::launch::survey::{Known, Survey};
-use lockclock_node::snapshot::{Snapshot, Wait};
+use lockclock_node::snapshot::{LockUse, Snapshot, Wait};
 use lockclock_protocol::node::{NodeState, Status};
 use lockclock_protocol::{LockId, Slot, WorkerId};
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Locks that a picture names as the busiest.
 const BUSIEST_LOCKS: usize = 10;
@@ -139,19 +140,21 @@ impl<'a> Painter<'a> {
     }
 
     fn busiest<'s>(&self, nodes: impl Iterator<Item = &'s Snapshot>) -> Vec<LockPicture> {
-        let mut sums = BTreeMap::<LockId, (f64, u64)>::new();
+        let mut sums = BTreeMap::<LockId, LockUse>::new();
         for usage in nodes.flat_map(|node| &node.busiest) {
-            let (waited_s, grants) = sums.entry(usage.lock).or_default();
-            *waited_s += usage.waited.as_secs_f64();
-            *grants += usage.grants;
+            let sum =
+                sums.entry(usage.lock).or_insert(LockUse { grants: 0, waited: Duration::ZERO, ..*usage });
+            sum.grants += usage.grants;
+            sum.waited += usage.waited;
         }
-        let mut sums: Vec<_> = sums.into_iter().collect();
-        sums.sort_by(|(_, a), (_, b)| b.0.total_cmp(&a.0));
-        let picture = |(LockId(address), (waited_s, grants))| LockPicture {
+        let mut sums: Vec<_> = sums.into_values().collect();
+        sums.sort_by_key(|sum| Reverse(sum.waited));
+        let picture = |LockUse { lock: LockId(address), site, grants, waited }| LockPicture {
             name: self.names.of(address),
             address: address.0,
+            taken_at: self.names.source_line(site),
             grants,
-            waited_s,
+            waited_s: waited.as_secs_f64(),
         };
         sums.into_iter().take(BUSIEST_LOCKS).map(picture).collect()
     }

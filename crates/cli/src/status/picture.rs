@@ -90,6 +90,8 @@ pub struct WorkerPicture {
 pub struct LockPicture {
     pub name: String,
     pub address: u64,
+    /// As in `solver.c:57`, or a function's name if the program was compiled without `-g`.
+    pub taken_at: Option<String>,
     pub grants: u64,
     pub waited_s: f64,
 }

@@ -4,11 +4,11 @@
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up.
 
 use super::memory::SharedMemory;
-use super::{fatal, service};
+use super::{fatal, service, site};
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::worker::Worker;
-use lockclock_sys::channel::{Garbled, Line};
+use lockclock_sys::channel::{Garbled, Hints, Line};
 use lockclock_sys::futex::{Deadline, Ticket};
 
 pub(super) struct Driver {
@@ -94,7 +94,7 @@ impl Driver {
         let Turn::Waiting(call, deadline) = std::mem::replace(turn, Turn::Begun(self.begun)) else {
             unreachable!("a call begins once");
         };
-        self.line.show_deadline(deadline.is_some());
+        self.line.show(Hints { has_deadline: deadline.is_some(), site: site::take() });
         self.current = Some(Current { deadline });
         self.worker.begin(call, &mut self.memory);
     }

@@ -14,12 +14,14 @@ mod join;
 mod memory;
 mod service;
 pub(crate) mod signals;
+mod site;
 mod space;
 
 pub use exit::{at_exit, leave};
 pub use inside::{inside, privately};
 pub use join::{joined, welcome};
 pub use lockclock_sys::futex::Deadline;
+pub use site::called_from;
 pub use space::{is_shared, overlaps_shared};
 
 use driver::{Driver, Progress, Turn};

@@ -7,7 +7,7 @@ mod tcp;
 mod udp;
 
 pub use tcp::MAX_PACKET;
-pub use udp::MAX_MTU;
+pub use udp::{MAX_MTU, header_bytes};
 
 use crate::control::Plan;
 use crate::seal::{self, Carrier, Lane, Refusal, Sealer};

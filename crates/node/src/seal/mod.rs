@@ -22,6 +22,7 @@ use hello::Hello;
 use lockclock_protocol::Slot;
 use ring::{aead, hmac};
 use serde::{Deserialize, Serialize};
+use std::time::{Duration, Instant};
 use window::Window;
 
 const HEADER_BYTES: usize = 6;
@@ -205,4 +206,27 @@ impl Sealer {
         window.record(number);
         Ok(text)
     }
+}
+
+/// Measures how long this processor takes to seal and open a packet of so many bytes, at best.
+pub fn round_trip_cost(bytes: usize) -> Duration {
+    const BATCH: u32 = 100;
+    let key = JobKey::fresh();
+    let [mut a, mut b] = [0, 1].map(|slot| Sealer::new(Slot(slot), 2, key.clone(), [0; 32]));
+    let mut hello = Some(a.hello(b.me));
+    while let Some(packet) = hello {
+        hello = b.handle_hello(&packet).expect("they share the key").answer;
+        std::mem::swap(&mut a, &mut b);
+    }
+    let (text, mut packet) = (vec![0; bytes], Vec::new());
+    let batch = |_| {
+        let start = Instant::now();
+        for _ in 0..BATCH {
+            packet.clear();
+            a.seal(b.me, Lane::Link, Carrier::Datagram, &text, &mut packet);
+            b.open(Carrier::Datagram, &mut packet).expect("they have a session");
+        }
+        start.elapsed() / BATCH
+    };
+    (0..20).map(batch).min().unwrap_or_default()
 }

@@ -22,6 +22,8 @@ pub(super) struct Wires {
     pub alarm: Event,
     /// Not zero if the worker's latest call gives up at a deadline. It serves only to describe the worker.
     pub has_deadline: AtomicU32,
+    /// Where in the program the latest call was made, if that is known. It too only describes.
+    pub site: AtomicU32,
     pub to_node: Ring,
     pub to_worker: Ring,
 }

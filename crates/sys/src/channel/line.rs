@@ -1,8 +1,8 @@
 //! The worker's end of its line.
 
-use super::Garbled;
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
+use super::{Garbled, Hints};
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
 use serde::Serialize;
@@ -56,9 +56,10 @@ impl Line {
         &self.wires.alarm
     }
 
-    /// Lets the node see whether the call that is beginning will give up by itself.
-    pub fn show_deadline(&self, has_one: bool) {
-        self.wires.has_deadline.store(has_one.into(), Relaxed);
+    /// Describes the call that is beginning.
+    pub fn show(&self, hints: Hints) {
+        self.wires.has_deadline.store(hints.has_deadline.into(), Relaxed);
+        self.wires.site.store(hints.site as u32, Relaxed);
     }
 
     /// Queues a message until the next [`Line::flush`].

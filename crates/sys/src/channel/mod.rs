@@ -20,6 +20,15 @@ pub use switchboard::{LineId, Plug, Switchboard};
 /// The environment variable that names a worker's inherited descriptors.
 pub const LINE_VARIABLE: &str = "LOCKCLOCK_LINE";
 
+/// What a worker shows of its latest call, for `status` and `top`. No answer depends on it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hints {
+    /// Whether the call will give up by itself.
+    pub has_deadline: bool,
+    /// Where it returns to, counted from the program's entry point, or zero if that is not known.
+    pub site: i32,
+}
+
 /// The other end wrote something that is no message. Nothing more can be read from that line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the channel between a worker and its node was overwritten; look for a stray pointer in the program")]

@@ -2,7 +2,7 @@
 
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
-use super::{Garbled, LINE_VARIABLE};
+use super::{Garbled, Hints, LINE_VARIABLE};
 use rustix::event::{EventfdFlags, eventfd};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -188,9 +188,10 @@ impl Switchboard {
         }
     }
 
-    /// Whether the worker's latest call will give up by itself.
-    pub fn has_deadline(&self, line: LineId) -> bool {
-        self.lines[line.0].as_ref().is_some_and(|end| end.wires.has_deadline.load(SeqCst) != 0)
+    /// What the worker shows of its latest call.
+    pub fn hints(&self, line: LineId) -> Hints {
+        let Some(End { wires, .. }) = &self.lines[line.0] else { return Hints::default() };
+        Hints { has_deadline: wires.has_deadline.load(SeqCst) != 0, site: wires.site.load(SeqCst) as i32 }
     }
 
     /// Whether there is nothing to receive or flush. If so, the next message makes the descriptor readable.

@@ -1,0 +1,138 @@
+//! The checks of one machine by itself.
+
+use super::Finding;
+use crate::units::show_size;
+use lockclock_node::program::find_library;
+use lockclock_node::seal;
+use lockclock_sys::pages::{Mechanism, Pages};
+use lockclock_sys::process::Recipe;
+use rustix::process::{Resource, WaitOptions, getrlimit, waitpid};
+use std::ffi::CString;
+use std::os::unix::ffi::OsStringExt;
+
+/// Descriptors that a node of a large job needs: two connections for each peer, and one for each worker.
+const AMPLE_DESCRIPTORS: u64 = 4096;
+/// Processes that a machine of a large job runs.
+const AMPLE_PROCESSES: u64 = 1024;
+/// A UDP receive buffer that holds a burst from every peer.
+const AMPLE_BUFFER: u64 = 2 << 20;
+/// Bytes a second that AES-GCM reaches only with the processor's help.
+const HARDWARE_SPEED: f64 = 3e8;
+
+pub fn examine() -> Vec<Finding> {
+    let limits = [
+        limit("open files", Resource::Nofile, AMPLE_DESCRIPTORS, "-n"),
+        limit("processes", Resource::Nproc, AMPLE_PROCESSES, "-u"),
+    ];
+    [library(), processes(), detection(), address_space(), buffers(), sealing()]
+        .into_iter()
+        .chain(limits)
+        .collect()
+}
+
+fn setting(path: &str) -> Option<u64> {
+    std::fs::read_to_string(path).ok()?.trim().parse().ok()
+}
+
+fn library() -> Finding {
+    match find_library() {
+        Ok(path) => Finding::fine("library", path.display()),
+        Err(error) => Finding::fatal("library", error),
+    }
+}
+
+/// Starts a process as a node would start a thread's.
+fn processes() -> Finding {
+    let start = |fixed_layout| {
+        let path = CString::new(std::env::current_exe()?.into_os_string().into_vec())?;
+        let nothing = std::fs::File::open("/dev/null")?;
+        let arguments = [path.clone(), c"examine".into()];
+        let input = Some(std::os::fd::AsFd::as_fd(&nothing));
+        let recipe = Recipe {
+            path: &path,
+            arguments: &arguments,
+            environment: &[],
+            input,
+            inherited: &[],
+            niceness: 0,
+            fixed_layout,
+        };
+        std::io::Result::Ok(waitpid(Some(recipe.start()?.pid), WaitOptions::empty())?)
+    };
+    match (start(false), start(true)) {
+        (Err(error), _) => Finding::fatal("workers", format!("cannot be started: {error}")),
+        (_, Err(error)) => Finding::poor(
+            "workers",
+            format!(
+                "address randomisation cannot be turned off ({error}), so only --ranks works; let the container call personality()"
+            ),
+        ),
+        _ => Finding::fine("workers", "can be started, with a fixed address layout"),
+    }
+}
+
+fn detection() -> Finding {
+    match Pages::new(Mechanism::Userfaultfd) {
+        Ok(_) => Finding::fine("finding writes", "by userfaultfd"),
+        Err(error) => Finding::poor(
+            "finding writes",
+            format!(
+                "by mprotect, which is slower; for userfaultfd ({error}) use Linux 5.11 or later, and let the container call it"
+            ),
+        ),
+    }
+}
+
+fn address_space() -> Finding {
+    const STRICT: u64 = 2;
+    if let Some(bytes) = getrlimit(Resource::As).current {
+        let limit = show_size(bytes as f64);
+        Finding::poor(
+            "address space",
+            format!("is limited to {limit}; run `ulimit -v unlimited`, or keep --memory below that"),
+        )
+    } else if setting("/proc/sys/vm/overcommit_memory") == Some(STRICT) {
+        Finding::poor(
+            "address space",
+            "counts as memory here (vm.overcommit_memory is 2); keep --memory below the machine's",
+        )
+    } else {
+        Finding::fine("address space", "can be reserved freely")
+    }
+}
+
+fn limit(subject: &str, resource: Resource, ample: u64, flag: &str) -> Finding {
+    match getrlimit(resource).maximum {
+        None => Finding::fine(subject, "have no limit"),
+        Some(most) if most >= ample => Finding::fine(subject, format!("up to {most}")),
+        Some(most) => Finding::poor(
+            subject,
+            format!("only {most}; large jobs need `ulimit -H {flag}` raised to {ample}"),
+        ),
+    }
+}
+
+fn buffers() -> Finding {
+    match setting("/proc/sys/net/core/rmem_max") {
+        Some(bytes) if bytes < AMPLE_BUFFER => Finding::poor(
+            "UDP buffers",
+            format!(
+                "only {}, so bursts are lost and sent again; ask for net.core.rmem_max={AMPLE_BUFFER}",
+                show_size(bytes as f64)
+            ),
+        ),
+        Some(bytes) => Finding::fine("UDP buffers", format!("up to {}", show_size(bytes as f64))),
+        None => Finding::fine("UDP buffers", "have no limit that this container shows"),
+    }
+}
+
+fn sealing() -> Finding {
+    const PACKET_BYTES: usize = 1400;
+    let speed = PACKET_BYTES as f64 / seal::round_trip_cost(PACKET_BYTES).as_secs_f64();
+    let text = format!("seals and opens {}/s on one core", show_size(speed));
+    if speed >= HARDWARE_SPEED {
+        Finding::fine("encryption", text)
+    } else {
+        Finding::poor("encryption", text + "; let virtual machines see the processor's AES instructions")
+    }
+}
