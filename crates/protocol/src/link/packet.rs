@@ -4,6 +4,8 @@ use std::ops::{BitOr, BitOrAssign};
 
 /// The most that a header can take.
 pub const HEADER_ROOM: usize = 41;
+/// The most that a varint can take.
+pub const LONGEST_NUMBER: usize = 10;
 
 /// A packet's first byte. Its top bit is never set, and is left to tell other packets from a link's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -106,8 +108,8 @@ impl<'a> Packet<'a> {
 
 /// Appends a varint.
 pub fn put_number(out: &mut Vec<u8>, number: u64) {
-    let mut room = [0; 10];
-    out.extend_from_slice(postcard::to_slice(&number, &mut room).expect("ten bytes hold any varint"));
+    let mut room = [0; LONGEST_NUMBER];
+    out.extend_from_slice(postcard::to_slice(&number, &mut room).expect("there is room for any"));
 }
 
 /// Takes a varint off the front, if a whole one is there.

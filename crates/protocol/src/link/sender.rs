@@ -2,7 +2,7 @@
 
 use super::LARGEST_PACKET;
 use super::pace::{BULK_WAIT, Pace, UNASKED_WAIT};
-use super::packet::{Ack, Flags, HEADER_ROOM, put_number};
+use super::packet::{Ack, Flags, HEADER_ROOM, LONGEST_NUMBER, put_number};
 use crate::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -62,6 +62,7 @@ pub struct Sender {
 
 impl Sender {
     pub fn push(&mut self, message: &[u8]) {
+        self.stream.reserve(LONGEST_NUMBER + message.len());
         put_number(&mut self.stream, message.len() as u64);
         self.stream.extend_from_slice(message);
     }

@@ -87,7 +87,7 @@ impl Insider {
     /// Why it is time to give up, if it has been without a lease for too long.
     pub fn why_stranded(&self, roster: &Roster) -> Option<String> {
         let patience = self.timing.patience();
-        (self.ticks_unleased > self.timing.ticks_in(patience)).then(|| {
+        (self.ticks_unleased > self.timing.ticks_in(patience - self.timing.lease())).then(|| {
             let job = roster.job();
             let unheard = self
                 .lease
@@ -182,6 +182,7 @@ impl Insider {
             // The two common notes change nothing that cannot wait for the next tick.
             Note::Beat(beat) => return self.handle_beat(&beat, step),
             Note::Grant(grant) if grant.to == self.me => return self.handle_grant(&grant, step),
+            Note::Resigned(node) => self.watch.iter_mut().for_each(|watch| watch.handle_resignation(node)),
             Note::Knock(knock) => self.handle_knock(from, &knock, step),
             Note::News(news) => {
                 if news.tell(step.roster) {

@@ -154,7 +154,7 @@ impl Membership {
                 let entry = newcomer.handle_note(from, note, &mut self.roster, now, &mut self.outbox);
                 self.enter(entry, now);
             }
-            (Stage::Insider(insider), Note::Out(node)) if node == insider.id() => self.end(Turn::Expelled),
+            (Stage::Insider(insider), Note::Out(node)) if node == insider.id() => self.resign(node),
             (Stage::Insider(_), Note::Farewell(ending)) => self.turns.push_back(Turn::Farewell(from, ending)),
             (Stage::Insider(insider), note) => {
                 insider.handle_note(
@@ -178,6 +178,12 @@ impl Membership {
         self.turns.push_back(Turn::Entered(id));
     }
 
+    fn resign(&mut self, me: NodeId) {
+        let voters = self.roster.voters().iter().map(|&voter| self.roster.job().slot_of(voter));
+        self.outbox.extend(voters.map(|slot| (slot, Note::Resigned(me))));
+        self.end(Turn::Expelled);
+    }
+
     fn end(&mut self, turn: Turn) {
         self.stage = Stage::Gone;
         self.turns.push_back(turn);
@@ -185,8 +191,8 @@ impl Membership {
 
     fn finish_step(&mut self, now: Time) {
         loop {
-            if self.insider().is_some_and(|insider| self.roster.is_out(insider.id())) {
-                self.end(Turn::Expelled);
+            if let Some(me) = self.insider().map(Insider::id).filter(|&me| self.roster.is_out(me)) {
+                self.resign(me);
             }
             match self.outbox.pop_front() {
                 Some((to, note)) if to == self.slot => self.handle_note(to, note, now),

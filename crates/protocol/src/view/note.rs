@@ -43,6 +43,8 @@ pub enum Note {
     },
     /// This node, the receiver, is out of the job.
     Out(NodeId),
+    /// This node, the sender, knows that it is out. It has stopped for good, so its lease need not run out.
+    Resigned(NodeId),
     /// The job is over, everyone knows, and the sender has gone.
     Farewell(Ending),
 }

@@ -51,7 +51,7 @@ impl Timing {
         self.ticks_in(self.timeout) + BEAT_TICKS + 1
     }
 
-    /// How long a node does without a lease before it gives up.
+    /// How long a node does without a majority before it gives up.
     pub fn patience(&self) -> Duration {
         self.timeout + STRANDED_PATIENCE
     }

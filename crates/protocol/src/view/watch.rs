@@ -17,6 +17,7 @@ struct Watched {
     /// Ticks since its last long silence.
     steady: u32,
     promised: Option<Time>,
+    resigned: bool,
     out_of_reach: Vec<NodeId>,
 }
 
@@ -54,6 +55,10 @@ impl Watch {
         watched.out_of_reach.clone_from(&beat.out_of_reach);
     }
 
+    pub fn handle_resignation(&mut self, node: NodeId) {
+        self.members.entry(node).and_modify(|watched| watched.resigned = true);
+    }
+
     /// A voter without a lease may be the one that is cut off. It accuses nobody, and when it is back it
     /// leaves the others half a timeout to be heard.
     pub fn handle_tick(&mut self, leased: bool) {
@@ -79,7 +84,10 @@ impl Watch {
         let limit = self.timing.silence_ticks();
         let silent =
             self.members.iter().filter(|&(&node, watched)| watched.silence > limit && roster.is_in(node));
-        let has_expired = |node: &NodeId| self.inherited <= now && self.members[node].promised <= Some(now);
+        let has_expired = |node: &NodeId| {
+            let watched = &self.members[node];
+            watched.resigned || (self.inherited <= now && watched.promised <= Some(now))
+        };
         let is_steady = |node: NodeId| {
             let watched = self.members.get(&node);
             roster.is_in(node) && watched.is_some_and(|it| it.silence <= LATE_TICKS && it.steady > limit)

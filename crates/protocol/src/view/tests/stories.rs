@@ -89,6 +89,7 @@ fn thirteen_of_sixteen_die_and_each_is_dropped_promptly_though_it_led() {
 fn one_silent_node_takes_its_machine_along() {
     let mut cluster = Cluster::formed(job(4, 2, 2));
     cluster.processes[3] = None;
+    assert!(cluster.run_until(|cluster| cluster.machines().len() == 3) < TIMEOUT * 13 / 10);
     cluster.heal();
     assert_eq!((cluster.machines(), &cluster.on(1).end), (vec![0, 2, 3], &Some(Turn::Expelled)));
 }
