@@ -15,7 +15,8 @@
 #include <unistd.h>
 
 enum { QUEUE, CONTROL, FIRST_ACCOUNT, SMALL_CELLS = 32, CELLS = SMALL_CELLS + 6 };
-enum { MOST_SEATS = 256, LONGEST_BURST = 60, PEEKS = 12, CONSUMERS = 2, LONGEST_PAUSE_MICROS = 2000 };
+enum { MOST_SEATS = 256, LONGEST_BURST = 200, PEEKS = 12, CONSUMERS = 2, LONGEST_PAUSE_MICROS = 2000 };
+static const long burst_millis[5] = {0, 150, 5, 40, 150};
 static const size_t large_sizes[CELLS - SMALL_CELLS] = {321, 1001, 3001, 9001, 20001, 70001};
 
 struct __attribute__((packed)) cell {
@@ -56,6 +57,12 @@ static __thread struct {
 
 static unsigned below(unsigned limit) { return rand_r(&me.random) % limit; }
 
+static long micros(void) {
+    struct timespec now;
+    clock_gettime(CLOCK_MONOTONIC, &now);
+    return now.tv_sec * 1000000 + now.tv_nsec / 1000;
+}
+
 static void dawdle(void) {
     if (below(4) == 0) usleep(below(LONGEST_PAUSE_MICROS));
 }
@@ -68,9 +75,7 @@ static void __attribute__((format(printf, 1, 2))) record(const char *format, ...
     va_start(arguments, format);
     vsnprintf(event, sizeof event, format, arguments);
     va_end(arguments);
-    struct timespec now;
-    clock_gettime(CLOCK_MONOTONIC, &now);
-    int length = snprintf(line, sizeof line, "[%ld,%s]\n", now.tv_sec * 1000000 + now.tv_nsec / 1000, event);
+    int length = snprintf(line, sizeof line, "[%ld,%s]\n", micros(), event);
     if (write(me.record, line, length) != length) abort();
 }
 
@@ -225,8 +230,10 @@ static void consume(void) {
 }
 
 static void play_round(uint32_t seat) {
-    for (unsigned left = below(LONGEST_BURST) + 1; left; left--) section();
-    (seat + me.barrier / 2) % seats < CONSUMERS ? consume() : produce();
+    uint64_t round = me.barrier / 2;
+    long end = micros() + 1000 * burst_millis[round % 5];
+    for (int left = LONGEST_BURST; left && micros() < end; left--) section();
+    (seat + round) % seats < CONSUMERS ? consume() : produce();
     char stop[4096];
     snprintf(stop, sizeof stop, "%s/stop", folder);
     if (access(stop, F_OK) == 0) {

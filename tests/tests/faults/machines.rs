@@ -27,7 +27,7 @@ fn thirteen_of_sixteen_machines_die_in_turn_and_nothing_saved_is_lost() {
 
 #[test]
 fn losing_both_copies_stops_the_job_and_names_the_loss() {
-    let (mut stage, [first, .., last]) = Stage::new::<5>(CONTINUE);
+    let (mut stage, [first, _others @ .., last]) = Stage::new::<5>(CONTINUE);
     assert_eq!(first.ask("deposit 1"), 1);
     kill_together(&mut stage, [0, 1]);
     last.tell("deposit 0");
@@ -38,7 +38,7 @@ fn losing_both_copies_stops_the_job_and_names_the_loss() {
 
 #[test]
 fn with_three_copies_two_machines_may_die_together() {
-    let (mut stage, [first, .., last]) = Stage::new::<5>(&format!("{CONTINUE} --copies 3"));
+    let (mut stage, [first, _others @ .., last]) = Stage::new::<5>(&format!("{CONTINUE} --copies 3"));
     assert_eq!(first.ask("deposit 1"), 1);
     kill_together(&mut stage, [0, 1]);
     assert_eq!(last.ask("deposit 1"), 2);
@@ -51,7 +51,7 @@ fn kill_together(stage: &mut Stage, machines: [usize; 2]) {
 
 #[test]
 fn a_holder_keeps_its_locks_while_their_homes_die() {
-    let (mut stage, [.., holder, rival]) = Stage::new::<5>(CONTINUE);
+    let (mut stage, [_others @ .., holder, rival]) = Stage::new::<5>(CONTINUE);
     (0..8).for_each(|lock| holder.does(&format!("lock {lock}, set {lock} 1")));
     for machine in 0..2 {
         stage.cluster.kill(machine);

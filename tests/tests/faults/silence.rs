@@ -62,7 +62,7 @@ fn with_no_majority_anywhere_all_wait_and_then_all_go_on() {
     let (stage, puppets) = Stage::isolated::<3>(CONTINUE);
     puppets[0].does("lock 0, set 0 1");
     stage.cut_off(&[0]);
-    stage.cut_off(&[1]);
+    stage.cluster.network().cut([(1, 2), (2, 1)]).unwrap();
     puppets[0].tell("unlock 0");
     assert!(puppets[0].is_blocked_for(TIMEOUT * 2));
     stage.heal();
@@ -73,7 +73,7 @@ fn with_no_majority_anywhere_all_wait_and_then_all_go_on() {
 
 #[test]
 fn of_two_machines_that_reach_all_but_each_other_one_is_dropped() {
-    let (mut stage, [.., last]) = Stage::isolated::<5>(CONTINUE);
+    let (mut stage, [_others @ .., last]) = Stage::isolated::<5>(CONTINUE);
     stage.cluster.network().cut([(0, 1), (1, 0)]).unwrap();
     assert_eq!(last.ask("deposit 1"), 1);
     stage.heal();

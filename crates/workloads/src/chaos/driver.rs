@@ -5,10 +5,11 @@
 
 use super::check::{self, Promise, Records, Verdict, Violation};
 use super::cluster::Cluster;
+use super::dealer::Dealer;
 use super::fault::{Fault, Kind};
 use super::network::{MOST_MACHINES, Network, Starter};
 use super::record::{self, RecordError};
-use super::workload::{CONSUMERS, stop_file};
+use super::workload::stop_file;
 use clap::{ValueEnum, value_parser};
 use fastrand::Rng;
 use std::ffi::OsString;
@@ -25,14 +26,14 @@ const POLL: Duration = Duration::from_millis(50);
 /// Keeps one job's records small enough to check in memory.
 const MOST_FAULTS_PER_JOB: u32 = 20;
 /// Fewer machines could not outvote the one that is struck.
-const FEWEST_MACHINES: usize = 3;
+const FEWEST_MACHINES: i64 = 3;
 
 /// The options of a fault test.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Chaos {
     /// Machines to pose
     #[arg(long, value_name = "N", default_value_t = 5)]
-    #[arg(value_parser = value_parser!(u8).range(FEWEST_MACHINES as i64..=MOST_MACHINES as i64))]
+    #[arg(value_parser = value_parser!(u8).range(FEWEST_MACHINES..=MOST_MACHINES as i64))]
     machines: u8,
     /// Workers in each job [default: 4 for each machine]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(6..))]
@@ -49,6 +50,9 @@ pub struct Chaos {
     /// The job's failure timeout, to which pauses and cuts are scaled
     #[arg(long, value_name = "T", default_value = "1s", value_parser = humantime::parse_duration)]
     failure_timeout: Duration,
+    /// Faults between one repair and the next; the job needs more copies than this
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..))]
+    at_once: u8,
     /// Leave dead machines dead
     #[arg(long)]
     no_rejoin: bool,
@@ -75,6 +79,9 @@ pub enum ChaosError {
     /// Cuts were asked for by name.
     #[error("cuts need network namespaces, and those cannot be made here: {0}")]
     CannotCut(io::Error),
+    /// Not even a fresh job can take a fault.
+    #[error("the job is too small to lose a machine, or as many as --at-once; raise --machines or --workers")]
+    TooSmall,
 }
 
 impl Chaos {
@@ -164,16 +171,19 @@ struct Driver<'a> {
     lockclock: &'a Path,
     network: Rc<Network>,
     rng: Rng,
-    /// The kinds still to come before they are shuffled again.
-    deck: Vec<Kind>,
+    dealer: Dealer,
     faults: u32,
     needless_drops: usize,
 }
 
 impl<'a> Driver<'a> {
     fn new(options: &'a Chaos, lockclock: &'a Path, network: Rc<Network>, seed: u64) -> Self {
-        let rng = Rng::with_seed(seed);
-        Self { options, lockclock, network, rng, deck: Vec::new(), faults: 0, needless_drops: 0 }
+        let mut rng = Rng::with_seed(seed);
+        let mut kinds =
+            if options.kinds.is_empty() { Kind::value_variants() } else { &options.kinds }.to_vec();
+        kinds.retain(|kind| !kind.is_cut() || network.can_cut());
+        let dealer = Dealer::new(rng.fork(), kinds, options.failure_timeout, options.threads.is_some());
+        Self { options, lockclock, network, rng, dealer, faults: 0, needless_drops: 0 }
     }
 
     fn run_job(&mut self, folder: &Path) -> Result<Verdict, ChaosError> {
@@ -195,61 +205,46 @@ impl<'a> Driver<'a> {
 
     fn torment(&mut self, cluster: &mut Cluster, folder: &Path) -> Result<(), Halt> {
         self.await_recovery(cluster, folder)?;
-        for struck in 0..MOST_FAULTS_PER_JOB.min(self.options.faults - self.faults) {
-            let Some(fault) = self.choose_fault(cluster) else {
-                if struck == 0 {
-                    return Err(io::Error::other("too few workers to lose a machine; raise --workers").into());
-                }
-                break;
-            };
-            self.faults += 1;
-            println!("fault {}: {fault}", self.faults);
-            let before = cluster.running();
-            fault.inflict(cluster)?;
-            self.await_recovery(cluster, folder)?;
-            let after = cluster.running();
-            let lost: Vec<_> = before.into_iter().filter(|machine| !after.contains(machine)).collect();
-            for machine in lost.iter().filter(|&&machine| !fault.endangers(machine)) {
-                println!("machine {machine} was dropped without cause");
-                self.needless_drops += 1;
-            }
-            for machine in lost.into_iter().filter(|_| !self.options.no_rejoin) {
-                cluster.restart(machine)?;
-                self.await_recovery(cluster, folder)?;
+        let (first, last) = (self.faults, self.options.faults.min(self.faults + MOST_FAULTS_PER_JOB));
+        while self.faults < last {
+            let count = u32::from(self.options.at_once).min(last - self.faults) as usize;
+            let targets = cluster.running().into_iter().map(|at| (at, cluster.workers(at).len())).collect();
+            match self.dealer.deal(count, targets) {
+                Some(faults) => self.strike(&faults, cluster, folder)?,
+                None if self.faults == first => return Err(ChaosError::TooSmall.into()),
+                None => break,
             }
         }
         fs::write(stop_file(folder), "")?;
         await_that("the job to finish", || Ok(cluster.running().is_empty()))
     }
 
-    /// Draws the next fault, unless the job could not afford to lose its busiest machine.
-    fn choose_fault(&mut self, cluster: &mut Cluster) -> Option<Fault> {
-        let mut machines: Vec<_> =
-            cluster.running().into_iter().map(|at| (at, cluster.workers(at).len())).collect();
-        let counts = machines.iter().map(|&(_, workers)| workers);
-        let survivors = counts.clone().sum::<usize>() - counts.max()?;
-        let is_threads = self.options.threads.is_some();
-        if machines.len() < FEWEST_MACHINES || (survivors <= CONSUMERS as usize && !is_threads) {
-            return None;
+    fn strike(
+        &mut self,
+        faults: &[(Duration, Fault)],
+        cluster: &mut Cluster,
+        folder: &Path,
+    ) -> Result<(), Halt> {
+        let mut lost = cluster.running();
+        for (gap, fault) in faults {
+            sleep(*gap);
+            self.faults += 1;
+            println!("fault {}: {fault}", self.faults);
+            fault.inflict(cluster)?;
         }
-        let kind = self.draw_kind();
-        machines.retain(|&(machine, _)| machine != 0 || !is_threads);
-        self.rng.shuffle(&mut machines);
-        // Machines that have rejoined are struck too, but a fault is harder on one that has workers.
-        if kind.strikes_a_worker() || self.rng.bool() {
-            machines.sort_by_key(|&(_, workers)| workers == 0);
+        self.await_recovery(cluster, folder)?;
+        lost.retain(|&machine| cluster.exit_status(machine).is_some());
+        for &machine in &lost {
+            if !faults.iter().any(|(_, fault)| fault.endangers(machine)) {
+                println!("machine {machine} was dropped without cause");
+                self.needless_drops += 1;
+            }
         }
-        Some(Fault::new(kind, machines[0].0, machines[1].0, self.options.failure_timeout, &mut self.rng))
-    }
-
-    fn draw_kind(&mut self) -> Kind {
-        if self.deck.is_empty() {
-            let asked = &self.options.kinds[..];
-            self.deck.extend(if asked.is_empty() { Kind::value_variants() } else { asked });
-            self.deck.retain(|kind| !kind.is_cut() || self.network.can_cut());
-            self.rng.shuffle(&mut self.deck);
+        if lost.is_empty() || self.options.no_rejoin {
+            return Ok(());
         }
-        self.deck.pop().expect("some kind is always possible")
+        lost.into_iter().try_for_each(|machine| cluster.restart(machine))?;
+        self.await_recovery(cluster, folder)
     }
 
     /// Waits until the job has looked repaired for a whole timeout, since a machine that was silent for nearly that

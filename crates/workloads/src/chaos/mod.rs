@@ -8,6 +8,7 @@ mod board;
 mod cell;
 pub mod check;
 mod cluster;
+mod dealer;
 mod driver;
 mod fault;
 mod network;

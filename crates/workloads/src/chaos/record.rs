@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 const EXTENSION: &str = "record";
 /// More than a worker writes between two barriers.
-const TAIL_BYTES: u64 = 64 << 10;
+const TAIL_BYTES: u64 = 128 << 10;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// A piece of shared data with a lock of its own, by its number.

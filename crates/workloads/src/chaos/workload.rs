@@ -12,8 +12,10 @@ use std::time::{Duration, Instant};
 
 /// Workers that wait for an item in each round. The job hangs unless one more is alive to bring the items.
 pub const CONSUMERS: u32 = 2;
+/// How long the rounds' bursts last, in turn. Were each worker to choose, most faults would find it at the barrier.
+const BURST_MILLIS: [u64; 5] = [0, 150, 5, 40, 150];
 /// Sections of a worker in a round, at most.
-const LONGEST_BURST: u32 = 60;
+const LONGEST_BURST: u32 = 200;
 /// How long a section dawdles at each stage, at most.
 const LONGEST_PAUSE_MICROS: u64 = 2000;
 /// Cells, and notes, that a worker looks at between the barriers.
@@ -83,7 +85,9 @@ struct Player<'a> {
 
 impl Player<'_> {
     fn round(&mut self) -> Step {
-        for _ in 0..self.rng.u32(1..=LONGEST_BURST) {
+        let round = self.barrier / 2;
+        let end = Instant::now() + Duration::from_millis(BURST_MILLIS[round as usize % BURST_MILLIS.len()]);
+        for _ in (0..LONGEST_BURST).take_while(|_| Instant::now() < end) {
             self.notice_deaths()?;
             match self.rng.u32(0..10) {
                 0..=3 => self.update(),
@@ -92,7 +96,7 @@ impl Player<'_> {
                 _ => self.update_if_free(),
             }?;
         }
-        let turn = (u64::from(lockclock::rank()) + self.barrier / 2) % u64::from(lockclock::ranks());
+        let turn = (u64::from(lockclock::rank()) + round) % u64::from(lockclock::ranks());
         if turn >= u64::from(CONSUMERS) {
             self.produce()?;
         } else if self.living.len() > CONSUMERS as usize {
