@@ -110,7 +110,8 @@ impl Worker {
     fn plan_publication(&mut self, part: Part) {
         self.just_unlocked = None;
         self.then(Step::Close);
-        let held = self.writes.sections.iter().rev();
+        // The oldest section has the writes of all, so it goes first and they are saved as one.
+        let held = self.writes.sections.iter();
         self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));
         self.then(Step::Publish(part));
     }
