@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 /// The purposes of the bytes that bring a lock's data to the node that acquires it.
-const ACQUIRER_PURPOSES: [&str; 2] = ["grant", "fetch"];
+const ACQUIRER_PURPOSES: [&str; 2] = ["grants", "fetches"];
 
 /// What a benchmark found, over the workers that lived to its end.
 #[derive(Debug, Serialize)]
