@@ -7,6 +7,7 @@ mod launch;
 mod manual;
 mod memory;
 mod options;
+mod preflight;
 mod report;
 mod status;
 mod top;

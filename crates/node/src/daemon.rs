@@ -9,7 +9,7 @@ use crate::seal::{Lane, random};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
 use crate::workers::Workers;
-use lockclock_protocol::job::{Ending, Exit, Welcome};
+use lockclock_protocol::job::{Ending, Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
 use mio::{Events, Poll};
@@ -179,7 +179,7 @@ impl<'a> Daemon<'a> {
                 self.phase = Phase::Ended;
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
                 self.launcher.tell(Notice::Ended(ending));
-                self.workers.stop();
+                self.workers.stop(self.plan.job.mode == Mode::Threads);
                 if self.plan.apart {
                     self.farewell.begin(self.slot, &self.node.status(), now());
                 }
@@ -192,7 +192,7 @@ impl<'a> Daemon<'a> {
 
     fn leave(&mut self, how: String) {
         self.phase = Phase::Left;
-        self.workers.stop();
+        self.workers.stop(false);
         self.launcher.tell(Notice::Left(how));
     }
 

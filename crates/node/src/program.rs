@@ -3,7 +3,7 @@
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
-use lockclock_sys::process::{Process, Recipe};
+use lockclock_sys::process::{Process, Recipe, THREADS_VARIABLE};
 use rustix::fs::Access;
 use std::collections::BTreeMap;
 use std::env;
@@ -89,7 +89,7 @@ impl Program {
                 prepend("LD_LIBRARY_PATH", library.parent().expect("a file lies in a directory"));
                 if threads {
                     prepend("LD_PRELOAD", &library);
-                    variables.insert("LOCKCLOCK_THREADS".into(), "1".into());
+                    variables.insert(THREADS_VARIABLE.into(), "1".into());
                 }
             }
             // A Rust program of ranks carries the runtime inside it.

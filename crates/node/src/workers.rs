@@ -162,10 +162,16 @@ impl Workers {
         self.switchboard.woke();
     }
 
-    /// Kills every worker but those that have left, which may finish their exit.
-    pub fn stop(&mut self) {
+    /// Ends every worker but those that have left, which may finish their exit. A threads program's workers
+    /// can be let `flush` their output first, as `exit` would have done in one process.
+    pub fn stop(&mut self, flush: bool) {
         self.stopping = true;
-        self.workers.values().filter(|worker| !worker.activity.has_left()).for_each(Worker::kill);
+        self.workers.values().filter(|worker| !worker.activity.has_left()).for_each(|worker| {
+            match &worker.process {
+                Some(process) if flush => process.tell_job_ended(),
+                _ => worker.kill(),
+            }
+        });
     }
 
     pub fn count(&self) -> usize {

@@ -1,6 +1,6 @@
 //! `pthread_barrier_t` in shared memory.
 
-use crate::{errno, shared_or_libc};
+use crate::{errno, shared_or_libc, synchronise};
 use libc::{c_int, c_uint, pthread_barrier_t, pthread_barrierattr_t};
 use lockclock::runtime;
 use lockclock_protocol::call::{Answer, Barrier, Call, Question};
@@ -67,7 +67,7 @@ unsafe extern "C" fn pthread_barrier_wait(barrier: *mut pthread_barrier_t) -> c_
         ));
         return libc::EINVAL;
     }
-    match runtime::call(Call::Ask(Question::Barrier(Barrier::At { address, count, instance }))) {
+    match synchronise(Call::Ask(Question::Barrier(Barrier::At { address, count, instance }))) {
         Ok(Answer::Passed { serial: true }) => libc::PTHREAD_BARRIER_SERIAL_THREAD,
         Ok(_) => 0,
         Err(refusal) => errno(refusal),

@@ -1,7 +1,7 @@
 //! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock.
 
 use crate::mutex::{pthread_mutex_lock, pthread_mutex_unlock};
-use crate::{deadline, settle, shared, shared_or_libc, status};
+use crate::{deadline, settle, shared, shared_or_libc, status, synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
@@ -20,7 +20,7 @@ fn clock_of(cond: *mut pthread_cond_t) -> *mut clockid_t {
 /// `mutex` must be good for `pthread_mutex_lock`.
 unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Deadline>) -> c_int {
     let wait = |lock, publishes| {
-        status(runtime::call_until(Call::Wait { cond: CondId(cond), lock, publishes }, deadline))
+        status(synchronise_until(Call::Wait { cond: CondId(cond), lock, publishes }, deadline))
     };
     if let Some(mutex) = shared(mutex) {
         return wait(LockId(mutex), true);
@@ -29,18 +29,18 @@ unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Dead
     let lock = LockId(cond);
     // SAFETY: the caller's promise.
     match unsafe { pthread_mutex_unlock(mutex) } {
-        0 => runtime::call(Call::Lock(lock)).expect("only this function takes that lock"),
+        0 => synchronise(Call::Lock(lock)).expect("only this function takes that lock"),
         error => return error,
     };
     let result = wait(lock, false);
-    runtime::call(Call::Unlock(lock)).expect("a wait ends with the lock held");
+    synchronise(Call::Unlock(lock)).expect("a wait ends with the lock held");
     // SAFETY: the caller's promise.
     unsafe { pthread_mutex_lock(mutex) };
     result
 }
 
 fn signal(cond: Address, all: bool) -> c_int {
-    status(runtime::call(Call::Signal { cond: CondId(cond), all, publishes: true }))
+    status(synchronise(Call::Signal { cond: CondId(cond), all, publishes: true }))
 }
 
 #[unsafe(no_mangle)]

@@ -8,13 +8,19 @@ mod api;
 mod barrier;
 mod cond;
 mod mutex;
+mod rwlock;
+mod semaphore;
+mod spin;
 mod stdio;
 mod system;
+#[cfg(target_arch = "x86_64")]
+mod threads;
 
 use libc::{c_int, clockid_t, timespec};
 use lockclock::runtime::{self, Deadline};
-use lockclock_memory::Address;
-use lockclock_protocol::call::Refusal;
+use lockclock_memory::{Address, Stamp};
+use lockclock_protocol::call::{Call, Outcome, Refusal};
+use std::ops::Range;
 use std::time::Duration;
 
 /// The object's name in the job, if it lies in shared memory.
@@ -33,6 +39,50 @@ macro_rules! shared_or_libc {
     };
 }
 use shared_or_libc;
+
+/// Defines the four functions that wait for an object (without end, not at all, until a time, and until a
+/// time by a given clock) by one that takes its [`Address`] and a [`mutex::Patience`].
+macro_rules! waits {
+    ($($type:ty => $wait:ident, [$($endless:ident)?], $trying:ident, $timed:ident, $clocked:ident;)*) => {$(
+        $($crate::waits!(@one $type, $wait, $endless(), Patience::Endless);)?
+        $crate::waits!(@one $type, $wait, $trying(), Patience::None);
+        $crate::waits!(@one $type, $wait, $timed(moment: *const libc::timespec), Patience::until(libc::CLOCK_REALTIME, moment));
+        $crate::waits!(
+            @one $type, $wait, $clocked(clock: libc::clockid_t, moment: *const libc::timespec), Patience::until(clock, moment)
+        );
+    )*};
+    (@one $type:ty, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
+        #[unsafe(no_mangle)]
+        pub(crate) unsafe extern "C" fn $name(object: *mut $type, $($parameter: $kind),*) -> libc::c_int {
+            let address = $crate::shared_or_libc!(object, $name(object: *mut $type $(, $parameter: $kind)*));
+            #[allow(unused_unsafe)]
+            // SAFETY: the caller's pointer to a time is good.
+            $wait(address, unsafe { $patience })
+        }
+    };
+}
+use waits;
+
+/// Makes a call by which the program synchronises.
+fn synchronise(call: Call) -> Outcome {
+    synchronise_until(call, None)
+}
+
+fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
+    #[cfg(target_arch = "x86_64")]
+    threads::before(&call);
+    runtime::call_until(call, deadline)
+}
+
+/// Counts shared bytes as written, even where they hold what this worker already saw there.
+fn rewrite(range: Range<usize>) {
+    #[cfg(target_arch = "x86_64")]
+    if threads::is_still_private(range.start) {
+        return;
+    }
+    let range = Address(range.start as u64)..Address(range.end as u64);
+    runtime::call(Call::Rewrite { range, after: Stamp::ZERO }).expect("a rewrite is never refused");
+}
 
 /// The POSIX error for a refusal.
 fn errno(refusal: Refusal) -> c_int {

@@ -3,10 +3,11 @@
 //! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
 //! when it matters: when its holder locks it again.
 
-use crate::{deadline, settle, shared_or_libc, status};
+use crate::{deadline, settle, shared_or_libc, status, synchronise, synchronise_until, waits};
 use libc::{c_int, clockid_t, pthread_mutex_t, pthread_mutexattr_t, timespec};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
+use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use std::collections::BTreeMap;
@@ -43,17 +44,18 @@ impl Patience {
 
 /// Takes a lock that this worker does not hold. A free one is taken whatever the time.
 pub(crate) fn acquire(lock: LockId, patience: Patience) -> c_int {
-    let try_or = |error| runtime::call(Call::TryLock(lock)).map_or(error, |_| 0);
+    let try_or = |error| synchronise(Call::TryLock(lock)).map_or(error, |_| 0);
     match patience {
-        Patience::Endless => status(runtime::call(Call::Lock(lock))),
+        Patience::Endless => status(synchronise(Call::Lock(lock))),
         Patience::None => try_or(libc::EBUSY),
         Patience::Invalid => try_or(libc::EINVAL),
         Patience::Until(deadline) if deadline.has_passed() => try_or(libc::ETIMEDOUT),
-        Patience::Until(deadline) => status(runtime::call_until(Call::Lock(lock), Some(deadline))),
+        Patience::Until(deadline) => status(synchronise_until(Call::Lock(lock), Some(deadline))),
     }
 }
 
-fn lock(lock: LockId, patience: Patience) -> c_int {
+fn lock(address: Address, patience: Patience) -> c_int {
+    let lock = LockId(address);
     if holds(lock) { lock_again(lock, patience) } else { acquire(lock, patience) }
 }
 
@@ -100,7 +102,7 @@ fn unlock(lock: LockId) -> c_int {
         Some(1) => true,
         Some(depth) => depths.insert(lock, depth - 1).is_none(),
     });
-    if still_held { 0 } else { status(runtime::call(Call::Unlock(lock))) }
+    if still_held { 0 } else { status(synchronise(Call::Unlock(lock))) }
 }
 
 fn with_depths<T>(work: impl FnOnce(&mut BTreeMap<LockId, u32>) -> T) -> T {
@@ -148,34 +150,11 @@ pub(crate) unsafe extern "C" fn pthread_mutex_lock(mutex: *mut pthread_mutex_t) 
 unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_int {
     let address = shared_or_libc!(mutex, pthread_mutex_lock(mutex: *mut pthread_mutex_t));
     runtime::called_from(caller);
-    lock(LockId(address), Patience::Endless)
+    lock(address, Patience::Endless)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_mutex_trylock(mutex: *mut pthread_mutex_t) -> c_int {
-    lock(LockId(shared_or_libc!(mutex, pthread_mutex_trylock(mutex: *mut pthread_mutex_t))), Patience::None)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_mutex_timedlock(mutex: *mut pthread_mutex_t, moment: *const timespec) -> c_int {
-    let address =
-        shared_or_libc!(mutex, pthread_mutex_timedlock(mutex: *mut pthread_mutex_t, moment: *const timespec));
-    // SAFETY: the caller's pointer is good.
-    lock(LockId(address), unsafe { Patience::until(libc::CLOCK_REALTIME, moment) })
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_mutex_clocklock(
-    mutex: *mut pthread_mutex_t,
-    clock: clockid_t,
-    moment: *const timespec,
-) -> c_int {
-    let address = shared_or_libc!(
-        mutex,
-        pthread_mutex_clocklock(mutex: *mut pthread_mutex_t, clock: clockid_t, moment: *const timespec)
-    );
-    // SAFETY: the caller's pointer is good.
-    lock(LockId(address), unsafe { Patience::until(clock, moment) })
+waits! {
+    pthread_mutex_t => lock, [], pthread_mutex_trylock, pthread_mutex_timedlock, pthread_mutex_clocklock;
 }
 
 #[unsafe(no_mangle)]

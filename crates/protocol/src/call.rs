@@ -21,6 +21,8 @@ pub enum Call {
     TryLock(LockId),
     /// Ends a section, and is done when the section is saved.
     Unlock(LockId),
+    /// The same for a lock of the runtime's own, which a signal that follows must not take for its mutex.
+    UnlockOwn(LockId),
     /// Unlocks and waits for a signal or a deadline, then locks again in either case.
     Wait {
         /// What to wait on.
@@ -177,6 +179,11 @@ pub enum Access {
 
 /// A worker's view of the shared address space. Every page starts absent, and faults when touched.
 pub trait Memory {
+    /// Whether the page is part of it. Reading ahead goes by blocks, which may reach beyond.
+    fn covers(&self, _: Page) -> bool {
+        true
+    }
+
     /// The contents of a page that is present.
     fn bytes(&self, page: Page) -> &PageBytes;
 

@@ -11,6 +11,13 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 
+/// Set for the workers of a threads program, whose library then takes over from `main`.
+pub const THREADS_VARIABLE: &str = "LOCKCLOCK_THREADS";
+/// The number of the job's real machines.
+pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
+/// The signal that has a threads program's worker flush its output and exit: the last of the real-time ones.
+pub const JOB_ENDED: c_int = 64;
+
 const CHILD_STACK_BYTES: usize = 64 << 10;
 
 /// A process to start. It is killed when the thread that started it ends.
@@ -37,6 +44,15 @@ pub struct Process {
     pub pid: Pid,
     /// A pidfd, which becomes readable when the process ends.
     pub handle: OwnedFd,
+}
+
+impl Process {
+    /// Sends [`JOB_ENDED`] to its first thread, which is the runtime's.
+    pub fn tell_job_ended(&self) {
+        let pid = self.pid.as_raw_pid();
+        // SAFETY: it takes no pointer.
+        unsafe { libc::syscall(libc::SYS_tgkill, pid, pid, JOB_ENDED) };
+    }
 }
 
 /// What the child works from, and where it leaves its error.

@@ -28,8 +28,10 @@ use console::Console;
 use event::{Event, News};
 use local::{Audience, Local};
 use lockclock_node::control::Order;
+use lockclock_node::program::find_program;
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::{Mode, OnFailure};
+use lockclock_sys::process::MACHINES_VARIABLE;
 use output::{Stream, Style};
 use setting::Setting;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -69,12 +71,18 @@ impl Interrupted {
 pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     let setting = Setting::new(options, Cluster::find(options)?, program)?;
     match &setting.cluster.role {
-        Role::Posing => drop(lockclock_node::program::find_program(&program[0])?),
+        Role::Posing => drop(find_program(&program[0])?),
         Role::Task(step) if !step.is_first_task => return Ok(0),
         Role::Task(step) if step.machine == 0 && setting.job.on_failure == OnFailure::Continue => {
             step.fragility().into_iter().for_each(say);
         }
         _ => {}
+    }
+    // A machine without the program says so itself, when its node starts.
+    if setting.job.mode == Mode::Threads
+        && let Ok(path) = find_program(&program[0])
+    {
+        crate::preflight::inspect(&path)?.into_iter().for_each(say);
     }
     let report = Report::prepare(options, &setting)?;
     let (sender, events) = mpsc::channel();
@@ -116,7 +124,10 @@ fn start_nodes(
         merged: console::is_one_place(),
     };
     let console = Arc::new(Console::new(events.clone()));
-    let environment: Vec<_> = env::vars_os().chain([(socket::VARIABLE.into(), socket.into())]).collect();
+    let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
+    let added = [(socket::VARIABLE, socket.to_owned()), (MACHINES_VARIABLE, machines.to_string())];
+    let environment: Vec<_> =
+        env::vars_os().chain(added.map(|(name, value)| (name.into(), value.into()))).collect();
     Ok(if setting.cluster.role == Role::Head {
         Box::new(ssh::Remote::start(setting, &environment, style, &events, console)?)
     } else {

@@ -65,7 +65,7 @@ fn part(status: c_int) {
 }
 
 /// Ends the process, and tells nobody.
-pub(super) fn at_once(status: c_int) -> ! {
+pub fn at_once(status: c_int) -> ! {
     loop {
         // SAFETY: it takes no pointer.
         unsafe { libc::syscall(libc::SYS_exit_group, status) };

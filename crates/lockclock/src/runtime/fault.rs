@@ -8,6 +8,7 @@ use lockclock_protocol::call::{Access, Answer, Call, Question};
 use lockclock_protocol::job::SHARED_BASE;
 use lockclock_sys::pages::Mechanism;
 use rustix::mm::{MprotectFlags, mprotect};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
@@ -16,6 +17,13 @@ const SEGV_MAPERR: c_int = 1;
 /// The job's address space is known to have been dealt out up to here.
 static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
 
+static EXPLAIN: OnceLock<fn(usize)> = OnceLock::new();
+
+/// Has `explain` shown the address of each real fault before the program is, so that it may end the job instead.
+pub fn explain_faults(explain: fn(usize)) {
+    EXPLAIN.get_or_init(|| explain);
+}
+
 /// The handler of `SIGSEGV` and `SIGBUS`. It runs on the alternate stack, with no signal blocked.
 pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes both, and an address with every fault.
@@ -23,6 +31,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     let was_sent = info.si_code <= 0;
     let ours = !was_sent && is_shared(address.addr()) && signal == signal_of(runtime().mechanism);
     let Some(access) = access.filter(|_| ours) else {
+        EXPLAIN.get().filter(|_| !was_sent).inspect(|explain| explain(address.addr()));
         return signals::pass_on_fault(signal, info, context);
     };
     if super::DRIVING.get() {

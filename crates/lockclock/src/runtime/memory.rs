@@ -1,5 +1,6 @@
 //! The process's own pages, as the [`Memory`] of the page logic.
 
+use super::holes::Holes;
 use super::space;
 use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes};
 use lockclock_protocol::call::{Access, Memory};
@@ -11,7 +12,10 @@ use std::ops::Range;
 /// Names the mechanism to use, `userfaultfd` or `mprotect`. Without it, the first of them that works.
 const DETECTION_VARIABLE: &str = "LOCKCLOCK_DETECTION";
 
-pub(super) struct SharedMemory(Pages);
+pub(super) struct SharedMemory {
+    pages: Pages,
+    pub holes: Holes,
+}
 
 impl SharedMemory {
     /// Reserves the job's address space.
@@ -30,18 +34,18 @@ impl SharedMemory {
         // child needs the heap until it calls exec.
         pages.reserve(pages_of(&range), job.mode == Mode::Threads)?;
         space::add(&range);
-        Ok(Self(pages))
+        Ok(Self { pages, holes: Holes::default() })
     }
 
     pub fn mechanism(&self) -> Mechanism {
-        self.0.mechanism()
+        self.pages.mechanism()
     }
 
     /// # Safety
     /// Nothing may rely on what the range held.
     pub unsafe fn share(&mut self, range: &Range<usize>) -> io::Result<()> {
         // SAFETY: the caller's promise.
-        unsafe { self.0.replace(pages_of(range)) }?;
+        unsafe { self.pages.replace(pages_of(range)) }?;
         space::add(range);
         Ok(())
     }
@@ -51,35 +55,38 @@ fn pages_of(range: &Range<usize>) -> Range<Page> {
     Address(range.start as u64).page()..Address(range.end as u64).page()
 }
 
-/// Pages are placed by the block, so the page logic may read ahead into pages that are not shared at all.
-fn is_shared(page: Page) -> bool {
-    space::is_shared(page.start().0 as usize)
-}
-
 impl Memory for SharedMemory {
+    fn covers(&self, page: Page) -> bool {
+        space::is_shared(page.start().0 as usize)
+    }
+
     fn bytes(&self, page: Page) -> &PageBytes {
-        assert!(is_shared(page));
+        assert!(self.covers(page));
         // SAFETY: the page is mapped, and the page logic closes it before it reads what may be changing.
-        unsafe { &*(page.start().0 as *const PageBytes) }
+        // It looks at one page at a time.
+        unsafe { self.holes.hide(page, &*(page.start().0 as *const PageBytes)) }
     }
 
     fn install(&mut self, page: Page, bytes: &PageBytes, access: Access) {
-        assert!(is_shared(page));
+        assert!(self.covers(page));
         // SAFETY: shared pages are those of the ranges.
-        unsafe { self.0.install(page, bytes, access == Access::Write) }
+        unsafe { self.pages.install(page, self.holes.fill(page, bytes), access == Access::Write) }
     }
 
     fn protect(&mut self, pages: Range<Page>, access: Access) {
         // SAFETY: the pages are present, so each has passed the check in `install`.
-        unsafe { self.0.protect(pages, access == Access::Write) }
+        unsafe { self.pages.protect(pages, access == Access::Write) }
     }
 
     fn discard(&mut self, pages: Range<Page>) {
         // SAFETY: as for `protect`.
-        unsafe { self.0.discard(pages) }
+        unsafe {
+            self.holes.save(pages.clone());
+            self.pages.discard(pages);
+        }
     }
 
     fn crowded(&self) -> bool {
-        self.0.is_crowded()
+        self.pages.is_crowded()
     }
 }

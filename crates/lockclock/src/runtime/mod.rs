@@ -9,6 +9,7 @@
 mod driver;
 mod exit;
 mod fault;
+mod holes;
 mod inside;
 mod join;
 mod memory;
@@ -17,10 +18,12 @@ pub(crate) mod signals;
 mod site;
 mod space;
 
-pub use exit::{at_exit, leave};
+pub use exit::{at_exit, at_once, leave};
+pub use fault::explain_faults;
 pub use inside::{inside, privately};
 pub use join::{joined, welcome};
 pub use lockclock_sys::futex::Deadline;
+pub use signals::adopt_thread;
 pub use site::called_from;
 pub use space::{is_shared, overlaps_shared};
 
@@ -90,6 +93,20 @@ pub unsafe fn share(range: Range<usize>) {
             fatal(format_args!("cannot share the memory at {range:#x?}: {error}"));
         }
     });
+}
+
+/// Counts a range as shared ahead of its [`share`]: locks there are the job's, and its pages stay as they are.
+pub fn claim(range: Range<usize>) {
+    with_driver(|_| space::add(&range));
+}
+
+/// Has these bytes stay this worker's own, though the pages around them are about to be shared.
+///
+/// # Safety
+/// They must be readable.
+pub unsafe fn keep_private(ranges: &[Range<usize>]) {
+    // SAFETY: the caller's promise.
+    with_driver(|driver| ranges.iter().for_each(|range| unsafe { driver.memory().holes.add(range) }));
 }
 
 /// Runs `work` on a stack that is not shared: the caller's own, if that will do.

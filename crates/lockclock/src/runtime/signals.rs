@@ -32,8 +32,8 @@ thread_local! {
     pub(crate) static PROGRAMS_STACK: Cell<Option<stack_t>> = const { Cell::new(None) };
 }
 
-/// Puts the runtime in front of the handlers that the process has so far.
-pub(super) fn take_over() -> io::Result<()> {
+/// Gives the calling thread the alternate stack that faults need. The thread that joined the job has it already.
+pub fn adopt_thread() -> io::Result<()> {
     let ours = stack_t { ss_sp: Stack::new()?.bottom().cast(), ss_flags: 0, ss_size: Stack::BYTES };
     let mut programs = ours;
     // SAFETY: the stack is mapped for good.
@@ -41,6 +41,12 @@ pub(super) fn take_over() -> io::Result<()> {
         return Err(io::Error::last_os_error());
     }
     PROGRAMS_STACK.set(Some(programs));
+    Ok(())
+}
+
+/// Puts the runtime in front of the handlers that the process has so far.
+pub(super) fn take_over() -> io::Result<()> {
+    adopt_thread()?;
     for signal in 1..SIGNALS as c_int {
         if let Some(action) = kernel_action(signal, None) {
             replace_action(signal, Some(action));

@@ -117,9 +117,9 @@ impl Worker {
         self.writes.sections.iter().any(|section| section.lock == lock)
     }
 
-    /// How many locks the worker holds.
-    pub fn held(&self) -> usize {
-        self.writes.sections.len()
+    /// The locks that the worker holds.
+    pub fn held(&self) -> impl Iterator<Item = LockId> {
+        self.writes.sections.iter().map(|section| section.lock)
     }
 
     /// Whether a recall may come while the program computes.
@@ -277,7 +277,7 @@ impl Worker {
     }
 
     fn install(&mut self, page: Page, contents: Contents, access: Access, memory: &mut impl Memory) {
-        if self.frames.is_present(page) {
+        if self.frames.is_present(page) || !memory.covers(page) {
             return;
         }
         let mut bytes = [0; PAGE_SIZE];

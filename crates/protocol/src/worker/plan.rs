@@ -51,9 +51,9 @@ impl Worker {
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
             Call::Lock(lock) => self.then(Step::Acquire { lock, wait: true, timed: true }),
             Call::TryLock(lock) => self.then(Step::Acquire { lock, wait: false, timed: false }),
-            Call::Unlock(lock) => {
+            Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
-                self.just_unlocked = (!publishing).then_some(lock);
+                self.just_unlocked = (!publishing && call == Call::Unlock(lock)).then_some(lock);
                 self.plan_unlock(lock, publishing);
             }
             Call::Wait { cond, lock, publishes } => self.plan_wait(cond, lock, publishes)?,

@@ -1,0 +1,105 @@
+//! What can be told of a threads program before it starts: whether it can run at all, and whether it uses
+//! instructions that do not reach across machines.
+
+use anyhow::{Context, bail, ensure};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
+use object::elf::PT_INTERP;
+use object::read::elf::{ElfFile64, ProgramHeader};
+use object::{Architecture, Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
+use std::collections::BTreeSet;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+/// The most functions that a warning names.
+const FUNCTIONS_NAMED: usize = 12;
+/// The mode bits with which the loader ignores preloaded libraries.
+const SET_ID: u32 = 0o6000;
+/// How the entry points of GCC's and LLVM's OpenMP runtimes begin.
+const OPENMP_IMPORTS: [&str; 2] = ["GOMP_", "__kmpc_"];
+const C11_IMPORTS: [&str; 3] = ["thrd_create", "mtx_lock", "call_once"];
+
+type Program<'a> = ElfFile64<'a>;
+
+/// Refuses a program that cannot run as threads, and gives a warning for one that may go wrong.
+pub fn inspect(path: &Path) -> anyhow::Result<Option<String>> {
+    let name = path.display();
+    let mode = path.metadata().with_context(|| format!("cannot find {name}"))?.permissions().mode();
+    ensure!(
+        mode & SET_ID == 0,
+        "{name} is setuid or setgid, so the loader will not add lockclock to it; run a copy without that bit \
+         (chmod ug-s)"
+    );
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {name}"))?;
+    let Some(program) = Program::parse(&*bytes).ok().filter(|it| it.architecture() == Architecture::X86_64)
+    else {
+        bail!("{name} is not an x86-64 executable; if it is a script, put `lockclock run` inside it instead");
+    };
+    ensure!(
+        program.elf_program_headers().iter().any(|header| header.p_type(program.endian()) == PT_INTERP),
+        "{name} is statically linked, so its threads cannot be taken over; link it again without -static"
+    );
+    ensure!(
+        !imports(&program).any(|import| OPENMP_IMPORTS.iter().any(|start| import.starts_with(start))),
+        "{name} uses OpenMP, whose runtime relies on atomic instructions; use POSIX threads, or ranks"
+    );
+    ensure!(
+        !imports(&program).any(|import| C11_IMPORTS.contains(&import)),
+        "{name} uses <threads.h>, which libc serves by itself; use the same functions of <pthread.h>"
+    );
+    ensure!(
+        !imports(&program).any(|import| import.starts_with("lockclock_")),
+        "{name} uses lockclock.h, so it runs as ranks; say how many with --ranks N"
+    );
+
+    let functions = functions_with_atomics(&program);
+    Ok((!functions.is_empty()).then(|| {
+        let mut named: Vec<_> = functions.iter().take(FUNCTIONS_NAMED).cloned().collect();
+        if functions.len() > FUNCTIONS_NAMED {
+            named.push(format!("and {} more", functions.len() - FUNCTIONS_NAMED));
+        }
+        format!(
+            "{name} contains atomic instructions, which are neither atomic nor seen across threads here; \
+             if threads share what these functions change, guard it with a mutex:\n  {}",
+            named.join("\n  ")
+        )
+    }))
+}
+
+fn imports<'a>(program: &'a Program) -> impl Iterator<Item = &'a str> {
+    program.dynamic_symbols().filter(ObjectSymbol::is_undefined).filter_map(|symbol| symbol.name().ok())
+}
+
+fn functions_with_atomics(program: &Program) -> BTreeSet<String> {
+    let mut functions: Vec<_> = program
+        .symbols()
+        .chain(program.dynamic_symbols())
+        .filter(|symbol| symbol.kind() == SymbolKind::Text && symbol.size() > 0)
+        .collect();
+    functions.sort_by_key(ObjectSymbol::address);
+    let function_at = |address: u64| {
+        let symbol = functions[..functions.partition_point(|symbol| symbol.address() <= address)].last()?;
+        symbol.name().ok().filter(|_| address < symbol.address() + symbol.size())
+    };
+
+    let code = program.sections().filter(|section| section.kind() == SectionKind::Text);
+    code.flat_map(|section| {
+        Decoder::with_ip(64, section.data().unwrap_or_default(), section.address(), DecoderOptions::NONE)
+    })
+    .filter(is_atomic)
+    .map(|found| function_at(found.ip()).map_or_else(|| format!("the code at {:#x}", found.ip()), demangle))
+    .chain(imports(program).filter(|import| import.starts_with("__atomic_")).map(str::to_owned))
+    .collect()
+}
+
+fn is_atomic(instruction: &Instruction) -> bool {
+    let exchanges = instruction.mnemonic() == Mnemonic::Xchg && instruction.op0_kind() == OpKind::Memory;
+    // Compilers write a fence as a locked `or` of zero on the stack.
+    let is_fence = instruction.mnemonic() == Mnemonic::Or
+        && instruction.memory_base() == Register::RSP
+        && instruction.try_immediate(1).is_ok_and(|value| value == 0);
+    exchanges || instruction.has_lock_prefix() && !is_fence
+}
+
+fn demangle(name: &str) -> String {
+    addr2line::demangle_auto(name.into(), None).into_owned()
+}

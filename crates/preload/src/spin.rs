@@ -1,0 +1,29 @@
+//! `pthread_spinlock_t` in shared memory. It is a mutex like any other: there is nothing to spin on.
+
+use crate::mutex::{Patience, acquire};
+use crate::{shared_or_libc, status, synchronise};
+use libc::{c_int, pthread_spinlock_t};
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_spin_lock(lock: *mut pthread_spinlock_t) -> c_int {
+    acquire(
+        LockId(shared_or_libc!(lock, pthread_spin_lock(lock: *mut pthread_spinlock_t))),
+        Patience::Endless,
+    )
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_spin_trylock(lock: *mut pthread_spinlock_t) -> c_int {
+    acquire(
+        LockId(shared_or_libc!(lock, pthread_spin_trylock(lock: *mut pthread_spinlock_t))),
+        Patience::None,
+    )
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_spin_unlock(lock: *mut pthread_spinlock_t) -> c_int {
+    let address = shared_or_libc!(lock, pthread_spin_unlock(lock: *mut pthread_spinlock_t));
+    status(synchronise(Call::Unlock(LockId(address))))
+}

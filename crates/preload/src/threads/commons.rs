@@ -1,0 +1,111 @@
+//! The runtime's own records in shared memory, each under a lock of its own.
+//!
+//! They are ordinary shared data, so the job's promises cover them: a worker that dies leaves no record half
+//! changed, and none locked.
+
+use super::layout::COMMONS;
+use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::{CondId, LockId};
+use std::marker::PhantomData;
+
+/// The address space of one record. Only what is touched costs anything.
+const RECORD_BYTES: usize = 1 << 34;
+
+/// Which record.
+#[derive(Clone, Copy)]
+pub enum Place {
+    Depot,
+    Keys,
+    ExitHandlers,
+    MainsResult,
+    Random,
+    Rand48,
+}
+
+/// A record that starts as all zeroes.
+pub struct Record<T>(Place, PhantomData<fn() -> T>);
+
+impl<T> Record<T> {
+    /// # Safety
+    /// All zeroes must be a valid `T`, and no other record may have this place.
+    pub const unsafe fn at(place: Place) -> Self {
+        assert!(size_of::<T>() <= RECORD_BYTES);
+        Self(place, PhantomData)
+    }
+
+    fn address(&self) -> Address {
+        Address((COMMONS.start + self.0 as usize * RECORD_BYTES) as u64)
+    }
+
+    /// Runs `work` on the record, with signal handlers held off. Until there is a second thread this takes
+    /// no lock, since the first `pthread_create` publishes what was written.
+    pub fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
+        // SAFETY: the place is this record's, and no other worker uses it while we hold its lock.
+        self.locked(|| work(unsafe { &mut *(self.address().0 as *mut T) }))
+    }
+
+    /// Waits until `probe` finds something in the record. Whoever changes it must [`Self::announce`] that.
+    pub fn wait_for<R>(&self, probe: impl Fn(T) -> Option<R>) -> R
+    where
+        T: Copy,
+    {
+        let (cond, lock) = (CondId(self.address()), LockId(self.address()));
+        self.locked(|| {
+            loop {
+                // SAFETY: as in `with`.
+                match probe(unsafe { (self.address().0 as *const T).read_volatile() }) {
+                    Some(found) => return found,
+                    None => call(Call::Wait { cond, lock, publishes: false }),
+                }
+            }
+        })
+    }
+
+    /// Wakes all who wait for the record to change.
+    pub fn announce(&self) {
+        call(Call::Signal { cond: CondId(self.address()), all: true, publishes: false });
+    }
+
+    fn locked<R>(&self, work: impl FnOnce() -> R) -> R {
+        runtime::privately(|| {
+            if super::is_alone() {
+                return work();
+            }
+            call(Call::Lock(LockId(self.address())));
+            let result = work();
+            call(Call::UnlockOwn(LockId(self.address())));
+            result
+        })
+    }
+}
+
+fn call(call: Call) {
+    runtime::call(call).expect("a record's lock is taken and given up in turn");
+}
+
+/// A stack with room for `LIMIT` items, for use in a record.
+#[repr(C)]
+pub struct List<T, const LIMIT: usize> {
+    length: usize,
+    items: [T; LIMIT],
+}
+
+impl<T: Copy, const LIMIT: usize> List<T, LIMIT> {
+    /// Gives the item's index, or `None` if there is no room.
+    pub fn push(&mut self, item: T) -> Option<usize> {
+        *self.items.get_mut(self.length)? = item;
+        self.length += 1;
+        Some(self.length - 1)
+    }
+
+    pub fn pop(&mut self) -> Option<T> {
+        self.length = self.length.checked_sub(1)?;
+        Some(self.items[self.length])
+    }
+
+    pub fn items(&mut self) -> &mut [T] {
+        &mut self.items[..self.length]
+    }
+}

@@ -1,0 +1,103 @@
+//! The program's end. Any thread may call `exit`, so the executable's exit handlers are kept for all to run.
+//!
+//! The job ends when that thread's process does. Every other worker is then told, and flushes its output.
+
+use super::commons::{List, Place, Record};
+use super::layout::{self, Plot};
+use super::start::program;
+use super::{children, in_program, output, stop};
+use libc::{c_int, c_void};
+use lockclock::{next, runtime};
+
+pub use lockclock_sys::process::JOB_ENDED;
+
+/// The most exit handlers, destructors of C++'s globals included, that can wait to be run.
+const MAX_HANDLERS: usize = 1 << 24;
+
+type Destructor = unsafe extern "C" fn(*mut c_void);
+type StatusHandler = unsafe extern "C" fn(c_int, *mut c_void);
+
+#[derive(Clone, Copy)]
+struct Handler {
+    destructor: Option<Destructor>,
+    with_status: Option<StatusHandler>,
+    argument: *mut c_void,
+}
+
+// SAFETY: zeroes are an empty list.
+static HANDLERS: Record<List<Handler, MAX_HANDLERS>> = unsafe { Record::at(Place::ExitHandlers) };
+
+pub fn start() {
+    extern "C" fn flush_and_end(_: c_int) {
+        output::flush_all();
+        runtime::at_once(0);
+    }
+    runtime::at_exit(|_| output::flush_own());
+    runtime::explain_faults(explain_fault);
+    // SAFETY: neither handler takes a pointer.
+    unsafe {
+        next!(fn on_exit(StatusHandler, *mut c_void) -> c_int)(run_handlers, std::ptr::null_mut());
+        libc::signal(JOB_ENDED, flush_and_end as extern "C" fn(c_int) as usize);
+    }
+}
+
+/// Stops the job if a fault came of using something that is not shared. Any other is left to be a crash.
+fn explain_fault(address: usize) {
+    children::explain_fault(address);
+    match layout::plot_use(address).filter(|_| in_program()) {
+        Some(Plot::Libc) => stop(format_args!(
+            "used something that the C library made for another thread, at {address:#x}. A file opened by one \
+             thread cannot be used by another, nor can a DIR or a regex_t; open it in the thread that uses it"
+        )),
+        Some(Plot::Stack) if !layout::stack_area(super::me()).contains(&address) => stop(format_args!(
+            "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
+             thread's descendants; put the data in the heap"
+        )),
+        _ => {}
+    }
+}
+
+unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
+    if !in_program() {
+        return;
+    }
+    while let Some(Handler { destructor, with_status, argument }) = HANDLERS.with(List::pop) {
+        // SAFETY: the program gave the function with this argument.
+        unsafe {
+            destructor.inspect(|destructor| destructor(argument));
+            with_status.inspect(|handler| handler(status, argument));
+        }
+    }
+    output::flush_streams();
+}
+
+/// Adds a handler that any thread can run. It gives 0, or -1 if there is no room.
+pub fn add_handler(destructor: Destructor, argument: *mut c_void) -> c_int {
+    add(Handler { destructor: Some(destructor), with_status: None, argument })
+}
+
+fn add(handler: Handler) -> c_int {
+    HANDLERS.with(|handlers| handlers.push(handler)).map_or(-1, |_| 0)
+}
+
+/// `atexit` comes here too. A library's handlers stay with its globals, in each worker.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __cxa_atexit(
+    destructor: Destructor,
+    argument: *mut c_void,
+    owner: *mut c_void,
+) -> c_int {
+    if in_program() && (owner.is_null() || program().executable.extent().contains(&owner.addr())) {
+        return add_handler(destructor, argument);
+    }
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe {
+        next!(fn __cxa_atexit(Destructor, *mut c_void, *mut c_void) -> c_int)(destructor, argument, owner)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn on_exit(handler: StatusHandler, argument: *mut c_void) -> c_int {
+    super::program_or_libc!(on_exit(handler: StatusHandler, argument: *mut c_void) -> c_int);
+    add(Handler { destructor: None, with_status: Some(handler), argument })
+}

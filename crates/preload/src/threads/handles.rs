@@ -1,0 +1,99 @@
+//! `pthread_t`. The program's handles name workers; libc's functions are shown the real thread of this one.
+
+use super::{in_program, me, program_or_libc, stop};
+use libc::{c_char, c_int, c_void, clockid_t, pthread_t};
+use lockclock::next;
+use lockclock_protocol::WorkerId;
+
+/// `main`'s handle. No real one can look like it, since it is no address.
+const FIRST: pthread_t = 0x10C0_0000_0000_0000;
+
+/// The handle of a worker.
+pub fn of(worker: WorkerId) -> pthread_t {
+    FIRST + pthread_t::from(worker.0)
+}
+
+/// The worker that a handle names.
+pub fn worker(thread: pthread_t) -> Option<WorkerId> {
+    u32::try_from(thread.wrapping_sub(FIRST)).ok().map(WorkerId)
+}
+
+fn real_self() -> pthread_t {
+    // SAFETY: it takes no argument.
+    unsafe { next!(fn pthread_self() -> pthread_t)() }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn pthread_self() -> pthread_t {
+    if in_program() { of(me()) } else { real_self() }
+}
+
+/// Stands in for functions that act on a thread. For a thread in another worker, each does what follows it.
+macro_rules! on_thread {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) else $elsewhere:expr;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(thread: pthread_t, $($parameter: $type),*) -> c_int {
+            let real = next!(fn $name(pthread_t, $($type),*) -> c_int);
+            let here = || {
+                let thread = if worker(thread).is_some() { real_self() } else { thread };
+                // SAFETY: our caller has promised what libc's function asks.
+                unsafe { real(thread, $($parameter),*) }
+            };
+            let elsewhere: fn(&dyn Fn() -> c_int, &str) -> c_int = $elsewhere;
+            if in_program() && thread != of(me()) { elsewhere(&here, stringify!($name)) } else { here() }
+        }
+    )*};
+}
+
+/// Names and scheduling change no result, and the other's machine has other processors.
+fn ignore(_: &dyn Fn() -> c_int, _: &str) -> c_int {
+    0
+}
+
+fn answer_for_self(here: &dyn Fn() -> c_int, _: &str) -> c_int {
+    here()
+}
+
+fn refuse(_: &dyn Fn() -> c_int, name: &str) -> c_int {
+    stop(format_args!(
+        "called {name} on another thread, which is a process elsewhere; use a mutex and a condition variable"
+    ))
+}
+
+on_thread! {
+    fn pthread_setname_np(name: *const c_char) else ignore;
+    fn pthread_setaffinity_np(size: usize, processors: *const c_void) else ignore;
+    fn pthread_setschedparam(policy: c_int, parameters: *const c_void) else ignore;
+    fn pthread_setschedprio(priority: c_int) else ignore;
+    fn pthread_getname_np(name: *mut c_char, size: usize) else answer_for_self;
+    fn pthread_getaffinity_np(size: usize, processors: *mut c_void) else answer_for_self;
+    fn pthread_getschedparam(policy: *mut c_int, parameters: *mut c_void) else answer_for_self;
+    fn pthread_getattr_np(attributes: *mut c_void) else answer_for_self;
+    fn pthread_getcpuclockid(clock: *mut clockid_t) else |_, _| libc::ENOENT;
+    fn pthread_sigqueue(signal: c_int, value: usize) else refuse;
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
+    program_or_libc!(pthread_kill(thread: pthread_t, signal: c_int) -> c_int);
+    match signal {
+        // SAFETY: it takes no pointer.
+        _ if thread == of(me()) => unsafe {
+            next!(fn pthread_kill(pthread_t, c_int) -> c_int)(real_self(), signal)
+        },
+        0 => 0,
+        _ => refuse(&|| 0, "pthread_kill"),
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_cancel(thread: pthread_t) -> c_int {
+    program_or_libc!(pthread_cancel(thread: pthread_t) -> c_int);
+    if worker(thread).is_some_and(|worker| !super::lifecycle::is_running(worker)) {
+        return 0;
+    }
+    stop(format_args!(
+        "called pthread_cancel, but cancellation does not work across machines; have the thread check a flag \
+         under a mutex, and return"
+    ))
+}

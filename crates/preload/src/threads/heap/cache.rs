@@ -1,0 +1,170 @@
+//! A worker's own stock of blocks, kept in private memory, so that most allocations need no message.
+//!
+//! Why it is safe. A block freed in a section waits until every lock then held has been saved: if the worker
+//! dies first, the block is still in use as far as others know. And a used block is counted as written in
+//! full when it is handed out, since this worker's view of it may differ from others' in ways that a twin
+//! cannot see. Neither is needed for a block that was handed out since the worker last synchronised, because
+//! nobody else can know of it.
+
+use super::class::{self, Class};
+use super::depot::{self, Batch};
+use lockclock::runtime;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use std::ops::Range;
+
+/// A worker's first batch of a class, and its largest. Each is twice the last, and at least one block.
+const FIRST_BATCH_BYTES: usize = 4 << 10;
+const MAX_BATCH_BYTES: usize = 4 << 20;
+/// Spare blocks of a class beyond this, and beyond two, go back to the depot.
+const MAX_SPARE_BYTES: usize = 8 << 20;
+/// A thread that ends with less than this does not trouble the depot.
+const NEGLIGIBLE_BYTES: usize = 32 << 10;
+/// Blocks that can be remembered as recently handed out.
+const RECENT: usize = 1 << 12;
+
+struct Stock {
+    fresh: Range<usize>,
+    used: Vec<usize>,
+    batch_bytes: usize,
+}
+
+/// Blocks that were freed while these locks were held.
+struct Waiting {
+    locks: Vec<LockId>,
+    blocks: Vec<usize>,
+}
+
+pub struct Cache {
+    stocks: [Stock; class::COUNT],
+    /// Counts the worker's synchronisations.
+    generation: u64,
+    /// Blocks with the generation in which they were handed out, by a hash of their address.
+    recent: [(usize, u64); RECENT],
+    /// The locks held in this generation, once they have been asked for.
+    held: Option<Vec<LockId>>,
+    waiting: Vec<Waiting>,
+}
+
+/// What a block that is handed out holds.
+#[derive(PartialEq)]
+pub enum Contents {
+    Zeroes,
+    /// What this worker wrote since it last synchronised.
+    Own,
+    /// Anything, and others may see something else there.
+    Unknown,
+}
+
+impl Cache {
+    pub const fn new() -> Self {
+        let stocks = [const { Stock { fresh: 0..0, used: Vec::new(), batch_bytes: 0 } }; class::COUNT];
+        Self { stocks, generation: 0, recent: [(0, 0); RECENT], held: None, waiting: Vec::new() }
+    }
+
+    pub fn take(&mut self, class: Class) -> Option<(usize, Contents)> {
+        self.settle();
+        let (block, is_fresh) = self.stocks[class.0].take(class)?;
+        let mark = (block, self.generation);
+        let was_recent = std::mem::replace(self.recent(block), mark) == mark;
+        Some((
+            block,
+            if is_fresh {
+                Contents::Zeroes
+            } else if was_recent {
+                Contents::Own
+            } else {
+                Contents::Unknown
+            },
+        ))
+    }
+
+    /// Takes any heap block.
+    pub fn free(&mut self, block: usize) {
+        self.settle();
+        if (block, self.generation) == *self.recent(block) {
+            return self.restock(block);
+        }
+        let held = self.held.get_or_insert_with(|| runtime::inspect(|worker| worker.held().collect()));
+        match self.waiting.last_mut() {
+            _ if held.is_empty() => self.restock(block),
+            Some(waiting) if waiting.locks == *held => waiting.blocks.push(block),
+            _ => self.waiting.push(Waiting { locks: held.clone(), blocks: vec![block] }),
+        }
+    }
+
+    /// Notes a synchronisation that is about to be made.
+    pub fn before(&mut self, call: &Call) {
+        self.generation += 1;
+        self.held = None;
+        if let Call::Unlock(saved) | Call::UnlockOwn(saved) | Call::Wait { lock: saved, .. } = call {
+            self.waiting.iter_mut().for_each(|waiting| waiting.locks.retain(|lock| lock != saved));
+        }
+    }
+
+    /// Gives all to the depot, for a thread that is ending.
+    pub fn give_back(&mut self) {
+        self.settle();
+        let mut runs = Vec::new();
+        for (index, stock) in self.stocks.iter_mut().enumerate() {
+            runs.extend(stock.take_used(Class(index), 0));
+            runs.extend(Some(std::mem::take(&mut stock.fresh)).filter(|fresh| !fresh.is_empty()));
+        }
+        if runs.iter().map(Range::len).sum::<usize>() > NEGLIGIBLE_BYTES {
+            depot::give_back(&runs);
+        }
+    }
+
+    fn recent(&mut self, block: usize) -> &mut (usize, u64) {
+        const SPREAD: usize = 0x9E37_79B9_7F4A_7C15;
+        &mut self.recent[block.wrapping_mul(SPREAD) >> (usize::BITS - RECENT.ilog2())]
+    }
+
+    /// Restocks the blocks whose sections have been saved. Only a synchronisation can have changed that.
+    fn settle(&mut self) {
+        if self.held.is_none() && !self.waiting.is_empty() {
+            let saved: Vec<_> = self.waiting.extract_if(.., |waiting| waiting.locks.is_empty()).collect();
+            saved.into_iter().flat_map(|waiting| waiting.blocks).for_each(|block| self.restock(block));
+        }
+    }
+
+    fn restock(&mut self, block: usize) {
+        let Some(class) = Class::at(block) else { return depot::free_vast(block) };
+        let stock = &mut self.stocks[class.0];
+        stock.used.push(block);
+        if stock.used.len() > 2 && stock.used.len() * class.size() > MAX_SPARE_BYTES {
+            let runs = stock.take_used(class, stock.used.len() / 2);
+            // Another worker may now use them, and they may come back within this generation.
+            self.generation += 1;
+            depot::give_back(&runs);
+        }
+    }
+}
+
+impl Stock {
+    /// A block, and whether it is fresh.
+    fn take(&mut self, class: Class) -> Option<(usize, bool)> {
+        if self.used.is_empty() && self.fresh.is_empty() {
+            self.batch_bytes = (2 * self.batch_bytes).clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
+            for batch in depot::take(class, (self.batch_bytes / class.size()).max(1)) {
+                match batch {
+                    Batch::Fresh(blocks) => self.fresh = blocks,
+                    Batch::Used(blocks) => self.used.extend(blocks.step_by(class.size()).rev()),
+                }
+            }
+        }
+        self.used.pop().map(|block| (block, false)).or_else(|| {
+            let block = self.fresh.next()?;
+            self.fresh.start = block + class.size();
+            Some((block, true))
+        })
+    }
+
+    /// Removes the used blocks but for the `kept` that were freed last, and joins them into runs.
+    fn take_used(&mut self, class: Class, kept: usize) -> Vec<Range<usize>> {
+        let mut blocks: Vec<_> = self.used.drain(..self.used.len() - kept).collect();
+        blocks.sort_unstable();
+        let runs = blocks.chunk_by(|block, next| block + class.size() == *next);
+        runs.map(|run| run[0]..run[0] + run.len() * class.size()).collect()
+    }
+}

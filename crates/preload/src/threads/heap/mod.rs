@@ -1,0 +1,83 @@
+//! The shared heap. A block's address tells its size, so any thread can free it, and it needs no header.
+
+mod cache;
+mod class;
+mod depot;
+mod handed;
+mod libcs;
+mod malloc;
+
+pub use malloc::start;
+
+use super::{Solo, stop};
+use crate::rewrite;
+use cache::{Cache, Contents};
+use class::Class;
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::call::Call;
+use std::ops::Range;
+
+/// What `malloc` promises.
+const ALIGNMENT: usize = 16;
+/// A child of `fork` is given only classes up to this size.
+const SMALL_BYTES: usize = 8 << 10;
+
+static CACHE: Solo<Cache> = Solo::new(Cache::new());
+
+/// A block of at least `size` bytes, or `None` if the job's memory is exhausted.
+pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
+    let Some(class) = Class::fitting(size, alignment) else {
+        return (alignment <= class::LARGEST).then(|| depot::take_vast(size)).flatten();
+    };
+    let (block, contents) = CACHE.with(|cache| cache.take(class))?;
+    if contents == Contents::Unknown {
+        rewrite(block..block + class.size());
+    }
+    if zeroed && contents != Contents::Zeroes {
+        // SAFETY: the block is ours, and at least that long.
+        unsafe { (block as *mut u8).write_bytes(0, size) };
+    }
+    Some(block)
+}
+
+pub fn free(block: usize) {
+    if Class::at(block).is_some_and(|class| class.block_around(block) != block) {
+        stop(format_args!("freed {block:#x}, which is not the start of a block"));
+    }
+    CACHE.with(|cache| cache.free(block));
+}
+
+/// The block that holds an address of the heap.
+pub fn block_around(address: usize) -> Option<Range<usize>> {
+    let Some(class) = Class::at(address) else { return depot::vast_around(address) };
+    let start = class.block_around(address);
+    Some(start..start + class.size())
+}
+
+/// A copy in the heap, for the runtime's own use.
+pub fn copy_of<T: Copy>(items: &[T]) -> *mut T {
+    let Some(block) = allocate(size_of_val(items), ALIGNMENT, false) else {
+        stop(format_args!("has run out of shared memory; raise --memory"));
+    };
+    // SAFETY: the block is ours, and long enough.
+    unsafe { items.as_ptr().copy_to_nonoverlapping(block as *mut T, items.len()) };
+    block as *mut T
+}
+
+/// Notes a synchronisation that is about to be made.
+pub fn before(call: &Call) {
+    CACHE.with(|cache| cache.before(call));
+}
+
+/// Gives this worker's spare blocks to the others.
+pub fn give_back() {
+    CACHE.with(Cache::give_back);
+}
+
+/// The pages of the first small blocks that were dealt, up to `bytes` of each class.
+pub fn first_parts(bytes: usize) -> impl Iterator<Item = Range<usize>> {
+    let classes = (0..).map(Class).zip(depot::dealt()).take_while(|(class, _)| class.size() <= SMALL_BYTES);
+    classes.map(move |(class, dealt)| {
+        class.start()..class.start() + dealt.min(bytes).next_multiple_of(PAGE_SIZE)
+    })
+}

@@ -1,0 +1,72 @@
+//! Where things lie in a threads program's address space. It is the same in every worker.
+
+use lockclock_protocol::WorkerId;
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+use std::ops::Range;
+
+const GB: usize = 1 << 30;
+const TB: usize = 1 << 40;
+
+/// The runtime's own shared records.
+pub const COMMONS: Range<usize> = 3 * TB..4 * TB;
+/// Heap blocks, in one area for each size class, so that an address tells the size of its block.
+pub const CLASSES: Range<usize> = 4 * TB..27 * TB;
+/// The most that the blocks of one class can come to.
+pub const CLASS_BYTES: usize = 256 * GB;
+/// Heap blocks too large for any class.
+pub const VAST: Range<usize> = 96 * TB..112 * TB;
+
+/// Each worker has a *plot*, for its stack and for libc's allocations. No other worker maps anything there,
+/// so a pointer that should not have left the worker faults, and can be explained.
+const PLOTS: Range<usize> = 50 * TB..84 * TB;
+const PLOT_BYTES: usize = GB;
+/// `main`'s plot is the first, and larger.
+const MAIN_PLOTS: usize = 16;
+/// After so many threads the plots are used again.
+const THREAD_PLOTS: usize = (PLOTS.end - PLOTS.start) / PLOT_BYTES - MAIN_PLOTS;
+/// The part at the top of a plot that is libc's.
+pub const LIBC_BYTES: usize = 256 << 20;
+
+/// What a plot holds at some address.
+pub enum Plot {
+    Libc,
+    Stack,
+}
+
+/// Plots run downwards, so a stack that outgrows its own covers only those of later threads.
+fn plot(WorkerId(worker): WorkerId) -> Range<usize> {
+    let (index, count) = match worker.checked_sub(1) {
+        None => (0, MAIN_PLOTS),
+        Some(thread) => (MAIN_PLOTS + thread as usize % THREAD_PLOTS, 1),
+    };
+    PLOTS.end - (index + count) * PLOT_BYTES..PLOTS.end - index * PLOT_BYTES
+}
+
+/// Where libc's allocations for this worker lie.
+pub fn libc_area(worker: WorkerId) -> Range<usize> {
+    plot(worker).end - LIBC_BYTES..plot(worker).end
+}
+
+/// The part of this worker's stack that can be shared. The stack starts at its end.
+pub fn stack_area(worker: WorkerId) -> Range<usize> {
+    plot(worker).start..libc_area(worker).start
+}
+
+/// Maps a part of this worker's plot. It costs memory only where it is used.
+pub fn map_private(range: &Range<usize>) -> rustix::io::Result<()> {
+    let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::STACK | MapFlags::FIXED_NOREPLACE;
+    // SAFETY: with this flag the kernel replaces nothing.
+    unsafe { mmap_anonymous(range.start as _, range.len(), ProtFlags::READ | ProtFlags::WRITE, flags) }
+        .map(drop)
+}
+
+/// What some worker keeps at `address`, if that is in a plot.
+pub fn plot_use(address: usize) -> Option<Plot> {
+    let is_libc = address % PLOT_BYTES >= PLOT_BYTES - LIBC_BYTES;
+    PLOTS.contains(&address).then_some(if is_libc { Plot::Libc } else { Plot::Stack })
+}
+
+/// Whether `address` is in the shared heap.
+pub fn is_heap(address: usize) -> bool {
+    CLASSES.contains(&address) || VAST.contains(&address)
+}

@@ -1,0 +1,102 @@
+//! Threads mode: an unmodified POSIX threads program, each of whose threads is a worker process.
+//!
+//! Every worker loads the same program at the same addresses. [`start`] shares its globals and the heap, and
+//! runs `main`, or a thread's routine, in a second thread of the process: the *program's thread*. The first
+//! thread only waits for it. All that the program does is then seen in one of three ways: as a fault, as a
+//! call of one of our stand-ins, or as a system call in the [`trap`].
+
+mod children;
+mod commons;
+mod exit;
+mod handles;
+mod heap;
+mod image;
+mod keys;
+mod layout;
+mod lifecycle;
+mod mappings;
+mod once;
+mod output;
+mod random;
+mod stack;
+mod start;
+mod surroundings;
+mod trap;
+
+pub(crate) use stack::is_still_private;
+
+use lockclock::runtime;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::job::Ending;
+use std::cell::{Cell, RefCell};
+use std::fmt::Arguments;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+const MAIN: WorkerId = WorkerId(0);
+
+/// Whether this process is a worker of a threads program.
+static ACTIVE: AtomicBool = AtomicBool::new(false);
+/// Whether the program has ever had a thread besides `main`.
+static THREADED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static IS_PROGRAMS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the caller is a threads program's own code, or a library working for it.
+fn in_program() -> bool {
+    ACTIVE.load(Relaxed) && IS_PROGRAMS.get() && !runtime::inside()
+}
+
+/// Hands a call on to libc's own function, unless it was made [`in_program`].
+macro_rules! program_or_libc {
+    ($name:ident($($argument:ident: $type:ty),*) $(-> $result:ty)?) => {
+        if !$crate::threads::in_program() {
+            #[allow(unused_unsafe)]
+            // SAFETY: our caller has promised what libc's function asks.
+            return unsafe { lockclock::next!(fn $name($($type),*) $(-> $result)?)($($argument),*) };
+        }
+    };
+}
+use program_or_libc;
+
+fn me() -> WorkerId {
+    runtime::welcome().worker
+}
+
+fn is_alone() -> bool {
+    !THREADED.load(Relaxed)
+}
+
+/// To be told of each call that the program's synchronisation makes, before it is made.
+pub(crate) fn before(call: &Call) {
+    if in_program() {
+        output::before(call);
+        heap::before(call);
+    }
+}
+
+/// Ends the job, because the program has asked for something that cannot work.
+fn stop(reason: Arguments) -> ! {
+    let reason = Some(format!("{} {reason}", runtime::welcome().job.name_of(me())));
+    output::flush_own();
+    let _ = runtime::call(Call::Ask(Question::End { status: Ending::FAILED, reason }));
+    unreachable!("the end of the job is never answered")
+}
+
+/// State of the program's thread. Its signal handlers wait while it is in use.
+struct Solo<T>(RefCell<T>);
+
+// SAFETY: only the program's thread uses it, and the process's first thread once that one has ended.
+unsafe impl<T> Sync for Solo<T> {}
+
+impl<T> Solo<T> {
+    const fn new(state: T) -> Self {
+        Self(RefCell::new(state))
+    }
+
+    fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
+        runtime::privately(|| work(&mut self.0.borrow_mut()))
+    }
+}

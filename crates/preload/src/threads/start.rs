@@ -1,0 +1,183 @@
+//! How a process becomes `main`, or a thread.
+
+use super::image::{self, Constructor, Identity, Object};
+use super::lifecycle::{self, Launch};
+use super::{ACTIVE, IS_PROGRAMS, MAIN, THREADED, exit, heap, layout, me, output, stack, stop, trap};
+use libc::{c_char, c_int, c_void};
+use lockclock::{next, runtime};
+use lockclock_sys::channel::LINE_VARIABLE;
+use lockclock_sys::process::{MACHINES_VARIABLE, THREADS_VARIABLE};
+use std::ffi::{CStr, OsStr};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{env, ptr};
+
+const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
+
+type Strings = *mut *mut c_char;
+type Main = unsafe extern "C" fn(c_int, Strings, Strings) -> c_int;
+
+unsafe extern "C" {
+    pub static mut environ: Strings;
+}
+
+/// What is known of the program from its start.
+pub struct Program {
+    main: Main,
+    constructors: Vec<Constructor>,
+    pub executable: Object,
+    /// The files loaded at the start.
+    pub files: Vec<Identity>,
+    /// How many real machines the job has.
+    pub machines: u16,
+}
+
+static PROGRAM: OnceLock<Program> = OnceLock::new();
+
+pub fn program() -> &'static Program {
+    PROGRAM.get().expect("it is set before the program runs")
+}
+
+/// Every program starts here, once its libraries' constructors have run, and before its own.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __libc_start_main(
+    mut main: Main,
+    count: c_int,
+    arguments: Strings,
+    mut construct: Option<Constructor>,
+    destruct: *mut c_void,
+    unload: *mut c_void,
+    stack_end: *mut c_void,
+) -> c_int {
+    unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
+    if env::var_os(THREADS_VARIABLE).is_some() {
+        let machines = env::var(MACHINES_VARIABLE).ok().and_then(|value| value.parse().ok()).unwrap_or(1);
+        let objects = image::objects();
+        let files = objects.iter().filter_map(Object::identity).collect();
+        let executable = objects.into_iter().next().expect("the executable is loaded");
+        let constructors = construct.map_or_else(|| executable.constructors(), |all| vec![all]);
+        PROGRAM.get_or_init(|| Program { main, constructors, executable, files, machines });
+        main = become_worker;
+        construct = Some(nothing);
+    }
+    let real = next!(fn __libc_start_main(
+        Main, c_int, Strings, Option<Constructor>, *mut c_void, *mut c_void, *mut c_void
+    ) -> c_int);
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { real(main, count, arguments, construct, destruct, unload, stack_end) }
+}
+
+unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> c_int {
+    // The usual report reads the environment, which is about to be shared, and could fault.
+    std::panic::set_hook(Box::new(|report| runtime::warn(format_args!("{report}"))));
+    let welcome = runtime::welcome();
+    let launch = if me() == MAIN {
+        Launch::of_main(run_main, arguments.cast())
+    } else {
+        THREADED.store(true, Relaxed);
+        postcard::from_bytes(&welcome.start).expect("the same library wrote it")
+    };
+    check_files(&launch.files);
+    hide_from_children();
+    output::start();
+    exit::start();
+    heap::start();
+    share_memory();
+    stack::share_lenders(&launch.lenders);
+    ACTIVE.store(true, Relaxed);
+    lifecycle::run(launch)
+}
+
+/// Makes the calling thread the program's.
+pub fn adopt_thread() {
+    IS_PROGRAMS.set(true);
+    if let Err(error) = runtime::adopt_thread().and_then(|()| trap::start()) {
+        stop(format_args!(
+            "cannot watch its system calls ({error}); threads programs need Linux 5.11 or later, but ranks do not"
+        ));
+    }
+}
+
+fn check_files(expected: &[Identity]) {
+    let name = |file: &Identity| if file.name.is_empty() { "the program".into() } else { file.name.clone() };
+    let pairs = || expected.iter().zip(&program().files);
+    if let Some((theirs, _)) = pairs().find(|(theirs, ours)| theirs.build != ours.build) {
+        stop(format_args!(
+            "found that {} differs between its machine and main's; install the same build on every machine",
+            name(theirs)
+        ));
+    }
+    if let Some((theirs, _)) = pairs().find(|(theirs, ours)| theirs.base != ours.base) {
+        stop(format_args!(
+            "has {} at another address than main has; give every machine the same kernel and the same \
+             stack limit (ulimit -s)",
+            name(theirs)
+        ));
+    }
+}
+
+/// Programs that this one runs are no part of the job.
+fn hide_from_children() {
+    let preloaded = env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
+    // SAFETY: the process has only this thread.
+    unsafe {
+        match preloaded.as_bytes().splitn(2, |&byte| byte == b':').nth(1) {
+            Some(others) => env::set_var(PRELOAD_VARIABLE, OsStr::from_bytes(others)),
+            None => env::remove_var(PRELOAD_VARIABLE),
+        }
+        env::remove_var(THREADS_VARIABLE);
+        env::remove_var(LINE_VARIABLE);
+    }
+}
+
+/// Shared memory starts as zeroes, so `main` writes the globals' first values back, for all to see.
+fn share_memory() {
+    let executable = &program().executable;
+    // SAFETY: they are parts of the executable.
+    unsafe { runtime::keep_private(&executable.private_parts()) };
+    for globals in executable.globals() {
+        let end = if me() == MAIN { globals.initialised_end } else { 0 };
+        let kept = globals.pages.start..end.max(globals.pages.start);
+        // SAFETY: the program has not run yet, and this thread is on a private stack.
+        unsafe { stack::share_keeping(globals.pages, kept) };
+    }
+    for area in [layout::COMMONS.start..layout::CLASSES.end, layout::VAST] {
+        // SAFETY: neither the loader nor the kernel puts anything there.
+        unsafe { runtime::share(area) };
+    }
+}
+
+/// The routine of the thread that is `main`. It has no value with a destructor, since it may be unwound.
+unsafe extern "C" fn run_main(arguments: *mut c_void) -> *mut c_void {
+    // SAFETY: both are lists of strings, and these are the functions that the program would start with.
+    unsafe {
+        let (count, arguments) = share_strings(arguments.cast());
+        environ = share_strings(environ).1;
+        for construct in &program().constructors {
+            construct(count, arguments, environ);
+        }
+        libc::exit((program().main)(count, arguments, environ))
+    }
+}
+
+/// The strings of a list that ends with null.
+///
+/// # Safety
+/// It must be such a list, or null, and last as long as the result.
+pub unsafe fn strings<'a>(list: *const *const c_char) -> impl Iterator<Item = &'a CStr> {
+    // SAFETY: the caller's promise.
+    (0..).map_while(move |index| unsafe {
+        let text = *list.as_ref().map(|_| list.add(index))?;
+        (!text.is_null()).then(|| CStr::from_ptr(text))
+    })
+}
+
+/// Copies a list of strings to the shared heap, and counts them.
+unsafe fn share_strings(list: Strings) -> (c_int, Strings) {
+    // SAFETY: the caller's promise.
+    let texts = unsafe { strings(list.cast()) };
+    let copies = texts.map(|text| heap::copy_of(text.to_bytes_with_nul()).cast::<c_char>());
+    let copies: Vec<_> = copies.chain([ptr::null_mut()]).collect();
+    (copies.len() as c_int - 1, heap::copy_of(&copies))
+}

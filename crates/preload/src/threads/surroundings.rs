@@ -1,0 +1,162 @@
+//! What threads of one process have in common without saying so. A new worker is given its creator's.
+
+use super::start::{environ, program};
+use super::{in_program, output, stop};
+use libc::{c_int, c_long, sigaction, sigset_t};
+use lockclock::next;
+use serde::{Deserialize, Serialize};
+use std::arch::asm;
+use std::ffi::{CStr, CString};
+use std::mem::zeroed;
+use std::ptr::{null, null_mut};
+
+/// The signals that a program may use.
+const SIGNALS: std::ops::RangeInclusive<c_int> = 1..=64;
+
+/// The state of a process, as its threads would share it.
+#[derive(Serialize, Deserialize)]
+pub struct Surroundings {
+    /// The address of the environment, which is in the shared heap.
+    environment: usize,
+    folder: Option<CString>,
+    file_mask: libc::mode_t,
+    locale: CString,
+    handlers: Vec<Handler>,
+    /// Rounding, and whether tiny numbers are flushed to zero.
+    floating_point: u32,
+    output: output::Settings,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Handler {
+    signal: c_int,
+    function: usize,
+    flags: c_int,
+    blocked: Signals,
+}
+
+/// A set of signals.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Signals(pub u64);
+
+impl Signals {
+    /// Those that this thread has blocked.
+    pub fn blocked() -> Self {
+        let mut set = Self(0).into();
+        // SAFETY: it is a whole set.
+        unsafe { libc::pthread_sigmask(libc::SIG_BLOCK, null(), &mut set) };
+        set.into()
+    }
+
+    /// Has this thread block these, and no others.
+    pub fn block(self) {
+        // SAFETY: it is a whole set.
+        unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.into(), null_mut()) };
+    }
+
+    /// These without one.
+    pub const fn without(self, signal: c_int) -> Self {
+        Self(self.0 & !(1 << (signal - 1)))
+    }
+}
+
+impl From<sigset_t> for Signals {
+    fn from(set: sigset_t) -> Self {
+        // SAFETY: the first word of libc's set is the kernel's whole set.
+        Self(unsafe { std::mem::transmute_copy(&set) })
+    }
+}
+
+impl From<Signals> for sigset_t {
+    fn from(Signals(first): Signals) -> Self {
+        // SAFETY: a set is sixteen words of bits.
+        unsafe {
+            std::mem::transmute::<[u64; 16], _>(std::array::from_fn(|word| if word == 0 { first } else { 0 }))
+        }
+    }
+}
+
+impl Surroundings {
+    pub fn capture() -> Self {
+        let mut floating_point = 0;
+        // SAFETY: each only reads the process's state, but for `umask`, whose change is undone.
+        unsafe {
+            asm!("stmxcsr [{}]", in(reg) &raw mut floating_point, options(nostack));
+            let file_mask = libc::umask(0o077);
+            libc::umask(file_mask);
+            Self {
+                environment: environ.addr(),
+                folder: rustix::process::getcwd(Vec::new()).ok(),
+                file_mask,
+                locale: CStr::from_ptr(libc::setlocale(libc::LC_ALL, null())).into(),
+                handlers: SIGNALS.filter_map(Handler::of).collect(),
+                floating_point,
+                output: output::Settings::capture(),
+            }
+        }
+    }
+
+    /// To be called by the program's thread.
+    pub fn restore(&self) {
+        if let Some(folder) = &self.folder
+            && let Err(error) = rustix::process::chdir(folder)
+        {
+            stop(format_args!(
+                "cannot enter {folder:?} ({error}); every machine needs the working directory"
+            ));
+        }
+        // SAFETY: the creator had all these in force, in the same program.
+        unsafe {
+            environ = self.environment as _;
+            libc::umask(self.file_mask);
+            libc::setlocale(libc::LC_ALL, self.locale.as_ptr());
+            for &Handler { signal, function, flags, blocked } in &self.handlers {
+                let action = sigaction {
+                    sa_sigaction: function,
+                    sa_flags: flags,
+                    sa_mask: blocked.into(),
+                    ..zeroed()
+                };
+                libc::sigaction(signal, &action, null_mut());
+            }
+            asm!("ldmxcsr [{}]", in(reg) &self.floating_point, options(nostack));
+        }
+        self.output.restore();
+    }
+}
+
+impl Handler {
+    fn of(signal: c_int) -> Option<Self> {
+        // SAFETY: all zeroes is the default action, and this only reads the one in force.
+        let action = unsafe {
+            let mut action: sigaction = zeroed();
+            libc::sigaction(signal, null(), &mut action);
+            action
+        };
+        let sigaction { sa_sigaction: function, sa_flags: flags, sa_mask, .. } = action;
+        (function != libc::SIG_DFL).then(|| Self { signal, function, flags, blocked: sa_mask.into() })
+    }
+}
+
+/// Programs size their teams by the number of processors, so that counts those of every machine.
+fn machines() -> u16 {
+    if in_program() { program().machines } else { 1 }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sysconf(name: c_int) -> c_long {
+    // SAFETY: it takes no pointer.
+    let value = unsafe { next!(fn sysconf(c_int) -> c_long)(name) };
+    let counts_processors = [libc::_SC_NPROCESSORS_ONLN, libc::_SC_NPROCESSORS_CONF].contains(&name);
+    if counts_processors { value * c_long::from(machines()) } else { value }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn get_nprocs() -> c_int {
+    sysconf(libc::_SC_NPROCESSORS_ONLN) as c_int
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn get_nprocs_conf() -> c_int {
+    sysconf(libc::_SC_NPROCESSORS_CONF) as c_int
+}

@@ -1,0 +1,223 @@
+//! Sees every system call of the program's thread, whoever makes it, before the kernel does.
+//!
+//! Nearly all of a threads program's memory is shared, even the frames of libc's own functions, and the
+//! kernel cannot take our faults. No list of stand-ins could cover that. So Linux's *syscall user dispatch*
+//! turns each system call made outside this library into a `SIGSYS`. The handler looks at the call, and then
+//! sends the thread to a stub within this library, which makes it and jumps back. The stub keeps no state,
+//! so this holds for calls that return twice, or never, or that a signal interrupts.
+
+pub mod descriptors;
+mod masks;
+pub mod pointers;
+
+use super::surroundings::Signals;
+use super::{children, image, mappings, output, stop};
+use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
+use lockclock::runtime;
+use rustix::io::Errno;
+use std::arch::{asm, naked_asm};
+use std::io;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
+const PR_SYS_DISPATCH_ON: usize = 1;
+const SYS_USER_DISPATCH: c_int = 2;
+const SA_RESTORER: c_int = 0x0400_0000;
+/// The most places in the program and its libraries from which system calls can be made. libc has about 500.
+const SITES: usize = 4096;
+const STUB_BYTES: usize = 8;
+
+/// Where each stub jumps back to.
+static RETURNS: [AtomicUsize; SITES] = [const { AtomicUsize::new(0) }; SITES];
+
+/// A system call that is about to be made.
+#[derive(Clone, Copy)]
+pub struct SystemCall {
+    pub number: i64,
+    pub arguments: [usize; 6],
+}
+
+/// What a system call gives, if it was done here and the kernel is not to see it.
+type Emulated = Option<Result<usize, Errno>>;
+
+/// The kernel's form of a signal's action.
+#[derive(Default)]
+#[repr(C)]
+struct Action {
+    handler: usize,
+    flags: usize,
+    restorer: usize,
+    blocked: u64,
+}
+
+/// Traps the calling thread's system calls from now on.
+pub fn start() -> io::Result<()> {
+    static OWN_CODE: OnceLock<std::ops::Range<usize>> = OnceLock::new();
+    let own_code = OWN_CODE.get_or_init(|| image::code_around((stubs as *const ()).addr()));
+    let flags = (libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | SA_RESTORER) as usize;
+    change_action(libc::SIGSYS, |action| {
+        *action = Action { handler: (handle as *const ()).addr(), flags, ..*action }
+    });
+    // Returning from a fault is a system call too, and need not be seen.
+    change_action(libc::SIGBUS, |_| ());
+    change_action(libc::SIGSEGV, |_| ());
+    Signals::blocked().without(libc::SIGSYS).block();
+    let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len(), 0, 0];
+    // SAFETY: the handler is in place.
+    Ok(unsafe { SystemCall { number: libc::SYS_prctl, arguments }.make() }.map(drop)?)
+}
+
+fn change_action(signal: c_int, change: impl FnOnce(&mut Action)) {
+    let mut action = Action::default();
+    let exchange = |new: *const Action, old: *mut Action| {
+        let arguments = [signal as usize, new as usize, old as usize, size_of::<u64>(), 0, 0];
+        // SAFETY: each pointer is null or good.
+        unsafe { SystemCall { number: libc::SYS_rt_sigaction, arguments }.make() }.expect("it is a signal");
+    };
+    exchange(std::ptr::null(), &mut action);
+    change(&mut action);
+    action.restorer = (restorer as *const ()).addr();
+    exchange(&action, std::ptr::null_mut());
+}
+
+impl SystemCall {
+    /// Makes it, from where it is not trapped.
+    ///
+    /// # Safety
+    /// As the kernel asks.
+    unsafe fn make(self) -> Result<usize, Errno> {
+        let ([a, b, c, d, e, f], result): (_, isize);
+        [a, b, c, d, e, f] = self.arguments;
+        // SAFETY: the caller's promise.
+        unsafe {
+            asm!(
+                "syscall", inlateout("rax") self.number => result,
+                in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d, in("r8") e, in("r9") f,
+                lateout("rcx") _, lateout("r11") _, options(nostack),
+            );
+        }
+        usize::try_from(result).map_err(|_| Errno::from_raw_os_error(-result as c_int))
+    }
+}
+
+/// The same bytes as libc's, by which debuggers and unwinders know a signal's frame.
+#[unsafe(naked)]
+unsafe extern "C" fn restorer() {
+    naked_asm!("mov rax, {number}", "syscall", "ud2", number = const libc::SYS_rt_sigreturn)
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn stubs() {
+    naked_asm!(
+        ".set .Lsite, 0",
+        ".rept {sites}",
+        "syscall",
+        "jmp qword ptr [rip + {returns} + 8 * .Lsite]",
+        ".set .Lsite, .Lsite + 1",
+        ".endr",
+        sites = const SITES,
+        returns = sym RETURNS,
+    )
+}
+
+/// The stub that jumps back to `site`.
+fn stub_for(site: usize) -> usize {
+    let index = (site..site + SITES).map(|probe| probe % SITES).find(|&index| {
+        RETURNS[index].compare_exchange(0, site, Relaxed, Relaxed).unwrap_or_else(|taken| taken ^ site) == 0
+    });
+    (stubs as *const ()).addr() + STUB_BYTES * index.expect("system calls are made from too many places")
+}
+
+extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
+    if info.si_code != SYS_USER_DISPATCH {
+        return;
+    }
+    let registers = context.uc_mcontext.gregs;
+    let arguments =
+        [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
+    let call = SystemCall { number: registers[REG_RAX as usize], arguments };
+    // SAFETY: the program owes the kernel good pointers.
+    let emulated = unsafe { masks::keep_open(call, context).or_else(|| consider(call)) };
+    let registers = &mut context.uc_mcontext.gregs;
+    match emulated {
+        Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,
+        Some(Err(error)) => registers[REG_RAX as usize] = -i64::from(error.raw_os_error()),
+        None => registers[REG_RIP as usize] = stub_for(registers[REG_RIP as usize] as usize) as i64,
+    }
+}
+
+unsafe fn consider(call: SystemCall) -> Emulated {
+    if children::is_child() {
+        children::watch(call.number);
+        return None;
+    }
+    // SAFETY: the caller's pointers are good.
+    unsafe {
+        if !runtime::inside() {
+            descriptors::check(call);
+            refuse_impossible(call);
+            if let Some(result) = emulate(call) {
+                return Some(result);
+            }
+        }
+        pointers::fetch_for(call);
+    }
+    None
+}
+
+unsafe fn refuse_impossible(call: SystemCall) {
+    let [first, second, ..] = call.arguments;
+    let clone_flags = match call.number {
+        libc::SYS_fork => 0,
+        libc::SYS_clone => first,
+        // SAFETY: the flags are the first word of its arguments.
+        libc::SYS_clone3 => unsafe { *(first as *const usize) },
+        libc::SYS_execve | libc::SYS_execveat => stop(format_args!(
+            "called exec without fork, which would take it out of the job; give `lockclock run` the threads \
+             program itself, not one that starts it"
+        )),
+        libc::SYS_futex if is_futex_wait(second) && runtime::is_shared(first) => stop(format_args!(
+            "waited for an atomic variable to change, as std::future, std::latch and atomic::wait do. Atomics are \
+             not shared; use a mutex and a condition variable"
+        )),
+        _ => return,
+    } as c_int;
+    if clone_flags & libc::CLONE_THREAD != 0 {
+        stop(format_args!(
+            "started a thread without pthread_create, as aio and SIGEV_THREAD timers do; use pthread_create"
+        ));
+    } else if clone_flags & libc::CLONE_VM == 0 {
+        children::refuse_fork();
+    }
+    children::before_spawn();
+}
+
+fn is_futex_wait(operation: usize) -> bool {
+    [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET].contains(&(operation as c_int & libc::FUTEX_CMD_MASK))
+}
+
+unsafe fn emulate(call: SystemCall) -> Emulated {
+    let [first, second, third, ..] = call.arguments;
+    let bytes = |start: *mut c_void, length| match length {
+        0 => &[][..],
+        // SAFETY: the caller's pointers are good.
+        _ => unsafe { std::slice::from_raw_parts(start.cast::<u8>(), length) },
+    };
+    match call.number {
+        libc::SYS_write => output::write(first as c_int, std::iter::once_with(|| bytes(second as _, third))),
+        libc::SYS_writev => {
+            // SAFETY: as above.
+            let pieces = unsafe { pointers::vectors(second, third) };
+            output::write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
+        }
+        libc::SYS_mprotect | libc::SYS_madvise | libc::SYS_mlock | libc::SYS_munlock | libc::SYS_msync
+            if runtime::is_shared(first) =>
+        {
+            // SAFETY: the program has mapped that range.
+            unsafe { mappings::advise(call.number, first..first + second, third as c_int) };
+            Some(Ok(0))
+        }
+        _ => None,
+    }
+}

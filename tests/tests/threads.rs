@@ -1,0 +1,187 @@
+//! Unmodified threads programs on four nodes, each compared with a native run of the same binary.
+
+use lockclock_tests::{Finished, Running, Sandbox};
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+/// A compiled program of `tests/programs/threads`.
+struct Program {
+    sandbox: Sandbox,
+    name: String,
+}
+
+impl Program {
+    fn new(source: &str) -> Self {
+        Self::with_flags(source, &[])
+    }
+
+    fn with_flags(source: &str, flags: &[&str]) -> Self {
+        let sandbox = Sandbox::new();
+        let path = sandbox.compile(&format!("tests/programs/threads/{source}"), flags);
+        Self { sandbox, name: path.file_name().unwrap().to_str().unwrap().to_owned() }
+    }
+
+    fn run(&self, options: &str, arguments: &str) -> Finished {
+        self.sandbox.run(&format!("run --nodes 4 {options} -- ./{} {arguments}", self.name))
+    }
+
+    fn run_natively(&self, arguments: &str) -> Finished {
+        let mut command = self.sandbox.command(self.sandbox.path(&self.name));
+        Running::start(command.args(arguments.split_whitespace())).finish()
+    }
+
+    /// Asserts that the job prints and exits as the native run does. The job runs last.
+    #[track_caller]
+    fn compare(&self, options: &str, arguments: &str) -> Finished {
+        let (native, job) = (self.run_natively(arguments), self.run(options, arguments));
+        assert_eq!((job.status, &job.stdout), (native.status, &native.stdout), "{options}: {}", job.stderr);
+        job
+    }
+
+    #[track_caller]
+    fn compare_under(&self, consistencies: &[&str], arguments: &str) {
+        for consistency in consistencies {
+            self.compare(&format!("--consistency {consistency}"), arguments).success();
+        }
+    }
+
+    #[track_caller]
+    fn is_stopped(&self, arguments: &str, reason: &str) {
+        let complaint = self.run("", arguments).failure();
+        assert!(complaint.contains(reason), "{arguments}: {complaint}");
+    }
+}
+
+const EVERY_CONSISTENCY: &[&str] = &["entry", "auto", "release"];
+
+#[test]
+fn threads_are_created_joined_and_detached_by_any_thread() {
+    Program::new("lifecycle.c").compare_under(&["auto"], "");
+}
+
+#[test]
+fn many_threads_live_at_once() {
+    Program::new("many.c").compare_under(&["auto"], "100");
+}
+
+#[test]
+fn every_ending_has_its_status_and_its_output() {
+    let program = Program::new("endings.c");
+    for ending in ["return", "exit"] {
+        program.compare("", ending);
+        assert_eq!(fs::read_to_string(program.sandbox.path("unclosed.txt")).unwrap(), "never closed\n");
+    }
+    program.compare("", "raw");
+    program.compare("", "pthread_exit");
+}
+
+#[test]
+fn once_runs_once_and_keys_are_destroyed() {
+    Program::new("once_and_keys.c").compare_under(EVERY_CONSISTENCY, "");
+}
+
+#[test]
+fn globals_stack_and_surroundings_are_shared_however_the_program_is_linked() {
+    for flags in [&[][..], &["-no-pie", "-fno-pie"], &["-Wl,-z,now"], &["-Wl,-z,norelro"]] {
+        Program::with_flags("globals.c", flags).compare_under(&["auto"], "-o value");
+    }
+}
+
+#[test]
+fn the_heap_is_shared() {
+    Program::new("heap.c").compare_under(&["auto"], "");
+}
+
+#[test]
+fn a_vast_block_costs_only_what_is_touched() {
+    assert_eq!(Program::new("vast.c").run("", "").success(), "123456 once\n".repeat(2));
+}
+
+#[test]
+fn reused_blocks_hold_only_their_new_values() {
+    Program::new("list.c").compare_under(EVERY_CONSISTENCY, "");
+    Program::new("queue.c").compare_under(&["auto", "release"], "");
+}
+
+#[test]
+fn mutexes_spin_locks_and_semaphores_exclude() {
+    Program::new("locks.c").compare_under(EVERY_CONSISTENCY, "");
+}
+
+#[test]
+fn readers_share_and_writers_exclude() {
+    Program::new("rwlock.c").compare_under(EVERY_CONSISTENCY, "");
+}
+
+#[test]
+fn publishing_mutexes_pass_on_unlocked_writes() {
+    let program = Program::new("handoff.c");
+    program.compare_under(&["auto", "release"], "");
+    program.compare_under(&["release"], "polling");
+}
+
+#[test]
+fn mappings_are_shared_and_reach_their_files() {
+    let program = Program::new("mappings.c");
+    program.run("", "").success();
+    let file = |name| fs::read(program.sandbox.path(name)).unwrap();
+    assert!(file("unsynced.bin") == file("output.bin"));
+    program.compare_under(&["auto"], "");
+}
+
+#[test]
+fn output_is_in_order_and_in_whole_lines() {
+    let job = Program::new("output.c").compare("", "");
+    assert_eq!(job.stderr.lines().filter(|line| *line == "write in pieces").count(), 1200, "{}", job.stderr);
+}
+
+#[test]
+fn random_numbers_come_from_one_sequence() {
+    Program::new("random.c").compare_under(&["auto"], "");
+}
+
+#[test]
+fn other_programs_and_signal_handlers_run() {
+    Program::new("children.c").compare_under(&["auto"], "");
+}
+
+#[test]
+fn the_cpp_library_works() {
+    Program::with_flags("standard.cpp", &["-std=c++17"]).compare_under(&["auto", "release"], "");
+}
+
+#[test]
+fn a_dead_thread_leaves_nothing_held_or_half_done() {
+    let program = Program::new("deaths.c");
+    assert_eq!(
+        program.run("--on-failure continue", "").success(),
+        "join: Owner died\nbarrier: Owner died\nsaved 1, block 5, attempts 1\n"
+    );
+    program.is_stopped("", "thread 1");
+}
+
+#[test]
+fn what_cannot_work_stops_the_job_with_its_reason() {
+    let program = Program::new("impossible.c");
+    program.is_stopped("stream", "opened by one thread");
+    program.is_stopped("descriptor", "opened by one thread");
+    program.is_stopped("input", "standard input");
+    program.is_stopped("cancel", "pthread_cancel");
+    program.is_stopped("fork", "fork without exec");
+    program.is_stopped("stack", "stack");
+    assert_eq!(program.run("", "crash").status.code(), Some(128 + 11));
+}
+
+#[test]
+fn programs_that_cannot_work_are_refused() {
+    Program::with_flags("many.c", &["-static"]).is_stopped("1", "without -static");
+    Program::with_flags("openmp.c", &["-fopenmp"]).is_stopped("", "OpenMP");
+    let setuid = Program::new("many.c");
+    fs::set_permissions(setuid.sandbox.path("many"), fs::Permissions::from_mode(0o4755)).unwrap();
+    setuid.is_stopped("1", "setuid");
+}
+
+#[test]
+fn atomic_instructions_are_warned_of_by_function() {
+    assert!(Program::new("atomics.c").compare("", "").stderr.contains("take_ticket"));
+}
