@@ -360,11 +360,18 @@ impl Cache {
         pages
     }
 
-    /// The claim was granted, so the node's own copies are of no more use.
+    /// A claim was granted for these pages, so the node's own copies are of no more use.
+    ///
+    /// The rest may have been granted too, in an earlier epoch or until a recall. Then the home no longer lists
+    /// this node for them, and no notice would ever come, so the worker must not keep them.
     pub fn own(&mut self, worker: WorkerId, block: Block, pages: PageSet, cx: &Context) {
         let shelf = self.shelves.entry(block).or_default();
         shelf.reader(worker).exclusive |= pages;
         shelf.valid &= !pages;
+        let unlisted = !shelf.valid & !shelf.reader(worker).exclusive;
+        if shelf.reader(worker).outdate(unlisted) {
+            self.arrears.entry(worker).or_default().blocks.push(block);
+        }
         if shelf.publishing == 0 && shelf.fetching.is_empty() {
             shelf.frames.retain(|&page, frame| !pages.contains(page) || !frame.locks.is_empty());
         }
