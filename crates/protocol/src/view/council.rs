@@ -138,6 +138,10 @@ impl Council {
                 let (to, message) = (node_id(message.to), message.write_to_bytes().expect("Raft made it"));
                 outbox.push_back((roster.job().slot_of(to), Note::Raft { from: self.me, to, message }));
             }
+            // A voter can be elected while its removal is in the log. Raft would let it lead for ever.
+            if self.leads() && !self.voters.contains(&self.me) {
+                self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+            }
         }
     }
 
@@ -147,7 +151,7 @@ impl Council {
             return is_decree.then(|| postcard::from_bytes(&entry.data).expect("a leader encoded it"));
         }
         let change = ConfChange::parse_from_bytes(&entry.data).expect("a leader encoded it");
-        let state = self.raft.apply_conf_change(&change).expect("a leader never removes itself");
+        let state = self.raft.apply_conf_change(&change).expect("some voter always remains");
         let mut voters: Vec<NodeId> = state.voters.into_iter().map(node_id).collect();
         voters.sort_unstable();
         (voters != self.voters).then(|| {

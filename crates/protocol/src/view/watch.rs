@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 struct Watched {
     /// Ticks since it and this voter last heard each other.
     silence: u32,
-    /// Ticks since its last long silence.
+    /// Ticks since it was long silent, or this voter had no lease. Until then complaints may be stale.
     steady: u32,
     promised: Option<Time>,
     resigned: bool,
@@ -65,7 +65,8 @@ impl Watch {
         let long = self.timing.silence_ticks() / 2;
         for watched in self.members.values_mut() {
             watched.silence = watched.silence.saturating_add(1).min(if leased { u32::MAX } else { long });
-            watched.steady = if watched.silence < long { watched.steady.saturating_add(1) } else { 0 };
+            watched.steady =
+                if leased && watched.silence < long { watched.steady.saturating_add(1) } else { 0 };
         }
     }
 

@@ -165,6 +165,34 @@ fn when_no_side_has_a_majority_all_go_on_after_the_healing() {
 }
 
 #[test]
+fn complaints_about_a_paused_voter_die_with_the_pause() {
+    let mut cluster = Cluster::formed(job(4, 1, 2));
+    cluster.run(TIMEOUT * 2);
+    cluster.kill(1);
+    cluster.pause(0, true);
+    cluster.chatter();
+    cluster.run(TIMEOUT * 3);
+    cluster.pause(0, false);
+    cluster.heal();
+    assert_eq!(cluster.machines(), [0, 2, 3]);
+}
+
+#[test]
+fn the_leader_may_die_at_any_point_of_a_change_of_voters() {
+    for seed in 0..200 {
+        let mut cluster = Cluster::empty(job(5, 1, 3), seed);
+        (cluster.loss, cluster.jitter) = (10, 2);
+        cluster.form();
+        let leader = cluster.leading_machine();
+        cluster.kill((leader + 1) % 5);
+        cluster.run_until(|cluster| cluster.roster().voters().len() < 5);
+        cluster.run(Duration::from_millis(seed % 10 * 2));
+        cluster.kill(leader);
+        cluster.heal();
+    }
+}
+
+#[test]
 fn a_deaf_machine_is_dropped() {
     let mut cluster = Cluster::formed(job(4, 1, 2));
     cluster.cuts.extend([(0, 3), (1, 3), (2, 3)]);
