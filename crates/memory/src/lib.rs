@@ -1,5 +1,5 @@
 //! Addresses, diffs and stamped byte maps: the one data structure that every other crate moves around.
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod address;
 mod changes;

@@ -30,9 +30,8 @@ pub(crate) struct Layer {
 impl Patch {
     /// Exactly the bytes in which `now` differs from `twin`.
     pub fn diff(twin: &PageBytes, now: &PageBytes, stamp: Stamp) -> Self {
-        let (twin, now) = (line::of(twin), line::of(now));
-        let changed: [u64; LINES] = std::array::from_fn(|index| line::differences(&twin[index], &now[index]));
-        let mask = Mask::new(0, &changed);
+        let mask = Mask::new(0, &line::differences(twin, now));
+        let now = line::of(now);
         let mut values = Image::blank(mask.span());
         for (value, (index, bits)) in values.lines.iter_mut().zip(mask.lines()) {
             line::blend(value, &now[index], bits);

@@ -1,19 +1,7 @@
-//! Sixty-four bytes at a time: a line of a page, and the one word of bits that picks bytes out of it.
+//! The operations on lines, a word at a time, for any processor.
 
-use crate::{PAGE_SIZE, PageBytes};
-
-/// Bytes in a line: one for each bit of a `u64`.
-pub const LINE_SIZE: usize = 64;
-/// Lines in a page.
-pub const LINES: usize = PAGE_SIZE / LINE_SIZE;
-
-/// An aligned part of a page.
-pub type Line = [u8; LINE_SIZE];
-
-/// A line of zeroes.
-pub const BLANK: Line = [0; LINE_SIZE];
-
-const LOW_BITS: u64 = 0x0101_0101_0101_0101;
+use super::{BLANK, LINE_SIZE, LINES, Line, nonzero_bytes, of};
+use crate::PageBytes;
 
 /// For each set of eight bits, the word whose matching bytes are all ones.
 const SPREAD: [u64; 256] = {
@@ -26,28 +14,15 @@ const SPREAD: [u64; 256] = {
     table
 };
 
-/// A page as its lines.
-pub fn of(page: &PageBytes) -> &[Line] {
-    page.as_chunks().0
-}
-
-/// A page as its lines, to be written.
-pub fn of_mut(page: &mut PageBytes) -> &mut [Line] {
-    page.as_chunks_mut().0
-}
-
 fn words(line: &Line) -> impl Iterator<Item = u64> {
     line.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word))
 }
 
-/// The lowest bit of each byte of `word` that is not zero.
-fn nonzero_bytes(word: u64) -> u64 {
-    const SEVEN_BITS: u64 = 0x7f * LOW_BITS;
-    (((word & SEVEN_BITS) + SEVEN_BITS) | word) >> 7 & LOW_BITS
+pub fn differences(one: &PageBytes, other: &PageBytes) -> [u64; LINES] {
+    std::array::from_fn(|index| differences_in_line(&of(one)[index], &of(other)[index]))
 }
 
-/// A bit for each byte in which two lines differ.
-pub fn differences(one: &Line, other: &Line) -> u64 {
+fn differences_in_line(one: &Line, other: &Line) -> u64 {
     /// Multiplying by this gathers the lowest bit of every byte in the top byte.
     const GATHER: u64 = 0x0102_0408_1020_4080;
     if words(one).zip(words(other)).fold(0, |any, (a, b)| any | (a ^ b)) == 0 {
@@ -57,12 +32,6 @@ pub fn differences(one: &Line, other: &Line) -> u64 {
     changed.enumerate().fold(0, |bits, (index, eight)| bits | eight << (8 * index))
 }
 
-/// `bits`, widened to every aligned 8-byte word that it touches.
-pub fn whole_words(bits: u64) -> u64 {
-    nonzero_bytes(bits) * 0xff
-}
-
-/// Copies the bytes that `bits` picks, and no others.
 pub fn blend(to: &mut Line, from: &Line, bits: u64) {
     match bits {
         0 => {}
@@ -78,7 +47,6 @@ pub fn blend(to: &mut Line, from: &Line, bits: u64) {
     }
 }
 
-/// Appends the bytes that `bits` picks.
 pub fn pack(line: &Line, mut bits: u64, out: &mut Vec<u8>) {
     if let Some(run) = single_run(bits) {
         return out.extend_from_slice(&line[run]);
@@ -92,7 +60,6 @@ pub fn pack(line: &Line, mut bits: u64, out: &mut Vec<u8>) {
     out.extend_from_slice(&packed[..count]);
 }
 
-/// The inverse of [`pack`]: `packed` has one byte for each of `bits`.
 pub fn unpack(packed: &[u8], mut bits: u64) -> Line {
     let mut line = BLANK;
     if let Some(run) = single_run(bits) {

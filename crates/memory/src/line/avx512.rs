@@ -1,0 +1,71 @@
+//! The operations on lines with AVX-512, where a line is one register and each takes one instruction.
+//!
+//! It matters for arrays of floats, whose diffs are ragged: their high bytes often stay the same.
+#![allow(unsafe_code, reason = "instructions that only some processors have")]
+
+use super::{LINE_SIZE, LINES, Line, of};
+use crate::PageBytes;
+use std::arch::x86_64::*;
+use std::mem::transmute;
+
+/// Proof that this processor has the instructions.
+#[derive(Clone, Copy)]
+pub struct Avx512(());
+
+/// Makes each function a safe method of the proof.
+macro_rules! operations {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)? $body:block)*) => {
+        impl Avx512 {$(
+            pub fn $name(self, $($parameter: $type),*) $(-> $result)? {
+                #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
+                fn $name($($parameter: $type),*) $(-> $result)? $body
+                // SAFETY: `self` comes only from `detect`.
+                unsafe { $name($($parameter),*) }
+            }
+        )*}
+    };
+}
+
+impl Avx512 {
+    pub fn detect() -> Option<Self> {
+        // It implies the other features that are used here.
+        is_x86_feature_detected!("avx512vbmi2").then_some(Self(()))
+    }
+}
+
+#[inline(always)]
+fn load(line: &Line) -> __m512i {
+    // SAFETY: both are 64 plain bytes.
+    unsafe { transmute(*line) }
+}
+
+#[inline(always)]
+fn store(register: __m512i) -> Line {
+    // SAFETY: both are 64 plain bytes.
+    unsafe { transmute(register) }
+}
+
+operations! {
+    fn differences(one: &PageBytes, other: &PageBytes) -> [u64; LINES] {
+        let mut bits = [0; LINES];
+        for ((bits, one), other) in bits.iter_mut().zip(of(one)).zip(of(other)) {
+            *bits = _mm512_cmpneq_epi8_mask(load(one), load(other));
+        }
+        bits
+    }
+
+    fn blend(to: &mut Line, from: &Line, bits: u64) {
+        *to = store(_mm512_mask_blend_epi8(bits, load(to), load(from)));
+    }
+
+    fn pack(line: &Line, bits: u64, out: &mut Vec<u8>) {
+        out.extend_from_slice(&store(_mm512_maskz_compress_epi8(bits, load(line))));
+        out.truncate(out.len() - LINE_SIZE + bits.count_ones() as usize);
+    }
+
+    fn unpack(packed: &[u8], bits: u64) -> Line {
+        assert_eq!(packed.len(), bits.count_ones() as usize);
+        // SAFETY: it reads one byte for each bit.
+        store(unsafe { _mm512_maskz_expandloadu_epi8(bits, packed.as_ptr().cast()) })
+    }
+}

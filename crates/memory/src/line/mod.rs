@@ -1,0 +1,101 @@
+//! Sixty-four bytes at a time: a line of a page, and the one word of bits that picks bytes out of it.
+
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod portable;
+
+use crate::{PAGE_SIZE, PageBytes};
+
+/// Bytes in a line: one for each bit of a `u64`.
+pub const LINE_SIZE: usize = 64;
+/// Lines in a page.
+pub const LINES: usize = PAGE_SIZE / LINE_SIZE;
+
+/// An aligned part of a page.
+pub type Line = [u8; LINE_SIZE];
+
+/// A line of zeroes.
+pub const BLANK: Line = [0; LINE_SIZE];
+
+const LOW_BITS: u64 = 0x0101_0101_0101_0101;
+
+/// A page as its lines.
+pub fn of(page: &PageBytes) -> &[Line] {
+    page.as_chunks().0
+}
+
+/// A page as its lines, to be written.
+pub fn of_mut(page: &mut PageBytes) -> &mut [Line] {
+    page.as_chunks_mut().0
+}
+
+/// The lowest bit of each byte of `word` that is not zero.
+fn nonzero_bytes(word: u64) -> u64 {
+    const SEVEN_BITS: u64 = 0x7f * LOW_BITS;
+    (((word & SEVEN_BITS) + SEVEN_BITS) | word) >> 7 & LOW_BITS
+}
+
+/// `bits`, widened to every aligned 8-byte word that it touches.
+pub fn whole_words(bits: u64) -> u64 {
+    nonzero_bytes(bits) * 0xff
+}
+
+/// Does an operation in the fastest way that this processor has.
+macro_rules! fastest {
+    ($operation:ident($($argument:expr),*)) => {{
+        #[cfg(target_arch = "x86_64")]
+        if let Some(processor) = avx512::Avx512::detect() {
+            return processor.$operation($($argument),*);
+        }
+        portable::$operation($($argument),*)
+    }};
+}
+
+/// A bit for each byte in which two pages differ.
+pub fn differences(one: &PageBytes, other: &PageBytes) -> [u64; LINES] {
+    fastest!(differences(one, other))
+}
+
+/// Copies the bytes that `bits` picks, and no others.
+pub fn blend(to: &mut Line, from: &Line, bits: u64) {
+    fastest!(blend(to, from, bits))
+}
+
+/// Appends the bytes that `bits` picks.
+pub fn pack(line: &Line, bits: u64, out: &mut Vec<u8>) {
+    fastest!(pack(line, bits, out))
+}
+
+/// The inverse of [`pack`]: `packed` has one byte for each of `bits`.
+pub fn unpack(packed: &[u8], bits: u64) -> Line {
+    fastest!(unpack(packed, bits))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn the_fastest_way_agrees_with_the_portable_one(
+            one: [u8; 64], other: [u8; 64], ragged: u64, shifts in (0..=64u32, 0..=64u32), index in 0..LINES,
+        ) {
+            let run = u64::MAX.unbounded_shl(shifts.0).unbounded_shr(shifts.1);
+            for bits in [ragged, run, ragged & run] {
+                let (mut before, mut fast, mut slow) = ([0; PAGE_SIZE], [0; PAGE_SIZE], [0; PAGE_SIZE]);
+                [&mut before, &mut fast, &mut slow].into_iter().for_each(|page| of_mut(page)[index] = one);
+                blend(&mut of_mut(&mut fast)[index], &other, bits);
+                portable::blend(&mut of_mut(&mut slow)[index], &other, bits);
+                prop_assert_eq!(fast, slow);
+                prop_assert_eq!(differences(&before, &fast), portable::differences(&before, &fast));
+
+                let (mut fast, mut slow) = (vec![7], vec![7]);
+                pack(&one, bits, &mut fast);
+                portable::pack(&one, bits, &mut slow);
+                prop_assert_eq!(&fast, &slow);
+                prop_assert_eq!(unpack(&fast[1..], bits), portable::unpack(&slow[1..], bits));
+            }
+        }
+    }
+}
