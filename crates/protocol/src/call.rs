@@ -190,6 +190,9 @@ pub trait Memory {
     /// Makes an absent page present.
     fn install(&mut self, page: Page, bytes: &PageBytes, access: Access);
 
+    /// Replaces the contents of a page that is present and allows writes.
+    fn overwrite(&mut self, page: Page, bytes: &PageBytes);
+
     /// Changes what present pages allow.
     fn protect(&mut self, pages: Range<Page>, access: Access);
 

@@ -73,6 +73,14 @@ impl Memory for SharedMemory {
         unsafe { self.pages.install(page, self.holes.fill(page, bytes), access == Access::Write) }
     }
 
+    fn overwrite(&mut self, page: Page, bytes: &PageBytes) {
+        // SAFETY: the page is present and writable, and the program is waiting in a call.
+        unsafe {
+            self.holes.save(page..page.next());
+            (page.start().0 as *mut PageBytes).copy_from_nonoverlapping(self.holes.fill(page, bytes), 1);
+        }
+    }
+
     fn protect(&mut self, pages: Range<Page>, access: Access) {
         // SAFETY: the pages are present, so each has passed the check in `install`.
         unsafe { self.pages.protect(pages, access == Access::Write) }

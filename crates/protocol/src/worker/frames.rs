@@ -14,11 +14,12 @@ use std::ops::Range;
 /// Blocks of exclusive pages that one fault opens: 2 MB, a huge page.
 const RUN_BLOCKS: u64 = 8;
 /// Twins kept for reuse. More are freed.
-const SPARE_TWINS: usize = 64;
+const SPARE_TWINS: usize = 1024;
 
 #[derive(Clone, Copy, Default)]
 struct Sets {
     present: PageSet,
+    twinned: PageSet,
     exclusive: PageSet,
     exclusive_open: PageSet,
 }
@@ -49,7 +50,12 @@ impl Frames {
     }
 
     pub fn is_open(&self, page: Page) -> bool {
-        self.twins.contains_key(&page)
+        self.opened(page.block()).contains(page)
+    }
+
+    /// The pages that have twins.
+    pub fn opened(&self, block: Block) -> PageSet {
+        self.sets(block).twinned
     }
 
     pub fn exclusive(&self, block: Block) -> PageSet {
@@ -66,25 +72,42 @@ impl Frames {
         blocks
     }
 
-    pub fn install(&mut self, page: Page, bytes: &PageBytes, access: Access, memory: &mut impl Memory) {
-        self.blocks.entry(page.block()).or_default().present |= PageSet::of(page);
-        memory.install(page, bytes, access);
+    /// Gives new contents to an absent page, or to one that the caller has made writable for this.
+    pub fn fill(&mut self, page: Page, bytes: &PageBytes, access: Access, memory: &mut impl Memory) {
+        let present = &mut self.blocks.entry(page.block()).or_default().present;
+        if present.contains(page) {
+            memory.overwrite(page, bytes);
+        } else {
+            *present |= PageSet::of(page);
+            memory.install(page, bytes, access);
+        }
         if access == Access::Write {
             self.make_twin(page, bytes);
         }
     }
 
-    /// Lets the program write a present page that is not exclusive.
-    pub fn open(&mut self, page: Page, memory: &mut impl Memory) {
-        if !self.is_open(page) {
-            self.make_twin(page, memory.bytes(page));
-            memory.protect(page..page.next(), Access::Write);
-        }
+    /// Lets the program write those of these pages that are present and not exclusive.
+    pub fn open(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
+        let sets = self.sets(block);
+        let pages = pages & sets.present & !sets.exclusive & !sets.twinned;
+        block.pages(pages).for_each(|page| self.make_twin(page, memory.bytes(page)));
+        protect(block.pages(pages), Access::Write, memory);
+    }
+
+    /// The pages to open for a write to `page`: twice as many as are open just below it, since a twin that
+    /// is not needed costs a tenth of a fault.
+    pub fn write_ahead(&self, page: Page) -> PageSet {
+        let [before, here] =
+            [page.block().0.wrapping_sub(1), page.block().0].map(|block| self.opened(Block(block)));
+        let below = (u128::from(here.0) << BLOCK_PAGES | u128::from(before.0))
+            << (BLOCK_PAGES - page.0 % BLOCK_PAGES);
+        PageSet::run(page, (2 * below.leading_ones()).max(1))
     }
 
     fn make_twin(&mut self, page: Page, bytes: &PageBytes) {
         let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; PAGE_SIZE]));
         twin.copy_from_slice(bytes);
+        self.blocks.entry(page.block()).or_default().twinned |= PageSet::of(page);
         self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new() });
     }
 
@@ -98,11 +121,10 @@ impl Frames {
 
     /// Closes every twinned page, and gives each one's changes, empty or not.
     pub fn close(&mut self, stamp: Stamp, memory: &mut impl Memory) -> Vec<(Page, Patch)> {
-        for run in runs(self.twins.keys().copied()) {
-            memory.protect(run, Access::Read);
-        }
+        protect(self.twins.keys().copied(), Access::Read, memory);
         let mut written = Vec::with_capacity(self.twins.len());
         while let Some((page, twin)) = self.twins.pop_first() {
+            self.blocks.entry(page.block()).or_default().twinned = PageSet::NONE;
             let now = memory.bytes(page);
             let mut patch = Patch::diff(&twin.bytes, now, stamp);
             for offsets in twin.rewritten {
@@ -147,7 +169,7 @@ impl Frames {
             opened.extend(block.pages(sets.exclusive & !sets.exclusive_open));
             sets.exclusive_open = sets.exclusive;
         }
-        runs(opened.into_iter()).for_each(|run| memory.protect(run, Access::Write));
+        protect(opened.into_iter(), Access::Write, memory);
     }
 
     /// Closes the exclusive pages, so that a write to one under a lock is seen.
@@ -158,14 +180,14 @@ impl Frames {
             let sets = blocks.get_mut(&block);
             block.pages(sets.map(|sets| std::mem::take(&mut sets.exclusive_open)).unwrap_or_default())
         });
-        runs(open).for_each(|run| memory.protect(run, Access::Read));
+        protect(open, Access::Read, memory);
     }
 
     /// Gives up exclusive pages. The program may be running, so they are closed before they are read.
     pub fn surrender(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) -> Surrender {
         let owned = pages & self.exclusive(block);
         if let Some(sets) = self.blocks.get_mut(&block) {
-            runs(block.pages(owned & sets.exclusive_open)).for_each(|run| memory.protect(run, Access::Read));
+            protect(block.pages(owned & sets.exclusive_open), Access::Read, memory);
             sets.exclusive &= !owned;
             sets.exclusive_open &= !owned;
         }
@@ -174,6 +196,11 @@ impl Frames {
         self.discard(block, owned, memory);
         Surrender { block, pages, contents }
     }
+}
+
+/// Changes what these pages allow, a run at a time. They are in ascending order.
+pub(super) fn protect(pages: impl Iterator<Item = Page>, access: Access, memory: &mut impl Memory) {
+    runs(pages).for_each(|run| memory.protect(run, access));
 }
 
 /// Joins ascending pages into ranges.

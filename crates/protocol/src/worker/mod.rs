@@ -8,14 +8,15 @@
 
 mod frames;
 mod plan;
+mod show;
 mod writes;
 
 use crate::call::{Access, Answer, Call, Memory, Outcome};
 use crate::job::{Consistency, Job, Mode};
-use crate::request::{Contents, Done, Part, Reply, Request};
+use crate::request::{Done, Part, Reply, Request};
 use crate::{LockId, WorkerId};
 use frames::Frames;
-use lockclock_memory::{Address, Block, PAGE_SIZE, Page, PageSet, Stamp};
+use lockclock_memory::{Address, Block, Page, PageSet, Stamp};
 use plan::Step;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -176,25 +177,17 @@ impl Worker {
 
     fn finish(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
-        for (block, pages) in done.stale {
-            self.discard(block, pages, memory);
+        // Pages are read ahead only for a program that goes through them in order, so it will write those too.
+        let writes_on = matches!(step, Step::Touch { access: Access::Write, .. });
+        let access =
+            |page| if writes_on || done.predicted.contains(&page) { Access::Write } else { Access::Read };
+        self.show(&done.stale, done.shown, access, memory);
+        for page in done.predicted {
+            self.frames.open(page.block(), PageSet::of(page), memory);
         }
         if let (Step::Acquire { lock, .. }, Ok(_)) = (&step, done.outcome) {
             self.writes.enter(*lock, done.publishing);
             self.note_use(*lock);
-        }
-        let mut writable = done.predicted;
-        if let Step::Touch { page, access: Access::Write } = step {
-            writable.push(page);
-        }
-        for (page, contents) in done.shown {
-            let access = if writable.contains(&page) { Access::Write } else { Access::Read };
-            self.install(page, contents, access, memory);
-        }
-        for page in writable {
-            if self.frames.is_present(page) && !self.frames.exclusive(page.block()).contains(page) {
-                self.frames.open(page, memory);
-            }
         }
         for (block, pages) in done.exclusive {
             self.frames.own(block, pages);
@@ -218,7 +211,7 @@ impl Worker {
             return Some(Request::Fetch { page, stamped: self.writes.on(page).next().is_some() });
         }
         if access == Access::Write {
-            self.frames.open(page, memory);
+            self.frames.open(page.block(), self.frames.write_ahead(page), memory);
         }
         None
     }
@@ -274,34 +267,6 @@ impl Worker {
         for (page, patch) in self.frames.close(self.time, memory) {
             self.writes.bind(page, patch);
         }
-    }
-
-    fn install(&mut self, page: Page, contents: Contents, access: Access, memory: &mut impl Memory) {
-        if self.frames.is_present(page) || !memory.covers(page) {
-            return;
-        }
-        let mut bytes = [0; PAGE_SIZE];
-        match contents {
-            // Without stamps it cannot be merged with the worker's own bytes. A fault will ask properly.
-            Contents::Plain(_) if self.writes.on(page).next().is_some() => return,
-            Contents::Plain(image) => image.write_to(&mut bytes),
-            Contents::Stamped(mut patch) => {
-                self.writes.drop_superseded(page, &patch);
-                for own in self.writes.on(page) {
-                    patch.merge(own);
-                }
-                patch.write_to(&mut bytes);
-            }
-        }
-        self.frames.install(page, &bytes, access, memory);
-    }
-
-    fn discard(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
-        if block.pages(pages).any(|page| self.frames.is_open(page)) {
-            self.close(memory);
-        }
-        self.surrender_exclusive(block, pages, memory);
-        self.frames.discard(block, pages, memory);
     }
 
     fn shed_if_crowded(&mut self, memory: &mut impl Memory) {

@@ -41,6 +41,10 @@ impl Memory for Pages {
         assert!(old.is_none(), "{page:?} was installed while present");
     }
 
+    fn overwrite(&mut self, page: Page, bytes: &PageBytes) {
+        *self.reach(page, Access::Write).expect("the page overwritten is writable") = *bytes;
+    }
+
     fn protect(&mut self, pages: Range<Page>, access: Access) {
         each(pages)
             .for_each(|page| self.present.get_mut(&page).expect("the page protected is present").1 = access);

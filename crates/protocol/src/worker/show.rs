@@ -1,0 +1,67 @@
+//! What an answer does to the worker's pages: drops the stale ones, and puts in those that it shows.
+
+use super::Worker;
+use super::frames::protect;
+use crate::call::{Access, Memory};
+use crate::request::Contents;
+use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageSet};
+
+impl Worker {
+    /// A page that is both stale and shown keeps its memory, which is far cheaper than a new page.
+    pub(super) fn show(
+        &mut self,
+        stale: &[(Block, PageSet)],
+        mut shown: Vec<(Page, Contents)>,
+        access: impl Fn(Page) -> Access,
+        memory: &mut impl Memory,
+    ) {
+        for &(block, pages) in stale {
+            if !(pages & self.frames.opened(block)).is_empty() {
+                self.close(memory);
+            }
+            self.surrender_exclusive(block, pages, memory);
+        }
+        // Without stamps a page cannot be merged with the worker's own bytes. A fault will ask properly.
+        shown.retain(|(page, contents)| {
+            memory.covers(*page)
+                && (matches!(contents, Contents::Stamped(_)) || self.writes.on(*page).next().is_none())
+        });
+        shown.sort_by_key(|&(page, _)| page);
+
+        let mut renewed = Vec::new();
+        for &(block, pages) in stale {
+            let from_block = &shown[shown.partition_point(|(page, _)| page.block() < block)..];
+            let again = from_block.iter().map(|&(page, _)| page).take_while(|page| page.block() == block);
+            let again = pages & again.collect();
+            self.frames.discard(block, pages & !again, memory);
+            renewed.extend(block.pages(again).filter(|&page| self.frames.is_present(page)));
+        }
+        renewed.sort_unstable();
+
+        protect(renewed.iter().copied(), Access::Write, memory);
+        for (page, contents) in shown {
+            let is_renewed = renewed.binary_search(&page).is_ok();
+            if is_renewed || !self.frames.is_present(page) {
+                let bytes = self.with_own_writes(page, contents);
+                self.frames.fill(page, &bytes, access(page), memory);
+            }
+        }
+        renewed.retain(|&page| access(page) == Access::Read);
+        protect(renewed.into_iter(), Access::Read, memory);
+    }
+
+    fn with_own_writes(&mut self, page: Page, contents: Contents) -> PageBytes {
+        let mut bytes = [0; PAGE_SIZE];
+        match contents {
+            Contents::Plain(image) => image.write_to(&mut bytes),
+            Contents::Stamped(mut patch) => {
+                self.writes.drop_superseded(page, &patch);
+                for own in self.writes.on(page) {
+                    patch.merge(own);
+                }
+                patch.write_to(&mut bytes);
+            }
+        }
+        bytes
+    }
+}
