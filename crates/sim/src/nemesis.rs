@@ -167,6 +167,7 @@ impl<'a> Nemesis<'a> {
     fn restart(&mut self, machine: Machine) {
         if self.world.ending().is_none() && self.world.nodes().any(|(_, node)| node.engine().is_some()) {
             self.world.restart(machine);
+            self.world.allow(self.dice.roll(0..=self.burst));
         }
     }
 

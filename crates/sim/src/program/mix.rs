@@ -81,6 +81,13 @@ impl<'a> Mix<'a> {
         }
     }
 
+    /// Begins sections, and ends only an inner one.
+    pub async fn leave_sections_open(&mut self) {
+        for next in [Move::Lock, Move::Use, Move::Section, Move::Use] {
+            self.make(next).await;
+        }
+    }
+
     /// Gives `None` if the move is not possible now.
     async fn make(&mut self, next: Move) -> Option<()> {
         let (thread, held) = (self.thread, self.thread.held());

@@ -62,8 +62,9 @@ impl RandomProgram {
 
         let mut stages = vec![Stage::TeamBarrier];
         let kinds: Vec<u8> = (0..4).filter(|_| dice.chance(50)).collect();
-        for _ in 0..dice.roll(1..=6) {
-            let most = dice.pick(&[5, 20, 60]);
+        let (most_stages, longest) = dice.pick(&[(6, [5, 20, 60]), (6, [5, 20, 60]), (20, [1, 4, 10])]);
+        for _ in 0..dice.roll(1..=most_stages) {
+            let most = dice.pick(&longest);
             stages.push(Stage::Mix(dice.roll(1..=most)));
             stages.extend(dice.any(&kinds).map(|kind| match kind {
                 0 => Stage::Barrier,
@@ -102,6 +103,9 @@ impl RandomProgram {
             }
             _ = thread.ask(Question::Region { name: format!("r{}", mix.dice.index(2)), bytes: 100 }).await;
             self.work(&mut mix).await;
+            if mix.dice.chance(15) {
+                mix.leave_sections_open().await;
+            }
             let value = if self.mode == Mode::Threads { u64::from(thread.id.0) + 7 } else { 0 };
             _ = thread.ask(Question::Leave { value }).await;
         })
@@ -116,7 +120,7 @@ impl RandomProgram {
         for child in 1..self.workers {
             _ = mix.thread.ask(Question::Join(WorkerId(child))).await;
         }
-        self.survey(mix.thread).await;
+        self.survey(mix).await;
         _ = mix.thread.ask(Question::End { status: 0, reason: None }).await;
     }
 
@@ -142,7 +146,7 @@ impl RandomProgram {
         }
         _ = mix.thread.ask(Question::Barrier(self.everyone)).await;
         if mix.dice.chance(50) {
-            self.survey(mix.thread).await;
+            self.survey(mix).await;
         }
         mix.run(2).await;
     }
@@ -163,12 +167,15 @@ impl RandomProgram {
 
     async fn stencil(&self, mix: &mut Mix<'_>, rounds: &[bool]) {
         let (thread, own) = (mix.thread, &self.arena.slabs[mix.thread.id.0 as usize]);
+        let most_moves = mix.dice.pick(&[0, 0, 3]);
         for &looks in rounds {
+            let moves = mix.dice.roll(0..=most_moves);
             for start in (own.start.0..own.end.0).step_by(2048) {
                 let part = piece(&(Address(start)..own.end), 2048, mix.dice);
                 thread.store(part.start, &self.habits.values(&part, mix.dice)).await;
             }
-            _ = thread.ask(Question::Barrier(self.everyone)).await;
+            mix.run(moves).await;
+            self.meet(mix, self.everyone).await;
             if looks {
                 self.visit(mix).await;
             }
@@ -177,8 +184,9 @@ impl RandomProgram {
 
     /// Uses part of any slab, which may be exclusive to its owner and may be being rewritten.
     async fn visit(&self, mix: &mut Mix<'_>) {
-        let (thread, slab) = (mix.thread, mix.dice.pick(&self.arena.slabs));
-        let part = piece(&slab, u64::MAX, mix.dice);
+        let (thread, slabs) = (mix.thread, self.slabs_to_use(mix));
+        let Some(slab) = mix.dice.any(slabs) else { return };
+        let part = piece(slab, u64::MAX, mix.dice);
         let lock = mix.dice.chance(20).then(|| mix.dice.pick(&self.arena.locks));
         if let Some(lock) = lock {
             thread.lock(lock).await;
@@ -192,10 +200,17 @@ impl RandomProgram {
         }
     }
 
+    /// Touching a dead worker's slab may well stop the job, so that is seldom risked.
+    fn slabs_to_use(&self, mix: &mut Mix<'_>) -> Vec<&Range<Address>> {
+        let (oracle, daring) = (mix.thread.oracle.borrow(), mix.dice.chance(5));
+        let owned = (0..).map(WorkerId).zip(&self.arena.slabs);
+        owned.filter(|&(owner, _)| daring || !oracle.is_dead(owner)).map(|(_, slab)| slab).collect()
+    }
+
     /// Loads all the data.
-    async fn survey(&self, thread: &Thread) {
-        for bytes in self.arena.fields.iter().map(|field| &field.bytes).chain(&self.arena.slabs) {
-            thread.load(bytes.clone()).await;
+    async fn survey(&self, mix: &mut Mix<'_>) {
+        for bytes in self.arena.fields.iter().map(|field| &field.bytes).chain(self.slabs_to_use(mix)) {
+            mix.thread.load(bytes.clone()).await;
         }
     }
 }

@@ -46,13 +46,13 @@ impl Weather {
     pub fn draw(dice: &mut Dice) -> Self {
         let micros = Duration::from_micros;
         Self {
-            latency: micros(dice.pick(&[10, 100, 600])),
-            jitter: micros(dice.pick(&[0, 50, 500, 2000])),
+            latency: micros(dice.pick(&[10, 100, 600, 4000])),
+            jitter: micros(dice.pick(&[0, 50, 500, 2000, 10_000])),
             loss: dice.pick(&[0, 0, 1, 5, 10]),
             repeats: dice.pick(&[0, 2, 20]),
             stragglers: dice.pick(&[0, 1, 5]),
             straggle: micros(dice.pick(&[2000, 20_000])),
-            ring: micros(dice.pick(&[0, 20, 20, 1000])),
+            ring: micros(dice.pick(&[0, 20, 20, 1000, 8000])),
             batch: micros(dice.pick(&[0, 10, 300])),
             drift: dice.pick(&[0, 500, 90_000]),
         }

@@ -48,12 +48,13 @@ enum State {
     Calling(Call, Patience),
     /// An access faulted, for the n-th time.
     Faulting(Step, u32),
-    Gone,
+    /// It has ended, perhaps while it waited for these pages.
+    Gone(Vec<Page>),
 }
 
 impl Process {
     pub fn stop(&mut self) {
-        self.state = State::Gone;
+        self.state = State::Gone(self.wanted_pages());
     }
 
     pub fn wanted_pages(&self) -> Vec<Page> {
@@ -62,6 +63,7 @@ impl Process {
             State::Calling(Call::Rewrite { range, .. }, _) => {
                 (range.start.page().0..=range.end.page().0).map(Page).collect()
             }
+            State::Gone(pages) => pages.clone(),
             _ => Vec::new(),
         }
     }
@@ -89,7 +91,10 @@ impl World {
 
     /// The workers whose processes are running.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> {
-        self.processes.iter().filter(|(_, process)| !matches!(process.state, State::Gone)).map(|(&id, _)| id)
+        self.processes
+            .iter()
+            .filter(|(_, process)| !matches!(process.state, State::Gone(_)))
+            .map(|(&id, _)| id)
     }
 
     /// Whether a worker has been started and has no task, or has finished it.
@@ -191,7 +196,7 @@ impl World {
     pub(super) fn ring_to_worker(&mut self, id: WorkerId) {
         let process = self.process(id);
         let reply = process.to_worker.pop_front().expect("each reply has its event");
-        if !matches!(process.state, State::Gone) {
+        if !matches!(process.state, State::Gone(_)) {
             let recall = reply.is_urgent();
             trace::set_actor(trace::Actor::Worker(id));
             log::debug!("from its node: {reply:?}");
@@ -247,7 +252,7 @@ impl World {
         let process = self.process(id);
         let step = match std::mem::replace(&mut process.state, State::Running) {
             State::Parked(step) => step,
-            State::Gone => return process.stop(),
+            gone @ State::Gone(_) => return process.state = gone,
             State::Running => {
                 let Some(task) = &mut process.task else { return };
                 process.thread.mailbox.time.set(process.worker.time());
