@@ -33,6 +33,8 @@ struct Line {
     out: bool,
     /// The clock at which it came back.
     due: Clock,
+    /// The node that returned it, if some releases had yet to come. It keeps them until they are saved.
+    debtor: Option<NodeId>,
     /// Releases that are logged and not confirmed, and releases that came before their predecessors.
     unsaved: VecDeque<Arc<Span>>,
     early: Vec<(Arc<Span>, NodeId)>,
@@ -45,7 +47,7 @@ struct Line {
 #[derive(Default)]
 pub(super) struct Locks {
     lines: FxHashMap<LockId, Line>,
-    /// Nodes that may have had a token in an earlier epoch, until the job has settled.
+    /// Nodes that may have had a token or unlogged releases in an earlier epoch, until the job has settled.
     former: FxHashMap<LockId, Vec<NodeId>>,
     /// Shards taken over since the job last settled, of whose tokens nothing is known.
     inherited: BTreeSet<ShardId>,
@@ -54,8 +56,9 @@ pub(super) struct Locks {
 impl Locks {
     pub fn enter(&mut self, inherited: &[ShardId], chains: &Chains, cx: &Context) {
         self.inherited.extend(inherited);
-        for (lock, line) in self.lines.drain().filter(|(_, line)| line.out) {
-            self.former.entry(lock).or_default().extend(line.places.iter().map(|place| place.node));
+        for (lock, line) in self.lines.drain().filter(|(_, line)| line.out || line.debtor.is_some()) {
+            let holders = line.places.iter().filter(|_| line.out).map(|place| place.node);
+            self.former.entry(lock).or_default().extend(holders.chain(line.debtor));
         }
         for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
             for op in chains.unconfirmed(shard) {
@@ -102,6 +105,7 @@ impl Locks {
                     line.places.iter().position(|place| (place.node, place.visit) == (from, visit));
                 line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
                 (line.out, line.due) = (false, clock);
+                line.debtor = (line.logged(saved) < clock).then_some(from);
             }
             ToLockHome::Holding { visit, since } => {
                 assert!(!line.out, "two nodes hold {lock:?}");
