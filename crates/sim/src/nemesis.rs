@@ -146,8 +146,9 @@ impl<'a> Nemesis<'a> {
     fn strike(&mut self, victim: Machine) {
         self.world.suspect(victim);
         let others: Vec<_> = self.world.machines().filter(|&other| other != victim).collect();
-        match self.dice.roll(0..=9) {
-            0..=3 => self.world.crash(victim),
+        match self.dice.roll(0..=10) {
+            0 | 1 => self.world.crash(victim),
+            2 | 3 | 10 => self.falter(victim, others),
             4 | 5 => self.world.pause(victim, self.dice.up_to(self.timeout * 4), self.dice.chance(50)),
             6 => self.world.isolate(victim),
             7 => others.into_iter().for_each(|other| self.world.cut(victim, other)),
@@ -161,6 +162,16 @@ impl<'a> Nemesis<'a> {
                 }
             }
         }
+    }
+
+    /// A machine crashes, and what it last sent reaches only some. Those go on from it while the rest never hear.
+    fn falter(&mut self, victim: Machine, mut others: Vec<Machine>) {
+        self.dice.shuffle(&mut others);
+        let deaf = 1 + self.dice.index(others.len());
+        others[..deaf].iter().for_each(|&other| self.world.cut(victim, other));
+        self.burst();
+        self.world.crash(victim);
+        self.world.mend_from(victim);
     }
 
     /// Once no member is left, starting the machines again would be starting a new job.

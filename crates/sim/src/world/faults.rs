@@ -72,13 +72,14 @@ impl World {
         self.slots_of(machine).all(|slot| self.host(slot).node.is_some())
     }
 
-    /// Starts all of a machine's nodes afresh.
+    /// Starts, with nothing, each of a machine's nodes that is not running.
     pub fn restart(&mut self, machine: Machine) {
         trace::set_actor(trace::Actor::Fate);
         log::info!("{machine:?} starts");
         for slot in self.slots_of(machine) {
-            self.halt(slot);
-            self.boot(slot);
+            if self.host(slot).node.is_none() {
+                self.boot(slot);
+            }
         }
     }
 
@@ -109,6 +110,12 @@ impl World {
             self.cut(machine, other);
             self.cut(other, machine);
         }
+    }
+
+    /// Lets all that a machine sends get through again.
+    pub fn mend_from(&mut self, machine: Machine) {
+        let slots: Vec<_> = self.slots_of(machine).collect();
+        self.network.cuts.retain(|(from, _)| !slots.contains(from));
     }
 
     /// Mends every cut.

@@ -98,8 +98,8 @@ impl World {
 
     fn transmit(&mut self, from: Slot, Transmit { to, bytes }: Transmit) {
         self.tally.count_packet(self.agenda.now(), &bytes);
-        for delay in self.network.carry(from, to, &mut self.dice) {
-            self.agenda.after(delay, Event::Packet { from, to, bytes: bytes.clone() });
+        for arrival in self.network.carry(from, to, self.agenda.now(), &mut self.dice) {
+            self.agenda.at(arrival, Event::Packet { from, to, bytes: bytes.clone() });
         }
     }
 

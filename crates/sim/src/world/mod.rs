@@ -94,7 +94,7 @@ impl World {
         let mut world = Self {
             hosts: Host::all(&setup, &mut dice),
             agenda: Agenda::new(),
-            network: Network { weather: setup.weather.clone(), cuts: BTreeSet::new() },
+            network: Network::new(setup.weather.clone()),
             processes: BTreeMap::new(),
             oracle: Rc::new(RefCell::new(Oracle::new(&setup.job))),
             suspects: BTreeSet::new(),

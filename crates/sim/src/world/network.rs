@@ -2,7 +2,7 @@
 
 use crate::Dice;
 use lockclock_protocol::Slot;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The noise that a job must bear without anyone being dropped.
@@ -20,6 +20,8 @@ pub struct Weather {
     pub stragglers: u32,
     /// The most that a straggler is held up.
     pub straggle: Duration,
+    /// Packets, in a thousand, that begin a jam: nothing moves in their direction for up to three times that.
+    pub jams: u64,
     /// The most that a message usually takes between a worker and its node.
     pub ring: Duration,
     /// The most that a node gathers inputs before it sends.
@@ -37,6 +39,7 @@ impl Weather {
         repeats: 0,
         stragglers: 0,
         straggle: Duration::ZERO,
+        jams: 0,
         ring: Duration::ZERO,
         batch: Duration::ZERO,
         drift: 0,
@@ -52,6 +55,7 @@ impl Weather {
             repeats: dice.pick(&[0, 2, 20]),
             stragglers: dice.pick(&[0, 1, 5]),
             straggle: micros(dice.pick(&[2000, 20_000])),
+            jams: dice.pick(&[0, 0, 5, 30]),
             ring: micros(dice.pick(&[0, 20, 20, 1000, 8000])),
             batch: micros(dice.pick(&[0, 10, 300])),
             drift: dice.pick(&[0, 500, 90_000]),
@@ -69,17 +73,27 @@ impl Weather {
 }
 
 pub struct Network {
-    pub weather: Weather,
+    weather: Weather,
+    jammed_until: BTreeMap<(Slot, Slot), Duration>,
     /// The directions in which nothing gets through.
     pub cuts: BTreeSet<(Slot, Slot)>,
 }
 
 impl Network {
-    /// How long each copy of a packet takes to arrive.
-    pub fn carry(&self, from: Slot, to: Slot, dice: &mut Dice) -> Vec<Duration> {
+    pub fn new(weather: Weather) -> Self {
+        Self { weather, jammed_until: BTreeMap::new(), cuts: BTreeSet::new() }
+    }
+
+    /// When each copy of a packet arrives.
+    pub fn carry(&mut self, from: Slot, to: Slot, now: Duration, dice: &mut Dice) -> Vec<Duration> {
         let weather = &self.weather;
+        let departure = self.jammed_until.entry((from, to)).or_default();
+        if *departure <= now {
+            let jams = dice.roll(1..=1000) <= weather.jams;
+            *departure = if jams { now + dice.up_to(weather.straggle * 3) } else { now };
+        }
         let lost = self.cuts.contains(&(from, to)) || dice.chance(weather.loss);
         let copies = if lost { 0 } else { 1 + usize::from(dice.chance(weather.repeats)) };
-        (0..copies).map(|_| weather.latency + weather.delay(weather.jitter, dice)).collect()
+        (0..copies).map(|_| *departure + weather.latency + weather.delay(weather.jitter, dice)).collect()
     }
 }
