@@ -42,6 +42,7 @@ int main(int argc, char **argv) {
     int first = 0;
     for (int other = 0; other < ranks; other++) sum += shared->counts[other];
     while (!lockclock_alive(first)) first++;
+    lockclock_barrier();  // a rank that has left is not alive either
     if (rank == first) printf("total %ld\n", shared->total);
     return sum != shared->total || shared->counts[rank] != mine;
 }

@@ -38,6 +38,23 @@ pub fn repository() -> &'static Path {
     Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
 }
 
+/// Whether these programs are installed. A test that lacks one does nothing, except in CI, where it fails.
+pub fn installed(programs: &[&str]) -> bool {
+    let has =
+        |program: &&str| std::env::split_paths(&search_path()).any(|place| place.join(program).is_file());
+    let missing: Vec<_> = programs.iter().filter(|program| !has(program)).collect();
+    if !missing.is_empty() {
+        assert!(std::env::var_os("CI").is_none(), "{missing:?} must be installed: see .ci/run");
+        eprintln!("skipped, for want of {missing:?}");
+    }
+    missing.is_empty()
+}
+
+/// Daemons and network tools lie where an ordinary user's `PATH` does not look.
+fn search_path() -> String {
+    std::env::var("PATH").unwrap_or_default() + ":/usr/sbin:/sbin"
+}
+
 fn succeed(command: &mut Command) {
     let output = command.output().unwrap_or_else(|error| panic!("{command:?}: {error}"));
     assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
@@ -102,11 +119,24 @@ impl Sandbox {
     pub fn command(&self, program: impl AsRef<OsStr>) -> Command {
         let mut command = Command::new(program);
         command.current_dir(self.0.path()).env("HOME", self.0.path()).env_remove("LD_LIBRARY_PATH");
-        command.stdin(Stdio::null());
+        command.env("PATH", search_path()).stdin(Stdio::null());
         if rustix::process::geteuid().is_root() {
             command.uid(NOBODY).gid(NOBODY);
         }
         command
+    }
+
+    /// Starts a shell script.
+    pub fn shell(&self, script: &str) -> Running {
+        Running::start(self.command("bash").args(["-ec", script]))
+    }
+
+    /// The processes that are running here, by their working directory.
+    pub fn processes(&self) -> Vec<u32> {
+        let pids =
+            fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        pids.filter(|pid| fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|cwd| cwd == self.0.path()))
+            .collect()
     }
 
     /// `lockclock` with these arguments, which are split at spaces. More can be added.

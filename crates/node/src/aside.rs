@@ -30,7 +30,7 @@ pub enum Aside {
 
 /// The gathering of last words at the job's first living node, whose launcher writes the full report.
 #[derive(Default)]
-pub struct Farewell {
+pub(crate) struct Farewell {
     /// Nodes whose last word, or whose thanks, has come. This may be before the job ends here.
     heard: BTreeSet<Slot>,
     awaited: BTreeSet<Slot>,

@@ -88,8 +88,10 @@ pub enum Notice {
     },
     /// Its own state, or another node's.
     Snapshot(Box<Snapshot>),
-    /// For the user.
+    /// For the user, about the job.
     Warning(String),
+    /// For the user, about something on this machine.
+    Trouble(String),
     /// The job is over.
     Ended(Ending),
     /// This node stops, though the job may go on. The text says why, after the node's name.

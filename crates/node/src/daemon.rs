@@ -9,8 +9,10 @@ use crate::seal::{Lane, random};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
 use crate::workers::Workers;
+use lockclock_protocol::call::Refusal;
 use lockclock_protocol::job::{Ending, Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
+use lockclock_protocol::request::{Done, Reply};
 use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
 use mio::{Events, Poll};
 use rustc_hash::FxHashMap;
@@ -132,7 +134,7 @@ impl<'a> Daemon<'a> {
         while let Some((worker, request)) = self.workers.receive() {
             match request {
                 Ok(request) => self.node.handle_request(worker, request, now()),
-                Err(garbled) => self.warn(format!("worker {} is stopped: {garbled}", worker.0)),
+                Err(garbled) => self.complain(format!("worker {} is stopped: {garbled}", worker.0)),
             }
         }
     }
@@ -161,7 +163,13 @@ impl<'a> Daemon<'a> {
 
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Reply { worker, reply } => self.workers.send(worker, &reply),
+            Event::Reply { worker, reply } => {
+                // Many programs ignore a failed allocation, and then only crash.
+                if let Reply::Done(Done { outcome: Err(full @ Refusal::NoSpace), .. }) = &reply {
+                    self.complain(full.to_string());
+                }
+                self.workers.send(worker, &reply);
+            }
             Event::Start { worker, start } if self.phase == Phase::Running => {
                 if let Err(error) = self.workers.start(&Welcome { worker, job: self.plan.job.clone(), start })
                 {
@@ -169,7 +177,7 @@ impl<'a> Daemon<'a> {
                 }
             }
             Event::Start { .. } => {}
-            Event::Warning(text) => self.warn(text),
+            Event::Warning(text) => self.launcher.tell(Notice::Warning(text)),
             Event::NewView { lost, joined, .. } => {
                 let [lost, joined] = [lost, joined].map(|nodes| nodes.iter().map(|node| node.slot).collect());
                 self.launcher.tell(Notice::Changed { lost, joined });
@@ -196,12 +204,12 @@ impl<'a> Daemon<'a> {
         self.launcher.tell(Notice::Left(how));
     }
 
-    fn warn(&self, text: String) {
-        self.launcher.tell(Notice::Warning(text));
+    fn complain(&self, text: String) {
+        self.launcher.tell(Notice::Trouble(text));
     }
 
     fn fail_to_start(&mut self, worker: WorkerId, error: &io::Error) {
-        self.warn(error.to_string());
+        self.complain(error.to_string());
         self.node.handle_exit(worker, NOT_STARTED, now());
     }
 

@@ -4,7 +4,7 @@
 //! lines. Its launcher tells it the plan and hears what happens ([`control`]).
 
 mod activity;
-mod aside;
+pub mod aside;
 mod clock;
 pub mod control;
 mod daemon;

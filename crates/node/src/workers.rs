@@ -5,9 +5,9 @@ use crate::clock;
 use crate::program::Program;
 use crate::snapshot::{Figures, LockUse, WorkerState};
 use crate::source::Source;
-use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::{Exit, Welcome};
 use lockclock_protocol::request::{Reply, Request};
+use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, Switchboard};
 use lockclock_sys::process::Process;
 use mio::unix::SourceFd;
@@ -17,7 +17,11 @@ use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
 use std::{io, thread};
+
+/// How often every line is looked at, called or not. Renewing its lease wakes even an idle node for this.
+const SWEEP_GAP: Duration = Duration::from_secs(1);
 
 struct Worker {
     line: LineId,
@@ -54,6 +58,7 @@ pub struct Workers {
     to_start: Sender<(WorkerId, Plug)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
     stopping: bool,
+    next_sweep: Time,
     tally: Tally,
 }
 
@@ -72,7 +77,17 @@ impl Workers {
         })?;
         let (workers, lines, tally) = Default::default();
         let registry = registry.try_clone()?;
-        Ok(Self { switchboard, registry, workers, lines, to_start, started, stopping: false, tally })
+        Ok(Self {
+            switchboard,
+            registry,
+            workers,
+            lines,
+            to_start,
+            started,
+            stopping: false,
+            next_sweep: Time(0),
+            tally,
+        })
     }
 
     /// Begins to start a worker. [`Self::poll_started`] tells the outcome.
@@ -160,6 +175,11 @@ impl Workers {
     /// Spares the workers the system call that wakes the node.
     pub fn woke(&mut self) {
         self.switchboard.woke();
+        let now = clock::now();
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP_GAP;
+            self.switchboard.sweep();
+        }
     }
 
     /// Ends every worker but those that have left, which may finish their exit. A threads program's workers

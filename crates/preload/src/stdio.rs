@@ -99,3 +99,21 @@ unsafe extern "C" fn setbuf(stream: *mut FILE, buffer: *mut c_char) {
     // SAFETY: it asks the same of its caller.
     unsafe { setbuffer(stream, buffer, libc::BUFSIZ as usize) };
 }
+
+/// Run by the loader. A worker's output is a socket, so libc cannot see that a person is watching it.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static BUFFER_BY_LINES: extern "C" fn() = {
+    unsafe extern "C" {
+        static stdout: *mut FILE;
+    }
+    extern "C" fn buffer_by_lines() {
+        // SAFETY: the name ends in a zero, no other thread runs yet, and libc has set up its streams.
+        unsafe {
+            if !libc::getenv(c"LOCKCLOCK_TERMINAL".as_ptr()).is_null() {
+                setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
+            }
+        }
+    }
+    buffer_by_lines
+};

@@ -7,9 +7,11 @@ use crate::memory;
 use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_protocol::Slot;
+use lockclock_protocol::job::Exit;
 use lockclock_sys::process::{adopt_orphans, children, end_descendants};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions};
+use signal_hook::consts::SIGKILL;
 use std::ffi::OsString;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
@@ -121,20 +123,26 @@ fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std
 
 fn listen(slot: Slot, mut node: Child, connection: &UnixStream, tags: &Tags, audience: &dyn Audience) {
     let shortages = memory::kills_for_shortage();
+    let was_short = || memory::kills_for_shortage() > shortages;
     tags.add(node.id(), None);
     for notice in control::messages(connection) {
-        if let Notice::Started { worker, pid } = notice {
-            tags.add(pid, Some(worker));
+        match notice {
+            Notice::Started { worker, pid } => tags.add(pid, Some(worker)),
+            Notice::Exited { exit: Exit::Signal(SIGKILL), died: true, .. } if was_short() => {
+                let trouble = format!("the machine ran out of memory ({})", memory::REMEDY);
+                audience.hear(slot, News::Notice(Notice::Trouble(trouble)));
+            }
+            _ => {}
         }
         audience.hear(slot, News::Notice(notice));
     }
     if let Ok(status) = node.wait() {
-        audience.hear(slot, News::Gone(describe(status, memory::kills_for_shortage() > shortages)));
+        audience.hear(slot, News::Gone(describe(status, was_short())));
     }
 }
 
 fn describe(status: ExitStatus, short_of_memory: bool) -> String {
-    let killed = status.signal() == Some(Signal::KILL.as_raw());
+    let killed = status.signal() == Some(SIGKILL);
     if status.code() == Some(memory::EXHAUSTED) || (killed && short_of_memory) {
         format!("ran out of memory ({})", memory::REMEDY)
     } else if let Some(signal) = status.signal() {

@@ -37,6 +37,7 @@ use setting::Setting;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::ffi::OsString;
+use std::io::{self, IsTerminal};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
@@ -46,6 +47,9 @@ use supervisor::Supervisor;
 
 /// How long an orderly end may take after Ctrl-C. Then the launcher just dies, which ends the job too.
 const INTERRUPT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Tells workers, whose output is a socket, that it ends on a terminal and should come line by line.
+const TERMINAL_VARIABLE: &str = "LOCKCLOCK_TERMINAL";
 
 /// The nodes that a launcher has started. Dropping this kills them, and waits for their last output.
 trait Nodes {
@@ -100,7 +104,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     Ok(ending.status as u8)
 }
 
-fn forward_signals(events: Sender<Event>) -> std::io::Result<()> {
+fn forward_signals(events: Sender<Event>) -> io::Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     thread::spawn(move || {
         if let Some(signal) = signals.forever().next() {
@@ -126,8 +130,9 @@ fn start_nodes(
     let console = Arc::new(Console::new(events.clone()));
     let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
     let added = [(socket::VARIABLE, socket.to_owned()), (MACHINES_VARIABLE, machines.to_string())];
-    let environment: Vec<_> =
+    let mut environment: Vec<_> =
         env::vars_os().chain(added.map(|(name, value)| (name.into(), value.into()))).collect();
+    environment.extend(io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into())));
     Ok(if setting.cluster.role == Role::Head {
         Box::new(ssh::Remote::start(setting, &environment, style, &events, console)?)
     } else {

@@ -151,7 +151,8 @@ impl<'a> Supervisor<'a> {
                 self.formed |= snapshot.slot == slot && snapshot.status.id.is_some();
                 self.survey.record(*snapshot);
             }
-            Notice::Warning(text) => self.warn(text),
+            Notice::Warning(text) => self.warn("", text),
+            Notice::Trouble(text) => self.warn(&format!("on {}: ", self.setting.host(slot)), text),
             Notice::Ended(ending) => {
                 self.survey.at(slot).ended = true;
                 self.end(ending);
@@ -225,9 +226,10 @@ impl<'a> Supervisor<'a> {
         self.painter.failures.push(Failure { at_s, host, slot: slot.0, worker: worker.map(|id| id.0), what });
     }
 
-    fn warn(&mut self, text: String) {
+    /// Says each thing once, however many nodes report it.
+    fn warn(&mut self, place: &str, text: String) {
         if self.warnings.len() < MAX_WARNINGS && !self.warnings.contains(&text) {
-            say(&text);
+            say(format_args!("{place}{text}"));
             self.warnings.insert(text);
         }
     }
@@ -276,7 +278,7 @@ impl<'a> Supervisor<'a> {
         } else if self.started.elapsed() >= FORMING_PATIENCE {
             match diagnosis::why_unformed(self.setting, self.painter.addresses(), &self.survey) {
                 Some(diagnosis::Obstacle::Lasting(reason)) => self.stop(reason),
-                Some(diagnosis::Obstacle::Passing(remark)) => self.warn(remark),
+                Some(diagnosis::Obstacle::Passing(remark)) => self.warn("", remark),
                 None => {}
             }
         }

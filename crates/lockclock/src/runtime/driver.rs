@@ -4,7 +4,7 @@
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up.
 
 use super::memory::SharedMemory;
-use super::{fatal, service, site};
+use super::{service, site, warn};
 use lockclock_protocol::call::{Call, Outcome};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::worker::Worker;
@@ -101,7 +101,11 @@ impl Driver {
 
     /// Handles all that has come, and sends all that is due. False if some must wait for room on the line.
     pub fn exchange(&mut self) -> bool {
-        self.try_exchange().unwrap_or_else(|error| fatal(format_args!("{error}")))
+        self.try_exchange().unwrap_or_else(|error| {
+            // A crash and not an exit, whose status would become the job's.
+            warn(format_args!("{error}"));
+            std::process::abort()
+        })
     }
 
     fn try_exchange(&mut self) -> Result<bool, Garbled> {

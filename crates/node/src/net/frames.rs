@@ -41,7 +41,7 @@ impl Frames {
     }
 
     /// The next whole frame. One that claims more than `limit` bytes is an error.
-    pub fn next(&mut self, limit: usize) -> io::Result<Option<&mut [u8]>> {
+    pub fn pop(&mut self, limit: usize) -> io::Result<Option<&mut [u8]>> {
         let unread = &mut self.buffer[self.start..self.end];
         let Some((length, rest)) = unread.split_first_chunk_mut() else { return Ok(None) };
         let length = u32::from_le_bytes(*length) as usize;
@@ -64,7 +64,7 @@ mod tests {
         sent.iter().for_each(|frame| append(&mut stream, |out| out.extend(frame)));
         let (mut frames, mut rest, mut received) = (Frames::default(), &stream[..], Vec::new());
         while frames.fill((&mut rest).take(random.u64(1..100_000))).unwrap() > 0 {
-            while let Some(frame) = frames.next(1 << 20).unwrap() {
+            while let Some(frame) = frames.pop(1 << 20).unwrap() {
                 received.push(frame.to_vec());
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! Any packet may be lost. The first for a peer waits here for the handshake, which that packet starts.
 
-pub(crate) mod frames;
+pub mod frames;
 mod tcp;
 mod udp;
 

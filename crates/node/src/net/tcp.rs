@@ -239,7 +239,7 @@ impl Incoming {
                 count => bytes += count,
             }
             // A stranger may send only the empty preface, so it cannot make the buffer grow.
-            while let Some(packet) = self.frames.next(OVERHEAD + self.peer.map_or(0, |_| MAX_PACKET))? {
+            while let Some(packet) = self.frames.pop(OVERHEAD + self.peer.map_or(0, |_| MAX_PACKET))? {
                 self.peer = Some(open(packet).ok_or(ErrorKind::InvalidData)?);
             }
         }

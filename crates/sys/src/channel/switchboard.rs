@@ -131,6 +131,11 @@ impl Switchboard {
         None
     }
 
+    /// Looks at every line. Call it now and then: one worker can wipe the others' calls off the board.
+    pub fn sweep(&mut self) {
+        (0..self.lines.len()).for_each(|line| self.attend(LineId(line)));
+    }
+
     fn scan(&mut self) {
         if self.board.asleep.load(SeqCst) != 0 {
             self.board.asleep.store(0, SeqCst);

@@ -1,0 +1,107 @@
+//! `--host-index`: one launcher for each machine, with nothing between them but the job's own traffic.
+
+use crate::support::*;
+use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, signal};
+use serde_json::Value;
+use std::fs;
+
+const HOSTS: &str = "--hosts 127.0.0.1,127.0.0.2,127.0.0.3";
+
+fn machine(sandbox: &Sandbox, port: u16, index: usize, rest: &str) -> Running {
+    sandbox.start(&format!(
+        "run --name {} {HOSTS} --host-index {index} --port {port} {rest}",
+        sandbox.job_name()
+    ))
+}
+
+#[test]
+fn the_first_machines_report_covers_the_job() {
+    let sandbox = furnished();
+    let rest = |index| {
+        format!("--host-index {index} --key-file key --nodes-per-host 2 --report {index}.json --ranks 6")
+    };
+    let name = sandbox.job_name();
+    let jobs = [2, 1, 0]
+        .map(|index| sandbox.start(&format!("run --name {name} {HOSTS} {} -- ./counter 50", rest(index))));
+    assert_eq!(jobs.map(|job| job.finish().success()), ["", "", "total 300\n"]);
+    let report: Value = serde_json::from_slice(&fs::read(sandbox.path("0.json")).unwrap()).unwrap();
+    assert_eq!(report["sections"], 300);
+}
+
+#[test]
+fn every_machine_exits_as_the_program_did() {
+    let (sandbox, port) = (furnished(), free_ports());
+    let jobs = [0, 1, 2].map(|index| machine(&sandbox, port, index, "--key-file key --ranks 1 -- ./counter"));
+    assert_eq!(jobs.map(|job| job.finish().status.code()), [Some(2); 3]);
+}
+
+#[test]
+fn the_same_command_rejoins_and_runs_no_rank_again() {
+    let (sandbox, port) = (furnished(), free_ports());
+    let start = |index| {
+        machine(&sandbox, port, index, "--key-file key --ranks 3 --on-failure continue -- ./counter stop")
+    };
+    let [first, second, third] = [0, 1, 2].map(start);
+    first.await_output("rank 0 is running");
+    let before = await_workers(&sandbox, 3);
+    signal(first.pid(), Signal::KILL);
+    drop(first);
+    eventually("the loss", || sandbox.status().filter(|status| status["nodes"][0]["state"] == "down"));
+    let again = start(0);
+    let after = await_workers(&sandbox, 2);
+    assert_ne!(after["nodes"][0]["id"], before["nodes"][0]["id"]);
+    assert_ne!(node_pid(&after, 0), node_pid(&before, 0));
+    stop(&sandbox);
+    assert_eq!(again.finish().success(), "");
+    assert!(second.finish().success().contains("total "));
+    third.finish().success();
+}
+
+#[test]
+fn a_wrong_key_or_other_options_are_named_on_every_machine() {
+    let sandboxes = [furnished(), furnished()];
+    let mistakes = [("--key-file counter", "--key-file"), ("--key-file key --copies 3", "same command")];
+    let jobs = [0, 1].map(|case| {
+        let (port, options) = (free_ports(), ["--key-file key", "--key-file key", mistakes[case].0]);
+        [0, 1, 2].map(|index| {
+            machine(&sandboxes[case], port, index, &format!("{} --ranks 3 -- true", options[index]))
+        })
+    });
+    for (jobs, (_, remedy)) in jobs.into_iter().zip(mistakes) {
+        jobs.into_iter().for_each(|job| assert_one_message(job.finish(), &["127.0.0.3", remedy]));
+    }
+    sandboxes.iter().for_each(assert_nothing_left);
+}
+
+#[test]
+fn a_machine_that_is_late_is_waited_for_and_named() {
+    let (sandbox, port) = (furnished(), free_ports());
+    let start = |index| machine(&sandbox, port, index, "--key-file key --ranks 3 -- ./counter 10");
+    let [first, second] = [0, 1].map(start);
+    eventually("the remark", || first.stderr().contains("still waiting for 127.0.0.3").then_some(()));
+    assert_eq!([start(2), second, first].map(|job| job.finish().success()), ["", "", "total 30\n"]);
+}
+
+#[test]
+fn a_blocked_udp_port_is_named() {
+    if !installed(&["ip", "nft"]) {
+        return;
+    }
+    let sandbox = furnished();
+    let block = "nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }
+        add rule ip t c ip daddr 127.0.0.3 udp dport 7000 drop'";
+    let run = "./lockclock run --port 7000 --ranks 3";
+    let apart = format!(
+        "{block}; for i in 1 2; do {run} {HOSTS} --host-index $i --key-file key -- true 2>/dev/null & done
+        trap wait EXIT; {run} {HOSTS} --host-index 0 --key-file key -- true"
+    );
+    std::thread::scope(|scope| {
+        for script in [apart, format!("{block}; {run} -- true")] {
+            let sandbox = &sandbox;
+            scope.spawn(move || {
+                assert_one_message(isolated(sandbox, &script), &["UDP", "127.0.0.3", "7000", "firewall"])
+            });
+        }
+    });
+    assert_nothing_left(&sandbox);
+}

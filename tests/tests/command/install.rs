@@ -1,0 +1,35 @@
+//! `make install`, and a first program built against what it installs.
+
+use lockclock_tests::{Running, Sandbox, installed, repository};
+use std::fs;
+use std::process::Command;
+
+#[test]
+fn an_installed_copy_is_enough_to_build_and_run_a_program() {
+    if !installed(&["make", "pkg-config"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    let make = |goal: &str| {
+        let places = [
+            format!("PREFIX={}", sandbox.path("local").display()),
+            format!("RELEASE={}", sandbox.path("").display()),
+        ];
+        Running::start(Command::new("make").args(["CARGO=true", goal]).args(places).current_dir(repository()))
+            .finish()
+            .success()
+    };
+    make("install");
+    fs::copy(repository().join("tests/programs/counter.c"), sandbox.path("counter.c")).unwrap();
+    let script = r#"rm lockclock liblockclock.so
+        export PATH=$PWD/local/bin:$PATH PKG_CONFIG_PATH=$PWD/local/lib/pkgconfig
+        cc counter.c $(pkg-config --cflags --libs lockclock)
+        lockclock run --ranks 3 -- ./a.out 5
+        grep -q 'nodes.-per.-host' local/share/man/man1/lockclock-run.1
+        source local/share/bash-completion/completions/lockclock
+        COMP_WORDS=(lockclock r) COMP_CWORD=1; _lockclock lockclock r lockclock
+        echo "${COMPREPLY[@]}""#;
+    assert_eq!(sandbox.shell(script).finish().success(), "total 15\nrun\n");
+    make("uninstall");
+    assert_eq!(sandbox.shell("find local -type f").finish().success(), "");
+}

@@ -1,0 +1,11 @@
+//! The command as its users meet it: launching, watching and ending jobs, and what it says when it cannot.
+
+mod basics;
+mod hostile;
+mod hosts;
+mod install;
+mod refusals;
+mod slurm;
+mod ssh;
+mod support;
+mod watching;

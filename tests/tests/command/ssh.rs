@@ -1,0 +1,115 @@
+//! `--hosts` over OpenSSH's real client and server, on loopback.
+
+use crate::support::*;
+use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, signal};
+use serde_json::Value;
+use std::fs;
+use std::net::{TcpListener, TcpStream};
+
+const HOSTS: &str = "--hosts 127.0.0.1,127.0.0.2,127.0.0.3,127.0.0.4";
+
+struct Site {
+    _server: Running,
+    sandbox: Sandbox,
+    port: u16,
+}
+
+impl Site {
+    fn new() -> Option<Self> {
+        installed(&["ssh", "sshd"]).then_some(())?;
+        let (sandbox, port) = (furnished(), free_ports());
+        let _server = start_script(&sandbox, "sshd.sh", port);
+        eventually("sshd to listen", || TcpStream::connect(("127.0.0.1", port)).ok());
+        Some(Self { _server, sandbox, port })
+    }
+
+    fn shell(&self, script: &str) -> Running {
+        self.sandbox.shell(&format!("export LOCKCLOCK_SSH='ssh -F ssh/config'; {script}"))
+    }
+
+    fn run(&self, arguments: &str) -> Running {
+        self.shell(&format!("exec ./lockclock run {arguments}"))
+    }
+}
+
+fn parent(pid: u32) -> u32 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap().parse().unwrap()
+}
+
+#[test]
+fn input_output_arguments_environment_and_status_cross_the_connection() {
+    let Some(site) = Site::new() else { return };
+    let total = site.run(&format!("{HOSTS} --nodes-per-host 2 --ranks 16 -- ./counter 20")).finish();
+    assert_eq!(total.success(), "total 320\n");
+    let script = format!(
+        r#"seq 500000 | WORD='a  b' ./lockclock run {HOSTS} --ranks 2 -- sh -c 'echo "$(wc -l) $WORD $0"' "it's" | sort"#
+    );
+    assert_eq!(site.shell(&script).finish().success(), "0 a  b it's\n500000 a  b it's\n");
+    let finished =
+        site.run(&format!("{HOSTS} --ranks 1 --tag-output -- sh -c 'echo oops >&2; exit 9'")).finish();
+    assert!(finished.status.code() == Some(9) && finished.stderr.starts_with("[0] oops\n"), "{finished:?}");
+    assert_nothing_left(&site.sandbox);
+}
+
+#[test]
+fn the_key_is_on_no_command_line_and_the_end_of_the_launcher_reaches_everything() {
+    let Some(site) = Site::new() else { return };
+    let secret = "a secret that nobody may see";
+    fs::write(site.sandbox.path("key"), secret).unwrap();
+    for end in [Signal::INT, Signal::KILL] {
+        let job = site.run(&format!(
+            "{HOSTS} --name {} --key-file key --ranks 4 -- sleep 1000",
+            site.sandbox.job_name()
+        ));
+        await_workers(&site.sandbox, 4);
+        for (pid, file) in
+            site.sandbox.processes().iter().flat_map(|pid| [(pid, "cmdline"), (pid, "environ")])
+        {
+            assert!(!fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default().contains(secret));
+        }
+        signal(job.pid(), end);
+        assert_eq!(job.finish().failure(), "");
+        assert_nothing_left(&site.sandbox);
+    }
+}
+
+#[test]
+fn the_image_is_right_although_a_node_is_killed_or_a_connection_lost() {
+    let Some(site) = Site::new() else { return };
+    let node = |status: &Value| node_pid(status, 0);
+    let its_sshd = |status: &Value| parent(parent(node_pid(status, 2)));
+    for victim in [node, its_sshd] {
+        image_despite_a_death(&site.sandbox, |arguments| site.run(&format!("{HOSTS} {arguments}")), victim);
+        assert_nothing_left(&site.sandbox);
+    }
+}
+
+#[test]
+fn a_host_that_refuses_keeps_silent_or_lacks_the_command_is_named() {
+    let Some(site) = Site::new() else { return };
+    let _mute = TcpListener::bind(("127.0.0.11", site.port)).unwrap();
+    let cases = [
+        ("127.0.0.10", "`ssh 127.0.0.10 true`"),
+        ("127.0.0.11", "`ssh 127.0.0.11 true`"),
+        ("127.0.0.9", "install it"),
+    ];
+    let jobs = cases.map(|(host, _)| site.run(&format!("{HOSTS},{host} --ranks 2 -- ./counter 1")));
+    for (job, (host, remedy)) in jobs.into_iter().zip(cases) {
+        assert_one_message(job.finish(), &[host, remedy]);
+    }
+    assert_nothing_left(&site.sandbox);
+}
+
+#[test]
+fn the_doctor_tries_every_machine_and_the_paths_between_them() {
+    let Some(site) = Site::new() else { return };
+    let doctor = |hosts| site.shell(&format!("./lockclock doctor --port {} {hosts}", site.port + 1)).finish();
+    let healthy = doctor(HOSTS.to_owned()).success();
+    assert!(
+        healthy.contains("ok    UDP: reaches 127.0.0.2") && healthy.contains("ok    path MTU"),
+        "{healthy}"
+    );
+    let ailing = doctor(format!("{HOSTS},127.0.0.9"));
+    assert!(ailing.stdout.contains("127.0.0.9\n  FAULT ssh") && !ailing.status.success(), "{ailing:?}");
+}

@@ -1,0 +1,91 @@
+//! What several of these tests need.
+
+use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, repository, signal};
+use serde_json::Value;
+use std::fs;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicU16, Ordering};
+
+/// A sandbox with `./counter`, `./trouble`, and a key in `./key`.
+pub fn furnished() -> Sandbox {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/counter.c");
+    sandbox.compile_ranks("tests/programs/trouble.c");
+    fs::write(sandbox.path("key"), sandbox.job_name()).unwrap();
+    sandbox
+}
+
+/// The first of ten ports that are free, and outside the ranges that jobs and the kernel choose from.
+pub fn free_ports() -> u16 {
+    static TAKEN: AtomicU16 = AtomicU16::new(0);
+    let next =
+        || 20_000 + (std::process::id() as u16 % 50 * 24 + TAKEN.fetch_add(1, Ordering::Relaxed)) % 1200 * 10;
+    let is_free = |&first: &u16| (first..first + 10).all(|port| TcpListener::bind(("0.0.0.0", port)).is_ok());
+    std::iter::repeat_with(next).find(is_free).unwrap()
+}
+
+/// Starts one of `tests/scripts`, which the sandbox's user may not be able to read where it lies.
+pub fn start_script(sandbox: &Sandbox, name: &str, port: u16) -> Running {
+    fs::copy(repository().join("tests/scripts").join(name), sandbox.path(name)).unwrap();
+    sandbox.shell(&format!("exec bash {name} {port}"))
+}
+
+/// Runs a script in a network namespace of its own, whose loopback has Ethernet's MTU.
+pub fn isolated(sandbox: &Sandbox, script: &str) -> Finished {
+    let script = format!("ip link set lo up mtu 1500\n{script}");
+    Running::start(sandbox.command("unshare").args(["-rn", "bash", "-ec", &script])).finish()
+}
+
+/// The job's status, once all its nodes are up and this many workers run.
+pub fn await_workers(sandbox: &Sandbox, count: usize) -> Value {
+    eventually("the workers to start", || {
+        let status = sandbox.status()?;
+        let all_up = status["nodes"].as_array()?.iter().all(|node| node["state"] == "up");
+        (all_up && status["under_replicated"] == 0 && status["activity"].as_array()?.len() == count)
+            .then_some(status)
+    })
+}
+
+pub fn node_pid(status: &Value, slot: usize) -> u32 {
+    status["nodes"][slot]["pid"].as_u64().unwrap() as u32
+}
+
+/// Lets `./counter stop` finish.
+pub fn stop(sandbox: &Sandbox) {
+    fs::write(sandbox.path("stop"), "").unwrap();
+}
+
+#[track_caller]
+pub fn assert_nothing_left(sandbox: &Sandbox) {
+    eventually("every process to end", || sandbox.processes().is_empty().then_some(()));
+}
+
+/// Asserts that the command failed with one line, which has all these words, and printed nothing else.
+#[track_caller]
+pub fn assert_one_message(finished: Finished, words: &[&str]) {
+    assert_eq!(finished.stdout, "");
+    let message = finished.failure();
+    assert_eq!(message.lines().count(), 1, "{message}");
+    assert!(words.iter().all(|word| message.contains(word)), "{words:?} are not all in: {message}");
+}
+
+/// Runs the imaging job by `launch`, which gets the command's arguments. One process is killed after the
+/// first shot: the one that `victim` picks from the job's status. The image must be a sequential run's.
+pub fn image_despite_a_death(sandbox: &Sandbox, launch: impl Fn(&str) -> Running, victim: fn(&Value) -> u32) {
+    const SURVEY: &str = "--width 192 --depth 96 --shots 12";
+    sandbox.compile("examples/rtm.c", &["-O3", "-llockclock", "-lm"]);
+    sandbox.compile("examples/rtm_threads.c", &["-O3", "-lm"]);
+    let digest =
+        sandbox.shell(&format!("./rtm_threads {SURVEY} --threads 1 --out native.png")).finish().success();
+    let name = sandbox.job_name();
+    let job = launch(&format!(
+        "--name {name} --ranks 4 --on-failure continue -- ./rtm {SURVEY} --team 2 --progress"
+    ));
+    let victim = victim(&await_workers(sandbox, 4));
+    eventually("the first shot", || job.stderr().contains("/12 shots").then_some(()));
+    signal(victim, Signal::KILL);
+    let finished = job.finish();
+    assert!(finished.stderr.contains("lockclock: node"), "nothing died: {}", finished.stderr);
+    assert_eq!(finished.success(), digest);
+    assert!(fs::read(sandbox.path("rtm.png")).unwrap() == fs::read(sandbox.path("native.png")).unwrap());
+}
