@@ -6,6 +6,7 @@
 // Teams of ranks take shots from a queue, step each shot's wavefields together, and stack the result
 // into one image. The work goes in rounds. One is enough unless ranks die: then the living form new
 // teams for the shots that are left. No rank is special, and the image is the same to the last bit.
+// With --data DIR even the death of all is survived: --resume goes on from the queue and the image.
 //
 // rtm_threads.c is the same job as a plain threads program. The parts that they share are in rtm/.
 #include <lockclock.h>
@@ -21,17 +22,17 @@ typedef struct {
     int ranks[MAX_WORKERS];
 } Round;
 
+// What concerns only the ranks of one job, and is forgotten if it is resumed. The queue's lock guards it.
 typedef struct {
-    Queue queue;  // its lock guards the rest too
     Round round;
     bool delivered;
-} Shared;
+} Agenda;
 
 // Each round has fresh wavefields, since parts of the old ones may have died with their ranks.
 static Team *team_memory(const Options *options, int round, int team) {
     char name[64];
     snprintf(name, sizeof name, "round %d team %d", round, team);
-    return or_exit(lockclock_region(name, team_bytes(options)));
+    return or_exit(lockclock_scratch(name, team_bytes(options)));
 }
 
 static void plan_round(const Survey *survey, Round *round, int number) {
@@ -48,12 +49,12 @@ static void plan_round(const Survey *survey, Round *round, int number) {
 }
 
 // False if there is nothing left to do.
-static bool join_round(const Survey *survey, Shared *shared, int number, Round *round) {
-    pthread_mutex_lock(&shared->queue.lock);
-    bool over = shared->round.number < number && shared->delivered;
-    if (shared->round.number < number && !over) plan_round(survey, &shared->round, number);
-    *round = shared->round;
-    pthread_mutex_unlock(&shared->queue.lock);
+static bool join_round(const Survey *survey, Agenda *agenda, int number, Round *round) {
+    pthread_mutex_lock(&survey->queue->lock);
+    bool over = agenda->round.number < number && agenda->delivered;
+    if (agenda->round.number < number && !over) plan_round(survey, &agenda->round, number);
+    *round = agenda->round;
+    pthread_mutex_unlock(&survey->queue->lock);
     return !over;
 }
 
@@ -72,20 +73,21 @@ int main(int argc, char **argv) {
         fprintf(stderr, "rtm: at most %d ranks\n", MAX_WORKERS);
         return 2;
     }
-    Shared *shared = or_exit(lockclock_region("queue", sizeof *shared));
+    Agenda *agenda = or_exit(lockclock_scratch("agenda", sizeof *agenda));
+    Queue *queue = or_exit(lockclock_region("queue", sizeof *queue));
     char *tiles = or_exit(lockclock_region("image", tile_count(&options) * tile_bytes(&options)));
-    Survey survey = {.options = options, .queue = &shared->queue, .tiles = tiles};
+    Survey survey = {.options = options, .queue = queue, .tiles = tiles};
 
     int status = 0;
     Round round;
-    for (int number = 1; join_round(&survey, shared, number, &round); number++) {
+    for (int number = 1; join_round(&survey, agenda, number, &round); number++) {
         if (round.shots) {
             migrate_shots(&survey, &round);
         } else if (round.ranks[0] == lockclock_rank()) {
             status = !deliver(&survey);
-            pthread_mutex_lock(&shared->queue.lock);
-            shared->delivered = true;
-            pthread_mutex_unlock(&shared->queue.lock);
+            pthread_mutex_lock(&queue->lock);
+            agenda->delivered = true;
+            pthread_mutex_unlock(&queue->lock);
         }
         lockclock_barrier();
     }

@@ -27,6 +27,10 @@ int lockclock_alive(int rank);
  * or if bytes is 0 or not what the region was made with. */
 void *lockclock_region(const char *name, size_t bytes);
 
+/* Like lockclock_region, with names of its own, but a job started with --resume finds it zeroed again, at a
+ * new address. It suits pages that one rank rewrites barrier after barrier, which are not saved. */
+void *lockclock_scratch(const char *name, size_t bytes);
+
 /* Waits for all living ranks. Returns 0, or EOWNERDEAD for all if a rank died since the last one. */
 int lockclock_barrier(void);
 

@@ -52,6 +52,12 @@ pub struct RunOptions {
     /// Machines that hold each saved write
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
     pub copies: u8,
+    /// Saved also means on disk, in one folder of DIR for each node
+    #[arg(long, value_name = "DIR")]
+    pub data: Option<PathBuf>,
+    /// Start the ranks on the regions that an earlier job saved in --data
+    #[arg(long, requires = "data")]
+    pub resume: bool,
     /// A file that holds the job's secret [default: a fresh secret]
     #[arg(long, value_name = "F")]
     pub key_file: Option<PathBuf>,
@@ -113,6 +119,10 @@ impl RunOptions {
             "{copies} copies of each write need {copies} machines, and the job has {machines}; \
              add machines, or use --copies {machines}",
             copies = self.copies
+        );
+        ensure!(
+            !self.resume || self.ranks.is_some(),
+            "--resume needs --ranks: a threads program cannot be resumed, since its threads' stacks are not saved"
         );
         ensure!(self.memory <= MAX_MEMORY, "--memory can be at most {}T", MAX_MEMORY >> 40);
         ensure!(

@@ -24,7 +24,7 @@ pub use barrier::{Barrier, barrier};
 pub use condvar::Condvar;
 pub use lockclock_protocol::call::Refusal as Error;
 pub use mutex::{Mutex, MutexGuard, RawMutex};
-pub use region::{region, shared, shared_slice};
+pub use region::{region, scratch, shared, shared_slice};
 
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call};

@@ -16,7 +16,22 @@ use zerocopy::FromBytes;
 /// [`Error::WrongSize`] if `bytes` is zero or not what the region was made with, and [`Error::NoSpace`] if
 /// it does not fit in `--memory`.
 pub fn region(name: &str, bytes: usize) -> Result<NonNull<u8>, Error> {
-    match runtime::call(Call::Ask(Question::Region { name: name.to_owned(), bytes: bytes as u64 }))? {
+    address(Question::Region { name: name.to_owned(), bytes: bytes as u64 })
+}
+
+/// Like [`region`], but a job started with `--resume` finds it zeroed again, at a new address.
+///
+/// It suits pages that one rank rewrites barrier after barrier, which are not saved. Its names are its own:
+/// a region and a scratch region of the same name are two things.
+///
+/// # Errors
+/// As for [`region`].
+pub fn scratch(name: &str, bytes: usize) -> Result<NonNull<u8>, Error> {
+    address(Question::Scratch { name: name.to_owned(), bytes: bytes as u64 })
+}
+
+fn address(question: Question) -> Result<NonNull<u8>, Error> {
+    match runtime::call(Call::Ask(question))? {
         Answer::Address(start) => Ok(NonNull::new(start.0 as *mut u8).expect("shared memory is not at zero")),
         other => unreachable!("a region was answered by {other:?}"),
     }

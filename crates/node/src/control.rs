@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufReader, Read, Write};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 /// The longest control message. A longer one means that the stream is something else.
 const MAX_MESSAGE: usize = 64 << 20;
@@ -31,6 +32,17 @@ pub struct Plan {
     pub mtu: Option<usize>,
     /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
     pub apart: bool,
+    /// With `--data`.
+    pub data: Option<Data>,
+}
+
+/// Where a job keeps what it saves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Data {
+    /// The directory, which has one folder for each node.
+    pub path: PathBuf,
+    /// Whether to go on from what is there.
+    pub resume: bool,
 }
 
 /// From a launcher to a node.

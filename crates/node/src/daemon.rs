@@ -3,6 +3,7 @@
 use crate::aside::{Aside, Farewell};
 use crate::clock::{self, now};
 use crate::control::{Notice, Order, Plan};
+use crate::disk::Disk;
 use crate::launcher::Launcher;
 use crate::net::{Contact, MAX_PACKET, Network};
 use crate::seal::{Lane, random};
@@ -47,21 +48,33 @@ pub struct Daemon<'a> {
     node: Node,
     network: Network,
     workers: Workers,
+    disk: Option<Disk>,
     launcher: &'a Launcher,
     farewell: Farewell,
     phase: Phase,
 }
 
 impl<'a> Daemon<'a> {
-    pub fn new(slot: Slot, plan: Plan, network: Network, workers: Workers, launcher: &'a Launcher) -> Self {
+    pub fn new(
+        slot: Slot,
+        plan: Plan,
+        network: Network,
+        workers: Workers,
+        disk: Option<Disk>,
+        launcher: &'a Launcher,
+    ) -> Self {
         let boot = u64::from_le_bytes(random());
-        let node = Node::new(slot, plan.job.clone(), boot, network.packet_limit(), now());
+        let mut node = Node::new(slot, plan.job.clone(), boot, network.packet_limit(), now());
+        if let Some(data) = &plan.data {
+            node = node.with_disk(data.resume, boot);
+        }
         Self {
             slot,
             plan,
             node,
             network,
             workers,
+            disk,
             launcher,
             farewell: Farewell::default(),
             phase: Phase::Running,
@@ -94,6 +107,7 @@ impl<'a> Daemon<'a> {
             self.receive_packets();
             self.receive_requests();
             let now = now();
+            self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, now));
             if self.node.poll_timeout().is_some_and(|due| due <= now) {
                 self.node.handle_timeout(now);
             }
@@ -158,6 +172,7 @@ impl<'a> Daemon<'a> {
         }
         // Packets first: they have further to go, and a worker that wakes may take this core.
         self.network.flush();
+        self.disk.iter_mut().for_each(|disk| disk.feed(&mut self.node, now()));
         self.workers.flush();
     }
 
@@ -304,6 +319,7 @@ impl<'a> Daemon<'a> {
             contacts: if status.id.is_none() { self.network.contacts() } else { Vec::new() },
             shards: status.nodes.iter().map(|node| shards.get(&node.id).copied().unwrap_or(0)).collect(),
             status,
+            writing: self.disk.as_ref().is_some_and(Disk::is_writing),
             starting: self.workers.count() - workers.len(),
             workers,
             busiest: self.workers.busiest(),

@@ -8,6 +8,7 @@ pub mod aside;
 mod clock;
 pub mod control;
 mod daemon;
+mod disk;
 mod launcher;
 pub mod net;
 pub mod program;
@@ -18,6 +19,7 @@ mod workers;
 
 use control::{Notice, Order, Plan};
 use daemon::Daemon;
+use disk::{DataFolder, Disk};
 use launcher::Launcher;
 use lockclock_protocol::Slot;
 use mio::{Poll, Waker};
@@ -36,9 +38,10 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), source::Source::Helper.into())?);
     let launcher = Launcher::new(connection, waker.clone())?;
-    let (plan, network, program) = prepare(slot, command, &launcher, &poll)?;
+    let (plan, network, program, folder) = prepare(slot, command, &launcher, &poll)?;
+    let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;
     let workers = Workers::new(program, poll.registry(), waker)?;
-    let mut daemon = Daemon::new(slot, plan, network, workers, &launcher);
+    let mut daemon = Daemon::new(slot, plan, network, workers, disk, &launcher);
     let outcome = daemon.run(poll);
     // Freeing a store of many gigabytes piece by piece would only delay the exit.
     std::mem::forget(daemon);
@@ -52,19 +55,22 @@ fn prepare(
     command: &[OsString],
     launcher: &Launcher,
     poll: &Poll,
-) -> io::Result<(Plan, Network, Program)> {
+) -> io::Result<(Plan, Network, Program, Option<DataFolder>)> {
     let mut ready = None;
     while let Ok(Order::Bind(plan)) = launcher.orders.recv() {
         drop(ready.take());
         let refusal = |port_taken, reason| Notice::Unbound { port_taken, reason };
+        let folder = plan.data.as_ref().map(|data| DataFolder::claim(&data.path, slot)).transpose();
         launcher.tell(
-            match (Program::new(command, plan.job.mode), Network::bind(slot, &plan, poll.registry())) {
-                (Err(error), _) => refusal(false, error.to_string()),
-                (_, Err(error)) => {
+            match (Program::new(command, plan.job.mode), folder, Network::bind(slot, &plan, poll.registry()))
+            {
+                (Err(error), ..) => refusal(false, error.to_string()),
+                (_, Err(error), _) => refusal(false, error.to_string()),
+                (.., Err(error)) => {
                     refusal(error.kind() == ErrorKind::AddrInUse, explain(slot, &plan, &error))
                 }
-                (Ok(program), Ok(network)) => {
-                    ready = Some((*plan, network, program));
+                (Ok(program), Ok(folder), Ok(network)) => {
+                    ready = Some((*plan, network, program, folder));
                     Notice::Bound
                 }
             },

@@ -27,6 +27,8 @@ pub struct Snapshot {
     pub workers: Vec<WorkerState>,
     /// Its workers whose processes are still being started.
     pub starting: usize,
+    /// Whether it is waiting for its disk.
+    pub writing: bool,
     /// The locks that its workers have waited for longest, in all.
     pub busiest: Vec<LockUse>,
     /// Its figures since it started.

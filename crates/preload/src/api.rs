@@ -2,8 +2,10 @@
 
 use crate::{errno, status};
 use libc::{c_char, c_int, c_void};
+use lockclock::Error;
 use lockclock::interpose::fail;
 use std::ffi::CStr;
+use std::ptr::NonNull;
 
 #[unsafe(no_mangle)]
 extern "C" fn lockclock_rank() -> c_int {
@@ -23,8 +25,21 @@ extern "C" fn lockclock_alive(rank: c_int) -> c_int {
 #[unsafe(no_mangle)]
 unsafe extern "C" fn lockclock_region(name: *const c_char, bytes: usize) -> *mut c_void {
     // SAFETY: the caller owes us a C string.
+    unsafe { look_up(name, |name| lockclock::region(name, bytes)) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn lockclock_scratch(name: *const c_char, bytes: usize) -> *mut c_void {
+    // SAFETY: the caller owes us a C string.
+    unsafe { look_up(name, |name| lockclock::scratch(name, bytes)) }
+}
+
+/// # Safety
+/// `name` is null or a C string.
+unsafe fn look_up(name: *const c_char, find: impl FnOnce(&str) -> Result<NonNull<u8>, Error>) -> *mut c_void {
+    // SAFETY: as the caller promises.
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }).and_then(|name| name.to_str().ok());
-    match name.ok_or(libc::EINVAL).and_then(|name| lockclock::region(name, bytes).map_err(errno)) {
+    match name.ok_or(libc::EINVAL).and_then(|name| find(name).map_err(errno)) {
         Ok(start) => start.as_ptr().cast(),
         Err(error) => {
             fail(error);

@@ -66,6 +66,13 @@ pub enum Question {
         /// Its size.
         bytes: u64,
     },
+    /// The same for a scratch region, which does not outlive the job. Its name is not that of any region.
+    Scratch {
+        /// Its name.
+        name: String,
+        /// Its size.
+        bytes: u64,
+    },
     /// Fresh, zeroed, page-aligned address space. Answered by [`Answer::Address`].
     Reserve {
         /// How much.

@@ -6,6 +6,7 @@
 
 mod agent;
 pub mod call;
+pub mod disk;
 pub mod engine;
 mod home;
 mod ids;

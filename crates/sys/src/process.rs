@@ -179,3 +179,14 @@ pub fn children() -> Vec<Pid> {
     };
     pids.into_iter().filter_map(Pid::from_raw).collect()
 }
+
+/// Makes this thread's writes beyond `ulimit -f` fail with an error, instead of killing the process.
+pub fn survive_file_limit() {
+    // SAFETY: no crate in use masks signals. The set is initialised before it is read, and outlives the calls.
+    unsafe {
+        let mut set = std::mem::zeroed();
+        libc::sigemptyset(&mut set);
+        libc::sigaddset(&mut set, libc::SIGXFSZ);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &set, std::ptr::null_mut());
+    }
+}

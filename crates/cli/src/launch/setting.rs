@@ -3,7 +3,7 @@
 use super::cluster::{Cluster, Role};
 use crate::options::RunOptions;
 use anyhow::{Context, ensure};
-use lockclock_node::control::Plan;
+use lockclock_node::control::{Data, Plan};
 use lockclock_node::seal::{JobKey, fingerprint, random};
 use lockclock_protocol::job::{Job, Mode};
 use lockclock_protocol::{Slot, WorkerId};
@@ -23,6 +23,7 @@ pub struct Setting {
     key: JobKey,
     port: Option<u16>,
     mtu: Option<usize>,
+    data: Option<Data>,
 }
 
 fn read_key(path: &Path) -> anyhow::Result<JobKey> {
@@ -44,7 +45,9 @@ impl Setting {
         let file = Path::new(&program[0]).file_name().context("the program's name is empty")?;
         let name = options.name.clone().unwrap_or_else(|| file.to_string_lossy().into_owned());
         let (port, mtu) = (options.port, options.mtu.map(usize::from));
-        Ok(Self { name, cluster, job, program: program.into(), key, port, mtu })
+        let path = options.data.as_ref().map(std::path::absolute).transpose().context("bad --data")?;
+        let data = path.map(|path| Data { path, resume: options.resume });
+        Ok(Self { name, cluster, job, program: program.into(), key, port, mtu, data })
     }
 
     /// Whether each machine has a launcher of its own.
@@ -69,10 +72,11 @@ impl Setting {
         Ok(Plan {
             job: self.job.clone(),
             key: self.key.clone(),
-            identity: fingerprint(format!("{description} {:?}", self.job).as_bytes()),
+            identity: fingerprint(format!("{description} {:?}", (&self.job, self.data.is_some())).as_bytes()),
             addresses: self.cluster.addresses(self.job.nodes_per_host, port)?,
             mtu: self.mtu,
             apart: self.is_apart(),
+            data: self.data.clone(),
         })
     }
 

@@ -39,7 +39,7 @@ fn is_blocked(worker: &WorkerState) -> bool {
 }
 
 fn is_still(node: &Snapshot) -> bool {
-    node.status.leased && node.starting == 0 && node.workers.iter().all(is_blocked)
+    node.status.leased && node.starting == 0 && !node.writing && node.workers.iter().all(is_blocked)
 }
 
 impl Stillness {

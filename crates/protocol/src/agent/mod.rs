@@ -43,18 +43,21 @@ pub(crate) struct Agent {
     retired: FxHashSet<WorkerId>,
     publishing: FxHashSet<LockId>,
     warned: bool,
+    begun: bool,
     ended: bool,
 }
 
 impl Agent {
-    pub fn new(cx: &mut Context) -> Self {
-        let mut agent = Self::default();
+    /// Starts the workers that start with the job, unless that has been done.
+    pub fn start_first_workers(&mut self, cx: &mut Context) {
+        if std::mem::replace(&mut self.begun, true) || self.ended {
+            return;
+        }
         for (worker, node) in cx.job.first_workers() {
             if node == cx.me {
-                agent.start(worker, Vec::new(), cx);
+                self.start(worker, Vec::new(), cx);
             }
         }
-        agent
     }
 
     fn client(&mut self, worker: WorkerId) -> &mut Client {

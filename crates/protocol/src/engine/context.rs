@@ -1,6 +1,7 @@
 //! What the agent and the home both know, and the outbox that both write to.
 
 use super::Output;
+use crate::disk::Scribe;
 use crate::job::Job;
 use crate::message::{Message, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward};
 use crate::view::View;
@@ -51,6 +52,8 @@ pub(crate) struct Context {
     /// Every write earlier than this is at its page's home, and every cache of it has had a notice.
     pub horizon: Stamp,
     pub counters: Counters,
+    /// With `--data`.
+    pub scribe: Option<Box<Scribe>>,
     pub(super) outputs: VecDeque<Output>,
     /// Messages from this node to itself.
     pub(super) loopback: VecDeque<Message>,
@@ -65,6 +68,7 @@ impl Context {
             time: Stamp::ZERO,
             horizon: Stamp::ZERO,
             counters: Counters::default(),
+            scribe: None,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
         }
@@ -110,6 +114,14 @@ impl Context {
 
     pub fn tell_steward(&mut self, message: ToSteward) {
         self.send_to_primary(ShardId::REGISTRY, Message::Steward(message));
+    }
+
+    pub fn scribe(&mut self) -> &mut Scribe {
+        self.scribe.as_mut().expect("the job has --data")
+    }
+
+    pub fn is_founder(&self) -> bool {
+        self.job.generation_of(self.me) == 0
     }
 
     pub fn is_primary(&self, shard: ShardId) -> bool {

@@ -6,12 +6,14 @@
 //! one token, and nothing that a dropped node sends later, or sent and is still on its way, has any effect.
 
 mod context;
+mod disk;
 
 pub(crate) use context::Context;
 pub use context::Counters;
 
 use crate::agent::Agent;
 pub use crate::agent::LockStatus;
+use crate::disk::Opening;
 use crate::home::Home;
 use crate::job::{Ending, Exit, Job};
 use crate::message::{Bulletin, Message, ToPageUser, ToSteward};
@@ -61,6 +63,8 @@ pub enum Output {
     Ended(Ending),
     /// No node needs this one any more.
     Dismissed,
+    /// This node cannot go on, for this reason, though the job may.
+    GaveUp(String),
 }
 
 /// Everything that a node does for locks, pages and barriers.
@@ -76,25 +80,33 @@ pub struct Engine {
     parked: Vec<(NodeId, Message)>,
     /// A shard has no copy left, so nothing more may be done.
     halted: bool,
+    /// With `--data`, until the copies are in place.
+    opening: Option<Box<Opening>>,
 }
 
 impl Engine {
     /// A node that founds the job, if the view is the first, or else joins it with nothing.
     pub fn new(me: NodeId, job: Job, view: View) -> Self {
-        let mut cx = Context::new(me, job, view.clone());
-        let (agent, home) = (Agent::new(&mut cx), Home::new(&cx));
-        let (peers, early, parked) = Default::default();
-        let mut engine = Self { cx, agent, home, peers, early, parked, halted: false };
+        let mut engine = Self::idle(me, job, view.clone());
+        engine.agent.start_first_workers(&mut engine.cx);
         if view.epoch != Epoch::FIRST {
             engine.enter(view, Epoch(0));
         }
         engine
     }
 
+    fn idle(me: NodeId, job: Job, view: View) -> Self {
+        let cx = Context::new(me, job, view);
+        let (agent, peers, early, parked) = Default::default();
+        Self { home: Home::new(&cx), cx, agent, peers, early, parked, halted: false, opening: None }
+    }
+
     /// Enters a later epoch.
     pub fn handle_view(&mut self, view: View) {
-        if view.epoch > self.cx.view.epoch && !self.halted {
-            self.enter(view, self.cx.view.epoch);
+        match self.opening {
+            _ if view.epoch <= self.cx.view.epoch || self.halted => {}
+            Some(_) => self.handle_view_while_opening(view),
+            None => self.enter(view, self.cx.view.epoch),
         }
     }
 
@@ -126,13 +138,14 @@ impl Engine {
 
     /// Whether [`Self::handle_tick`] should be called within [`TICK`].
     pub fn wants_tick(&self) -> bool {
-        !self.halted && self.home.wants_tick()
+        !self.halted && (self.home.wants_tick() || self.cx.scribe.as_ref().is_some_and(|it| it.wants_tick()))
     }
 
     /// Sends what was held back in the hope of company.
     pub fn handle_tick(&mut self) {
         if !self.halted {
             self.home.handle_tick(&mut self.cx);
+            self.cx.tell_witnesses();
         }
     }
 
@@ -158,6 +171,7 @@ impl Engine {
         }
         self.cx.view = view;
         self.parked.clear();
+        self.cx.greet_joiners();
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
@@ -187,7 +201,9 @@ impl Engine {
 
     /// The fence.
     fn admit(&mut self, from: NodeId, epoch: Epoch, message: Message) {
-        if epoch > self.cx.view.epoch {
+        if let Message::Keeper(message) = message {
+            self.handle_keeper(from, message);
+        } else if epoch > self.cx.view.epoch || self.opening.is_some() {
             self.early.push((from, epoch, message));
         } else if self.cx.view.has(from) && (epoch == self.cx.view.epoch || message.is_timeless()) {
             self.dispatch(from, message);
@@ -196,6 +212,9 @@ impl Engine {
 
     /// Does all that follows from an input without hearing from anyone else.
     fn run(&mut self) {
+        if self.opening.is_some() {
+            return self.run_opening();
+        }
         loop {
             self.home.advance(&mut self.cx);
             if self.home.is_serving() {
@@ -220,7 +239,7 @@ impl Engine {
         log::trace!("from n{}: {message:?}", from.0);
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
-            Message::Entered(_) => {}
+            Message::Entered(_) | Message::Keeper(_) => {}
             Message::Reported { facts } => home.handle_report(from, facts, cx),
             Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
             Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
@@ -251,7 +270,11 @@ impl Engine {
                 cx.counters.rounds += 1;
                 home.begin_round();
             }
-            Bulletin::Settled => home.handle_settled(cx),
+            Bulletin::Settled => {
+                home.handle_settled(cx);
+                // With `--data` they have waited until now, when all that was restored is in its pages.
+                agent.start_first_workers(cx);
+            }
             Bulletin::Farewell => cx.tell_steward(ToSteward::Heard),
             Bulletin::Dismiss => cx.emit(Output::Dismissed),
         }

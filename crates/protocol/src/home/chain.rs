@@ -5,8 +5,11 @@
 //! each copy's log is a prefix of the one before. Copies keep their order through every epoch, so a new
 //! primary has all that the others have, and each copy need only send its unconfirmed changes on again.
 
+mod durable;
+
 use super::Then;
 use super::store::{Effect, Key, Store};
+use crate::disk::{Entry, Record};
 use crate::engine::{Context, Output};
 use crate::message::{Message, Op, Seq, ToCopy, ToLockUser};
 use crate::registry::Registry;
@@ -34,6 +37,7 @@ struct Replica {
     whole: bool,
     /// What the next copy has yet to be sent, while this one fills it.
     unsent: Vec<Key>,
+    synced: durable::Synced,
 }
 
 impl Replica {
@@ -54,6 +58,20 @@ fn place(shard: ShardId, cx: &Context) -> Option<Place> {
     let index = copies.iter().position(|copy| copy.node == cx.me)?;
     let before = index.checked_sub(1).map(|before| copies[before].node);
     Some(Place { before, after: copies.get(index + 1).copied(), filled: copies[index].filled })
+}
+
+/// Nothing is confirmed that is on one machine only, unless the job asks for no more.
+fn has_enough_copies(shard: ShardId, cx: &Context) -> bool {
+    cx.view.chain(shard).copies.len() >= usize::from(cx.job.copies.min(2))
+}
+
+/// At a new copy, which has taken in some pieces.
+fn acknowledge_pieces(shard: ShardId, last: bool, cx: &mut Context) {
+    if last {
+        cx.emit(Output::Filled { shard, epoch: cx.view.epoch });
+    } else if let Some(before) = place(shard, cx).and_then(|place| place.before) {
+        cx.send(before, Message::Copy(shard, ToCopy::More));
+    }
 }
 
 /// The copies that this node keeps.
@@ -114,6 +132,7 @@ impl Chains {
                 }
             }
         }
+        self.record_view(cx);
     }
 
     /// Starts the log flowing to the next copy.
@@ -132,9 +151,12 @@ impl Chains {
     /// Logs a change, and sends it down the chain.
     pub fn append(&mut self, shard: ShardId, op: Op, then: Option<Then>, cx: &mut Context) {
         let seq = Seq(self.replica(shard).received().0 + 1);
+        if let Some(scribe) = &mut cx.scribe {
+            scribe.append(shard, seq, op.clone(), self.replica(shard).log.len() + 1);
+        }
         if let Some(next) = place(shard, cx).and_then(|place| place.after) {
             cx.send(next.node, Message::Copy(shard, ToCopy::Append(seq, op.clone())));
-        } else if cx.view.chain(shard).copies.len() >= usize::from(cx.job.copies.min(2)) {
+        } else if cx.scribe.is_none() && has_enough_copies(shard, cx) {
             self.confirm(shard, seq, &op, cx);
         }
         self.replica_mut(shard).log.push_back((op, then));
@@ -193,20 +215,25 @@ impl Chains {
                 self.ripe.push(shard);
             }
             ToCopy::Seed(seq, registry) => {
+                if let Some(scribe) = &mut cx.scribe {
+                    scribe.write(Record::Copy(shard, Entry::Seed(seq, registry.clone())));
+                }
                 (replica.applied, replica.store.registry) = (seq, *registry);
                 self.resume(shard, cx);
             }
             ToCopy::Fill { pieces, last } => {
                 pieces.iter().for_each(|piece| replica.store.absorb(piece));
                 replica.whole = last;
+                match &mut cx.scribe {
+                    Some(scribe) => scribe.absorb(shard, pieces, last),
+                    None => acknowledge_pieces(shard, last, cx),
+                }
                 if last {
-                    cx.emit(Output::Filled { shard, epoch: cx.view.epoch });
                     self.begin_filling(shard, cx);
-                } else if let Some(before) = place(shard, cx).and_then(|place| place.before) {
-                    cx.send(before, Message::Copy(shard, ToCopy::More));
                 }
             }
             ToCopy::More => self.send_pieces(shard, cx),
+            ToCopy::Synced(seq) => self.handle_synced_before(shard, seq, cx),
         }
     }
 
@@ -220,14 +247,7 @@ impl Chains {
     fn send_pieces(&mut self, shard: ShardId, cx: &mut Context) {
         let next = place(shard, cx).and_then(|place| place.after).expect("a copy is being filled");
         let replica = self.replica_mut(shard);
-        let (mut pieces, mut bytes) = (Vec::new(), 0);
-        while bytes < FILL_BYTES
-            && let Some(key) = replica.unsent.pop()
-        {
-            let (piece, size) = replica.store.piece(key);
-            pieces.push(piece);
-            bytes += size;
-        }
+        let (pieces, _) = replica.store.pieces(std::iter::from_fn(|| replica.unsent.pop()), FILL_BYTES);
         cx.send(next.node, Message::Copy(shard, ToCopy::Fill { pieces, last: replica.unsent.is_empty() }));
     }
 

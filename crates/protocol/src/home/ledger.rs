@@ -38,6 +38,10 @@ impl Ledger {
         self.nested > self.folded
     }
 
+    pub(super) fn mark(&mut self) {
+        self.nested = self.clock;
+    }
+
     /// Whether it is small, and a section rewrites nearly all of it.
     pub(super) fn is_record(&self) -> bool {
         self.changes.page_count() <= 2

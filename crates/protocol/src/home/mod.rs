@@ -14,7 +14,9 @@ mod store;
 
 pub(crate) use sheaf::STAMPS_PER_PAGE;
 pub use store::Piece;
+pub(crate) use store::{Key, Store};
 
+use crate::disk::{Kept, Scribe, Sequel};
 use crate::engine::Context;
 use crate::message::{Message, Op, Ticket, ToCondHome, ToCopy, ToLockHome, ToPageHome, ToSteward};
 use crate::registry::Steward;
@@ -25,6 +27,7 @@ use fold::{Client, Folder};
 use lockclock_memory::Block;
 use locks::Locks;
 use pages::Pages;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use store::Effect;
 
@@ -155,6 +158,18 @@ impl Home {
 
     pub fn handle_steward(&mut self, message: ToSteward, cx: &mut Context) {
         self.steward.handle_message(message, &self.chains.store(ShardId::REGISTRY).registry, cx);
+    }
+
+    pub fn restore(&mut self, copies: BTreeMap<ShardId, Kept>) {
+        self.chains.restore(copies);
+    }
+
+    pub fn checkpoint(&self, scribe: &mut Scribe) {
+        self.chains.checkpoint(scribe);
+    }
+
+    pub fn handle_sequel(&mut self, sequel: Sequel, cx: &mut Context) {
+        self.chains.handle_sequel(sequel, cx);
     }
 
     pub fn wants_tick(&self) -> bool {

@@ -7,7 +7,7 @@
 
 use super::Then;
 use super::chain::Chains;
-use super::sheaf::Sheaf;
+use super::sheaf::{BYGONE, Sheaf};
 use crate::engine::Context;
 use crate::message::{Message, Op, Owner, PageWrite, Source, ToPageHome, ToPageUser, ToSteward};
 use crate::registry::Ask;
@@ -90,6 +90,10 @@ impl Pages {
         let away = sheaf.owned() | listing.reserved;
         let (need, ahead) = match &message {
             ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
+            // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
+            ToPageHome::Fold(changes) if !away.is_empty() => {
+                (changes.pages().collect::<PageSet>() & !sheaf.bygone(), PageSet::NONE)
+            }
             ToPageHome::Publish(_, changes) | ToPageHome::Fold(changes) => {
                 (changes.pages().collect(), PageSet::NONE)
             }
@@ -264,6 +268,9 @@ impl Listing {
             if !wanted.contains(page) {
                 continue;
             }
+            if owner.node == BYGONE {
+                return stop_for_bygone(page, owner.worker, cx);
+            }
             if !cx.view.has(owner.node) {
                 return stop_for_loss(page, owner.worker, cx);
             }
@@ -281,6 +288,16 @@ fn compare(surrender: &Surrender, owner: Owner, sheaf: &Sheaf) -> (PageSet, Chan
     let diffs =
         contents.filter_map(|(page, bytes)| Some((*page, sheaf.diff(*page, bytes.first_chunk()?, owner))));
     (surrender.block.pages(surrender.pages).filter(owned).collect(), diffs.collect())
+}
+
+fn stop_for_bygone(page: Page, worker: WorkerId, cx: &mut Context) {
+    let reason = format!(
+        "data was lost: the page at {:#x} was used, but {} of an earlier job kept its only copy; a page that one \
+         worker rewrites barrier after barrier is not saved, so take such memory from lockclock_scratch",
+        page.start().0,
+        cx.job.name_of(worker),
+    );
+    cx.tell_steward(ToSteward::Asks(vec![Ask::Stop(reason)]));
 }
 
 fn stop_for_loss(page: Page, worker: WorkerId, cx: &mut Context) {

@@ -1,12 +1,17 @@
 //! A block's stored state: its published bytes, and which of its pages are exclusive to a worker.
 
+use crate::NodeId;
 use crate::message::{Owner, PageWrite, Seq, Source};
-use lockclock_memory::{Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
+use lockclock_memory::{Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Stamps that a page may tell apart before those below the horizon are merged.
 pub(crate) const STAMPS_PER_PAGE: usize = 8;
+
+/// Stands for any node of a job that has been resumed. It is in no view.
+pub(super) const BYGONE: NodeId = NodeId(u32::MAX);
 
 /// One block's pages.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -93,6 +98,23 @@ impl Sheaf {
             self.owned &= !PageSet::of(page);
             self.owned |= if owner.is_some() { PageSet::of(page) } else { PageSet::NONE };
         }
+    }
+
+    /// The pages that went with a worker of a job that has been resumed.
+    pub(super) fn bygone(&self) -> PageSet {
+        let is_bygone = |owner: &Option<Owner>| owner.is_some_and(|owner| owner.node == BYGONE);
+        self.owners.iter().filter(|(_, (_, owner))| is_bygone(owner)).map(|(&page, _)| page).collect()
+    }
+
+    /// The job is resumed, without these regions and without any owner. Tells whether anything is left.
+    pub(super) fn restart(&mut self, block: Block, discarded: &[Range<Address>]) -> bool {
+        let is_kept = |page: &Page| !discarded.iter().any(|region| region.contains(&page.start()));
+        let kept: PageSet = block.pages(PageSet::ALL).filter(is_kept).collect();
+        self.pages.retain(|&page, _| kept.contains(page));
+        self.owners.retain(|&page, _| kept.contains(page));
+        self.owned &= kept;
+        self.owners.values_mut().flat_map(|(_, owner)| owner).for_each(|owner| owner.node = BYGONE);
+        !(self.pages.is_empty() && self.owners.is_empty())
     }
 
     /// Takes in another state of the same block, as when a new copy is filled.

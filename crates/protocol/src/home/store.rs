@@ -7,11 +7,12 @@ use super::sheaf::Sheaf;
 use crate::job::Job;
 use crate::message::{Op, Seq};
 use crate::registry::Registry;
-use crate::{LockId, WorkerId};
-use lockclock_memory::{Block, Clock, PageSet};
+use crate::{LockId, ShardId, WorkerId};
+use lockclock_memory::{Address, Block, Clock, PageSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::LazyLock;
 
 /// A lock or a block, on its way to a new copy.
@@ -25,20 +26,20 @@ pub enum Piece {
 
 /// The name of a piece.
 #[derive(Clone, Copy)]
-pub(super) enum Key {
+pub(crate) enum Key {
     Lock(LockId),
     Block(Block),
 }
 
 /// What a change did, for the primary to act on.
-pub(super) enum Effect {
+pub(crate) enum Effect {
     None,
     Changed(PageSet),
     Answered(Vec<WorkerId>),
 }
 
 #[derive(Default)]
-pub(super) struct Store {
+pub(crate) struct Store {
     locks: FxHashMap<LockId, Ledger>,
     /// The locks that have bytes.
     unfolded: BTreeSet<LockId>,
@@ -100,8 +101,20 @@ impl Store {
         locks.chain(self.blocks.keys().copied().map(Key::Block)).collect()
     }
 
-    /// A piece, and about how many bytes it has.
-    pub fn piece(&self, key: Key) -> (Piece, usize) {
+    /// The pieces of the next `keys`, until they have about `room` bytes; and how many they have.
+    pub fn pieces(&self, mut keys: impl Iterator<Item = Key>, room: usize) -> (Vec<Piece>, usize) {
+        let (mut pieces, mut bytes) = (Vec::new(), 0);
+        while bytes < room
+            && let Some(key) = keys.next()
+        {
+            let (piece, size) = self.piece(key);
+            pieces.push(piece);
+            bytes += size;
+        }
+        (pieces, bytes)
+    }
+
+    fn piece(&self, key: Key) -> (Piece, usize) {
         const OVERHEAD: usize = 32;
         match key {
             Key::Lock(lock) => {
@@ -113,6 +126,15 @@ impl Store {
                 (Piece::Block(block, sheaf.clone()), OVERHEAD + sheaf.len())
             }
         }
+    }
+
+    /// Makes what an earlier job saved ready for this one. Recovery will then fold every lock.
+    pub fn restart(&mut self, shard: ShardId, job: &Job, discarded: &[Range<Address>]) {
+        if shard == ShardId::REGISTRY {
+            self.registry.restart(job);
+        }
+        self.locks.values_mut().for_each(Ledger::mark);
+        self.blocks.retain(|&block, sheaf| sheaf.restart(block, discarded));
     }
 
     pub fn absorb(&mut self, piece: &Piece) {

@@ -14,6 +14,7 @@ pub use purpose::Purpose;
 pub use shard::{Op, Owner, PageWrite, Piece, Seq, Source, ToCopy};
 
 use crate::call::Outcome;
+use crate::disk::ToKeeper;
 use crate::registry::{Ask, Fact};
 use crate::{CondId, Epoch, LockId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};
@@ -55,6 +56,8 @@ pub enum Message {
     Steward(ToSteward),
     /// From the registry's primary.
     Bulletin(Bulletin),
+    /// About the data folders.
+    Keeper(ToKeeper),
 }
 
 /// To a condition variable's home. Each is answered by [`Message::Done`].

@@ -64,9 +64,11 @@ impl Message {
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
             Self::PageHome(..) | Self::PageUser(..) | Self::Fold(..) | Self::Done(_) => Purpose::Publications,
             Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
-            Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_)) => Purpose::Replication,
+            Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
+                Purpose::Replication
+            }
             Self::Steward(_) | Self::Bulletin(_) => Purpose::Barriers,
-            Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } => Purpose::Repair,
+            Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } | Self::Keeper(_) => Purpose::Repair,
         }
     }
 }

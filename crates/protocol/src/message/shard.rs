@@ -31,6 +31,8 @@ pub enum ToCopy {
     },
     /// Send more pieces.
     More,
+    /// Down the chain, with `--data`: this copy and all before it have the log this far on disk.
+    Synced(Seq),
 }
 
 /// One change to a shard.

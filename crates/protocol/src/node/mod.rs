@@ -7,6 +7,7 @@
 //! the engine and their replies inside the node. So by the time a view drops this node and its locks go
 //! to others, it has stopped granting from its cached tokens, and no unlock here returns any more.
 
+mod disk;
 mod service;
 mod status;
 
@@ -101,6 +102,7 @@ pub struct Node {
     to_workers: VecDeque<Event>,
     events: VecDeque<Event>,
     traffic: Traffic,
+    data: Option<disk::Data>,
 }
 
 impl Node {
@@ -118,6 +120,7 @@ impl Node {
             to_workers: VecDeque::new(),
             events: VecDeque::new(),
             traffic: Traffic::default(),
+            data: None,
         }
     }
 
@@ -302,7 +305,7 @@ impl Node {
             self.membership.roster().view().clone()
         };
         let members = view.members.clone();
-        self.service = Some(Service::new(me, job, view, self.packet_limit));
+        self.service = Some(Service::new(me, job, view, self.packet_limit, self.data));
         self.members = members;
     }
 
@@ -321,6 +324,7 @@ impl Node {
                 Output::Warning(warning) => self.events.push_back(Event::Warning(warning)),
                 Output::Ended(ending) => self.end(ending),
                 Output::Dismissed => self.dismiss(),
+                Output::GaveUp(reason) => self.stop(Event::GaveUp(reason)),
             }
         }
         if let Phase::Ended { ending, dismissed, leave_at } = &self.phase {

@@ -1,6 +1,7 @@
 //! A member's engine on its links: messages are encoded here, and the engine's tick is timed.
 
 use super::Traffic;
+use super::disk::Data;
 use crate::engine::{Engine, Output, TICK};
 use crate::job::Job;
 use crate::link::{Links, Refusal};
@@ -31,10 +32,14 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn new(me: NodeId, job: &Job, view: View, packet_limit: usize) -> Self {
+    pub fn new(me: NodeId, job: &Job, view: View, packet_limit: usize, data: Option<Data>) -> Self {
         let mut links = Links::new(me, job, packet_limit);
         links.set_members(view.nodes());
-        let (epoch, engine) = (view.epoch, Engine::new(me, job.clone(), view));
+        let epoch = view.epoch;
+        let engine = match data {
+            Some(Data { resume, boot }) => Engine::with_disk(me, job.clone(), view, resume, boot),
+            None => Engine::new(me, job.clone(), view),
+        };
         Self { me, epoch, engine, links, tick_at: None, buffer: Vec::new() }
     }
 

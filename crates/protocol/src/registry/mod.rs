@@ -16,6 +16,7 @@ use barriers::Barriers;
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// Regions start on blocks, so that small ones have different homes; large ones start on huge pages.
 const BLOCK_BYTES: u64 = BLOCK_PAGES * PAGE_SIZE as u64;
@@ -56,6 +57,14 @@ enum Life {
     Dead,
 }
 
+/// How long a region lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Term {
+    /// Through every job that resumes this one.
+    Lasting,
+    Scratch,
+}
+
 /// An answer, and whether a round must pass before it is given.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Verdict {
@@ -78,7 +87,7 @@ pub struct Registry {
     workers: Vec<Record>,
     living: usize,
     deaths: usize,
-    regions: BTreeMap<String, (Address, u64)>,
+    regions: BTreeMap<(Term, String), (Address, u64)>,
     /// Bytes of the shared address space that have been dealt.
     dealt: u64,
     barriers: Barriers,
@@ -102,6 +111,19 @@ impl Registry {
             registry.add_worker(node);
         }
         registry
+    }
+
+    /// A job resumes the one that this was of. Only the lasting regions stay, and no address is dealt again.
+    pub(crate) fn restart(&mut self, job: &Job) {
+        let mut regions = std::mem::take(&mut self.regions);
+        regions.retain(|(term, _), _| *term == Term::Lasting);
+        *self = Self { regions, dealt: self.dealt, ..Self::new(job) };
+    }
+
+    /// Where the scratch regions are.
+    pub(crate) fn scratch(&self) -> impl Iterator<Item = Range<Address>> {
+        let scratch = self.regions.range((Term::Scratch, String::new())..);
+        scratch.map(|(_, &(start, bytes))| start..Address(start.0 + bytes))
     }
 
     /// Applies inputs, and gives the workers that can now be answered.
@@ -166,7 +188,8 @@ impl Registry {
 
     fn consider(&mut self, worker: WorkerId, question: &Question, job: &Job) {
         let outcome = match *question {
-            Question::Region { ref name, bytes } => self.region(name, bytes, job).map(Answer::Address),
+            Question::Region { ref name, bytes } => self.region((Term::Lasting, name.clone()), bytes, job),
+            Question::Scratch { ref name, bytes } => self.region((Term::Scratch, name.clone()), bytes, job),
             Question::Reserve { bytes } => self.deal(bytes, job).map(Answer::Address),
             Question::Frontier => Ok(Answer::Address(Address(SHARED_BASE.0 + self.dealt))),
             Question::Barrier(barrier) => return self.arrive(worker, barrier),
@@ -199,13 +222,13 @@ impl Registry {
         self.answer(worker, outcome, false);
     }
 
-    fn region(&mut self, name: &str, bytes: u64, job: &Job) -> Result<Address, Refusal> {
-        if let Some(&(address, size)) = self.regions.get(name) {
-            return if size == bytes { Ok(address) } else { Err(Refusal::WrongSize) };
+    fn region(&mut self, name: (Term, String), bytes: u64, job: &Job) -> Outcome {
+        if let Some(&(address, size)) = self.regions.get(&name) {
+            return if size == bytes { Ok(Answer::Address(address)) } else { Err(Refusal::WrongSize) };
         }
         let address = self.deal(bytes, job)?;
-        self.regions.insert(name.to_owned(), (address, bytes));
-        Ok(address)
+        self.regions.insert(name, (address, bytes));
+        Ok(Answer::Address(address))
     }
 
     fn deal(&mut self, bytes: u64, job: &Job) -> Result<Address, Refusal> {

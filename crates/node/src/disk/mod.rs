@@ -1,0 +1,66 @@
+//! A node's disk: a thread that does one chore at a time, so that the event loop never waits for a sync.
+
+mod folder;
+
+pub use folder::DataFolder;
+
+use lockclock_protocol::Time;
+use lockclock_protocol::disk::{Chore, Done, Log, USUAL_SLACK};
+use lockclock_protocol::node::Node;
+use mio::Waker;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::Duration;
+use std::{io, thread};
+
+/// How long a write may take. Then the disk has failed, though it does not say so.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// A longer gap between two turns of the loop was a pause of the whole node, and is not the disk's fault.
+const LONGEST_TURN: Duration = Duration::from_secs(1);
+
+/// The event loop's end of the thread.
+pub struct Disk {
+    chores: Sender<Chore>,
+    done: Receiver<Done>,
+    /// While a write is under way: when that was last looked at, and how long it had taken.
+    writing: Option<(Time, Duration)>,
+}
+
+impl Disk {
+    pub fn start(folder: DataFolder, waker: Arc<Waker>) -> io::Result<Self> {
+        let ((chores, todo), (finished, done)) = (mpsc::channel(), mpsc::channel());
+        thread::Builder::new().name("disk".into()).spawn(move || {
+            lockclock_sys::process::survive_file_limit();
+            let mut log = Log::new(folder, USUAL_SLACK);
+            for chore in todo {
+                let _ = finished.send(log.perform(chore));
+                let _ = waker.wake();
+            }
+        })?;
+        Ok(Self { chores, done, writing: None })
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    /// Tells the node if its chore is done, or never will be.
+    pub fn report(&mut self, node: &mut Node, now: Time) {
+        if let Some((looked, taken)) = &mut self.writing {
+            *taken += (now - std::mem::replace(looked, now)).min(LONGEST_TURN);
+        }
+        let is_overdue = self.writing.is_some_and(|(_, taken)| taken > PATIENCE);
+        if let Some(done) = self.done.try_recv().ok().or_else(|| is_overdue.then(Done::overdue)) {
+            self.writing = None;
+            node.handle_done(done);
+        }
+    }
+
+    /// Takes the node's next chore, if it has one.
+    pub fn feed(&mut self, node: &mut Node, now: Time) {
+        if let Some(chore) = node.poll_chore() {
+            self.writing = chore.is_write().then_some((now, Duration::ZERO));
+            self.chores.send(chore).expect("the disk's thread lasts as long as the node");
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! What a log amounts to: the copies that its node had when it was last synced.
+//!
+//! Why it is safe. Every logged change is applied, confirmed or not. That does no harm: a release is sent only
+//! when all that it depends on is saved, and is one change, so any prefix of each shard's log that has all the
+//! confirmed changes is a state that the job could have reached. Pieces merge in any order, so a checkpoint may
+//! be written while changes go on, and replayed over what it stands for.
+
+use super::record::{Entry, Label, Lineage, Record, Standing};
+use crate::ShardId;
+use crate::home::Store;
+use crate::message::{Op, Seq};
+use crate::view::Copy;
+use std::collections::{BTreeMap, VecDeque};
+
+/// One copy of a shard.
+#[derive(Default)]
+pub(crate) struct Kept {
+    pub store: Store,
+    /// The last change applied.
+    pub seq: Seq,
+    /// The changes up to that one which another copy may lack.
+    pub(super) recent: VecDeque<Op>,
+}
+
+/// A record that cannot follow those before it.
+#[derive(Debug)]
+pub struct OutOfOrder;
+
+#[derive(Default)]
+pub(crate) struct Image {
+    /// `None` if the folder is empty or damaged.
+    pub lineage: Option<Lineage>,
+    pub damage: Option<String>,
+    pub standing: Standing,
+    pub whole: BTreeMap<ShardId, Kept>,
+    filling: BTreeMap<ShardId, Kept>,
+    /// Some checkpoint has all its pieces.
+    complete: bool,
+}
+
+impl Image {
+    pub fn blank(lineage: Lineage) -> Self {
+        Self { lineage: Some(lineage), complete: true, ..Self::default() }
+    }
+
+    pub fn damaged(how: String) -> Self {
+        Self { damage: Some(how), ..Self::default() }
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.complete
+    }
+
+    pub fn replay(&mut self, record: &Record) -> Result<(), OutOfOrder> {
+        self.standing.follow(record);
+        match record {
+            Record::Blank(lineage) => *self = Self::blank(*lineage),
+            Record::Head(lineage, standing, entries) if self.lineage.is_none() => {
+                (self.lineage, self.standing) = (Some(*lineage), (**standing).clone());
+                entries.iter().try_for_each(|(shard, entry)| self.replay_entry(*shard, entry))?;
+            }
+            Record::Complete => self.complete = true,
+            Record::Attempt => self.filling.clear(),
+            Record::Entered(label) => {
+                let mine = Copy { node: label.node, filled: true };
+                self.whole.retain(|&shard, _| label.view.chain(shard).copies.contains(&mine));
+                self.filling.clear();
+            }
+            Record::Restart(discarded) => {
+                let Label { job, .. } = self.standing.label.as_ref().ok_or(OutOfOrder)?;
+                for (&shard, kept) in &mut self.whole {
+                    kept.store.restart(shard, job, discarded);
+                    kept.recent.clear();
+                }
+            }
+            Record::Copy(shard, entry) => self.replay_entry(*shard, entry)?,
+            Record::Head(..) | Record::Ready(_) | Record::Progress(_) | Record::Witnessed(..) => {}
+        }
+        Ok(())
+    }
+
+    fn replay_entry(&mut self, shard: ShardId, entry: &Entry) -> Result<(), OutOfOrder> {
+        let is_whole = self.complete && !self.filling.contains_key(&shard);
+        let kept = self.filling.get_mut(&shard).or(self.whole.get_mut(&shard));
+        match entry {
+            Entry::Seed(seq, registry) => {
+                let mut kept = Kept { seq: *seq, ..Kept::default() };
+                kept.store.registry.clone_from(registry);
+                self.filling.insert(shard, kept);
+            }
+            Entry::Append { seq, op, unconfirmed } => {
+                let kept = kept.filter(|kept| kept.seq.0 + 1 == seq.0).ok_or(OutOfOrder)?;
+                kept.store.apply(*seq, op, is_whole, &self.standing.label.as_ref().ok_or(OutOfOrder)?.job);
+                kept.seq = *seq;
+                kept.recent.push_back(op.clone());
+                kept.recent.drain(..kept.recent.len().saturating_sub(*unconfirmed));
+            }
+            Entry::Pieces(pieces) => {
+                let store = &mut kept.ok_or(OutOfOrder)?.store;
+                pieces.iter().for_each(|piece| store.absorb(piece));
+            }
+            Entry::Whole => drop(self.whole.insert(shard, self.filling.remove(&shard).ok_or(OutOfOrder)?)),
+        }
+        Ok(())
+    }
+}

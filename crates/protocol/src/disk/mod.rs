@@ -1,0 +1,77 @@
+//! Saved writes on disk: `--data` and `--resume`. docs/DISK.md tells the whole story.
+//!
+//! Each node keeps one [`Log`] of `record`s, in checksummed `frame`s. While the job runs, its `scribe` gathers
+//! records into batches. When a job starts, each log is replayed into an `image`, a `census` of them all
+//! chooses the copies to start from, and the `opening` takes each to where it belongs.
+//!
+//! A node does no I/O for this. It hands its driver one [`Chore`] at a time, for [`Log::perform`].
+
+mod census;
+mod frame;
+mod image;
+mod log;
+mod opening;
+mod record;
+mod scribe;
+
+pub use self::log::{Folder, Log, USUAL_SLACK};
+pub use opening::ToKeeper;
+
+pub(crate) use image::Kept;
+pub(crate) use opening::Opening;
+pub(crate) use record::{Entry, Record};
+pub(crate) use scribe::{Scribe, Sequel};
+
+use image::Image;
+
+/// Work for a node's disk. It may block, so it is done off the event loop.
+pub struct Chore(Work);
+
+enum Work {
+    /// Find out whose the folder is.
+    Glance,
+    /// Read all of it.
+    Load,
+    /// Append these records, and sync.
+    Write(Vec<Record>),
+}
+
+/// How a [`Chore`] went.
+pub struct Done(pub(crate) Result<Progress, Failure>);
+
+pub(crate) enum Progress {
+    Read(Box<Image>),
+    Synced(Room),
+}
+
+/// What a log asks for, to stay small.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Room {
+    /// It is time for a checkpoint.
+    crowded: bool,
+    /// Bytes of a checkpoint to put in the next batch, so that it outruns the changes.
+    pace: usize,
+}
+
+/// Why a node cannot use its folder.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("was written by another version of lockclock; use that version, or give --data another folder")]
+    Version,
+    #[error("cannot be written: {0}")]
+    Unwritable(#[from] std::io::Error),
+}
+
+impl Chore {
+    /// Whether it is one batch, which should not take long, rather than the reading of a whole log.
+    pub fn is_write(&self) -> bool {
+        matches!(self.0, Work::Write(_))
+    }
+}
+
+impl Done {
+    /// For a chore that the driver no longer waits for.
+    pub fn overdue() -> Self {
+        Self(Err(std::io::Error::other("the disk does not answer").into()))
+    }
+}

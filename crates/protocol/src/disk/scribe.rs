@@ -1,0 +1,173 @@
+//! Group commit: what a node logs while its disk is busy goes in the next batch, with one sync for all shards.
+
+use super::opening::ToKeeper;
+use super::record::{Entry, Label, Record, Run, Standing};
+use super::{Chore, Room, Work};
+use crate::home::{Key, Store};
+use crate::message::{Op, Piece, Seq};
+use crate::view::View;
+use crate::{NodeId, ShardId};
+use std::collections::BTreeMap;
+
+/// Ticks between a busy node's words to its witnesses.
+const WITNESS_TICKS: u32 = 5;
+
+/// What is done once all that was written before it is synced. It is dropped with its epoch.
+pub enum Sequel {
+    /// The shard's log is on disk this far.
+    Synced(ShardId, Seq),
+    /// So are the pieces that this copy was sent, and they were the last or not.
+    Absorbed {
+        shard: ShardId,
+        last: bool,
+    },
+    Tell(NodeId, ToKeeper),
+}
+
+#[derive(Default)]
+struct Sequels {
+    logged: BTreeMap<ShardId, Seq>,
+    others: Vec<Sequel>,
+}
+
+/// What a checkpoint has yet to write: these pieces of the last of these shards, and all of the others.
+struct Checkpoint {
+    shards: Vec<ShardId>,
+    keys: Option<Vec<Key>>,
+}
+
+#[derive(Default)]
+pub struct Scribe {
+    /// What the log says, with the records that are still to be synced.
+    standing: Standing,
+    records: Vec<Record>,
+    sequels: Sequels,
+    /// Those of the batch that the disk has.
+    writing: Option<Sequels>,
+    room: Room,
+    checkpoint: Option<Checkpoint>,
+    /// The progress that is synced, that the witnesses know, and ticks since they were told.
+    synced: u64,
+    told: u64,
+    ticks: u32,
+}
+
+impl Scribe {
+    /// For a log that has been read.
+    pub(super) fn after(standing: Standing) -> Self {
+        Self { standing, ..Self::default() }
+    }
+
+    fn label(&self) -> &Label {
+        self.standing.label.as_ref().expect("the node has begun")
+    }
+
+    pub fn run(&self) -> Run {
+        self.label().run
+    }
+
+    pub fn write(&mut self, record: Record) {
+        self.standing.follow(&record);
+        self.records.push(record);
+    }
+
+    pub fn append(&mut self, shard: ShardId, seq: Seq, op: Op, unconfirmed: usize) {
+        self.records.push(Record::Copy(shard, Entry::Append { seq, op, unconfirmed }));
+        self.sequels.logged.insert(shard, seq);
+    }
+
+    /// Writes pieces for a copy that is being filled.
+    pub fn absorb(&mut self, shard: ShardId, pieces: Vec<Piece>, last: bool) {
+        let entries = [Entry::Pieces(pieces)].into_iter().chain(last.then_some(Entry::Whole));
+        self.records.extend(entries.map(|entry| Record::Copy(shard, entry)));
+        self.then(Sequel::Absorbed { shard, last });
+    }
+
+    /// Something must have been written for this to follow.
+    pub fn then(&mut self, sequel: Sequel) {
+        self.sequels.others.push(sequel);
+    }
+
+    pub fn enter(&mut self, view: &View) {
+        self.writing.iter_mut().chain([&mut self.sequels]).for_each(|sequels| *sequels = Sequels::default());
+        // The copy that they are of may be gone.
+        self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.keys = None);
+        self.write(Record::Entered(Box::new(Label { view: view.clone(), ..self.label().clone() })));
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.writing.is_some()
+    }
+
+    pub fn wants_checkpoint(&self) -> bool {
+        self.room.crowded && self.checkpoint.is_none()
+    }
+
+    /// `entries` are the copies as they are now, but for their pieces.
+    pub fn begin_checkpoint(&mut self, entries: Vec<(ShardId, Entry)>) {
+        let mut shards: Vec<ShardId> = entries.iter().map(|&(shard, _)| shard).collect();
+        shards.dedup();
+        self.checkpoint = Some(Checkpoint { shards, keys: None });
+        self.records.push(Record::Head(self.run().lineage, Box::new(self.standing.clone()), entries));
+    }
+
+    /// Writes the next batch's share of any checkpoint. `store` gives a copy, if the node still has it.
+    pub fn continue_checkpoint<'a>(&mut self, store: impl Fn(ShardId) -> Option<&'a Store>) {
+        let Some(Checkpoint { shards, keys }) = &mut self.checkpoint else { return };
+        let mut room = self.room.pace;
+        while let Some(&shard) = shards.last() {
+            if room == 0 {
+                return;
+            }
+            if let Some(store) = store(shard) {
+                let keys = keys.get_or_insert_with(|| store.keys());
+                let (pieces, bytes) = store.pieces(std::iter::from_fn(|| keys.pop()), room);
+                self.records
+                    .extend((!pieces.is_empty()).then_some(Record::Copy(shard, Entry::Pieces(pieces))));
+                room = room.saturating_sub(bytes);
+                if !keys.is_empty() {
+                    return;
+                }
+            }
+            shards.pop();
+            *keys = None;
+        }
+        self.checkpoint = None;
+        self.records.push(Record::Complete);
+    }
+
+    /// The next batch, if there is anything to write. The disk must not be busy.
+    pub fn take_batch(&mut self) -> Option<Chore> {
+        if self.records.is_empty() {
+            return None;
+        }
+        if !self.sequels.logged.is_empty() {
+            self.write(Record::Progress(self.standing.progress + 1));
+        }
+        self.writing = Some(std::mem::take(&mut self.sequels));
+        Some(Chore(Work::Write(std::mem::take(&mut self.records))))
+    }
+
+    pub fn handle_synced(&mut self, room: Room) -> Vec<Sequel> {
+        let Sequels { logged, mut others } = self.writing.take().expect("only a batch is synced");
+        self.room = room;
+        if !logged.is_empty() {
+            self.synced = self.standing.progress;
+        }
+        others.extend(logged.into_iter().map(|(shard, seq)| Sequel::Synced(shard, seq)));
+        others
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.told < self.synced
+    }
+
+    /// The progress to tell the witnesses, if it is time to.
+    pub fn handle_tick(&mut self) -> Option<u64> {
+        self.ticks += 1;
+        (self.wants_tick() && self.ticks >= WITNESS_TICKS).then(|| {
+            (self.told, self.ticks) = (self.synced, 0);
+            self.told
+        })
+    }
+}
