@@ -15,7 +15,8 @@ const SMALL_BURST: usize = 4;
 /// Segments sent again at once when a loss has been proven.
 const RESEND_BURST: usize = 32;
 /// After so many sendings of one bulk segment the peer counts as out of reach, though small packets pass.
-const BULK_TRIES: u32 = 5;
+const BULK_TRIES: u32 = 10;
+const BULK_DOUBLINGS: u32 = 3;
 
 #[derive(Debug)]
 struct Segment {
@@ -31,7 +32,7 @@ struct Segment {
 
 impl Segment {
     fn patience(&self, pace: &Pace) -> Duration {
-        if self.bulk { BULK_WAIT * (1 << self.resends.min(BULK_TRIES)) } else { pace.retry() }
+        if self.bulk { BULK_WAIT * (1 << self.resends.min(BULK_DOUBLINGS)) } else { pace.retry() }
     }
 }
 

@@ -31,8 +31,7 @@ impl Step<'_> {
 
 pub struct Insider {
     me: NodeId,
-    /// The formation that made it a founder.
-    formation: Option<Formation>,
+    formation: Formation,
     timing: Timing,
     tick_at: Time,
     beat_at: Time,
@@ -51,7 +50,7 @@ pub struct Insider {
 }
 
 impl Insider {
-    pub fn new(me: NodeId, formation: Option<Formation>, timing: Timing, roster: &Roster, now: Time) -> Self {
+    pub fn new(me: NodeId, formation: Formation, timing: Timing, roster: &Roster, now: Time) -> Self {
         let job = roster.job();
         Self {
             me,
@@ -234,15 +233,13 @@ impl Insider {
 
     fn handle_knock(&mut self, from: Slot, knock: &Knock, step: &mut Step) {
         let (roster, job) = (&*step.roster, step.roster.job());
-        let founding =
-            self.formation.filter(|_| knock.pledge == self.formation && roster.is_in(job.node_in(from, 0)));
-        let answer = if knock.job != *job {
-            Note::Refused { boot: knock.boot, reason: mismatch(from, &knock.job, job) }
-        } else if let Some(formation) = founding {
-            Note::Founded(formation)
+        let answer = if knock.job == *job {
+            if let Some(chair) = self.chair.as_mut().filter(|_| knock.pledge != Some(self.formation)) {
+                chair.handle_knock(from, knock, roster);
+            }
+            Note::Running(self.formation, News::after(knock.known, roster))
         } else {
-            self.chair.iter_mut().for_each(|chair| chair.handle_knock(from, knock, roster));
-            Note::News(News::after(knock.known, roster))
+            Note::Refused { boot: knock.boot, reason: mismatch(from, &knock.job, job) }
         };
         step.outbox.push_back((from, answer));
     }

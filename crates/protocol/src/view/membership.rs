@@ -168,14 +168,15 @@ impl Membership {
     }
 
     fn enter(&mut self, entry: Option<Entry>, now: Time) {
-        let (id, formation) = match entry {
-            None => return,
-            Some(Entry::Refused(reason)) => return self.end(Turn::Refused(reason)),
-            Some(Entry::Founder(formation)) => (self.roster.job().node_in(self.slot, 0), Some(formation)),
-            Some(Entry::Admitted(id)) => (id, None),
-        };
-        self.stage = Stage::Insider(Box::new(Insider::new(id, formation, self.timing, &self.roster, now)));
-        self.turns.push_back(Turn::Entered(id));
+        match entry {
+            Some(Entry::Member(id, formation)) => {
+                self.stage =
+                    Stage::Insider(Box::new(Insider::new(id, formation, self.timing, &self.roster, now)));
+                self.turns.push_back(Turn::Entered(id));
+            }
+            Some(Entry::Refused(reason)) => self.end(Turn::Refused(reason)),
+            None => {}
+        }
     }
 
     fn resign(&mut self, me: NodeId) {

@@ -5,7 +5,7 @@
 //! So while any process of the job lives, no second formation gathers all its pledges. And a pledge
 //! answers a call that names the pledger, so whoever held its slot before had gone before the job began.
 
-use super::note::{Formation, Knock, Note, Outbox};
+use super::note::{Formation, Knock, News, Note, Outbox};
 use super::roster::Roster;
 use super::timing::{FORMATION_PATIENCE, Timing};
 use crate::job::Job;
@@ -23,8 +23,7 @@ const REFUSAL_LINGER: Duration = Duration::from_secs(1);
 /// How the knocking ends.
 #[derive(Debug)]
 pub enum Entry {
-    Founder(Formation),
-    Admitted(NodeId),
+    Member(NodeId, Formation),
     Refused(String),
 }
 
@@ -34,7 +33,8 @@ pub struct Newcomer {
     boot: u64,
     interval: Duration,
     pledge: Option<Formation>,
-    is_running: bool,
+    /// The formation that made the job, once it has been seen to run.
+    running: Option<Formation>,
     knocks: u16,
     knock_at: Time,
     give_up_at: Time,
@@ -51,7 +51,7 @@ impl Newcomer {
             boot,
             interval: timing.tick.min(LONGEST_KNOCK_INTERVAL),
             pledge: (slot == COORDINATOR).then_some(Formation(boot)),
-            is_running: false,
+            running: None,
             knocks: 0,
             knock_at: now,
             give_up_at: now + FORMATION_PATIENCE,
@@ -80,7 +80,7 @@ impl Newcomer {
         let other = (usize::from(self.knocks) * usize::from(job.nodes_per_host) + self.slot.index())
             % usize::from(job.slots());
         let mut doors = BTreeSet::from([COORDINATOR, Slot(other as u16)]);
-        if self.is_running {
+        if self.running.is_some() {
             doors.extend(roster.voters().iter().map(|&voter| job.slot_of(voter)));
         }
         doors.into_iter().for_each(|door| self.knock(door, roster, outbox));
@@ -106,39 +106,37 @@ impl Newcomer {
         outbox: &mut Outbox,
     ) -> Option<Entry> {
         match note {
-            Note::Knock(knock) if self.slot == COORDINATOR && !self.is_running => {
-                return self.coordinate(from, &knock, roster.job(), now, outbox);
+            Note::Knock(knock) if self.slot == COORDINATOR && self.running.is_none() => {
+                self.coordinate(from, &knock, roster.job(), now, outbox);
             }
             Note::Call { boot, formation }
-                if boot == self.boot && self.pledge.is_none() && !self.is_running =>
+                if boot == self.boot && self.pledge.is_none() && self.running.is_none() =>
             {
                 self.pledge = Some(formation);
                 self.knock(from, roster, outbox);
             }
-            Note::Founded(formation) if self.pledge == Some(formation) => {
-                return Some(Entry::Founder(formation));
+            Note::Running(formation, news) => {
+                self.running = Some(formation);
+                return self.catch_up(from, news, roster, outbox);
             }
             Note::Refused { boot, reason } if boot == self.boot => return Some(Entry::Refused(reason)),
-            Note::News(news) => {
-                self.is_running = true;
-                if news.tell(roster) {
-                    self.knock(from, roster, outbox);
-                }
-                return roster.admitted(self.slot, self.boot).map(Entry::Admitted);
-            }
+            Note::News(news) => return self.catch_up(from, news, roster, outbox),
             _ => {}
         }
         None
     }
 
-    fn coordinate(
-        &mut self,
-        from: Slot,
-        knock: &Knock,
-        job: &Job,
-        now: Time,
-        outbox: &mut Outbox,
-    ) -> Option<Entry> {
+    /// A founder is one however late it hears of it, and then shares the fate of its machine.
+    fn catch_up(&self, from: Slot, news: News, roster: &mut Roster, outbox: &mut Outbox) -> Option<Entry> {
+        let formation = self.running?;
+        if news.tell(roster) {
+            self.knock(from, roster, outbox);
+        }
+        let founder = (self.pledge == self.running).then(|| roster.job().node_in(self.slot, 0));
+        founder.or_else(|| roster.admitted(self.slot, self.boot)).map(|id| Entry::Member(id, formation))
+    }
+
+    fn coordinate(&mut self, from: Slot, knock: &Knock, job: &Job, now: Time, outbox: &mut Outbox) {
         let formation = Formation(self.boot);
         if self.refusal.is_none() && knock.job != *job {
             self.refusal = Some(mismatch(from, &knock.job, job));
@@ -151,11 +149,10 @@ impl Newcomer {
         } else if knock.pledge == Some(formation) {
             self.pledged.insert(from, now);
             if self.missing(job, now).next().is_none() {
-                outbox.extend((1..job.slots()).map(|slot| (Slot(slot), Note::Founded(formation))));
-                return Some(Entry::Founder(formation));
+                let running = |slot| (Slot(slot), Note::Running(formation, News::default()));
+                outbox.extend((0..job.slots()).map(running));
             }
         }
-        None
     }
 
     fn missing(&self, job: &Job, now: Time) -> impl Iterator<Item = Slot> {
@@ -166,7 +163,7 @@ impl Newcomer {
 
     fn why_not(&self, job: &Job, now: Time) -> String {
         let waited = FORMATION_PATIENCE.as_secs();
-        if self.is_running {
+        if self.running.is_some() {
             return format!(
                 "the job is running, but did not let this machine back in within {waited} s: \
                  it has not given up the machine's last run yet, or has lost its majority"

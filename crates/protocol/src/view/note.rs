@@ -23,8 +23,8 @@ pub enum Note {
         boot: u64,
         formation: Formation,
     },
-    /// This formation has made the job. All who pledged themselves to it are founders.
-    Founded(Formation),
+    /// The job runs, made by this formation. All who pledged themselves to it are founders; others catch up.
+    Running(Formation, News),
     /// The process with this boot number will never be let in.
     Refused {
         boot: u64,
@@ -91,7 +91,7 @@ pub struct Grant {
 }
 
 /// Decrees from number `first` on, out of the `total` that the sender has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct News {
     pub first: usize,
     pub decrees: Vec<Decree>,

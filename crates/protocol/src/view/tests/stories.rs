@@ -50,6 +50,21 @@ fn a_machine_that_never_comes_is_named() {
 }
 
 #[test]
+fn a_founder_that_never_heard_of_the_founding_is_expelled_like_any_other() {
+    let mut cluster = Cluster::empty(job(4, 1, 2), 0);
+    (0..4).for_each(|machine| cluster.start(machine));
+    cluster.pause(1, true);
+    cluster.run(TIMEOUT);
+    cluster.isolate(&[3]);
+    cluster.pause(1, false);
+    cluster.run(TIMEOUT * 3);
+    assert_eq!((cluster.machines(), cluster.on(3).id), (vec![0, 1, 2], None));
+    cluster.cuts.clear();
+    cluster.heal();
+    assert_eq!(cluster.on(3).end, Some(Turn::Expelled));
+}
+
+#[test]
 fn restarted_machines_never_form_the_job_anew() {
     let mut cluster = Cluster::formed(job(3, 1, 2));
     cluster.start(0);
