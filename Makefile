@@ -35,7 +35,7 @@ lint:
 	$(CARGO) clippy --workspace --all-targets -- -D warnings
 
 # What benchmarks/compare.py runs. It names the packages that these need.
-comparisons: all $(addprefix build/,rtm rtm_threads wire_floor redis_records mpi_records)
+comparisons: all $(addprefix build/,rtm rtm_threads threads_records wire_floor redis_records mpi_records)
 	$(CARGO) build --release --workspace --example native_stencil
 
 clean:
@@ -53,6 +53,9 @@ build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | build
 
 build/wire_floor: benchmarks/wire_floor.c | build
 	$(CC) $(CFLAGS) -o $@ $<
+
+build/threads_records: benchmarks/threads_records.c benchmarks/records.h | build
+	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
 
 build/redis_records: benchmarks/redis_records.c benchmarks/records.h | build
 	$(CC) $(CFLAGS) -o $@ $< -lhiredis -lm

@@ -43,7 +43,7 @@ int main(int argc, char **argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     double seconds = atof(argv[3]), end = now_s() + seconds;
     while (now_s() < end) {
-        run_section(choose_lock(popularity), ranks, windows);
+        run_section(choose_lock(popularity, drand48()), ranks, windows);
         sums[ALL]++;
         sums[TIMELY] += now_s() < end;
     }

@@ -1,4 +1,4 @@
-// The `records` workload, for the programs that run it on other systems. With one lock, it is `hot`.
+// The `records` workload, for the programs that run it in other ways. With one lock, it is `hot`.
 #pragma once
 
 #include <math.h>
@@ -44,8 +44,9 @@ static Popularity popularity_of(int locks, double skew) {
     return popularity;
 }
 
-static int choose_lock(Popularity popularity) {
-    double point = drand48() * popularity.sums[popularity.locks - 1];
+// `chance` is uniform, from 0 up to 1.
+static int choose_lock(Popularity popularity, double chance) {
+    double point = chance * popularity.sums[popularity.locks - 1];
     int low = 0, high = popularity.locks - 1;
     while (low < high) {
         int middle = (low + high) / 2;

@@ -48,7 +48,7 @@ static void release(int lock, Record record) {
 static void work(Popularity popularity, double start, double end, Sections *done) {
     if (now_s() < start) usleep((start - now_s()) * 1e6);
     while (now_s() < end) {
-        int lock = choose_lock(popularity);
+        int lock = choose_lock(popularity, drand48());
         Record record = acquire(lock);
         check_and_rewrite(lock, &record);
         release(lock, record);

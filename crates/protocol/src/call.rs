@@ -89,6 +89,8 @@ pub enum Question {
         /// Handed to the new worker's process as it is.
         start: Vec<u8>,
     },
+    /// The thread that a worker started after so many others. Answered by [`Answer::Spawned`].
+    Child(WorkerId, u32),
     /// Waits until a worker has left or died. Answered by [`Answer::Joined`] or [`Refusal::OwnerDead`].
     Join(WorkerId),
     /// The worker's last call. Sections still open are discarded.

@@ -7,7 +7,7 @@ use std::os::fd::{OwnedFd, RawFd};
 const FIRST_PRIVATE: RawFd = 1000;
 
 /// Renumbers a descriptor, so that the program's own are numbered as they would be without lockclock.
-pub(crate) fn out_of_the_way(file: OwnedFd) -> OwnedFd {
+pub fn out_of_the_way(file: OwnedFd) -> OwnedFd {
     fcntl_dupfd_cloexec(&file, FIRST_PRIVATE).unwrap_or_else(|_| {
         fcntl_setfd(&file, FdFlags::CLOEXEC).expect("it is open");
         file

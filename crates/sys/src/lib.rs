@@ -4,7 +4,7 @@
 //! `liblockclock.so` replaces and whose `errno` belongs to the program.
 
 pub mod channel;
-mod descriptor;
+pub mod descriptor;
 pub mod futex;
 pub mod pages;
 pub mod process;

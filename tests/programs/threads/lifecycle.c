@@ -3,13 +3,13 @@
 #include <semaphore.h>
 #include <signal.h>
 
-static pthread_t main_thread, seen_self;
+static pthread_t main_thread, seen_self, created;
 static sem_t done;
 static int cleaned;
 
 static void *note_self(void *unused) {
     seen_self = pthread_self();
-    CHECK(!pthread_equal(seen_self, main_thread));
+    CHECK(!pthread_equal(seen_self, main_thread) && pthread_equal(seen_self, created));
     char name[16];
     CHECK(pthread_setname_np(seen_self, "noted") == 0);
     CHECK(pthread_getname_np(seen_self, name, sizeof name) == 0 && strcmp(name, "noted") == 0);
@@ -62,7 +62,8 @@ int main(void) {
     sem_init(&done, 0, 0);
     printf("joining oneself: %s\n", strerror(pthread_join(main_thread, NULL)));
 
-    pthread_t thread = start(note_self, NULL);
+    CHECK(pthread_create(&created, NULL, note_self, NULL) == 0);
+    pthread_t thread = created;
     finish(thread);
     printf("self is the creator's handle: %d\n", pthread_equal(thread, seen_self) != 0);
 

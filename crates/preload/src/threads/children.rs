@@ -5,14 +5,16 @@
 //! the child did call `exec`.
 
 use super::start::{environ, program, strings};
+use super::trap::{Emulated, SystemCall};
 use super::{ACTIVE, heap, in_program, layout, output, program_or_libc, stack, stop, trap};
 use libc::{FILE, c_char, c_int, c_void, pid_t};
 use lockclock::{next, runtime, staged};
+use lockclock_sys::descriptor::out_of_the_way;
 use rustix::io::retry_on_intr;
 use rustix::mm::{MprotectFlags, mprotect};
 use rustix::pipe::{PipeFlags, pipe_with};
 use std::ops::Range;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -22,7 +24,7 @@ const CLASS_BYTES: usize = 1 << 20;
 /// The stack that a child can use beyond its parent's frames.
 const STACK_BYTES: usize = 256 << 10;
 
-/// In a child: where it tells its parent that it is not going to call `exec`.
+/// In a child: where it tells its parent that it has come to `exec`.
 static TO_PARENT: OnceLock<OwnedFd> = OnceLock::new();
 static TRIED_EXEC: AtomicBool = AtomicBool::new(false);
 
@@ -31,33 +33,25 @@ pub fn is_child() -> bool {
     TO_PARENT.get().is_some()
 }
 
-/// Sees each system call of a child. One that waits or exits has work of its own, unless `exec` has failed.
-pub fn watch(number: i64) {
+/// Sees each system call of a child. One that waits has work of its own, unless `exec` has failed.
+pub fn watch(call: SystemCall) -> Emulated {
     use libc::*;
+    let to_parent = TO_PARENT.get().filter(|_| !TRIED_EXEC.load(Relaxed))?;
     #[allow(non_upper_case_globals)]
-    match number {
-        SYS_execve | SYS_execveat => TRIED_EXEC.store(true, Relaxed),
-        SYS_exit_group | SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend
-        | SYS_wait4 | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex
-            if !TRIED_EXEC.load(Relaxed) =>
-        {
-            give_up()
+    match call.number {
+        SYS_close if call.arguments[0] as c_int == to_parent.as_raw_fd() => return Some(Ok(0)),
+        // Closing all descriptors ends this conversation, and is done only on the way to `exec`.
+        SYS_execve | SYS_execveat | SYS_close_range => {
+            TRIED_EXEC.store(true, Relaxed);
+            let _ = rustix::io::write(to_parent, b"!");
+        }
+        SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend | SYS_wait4
+        | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex | SYS_sched_yield => {
+            runtime::at_once(EXIT_FAILURE)
         }
         _ => {}
     }
-}
-
-/// Ends a child that has touched memory which it was not given.
-pub fn explain_fault(address: usize) {
-    if is_child() && shared_areas().any(|area| area.contains(&address)) {
-        give_up();
-    }
-}
-
-fn give_up() {
-    TRIED_EXEC.store(true, Relaxed);
-    let _ = rustix::io::write(TO_PARENT.get().expect("this is a child"), b"!");
-    runtime::at_once(libc::EXIT_FAILURE);
+    None
 }
 
 /// Stops the job for a `fork` that is not followed by `exec`.
@@ -93,6 +87,7 @@ pub fn before_spawn() {
 extern "C" fn fork() -> pid_t {
     program_or_libc!(fork() -> pid_t);
     let Ok((from_child, to_parent)) = pipe_with(PipeFlags::CLOEXEC) else { return -1 };
+    let to_parent = out_of_the_way(to_parent);
     output::flush_streams();
     output::flush_own();
     let frames = stack::in_use();
@@ -115,7 +110,7 @@ extern "C" fn fork() -> pid_t {
     });
     if child > 0
         && runtime::on_private_stack(move || retry_on_intr(|| rustix::io::read(&from_child, &mut [0])))
-            == Ok(1)
+            != Ok(1)
     {
         refuse_fork();
     }

@@ -5,7 +5,7 @@
 use super::commons::{List, Place, Record};
 use super::layout::{self, Plot};
 use super::start::program;
-use super::{children, in_program, output, stop};
+use super::{in_program, output, stop};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 
@@ -43,7 +43,6 @@ pub fn start() {
 
 /// Stops the job if a fault came of using something that is not shared. Any other is left to be a crash.
 fn explain_fault(address: usize) {
-    children::explain_fault(address);
     match layout::plot_use(address).filter(|_| in_program()) {
         Some(Plot::Libc) => stop(format_args!(
             "used something that the C library made for another thread, at {address:#x}. A file opened by one \

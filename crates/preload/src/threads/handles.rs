@@ -1,21 +1,59 @@
 //! `pthread_t`. The program's handles name workers; libc's functions are shown the real thread of this one.
+//!
+//! A new thread may look for its own handle where `pthread_create` put it, so that must be stored before the
+//! thread has a number. A handle therefore says which child of which worker the thread is.
 
-use super::{in_program, me, program_or_libc, stop};
+use super::{MAIN, Solo, in_program, me, program_or_libc, stop};
 use libc::{c_char, c_int, c_void, clockid_t, pthread_t};
-use lockclock::next;
+use lockclock::{next, runtime};
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Answer, Call, Question};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// `main`'s handle. No real one can look like it, since it is no address.
-const FIRST: pthread_t = 0x10C0_0000_0000_0000;
+/// `main`'s handle, and the first of all. No real one can look like them, since they are no addresses.
+pub const MAINS: pthread_t = 1 << 63;
+const INDEX_BITS: u32 = 32;
 
-/// The handle of a worker.
-pub fn of(worker: WorkerId) -> pthread_t {
-    FIRST + pthread_t::from(worker.0)
+static OWN: AtomicU64 = AtomicU64::new(MAINS);
+static CHILDREN: Solo<Vec<WorkerId>> = Solo::new(Vec::new());
+
+pub fn set_own(handle: pthread_t) {
+    OWN.store(handle, Relaxed);
+}
+
+fn own() -> pthread_t {
+    OWN.load(Relaxed)
+}
+
+/// The handle of the next thread that this one creates.
+pub fn next() -> pthread_t {
+    MAINS
+        + 1
+        + (pthread_t::from(me().0) << INDEX_BITS)
+        + CHILDREN.with(|children| children.len()) as pthread_t
+}
+
+/// Notes which worker that thread is.
+pub fn add_child(worker: WorkerId) {
+    CHILDREN.with(|children| children.push(worker));
 }
 
 /// The worker that a handle names.
 pub fn worker(thread: pthread_t) -> Option<WorkerId> {
-    u32::try_from(thread.wrapping_sub(FIRST)).ok().map(WorkerId)
+    if thread == own() {
+        return Some(me());
+    } else if thread == MAINS {
+        return Some(MAIN);
+    }
+    let number = thread.checked_sub(MAINS + 1)?;
+    let (parent, index) = (WorkerId((number >> INDEX_BITS) as u32), number as u32);
+    if parent == me() {
+        return CHILDREN.with(|children| children.get(index as usize).copied());
+    }
+    match runtime::call(Call::Ask(Question::Child(parent, index))) {
+        Ok(Answer::Spawned(worker)) => Some(worker),
+        _ => None,
+    }
 }
 
 fn real_self() -> pthread_t {
@@ -25,7 +63,7 @@ fn real_self() -> pthread_t {
 
 #[unsafe(no_mangle)]
 extern "C" fn pthread_self() -> pthread_t {
-    if in_program() { of(me()) } else { real_self() }
+    if in_program() { own() } else { real_self() }
 }
 
 /// Stands in for functions that act on a thread. For a thread in another worker, each does what follows it.
@@ -35,12 +73,12 @@ macro_rules! on_thread {
         unsafe extern "C" fn $name(thread: pthread_t, $($parameter: $type),*) -> c_int {
             let real = next!(fn $name(pthread_t, $($type),*) -> c_int);
             let here = || {
-                let thread = if worker(thread).is_some() { real_self() } else { thread };
+                let thread = if thread >= MAINS { real_self() } else { thread };
                 // SAFETY: our caller has promised what libc's function asks.
                 unsafe { real(thread, $($parameter),*) }
             };
             let elsewhere: fn(&dyn Fn() -> c_int, &str) -> c_int = $elsewhere;
-            if in_program() && thread != of(me()) { elsewhere(&here, stringify!($name)) } else { here() }
+            if in_program() && thread != own() { elsewhere(&here, stringify!($name)) } else { here() }
         }
     )*};
 }
@@ -78,7 +116,7 @@ unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
     program_or_libc!(pthread_kill(thread: pthread_t, signal: c_int) -> c_int);
     match signal {
         // SAFETY: it takes no pointer.
-        _ if thread == of(me()) => unsafe {
+        _ if thread == own() => unsafe {
             next!(fn pthread_kill(pthread_t, c_int) -> c_int)(real_self(), signal)
         },
         0 => 0,

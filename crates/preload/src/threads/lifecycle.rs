@@ -40,6 +40,7 @@ unsafe extern "C" {
 pub struct Launch {
     routine: usize,
     argument: usize,
+    handle: pthread_t,
     stack_bytes: usize,
     blocked: Signals,
     /// `main` has its own.
@@ -65,8 +66,17 @@ static JOINED: Solo<BTreeSet<WorkerId>> = Solo::new(BTreeSet::new());
 impl Launch {
     fn new(routine: Routine, argument: *mut c_void, stack_bytes: usize) -> Self {
         let (routine, argument, files) = (routine as usize, argument.addr(), program().files.clone());
-        let blocked = Signals::blocked();
-        Self { routine, argument, stack_bytes, blocked, surroundings: None, files, lenders: Vec::new() }
+        let (handle, blocked) = (handles::MAINS, Signals::blocked());
+        Self {
+            routine,
+            argument,
+            handle,
+            stack_bytes,
+            blocked,
+            surroundings: None,
+            files,
+            lenders: Vec::new(),
+        }
     }
 
     pub fn of_main(routine: Routine, argument: *mut c_void) -> Self {
@@ -130,6 +140,7 @@ unsafe extern "C" fn enter(launch: *mut c_void) -> *mut c_void {
 
 extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     adopt_thread();
+    handles::set_own(launch.handle);
     if let Some(surroundings) = &launch.surroundings {
         trap::descriptors::set_apart();
         surroundings.restore();
@@ -187,19 +198,24 @@ unsafe extern "C" fn pthread_create(
     ) -> c_int);
     // SAFETY: the caller's pointer is null or good.
     let (stack_bytes, detached) = unsafe { read_attributes(attributes) };
+    let handle = handles::next();
+    // SAFETY: the caller's pointer is good.
+    unsafe { thread.write(handle) };
     let launch = Launch {
+        handle,
         surroundings: Some(Surroundings::capture()),
         lenders: stack::lend(),
         ..Launch::new(routine, argument, stack_bytes)
     };
     let start = postcard::to_stdvec(&launch).expect("a launch can be encoded");
-    THREADED.store(true, Relaxed);
+    if !THREADED.swap(true, Relaxed) {
+        program().warn_of_own_libraries();
+    }
     let Ok(Answer::Spawned(worker)) = synchronise(Call::Ask(Question::Spawn { start })) else {
         return libc::EAGAIN;
     };
-    // SAFETY: the caller's pointer is good.
-    unsafe { thread.write(handles::of(worker)) };
-    if detached { pthread_detach(handles::of(worker)) } else { 0 }
+    handles::add_child(worker);
+    if detached { pthread_detach(handle) } else { 0 }
 }
 
 /// The thread, unless it is known that it can be neither joined nor detached.
@@ -218,6 +234,10 @@ pub fn is_running(worker: WorkerId) -> bool {
 }
 
 fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
+    // The thread may be waiting for what was just written. A publication would save open sections early.
+    if runtime::inspect(|worker| worker.held().next().is_none()) {
+        synchronise(Call::Publish).expect("a publication is never refused");
+    }
     while worker != me() && !matches!(patience, Patience::Endless) && is_running(worker) {
         match patience {
             Patience::Until(deadline) if deadline.has_passed() => return Err(libc::ETIMEDOUT),

@@ -14,6 +14,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{env, ptr};
 
 const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
+const OWN_LIBRARY: &str = "/liblockclock.so";
+const SYSTEM_FOLDERS: [&str; 2] = ["/lib", "/usr/lib"];
 
 type Strings = *mut *mut c_char;
 type Main = unsafe extern "C" fn(c_int, Strings, Strings) -> c_int;
@@ -31,6 +33,23 @@ pub struct Program {
     pub files: Vec<Identity>,
     /// How many real machines the job has.
     pub machines: u16,
+}
+
+impl Program {
+    /// A library's globals are not shared. The system's are used to that, but the program's own may rely on it.
+    pub fn warn_of_own_libraries(&self) {
+        let is_own = |name: &&str| {
+            !name.is_empty()
+                && !name.ends_with(OWN_LIBRARY)
+                && !SYSTEM_FOLDERS.iter().any(|it| name.starts_with(it))
+        };
+        for name in self.files.iter().map(|file| file.name.as_str()).filter(is_own) {
+            runtime::warn(format_args!(
+                "each thread has its own copy of the globals of {name}; if threads are to share them, link that \
+                 code into the program"
+            ));
+        }
+    }
 }
 
 static PROGRAM: OnceLock<Program> = OnceLock::new();

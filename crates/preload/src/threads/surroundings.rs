@@ -13,11 +13,18 @@ use std::ptr::{null, null_mut};
 /// The signals that a program may use.
 const SIGNALS: std::ops::RangeInclusive<c_int> = 1..=64;
 
+unsafe extern "C" {
+    static mut optind: c_int;
+    static mut optarg: usize;
+}
+
 /// The state of a process, as its threads would share it.
 #[derive(Serialize, Deserialize)]
 pub struct Surroundings {
     /// The address of the environment, which is in the shared heap.
     environment: usize,
+    /// `optind` and `optarg`.
+    options: (c_int, usize),
     folder: Option<CString>,
     file_mask: libc::mode_t,
     locale: CString,
@@ -86,6 +93,7 @@ impl Surroundings {
             libc::umask(file_mask);
             Self {
                 environment: environ.addr(),
+                options: (optind, optarg),
                 folder: rustix::process::getcwd(Vec::new()).ok(),
                 file_mask,
                 locale: CStr::from_ptr(libc::setlocale(libc::LC_ALL, null())).into(),
@@ -108,6 +116,7 @@ impl Surroundings {
         // SAFETY: the creator had all these in force, in the same program.
         unsafe {
             environ = self.environment as _;
+            (optind, optarg) = self.options;
             libc::umask(self.file_mask);
             libc::setlocale(libc::LC_ALL, self.locale.as_ptr());
             for &Handler { signal, function, flags, blocked } in &self.handlers {

@@ -76,6 +76,7 @@ struct Verdict {
 struct Record {
     node: NodeId,
     life: Life,
+    children: Vec<WorkerId>,
     /// The number of its last question, and the answer once there is one.
     asked: u64,
     verdict: Option<Verdict>,
@@ -150,6 +151,7 @@ impl Registry {
             Ask::Spawn(worker, number, start, node) => {
                 if self.is_new(*worker, *number) {
                     let thread = self.add_worker(*node);
+                    self.record(*worker).children.push(thread);
                     self.facts.push(Fact::Spawned(thread, *node, start.clone()));
                     self.answer(*worker, Ok(Answer::Spawned(thread)), false);
                 }
@@ -164,7 +166,7 @@ impl Registry {
     }
 
     fn add_worker(&mut self, node: NodeId) -> WorkerId {
-        self.workers.push(Record { node, life: Life::Living, asked: 0, verdict: None });
+        self.workers.push(Record { node, life: Life::Living, children: Vec::new(), asked: 0, verdict: None });
         self.living += 1;
         WorkerId(self.workers.len() as u32 - 1)
     }
@@ -201,6 +203,11 @@ impl Registry {
                 return self.answer(worker, Ok(Answer::Done), true);
             }
             Question::Spawn { .. } => unreachable!("the steward turns it into Ask::Spawn"),
+            Question::Child(parent, index) => {
+                let child =
+                    self.workers.get(parent.0 as usize).and_then(|it| it.children.get(index as usize));
+                child.copied().map(Answer::Spawned).ok_or(Refusal::NoSuchWorker)
+            }
             Question::Join(target) if target == worker => Err(Refusal::Deadlock),
             Question::Join(target) => match self.workers.get(target.0 as usize).map(|record| record.life) {
                 None => Err(Refusal::NoSuchWorker),

@@ -42,7 +42,10 @@ pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
 
 pub fn free(block: usize) {
     if Class::at(block).is_some_and(|class| class.block_around(block) != block) {
-        stop(format_args!("freed {block:#x}, which is not the start of a block"));
+        lockclock::runtime::warn(format_args!(
+            "free was given {block:#x}, which is not the start of a block"
+        ));
+        std::process::abort();
     }
     CACHE.with(|cache| cache.free(block));
 }

@@ -14,6 +14,7 @@ use super::surroundings::Signals;
 use super::{children, image, mappings, output, stop};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
 use lockclock::runtime;
+use lockclock_protocol::call::Call;
 use rustix::io::Errno;
 use std::arch::{asm, naked_asm};
 use std::io;
@@ -39,7 +40,7 @@ pub struct SystemCall {
 }
 
 /// What a system call gives, if it was done here and the kernel is not to see it.
-type Emulated = Option<Result<usize, Errno>>;
+pub type Emulated = Option<Result<usize, Errno>>;
 
 /// The kernel's form of a signal's action.
 #[derive(Default)]
@@ -149,8 +150,7 @@ extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t)
 
 unsafe fn consider(call: SystemCall) -> Emulated {
     if children::is_child() {
-        children::watch(call.number);
-        return None;
+        return children::watch(call);
     }
     // SAFETY: the caller's pointers are good.
     unsafe {
@@ -210,6 +210,11 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
             // SAFETY: as above.
             let pieces = unsafe { pointers::vectors(second, third) };
             output::write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
+        }
+        // A thread that sleeps is often waiting for news, and its node may have some.
+        libc::SYS_nanosleep | libc::SYS_clock_nanosleep | libc::SYS_sched_yield => {
+            let _ = runtime::call(Call::Alive(super::me()));
+            None
         }
         libc::SYS_mprotect | libc::SYS_madvise | libc::SYS_mlock | libc::SYS_munlock | libc::SYS_msync
             if runtime::is_shared(first) =>
