@@ -73,11 +73,6 @@ pub enum Question {
         /// Its size.
         bytes: u64,
     },
-    /// Fresh, zeroed, page-aligned address space. Answered by [`Answer::Address`].
-    Reserve {
-        /// How much.
-        bytes: u64,
-    },
     /// The end of all the address space dealt so far. Answered by [`Answer::Address`].
     Frontier,
     /// Waits at a barrier. Answered by [`Answer::Passed`].
@@ -133,7 +128,7 @@ pub type Outcome = Result<Answer, Refusal>;
 pub enum Answer {
     /// Nothing more to say.
     Done,
-    /// Where a region or reservation starts.
+    /// Where a region starts.
     Address(Address),
     /// The barrier is complete.
     Passed {

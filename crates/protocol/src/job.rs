@@ -5,7 +5,7 @@ use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-/// Where the shared address space starts in every worker. Regions and the heap are dealt from it.
+/// Where the shared address space starts in every worker. Regions are dealt from it.
 pub const SHARED_BASE: Address = Address(0x2000_0000_0000);
 
 /// A job's settings: the same on every node.

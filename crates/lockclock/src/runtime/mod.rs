@@ -59,7 +59,7 @@ pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
             Call::Ask(
                 Question::Region { bytes, .. }
                 | Question::Scratch { bytes, .. }
-                | Question::Reserve { bytes },
+               ,
             ) => bytes,
             _ => 0,
         };

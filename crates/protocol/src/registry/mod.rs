@@ -192,7 +192,6 @@ impl Registry {
         let outcome = match *question {
             Question::Region { ref name, bytes } => self.region((Term::Lasting, name.clone()), bytes, job),
             Question::Scratch { ref name, bytes } => self.region((Term::Scratch, name.clone()), bytes, job),
-            Question::Reserve { bytes } => self.deal(bytes, job).map(Answer::Address),
             Question::Frontier => Ok(Answer::Address(Address(SHARED_BASE.0 + self.dealt))),
             Question::Barrier(barrier) => return self.arrive(worker, barrier),
             Question::Publishing(lock) => {
