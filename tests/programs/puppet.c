@@ -45,6 +45,10 @@ static long obey(const char *order, long a, long b) {
     if (!strcmp(order, "trylock")) return pthread_mutex_trylock(&shared->locks[a]);
     if (!strcmp(order, "unlock")) return pthread_mutex_unlock(&shared->locks[a]);
     if (!strcmp(order, "wait")) return pthread_cond_wait(&shared->cond, &shared->locks[a]);
+    if (!strcmp(order, "await")) {
+        while (!shared->cells[b]) pthread_cond_wait(&shared->cond, &shared->locks[a]);
+        return 0;
+    }
     if (!strcmp(order, "signal")) return pthread_cond_signal(&shared->cond);
     if (!strcmp(order, "get")) return shared->cells[a];
     if (!strcmp(order, "set")) return shared->cells[a] = b, 0;

@@ -20,6 +20,14 @@ fn the_promises_hold_through_partitions() {
 }
 
 #[test]
+fn the_promises_hold_for_plain_threads() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/chaos_threads.c", &[]);
+    let kinds = "kill-worker,kill-machine,reboot";
+    passes(&sandbox, &format!("--threads ./chaos_threads --seed 3 --workers 10 --faults 3 --kinds {kinds}"));
+}
+
+#[test]
 fn the_workload_and_the_checker_run_by_themselves() {
     let sandbox = Sandbox::new();
     sandbox.run("run --ranks 6 -- ./lockclock chaos worker --records records --seconds 1").success();

@@ -45,7 +45,7 @@ fn with_three_copies_two_machines_may_die_together() {
 }
 
 fn kill_together(stage: &mut Stage, machines: [usize; 2]) {
-    machines.into_iter().for_each(|machine| stage.cluster.pause(machine));
+    stage.cluster.pause(&machines);
     machines.into_iter().for_each(|machine| stage.cluster.kill(machine));
 }
 
@@ -76,4 +76,19 @@ fn machines_that_come_back_run_no_ranks_and_keep_the_data_in_their_turn() {
         assert_eq!(last.ask("deposit 1"), balance);
     }
     assert!(!stage.has_newcomer());
+}
+
+#[test]
+fn a_waiter_is_still_woken_after_a_machine_has_come_back() {
+    let (mut stage, [_first, waiter, signaller]) = Stage::new(CONTINUE);
+    stage.cluster.kill(0);
+    waiter.mourns(0);
+    stage.await_repair();
+    waiter.does("lock 0");
+    waiter.tell("await 0 0");
+    signaller.does("lock 0, unlock 0");
+    stage.cluster.restart(0).unwrap();
+    stage.await_repair();
+    signaller.does("lock 0, set 0 1, signal, unlock 0");
+    assert_eq!(waiter.answer(), Some(0));
 }

@@ -7,9 +7,7 @@ fn a_pause_shorter_than_the_timeout_kills_nobody() {
     let (mut stage, puppets) = Stage::new::<3>("--on-failure continue --failure-timeout 10s");
     for (machine, puppet) in puppets.iter().enumerate() {
         puppet.does(&format!("lock 0, set {machine} 1"));
-        stage.cluster.pause(machine);
-        std::thread::sleep(TIMEOUT * 2);
-        stage.cluster.resume(machine);
+        stage.cluster.pause_for(&[machine], TIMEOUT * 2);
         puppet.does("unlock 0");
     }
     together(&puppets, "barrier", 0);
@@ -20,10 +18,10 @@ fn a_pause_shorter_than_the_timeout_kills_nobody() {
 fn a_holder_paused_past_its_lease_never_unlocks_and_nobody_sees_its_writes() {
     let (mut stage, [sleeper, heir, witness]) = Stage::new(CONTINUE);
     sleeper.does("lock 0, set 0 1, unlock 0, lock 0, set 0 2, set 9000 2");
-    stage.cluster.pause(0);
+    stage.cluster.pause(&[0]);
     assert_eq!(heir.ask("lock 0, get 0, unlock 0"), 1);
     sleeper.tell("unlock 0");
-    stage.cluster.resume(0);
+    stage.cluster.resume(&[0]);
     assert_eq!(sleeper.answer(), None);
     stage.await_failure(0);
     assert_eq!(witness.ask("lock 0, get 0, get 9000, unlock 0"), 1);

@@ -10,6 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus, Stdio};
 use std::rc::Rc;
+use std::time::Duration;
 
 /// Below the ports that the kernel deals out. Every machine has an address of its own, so they can share it.
 const PORT: &str = "7677";
@@ -94,27 +95,34 @@ impl Cluster {
         (0..self.launchers.len()).filter(|&machine| self.exit_status(machine).is_none()).collect()
     }
 
-    /// Sends a signal to every process of a machine.
-    fn signal_all(&mut self, machine: usize, which: Signal) {
-        if self.exit_status(machine).is_none() {
-            family(self.launchers[machine].id()).into_iter().for_each(|pid| signal(pid, which));
-        }
+    /// Sends a signal to every process of these machines, as nearly at once as can be.
+    fn signal_all(&mut self, machines: &[usize], which: Signal) {
+        let running = self.running().into_iter().filter(|machine| machines.contains(machine));
+        let launchers = running.map(|machine| self.launchers[machine].id()).collect();
+        families(launchers).into_iter().for_each(|pid| signal(pid, which));
     }
 
-    /// Freezes a machine.
-    pub fn pause(&mut self, machine: usize) {
-        self.signal_all(machine, Signal::STOP);
+    /// Freezes machines.
+    pub fn pause(&mut self, machines: &[usize]) {
+        self.signal_all(machines, Signal::STOP);
     }
 
-    /// Wakes it.
-    pub fn resume(&mut self, machine: usize) {
-        self.signal_all(machine, Signal::CONT);
+    /// Wakes them.
+    pub fn resume(&mut self, machines: &[usize]) {
+        self.signal_all(machines, Signal::CONT);
+    }
+
+    /// Freezes machines, and wakes them after `span`.
+    pub fn pause_for(&mut self, machines: &[usize], span: Duration) {
+        self.pause(machines);
+        std::thread::sleep(span);
+        self.resume(machines);
     }
 
     /// Kills a machine. It is frozen first, so that none of its processes can report another's death.
     pub fn kill(&mut self, machine: usize) {
-        self.pause(machine);
-        self.signal_all(machine, Signal::KILL);
+        self.pause(&[machine]);
+        self.signal_all(&[machine], Signal::KILL);
         self.launchers[machine].wait().expect("it is our child");
     }
 
@@ -175,8 +183,8 @@ pub fn signal(pid: u32, signal: Signal) {
     }
 }
 
-/// A process and all its descendants, parents first.
-fn family(root: u32) -> Vec<u32> {
+/// Processes and all their descendants, parents first.
+fn families(roots: Vec<u32>) -> Vec<u32> {
     let parent_of = |pid: u32| -> Option<u32> {
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
         stat.rsplit_once(") ")?.1.split(' ').nth(1)?.parse().ok()
@@ -184,7 +192,7 @@ fn family(root: u32) -> Vec<u32> {
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
     let parents: Vec<(u32, u32)> = pids.filter_map(|pid| Some((pid, parent_of(pid)?))).collect();
-    let (mut family, mut next) = (vec![root], 0);
+    let (mut family, mut next) = (roots, 0);
     while let Some(&member) = family.get(next) {
         family.extend(parents.iter().filter(|&&(_, parent)| parent == member).map(|&(pid, _)| pid));
         next += 1;

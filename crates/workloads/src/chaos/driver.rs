@@ -23,6 +23,8 @@ use std::{fs, io};
 /// How long a healed job may take to repair itself and go on, or to finish, before that counts as a hang.
 const HANG: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(50);
+/// What no injected fault leaves in a log.
+const CRASHES: [&str; 7] = ["panicked", "SIGABRT", "SIGBUS", "SIGSEGV", "signal 6", "signal 7", "signal 11"];
 /// Keeps one job's records small enough to check in memory.
 const MOST_FAULTS_PER_JOB: u32 = 20;
 /// Fewer machines could not outvote the one that is struck.
@@ -39,7 +41,7 @@ pub struct Chaos {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(6..))]
     workers: Option<u32>,
     /// How many faults to cause
-    #[arg(long, value_name = "N", default_value_t = 22)]
+    #[arg(long, value_name = "N", default_value_t = 26)]
     faults: u32,
     /// Which faults, with commas; each comes once before any comes again [default: all]
     #[arg(long, value_name = "LIST", value_enum, value_delimiter = ',')]
@@ -155,8 +157,8 @@ impl Chaos {
 
 /// Why a job did not get to its end.
 enum Halt {
-    /// It hung, or ended by itself.
-    Stalled(String),
+    /// It hung, crashed, or ended by itself.
+    Failed(String),
     Error(ChaosError),
 }
 
@@ -195,7 +197,7 @@ impl<'a> Driver<'a> {
         let mut verdict = check::check_folder(folder, Records::Complete)?;
         match outcome {
             Ok(()) => {}
-            Err(Halt::Stalled(evidence)) => {
+            Err(Halt::Failed(evidence)) => {
                 verdict.violations.push(Violation { promise: Promise::Progress, evidence })
             }
             Err(Halt::Error(error)) => return Err(error),
@@ -215,8 +217,7 @@ impl<'a> Driver<'a> {
                 None => break,
             }
         }
-        fs::write(stop_file(folder), "")?;
-        await_that("the job to finish", || Ok(cluster.running().is_empty()))
+        finish(cluster, folder)
     }
 
     fn strike(
@@ -253,7 +254,7 @@ impl<'a> Driver<'a> {
         let mut calm_since = None;
         await_that("the job to repair itself and go on", || {
             if cluster.running().is_empty() {
-                return Err(Halt::Stalled("the job ended before it was told to".to_owned()));
+                return Err(Halt::Failed("the job ended before it was told to".to_owned()));
             }
             if !cluster.is_repaired() {
                 calm_since = None;
@@ -266,11 +267,30 @@ impl<'a> Driver<'a> {
     }
 }
 
+/// Ends the job. It would survive a crash of lockclock's own as it does any other, so the logs are searched too.
+fn finish(cluster: &mut Cluster, folder: &Path) -> Result<(), Halt> {
+    let survivors = cluster.running();
+    fs::write(stop_file(folder), "")?;
+    await_that("the job to finish", || Ok(cluster.running().is_empty()))?;
+    for machine in 0..cluster.network().addresses().len() {
+        let log = cluster.log(machine);
+        if let Some(line) = log.lines().find(|line| CRASHES.iter().any(|sign| line.contains(sign))) {
+            return Err(Halt::Failed(format!("machine {machine} said: {line}")));
+        }
+        if let Some(status) = cluster.exit_status(machine).filter(|status| !status.success())
+            && survivors.contains(&machine)
+        {
+            return Err(Halt::Failed(format!("machine {machine} finished with {status}")));
+        }
+    }
+    Ok(())
+}
+
 fn await_that(what: &str, mut holds: impl FnMut() -> Result<bool, Halt>) -> Result<(), Halt> {
     let start = Instant::now();
     while !holds()? {
         if start.elapsed() > HANG {
-            return Err(Halt::Stalled(format!("waited {HANG:?} for {what}")));
+            return Err(Halt::Failed(format!("waited {HANG:?} for {what}")));
         }
         sleep(POLL);
     }

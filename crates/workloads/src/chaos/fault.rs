@@ -1,4 +1,4 @@
-//! The faults, each of which strikes at most one machine.
+//! The faults, each of which can cost the job at most one machine.
 
 use super::cluster::{Cluster, signal};
 use super::network::Network;
@@ -19,6 +19,8 @@ pub enum Kind {
     PauseWorker,
     /// One node is killed, and the rest of its machine is not
     KillNode,
+    /// One node stands still while its workers run, for about the timeout or much longer
+    PauseNode,
     /// A machine is killed, and stays away until the job has repaired itself
     KillMachine,
     /// A machine is killed and started again at once, and may die again while it rejoins
@@ -27,6 +29,8 @@ pub enum Kind {
     ShortPause,
     /// A machine stands still for about the timeout, or much longer
     LongPause,
+    /// All machines stand still together, as when a scheduler suspends the job
+    Suspend,
     /// A machine is cut off, both ways
     Cut,
     /// A machine hears nobody
@@ -54,7 +58,7 @@ impl Kind {
             Self::KillWorker | Self::KillNode | Self::KillMachine => 0..1,
             Self::ShortPause => 5..40,
             Self::Reboot | Self::PauseWorker => 0..150,
-            Self::LongPause | Self::Cut | Self::CutIncoming | Self::CutOutgoing | Self::CutLink => 70..300,
+            _ => 70..300,
         }
     }
 }
@@ -80,7 +84,7 @@ impl Fault {
     /// Whether it gives the job a reason to drop `machine`.
     pub fn endangers(&self, machine: usize) -> bool {
         match self.kind {
-            Kind::KillWorker | Kind::PauseWorker | Kind::ShortPause => false,
+            Kind::KillWorker | Kind::PauseWorker | Kind::ShortPause | Kind::Suspend => false,
             Kind::CutLink => machine == self.machine || machine == self.other,
             _ => machine == self.machine,
         }
@@ -96,12 +100,8 @@ impl Fault {
             Kind::KillWorker => self.signal_one(&cluster.workers(machine), Signal::KILL),
             Kind::KillNode => self.signal_one(&cluster.nodes(machine), Signal::KILL),
             Kind::KillMachine => cluster.kill(machine),
-            Kind::PauseWorker => {
-                let workers = cluster.workers(machine);
-                self.signal_one(&workers, Signal::STOP);
-                sleep(span);
-                self.signal_one(&workers, Signal::CONT);
-            }
+            Kind::PauseWorker => self.pause_one(&cluster.workers(machine)),
+            Kind::PauseNode => self.pause_one(&cluster.nodes(machine)),
             Kind::Reboot => {
                 cluster.restart(machine)?;
                 sleep(span);
@@ -109,10 +109,10 @@ impl Fault {
                     cluster.restart(machine)?;
                 }
             }
-            Kind::ShortPause | Kind::LongPause => {
-                cluster.pause(machine);
-                sleep(span);
-                cluster.resume(machine);
+            Kind::ShortPause | Kind::LongPause => cluster.pause_for(&[machine], span),
+            Kind::Suspend => {
+                let all = cluster.running();
+                cluster.pause_for(&all, span);
             }
             Kind::Cut => self.cut(cluster.network(), incoming.chain(outgoing))?,
             Kind::CutIncoming => self.cut(cluster.network(), incoming)?,
@@ -128,6 +128,12 @@ impl Fault {
         }
     }
 
+    fn pause_one(&self, pids: &[u32]) {
+        self.signal_one(pids, Signal::STOP);
+        sleep(self.span);
+        self.signal_one(pids, Signal::CONT);
+    }
+
     fn cut(&self, network: &Network, pairs: impl IntoIterator<Item = (usize, usize)>) -> io::Result<()> {
         network.cut(pairs)?;
         sleep(self.span);
@@ -138,10 +144,13 @@ impl Fault {
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = self.kind.to_possible_value().expect("no kind is hidden");
-        write!(f, "{} on machine {}", kind.get_name(), self.machine)?;
-        if self.kind == Kind::CutLink {
-            write!(f, " and {}", self.other)?;
-        }
+        match self.kind {
+            Kind::Suspend => write!(f, "{}", kind.get_name()),
+            Kind::CutLink => {
+                write!(f, "{} between machines {} and {}", kind.get_name(), self.machine, self.other)
+            }
+            _ => write!(f, "{} on machine {}", kind.get_name(), self.machine),
+        }?;
         if !self.span.is_zero() {
             write!(f, " for {} ms", self.span.as_millis())?;
         }

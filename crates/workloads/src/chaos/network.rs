@@ -43,7 +43,7 @@ impl Network {
         let mut keepers = Vec::new();
         for machine in 0..machines {
             let keeper = Keeper::start(router.enter(&starter, "unshare".as_ref()).arg("--net"))?;
-            let (link, subnet, pid) = (format!("m{machine}"), format!("10.77.{machine}"), keeper.0.id());
+            let (link, subnet, pid) = (format!("m{machine}"), format!("198.18.{machine}"), keeper.0.id());
             let plug = format!("ip link add {link} type veth peer name eth0 netns {pid}");
             let up = |link: &str, host: u8| {
                 format!("ip addr add {subnet}.{host}/24 dev {link}; ip link set {link} up")
@@ -53,7 +53,7 @@ impl Network {
             keeper.shell(&starter, &format!("ip link set lo up; {}; {route}", up("eth0", 2)))?;
             keepers.push(keeper);
         }
-        let addresses = (0..machines).map(|machine| Ipv4Addr::new(10, 77, machine as u8, 2)).collect();
+        let addresses = (0..machines).map(|machine| Ipv4Addr::new(198, 18, machine as u8, 2)).collect();
         Ok(Self { starter, addresses, namespaces: Some(Namespaces { router, machines: keepers }) })
     }
 
