@@ -100,6 +100,22 @@ impl Bitmap {
         }
     }
 
+    /// Adds or removes one byte. The page's end is ignored.
+    pub fn toggle(&mut self, offset: usize) {
+        if let Some(word) = self.0.get_mut(offset / LINE_SIZE) {
+            *word ^= 1 << (offset % LINE_SIZE);
+        }
+    }
+
+    /// Turns a set of [`Mask::edges`], all within `lines`, into the runs between them.
+    pub fn fill_between_edges(&mut self, lines: Range<usize>) {
+        let mut inside = 0;
+        for word in &mut self.0[lines] {
+            *word = [1, 2, 4, 8, 16, 32].iter().fold(*word, |bits, shift| bits ^ bits << shift) ^ inside;
+            inside = (*word >> 63).wrapping_neg();
+        }
+    }
+
     /// Removes the members that lie in `lines`, and returns them.
     pub fn take(&mut self, lines: Range<usize>) -> Mask {
         let mask = Mask::new(lines.start, &self.0[lines.clone()]);

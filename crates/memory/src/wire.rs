@@ -125,14 +125,15 @@ impl<'a> Input<'a> {
                 .for_each(|(bits, word)| *bits = u64::from_le_bytes(*word));
             return Some(scratch.take(first..first + count));
         }
-        let (mut first, mut end) = (None, 0);
-        for _ in 0..count / 2 {
-            let start = end + self.at_most(PAGE_SIZE - end)?;
-            end = start + self.at_most(PAGE_SIZE - start)?;
-            scratch.add_run(start..end);
-            first.get_or_insert(start);
+        let (mut first, mut edge) = (None, 0);
+        for _ in 0..count {
+            edge += self.at_most(PAGE_SIZE - edge)?;
+            scratch.toggle(edge);
+            first.get_or_insert(edge);
         }
-        Some(scratch.take(lines_of(&(first?..end))))
+        let lines = lines_of(&(first.filter(|_| count % 2 == 0)?..PAGE_SIZE.min(edge + 1)));
+        scratch.fill_between_edges(lines.clone());
+        Some(scratch.take(lines))
     }
 
     fn patch(&mut self) -> Option<Patch> {
