@@ -49,6 +49,11 @@ impl Mask {
         self.first < lines.end && lines.start < self.span().end
     }
 
+    /// Whether it has a member in common with `other`.
+    pub fn meets(&self, other: &Bitmap) -> bool {
+        self.bits.iter().zip(&other.0[self.first..]).any(|(own, theirs)| own & theirs != 0)
+    }
+
     /// Keeps, in each line, only the bits that `kept` gives for it.
     pub fn retain(&mut self, kept: impl Fn(usize) -> u64) {
         for (word, line) in self.bits.iter_mut().zip(self.first..) {

@@ -107,7 +107,9 @@ impl Patch {
         let mut claimed = Bitmap::EMPTY;
         let claim = |mask: &mut Mask, claimed: &mut Bitmap| {
             if mask.reaches(&contested) {
-                mask.retain(|line| !claimed.0[line]);
+                if mask.meets(claimed) {
+                    mask.retain(|line| !claimed.0[line]);
+                }
                 claimed.add(mask);
             }
         };
@@ -179,7 +181,7 @@ impl Patch {
             while let Some(rival) = rivals.next_if(|rival| rival.stamp > layer.stamp) {
                 later.add(&rival.mask);
             }
-            if layer.mask.lines().any(|(line, bits)| later.0[line] & bits != 0) {
+            if layer.mask.meets(&later) {
                 layer.mask.retain(|line| !later.0[line]);
                 dropped = true;
             }
@@ -193,10 +195,11 @@ impl Patch {
     /// This patch's bytes in each aligned 8-byte word in which `other` has a byte.
     #[must_use]
     pub fn in_words_of(&self, other: &Self) -> Self {
-        let touched: Bitmap = other.masks().collect();
-        let near = self.layers.iter().filter(|layer| layer.mask.reaches(&other.values.span()));
-        let mut layers: Vec<Layer> = near.cloned().collect();
-        layers.iter_mut().for_each(|layer| layer.mask.retain(|index| line::whole_words(touched.0[index])));
+        let mut words: Bitmap = other.masks().collect();
+        words.0[other.values.span()].iter_mut().for_each(|bits| *bits = line::whole_words(*bits));
+        let mut layers: Vec<Layer> =
+            self.layers.iter().filter(|layer| layer.mask.meets(&words)).cloned().collect();
+        layers.iter_mut().for_each(|layer| layer.mask.retain(|index| words.0[index]));
         self.part(layers)
     }
 

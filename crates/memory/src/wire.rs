@@ -148,8 +148,7 @@ impl<'a> Input<'a> {
                 clock: Clock(clock.0.wrapping_add(unzigzag(self.number()?))),
                 mask: self.mask(&mut scratch)?,
             };
-            let overlaps = layer.mask.lines().any(|(line, bits)| present.0[line] & bits != 0);
-            if overlaps || layer.mask.is_empty() || Some(layer.order()) <= last {
+            if layer.mask.meets(&present) || layer.mask.is_empty() || Some(layer.order()) <= last {
                 return None;
             }
             present.add(&layer.mask);

@@ -16,8 +16,8 @@ pub enum Request {
     Fetch {
         /// The page that faulted.
         page: Page,
-        /// With its stamps, since the worker has unsent bytes of its own to merge with it.
-        stamped: bool,
+        /// The worker's unsent bytes on it, which it must merge with what it is shown.
+        own: Option<Patch>,
     },
     /// Give me this lock.
     Acquire {
@@ -159,9 +159,9 @@ impl From<Outcome> for Done {
 
 /// A whole page. Bytes that it does not name are zero.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Contents {
-    /// Values alone, which is cheaper.
-    Plain(Image),
-    /// Values with their stamps.
-    Stamped(Patch),
+pub struct Contents {
+    /// Its values.
+    pub image: Image,
+    /// If the worker has said which bytes it has of its own: those that they must compete with, stamped.
+    pub rivals: Option<Patch>,
 }

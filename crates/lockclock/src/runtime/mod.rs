@@ -56,11 +56,7 @@ pub fn call(call: Call) -> Outcome {
 pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     on_private_stack(move || {
         let size = match call {
-            Call::Ask(
-                Question::Region { bytes, .. }
-                | Question::Scratch { bytes, .. }
-               ,
-            ) => bytes,
+            Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
             _ => 0,
         };
         let outcome = see_through(Turn::Waiting(call, deadline));

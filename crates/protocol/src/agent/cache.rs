@@ -136,7 +136,7 @@ impl Shelf {
         worker: WorkerId,
         block: Block,
         pages: PageSet,
-        stamped: Option<Page>,
+        own: Option<(Page, &Patch)>,
     ) -> Vec<(Page, Contents)> {
         self.used = true;
         self.readers.iter_mut().for_each(|reader| reader.offered &= !pages);
@@ -144,11 +144,8 @@ impl Shelf {
         let zeroes = Patch::default();
         let contents = |page| {
             let bytes = self.frames.get(&page).map_or(&zeroes, |frame| &frame.bytes);
-            if stamped == Some(page) {
-                Contents::Stamped(bytes.clone())
-            } else {
-                Contents::Plain(bytes.image())
-            }
+            let own = own.filter(|&(own_page, _)| own_page == page);
+            Contents { image: bytes.image(), rivals: own.map(|(_, own)| bytes.in_words_of(own)) }
         };
         block.pages(pages).map(|page| (page, contents(page))).collect()
     }
@@ -261,7 +258,7 @@ impl Cache {
         &mut self,
         worker: WorkerId,
         page: Page,
-        stamped: bool,
+        own: Option<&Patch>,
         cx: &mut Context,
     ) -> Option<Vec<(Page, Contents)>> {
         let block = page.block();
@@ -279,7 +276,7 @@ impl Cache {
             return None;
         }
         let pages = shelf.reader(worker).faulted(page, plan, ready);
-        let shown = shelf.show(worker, block, pages, stamped.then_some(page));
+        let shown = shelf.show(worker, block, pages, own.map(|own| (page, own)));
         self.recharge(block, cx);
         Some(shown)
     }

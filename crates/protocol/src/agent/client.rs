@@ -4,7 +4,7 @@ use crate::call::{Outcome, Question};
 use crate::job::Exit;
 use crate::request::{Part, Request};
 use crate::{CondId, LockId};
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Patch, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a worker is waiting for.
@@ -14,7 +14,7 @@ pub(super) enum Task {
     Idle,
     Fault {
         page: Page,
-        stamped: bool,
+        own: Option<Patch>,
     },
     Acquire(LockId),
     /// For what it was shown under its other locks to be saved, before its release may be made.

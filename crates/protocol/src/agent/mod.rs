@@ -84,9 +84,9 @@ impl Agent {
             return self.handle_exit(worker, Exit::Signal(SIGSYS), cx);
         }
         match request {
-            Request::Fetch { page, stamped } => {
+            Request::Fetch { page, own } => {
                 cx.counters.faults += 1;
-                client.task = Task::Fault { page, stamped };
+                client.task = Task::Fault { page, own };
             }
             Request::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
             Request::Release { lock, changes, keep, withheld } => {
@@ -243,9 +243,9 @@ impl Agent {
     fn step(&mut self, worker: WorkerId, task: Task, cx: &mut Context) -> ControlFlow<Task, Task> {
         let Client { errands, publishing, queued, alarmed, exit, exit_sent, .. } = *self.client(worker);
         let done = match task {
-            Task::Fault { page, stamped } => {
+            Task::Fault { page, ref own } => {
                 let stale = self.cache.take_arrears(worker, false);
-                match self.cache.fault(worker, page, stamped, cx) {
+                match self.cache.fault(worker, page, own.as_ref(), cx) {
                     Some(shown) => Done { stale, shown, ..Done::default() },
                     None if stale.is_empty() => return Break(task),
                     // The worker frees memory now, and faults again.

@@ -208,7 +208,7 @@ impl Worker {
         }
         self.shed_if_crowded(memory);
         if !self.frames.is_present(page) {
-            return Some(Request::Fetch { page, stamped: self.writes.on(page).next().is_some() });
+            return Some(Request::Fetch { page, own: self.writes.on(page) });
         }
         if access == Access::Write {
             self.frames.open(page.block(), self.frames.write_ahead(page), memory);

@@ -23,8 +23,7 @@ impl Worker {
         }
         // Without stamps a page cannot be merged with the worker's own bytes. A fault will ask properly.
         shown.retain(|(page, contents)| {
-            memory.covers(*page)
-                && (matches!(contents, Contents::Stamped(_)) || self.writes.on(*page).next().is_none())
+            memory.covers(*page) && (contents.rivals.is_some() || self.writes.on(*page).is_none())
         });
         shown.sort_by_key(|&(page, _)| page);
 
@@ -52,15 +51,11 @@ impl Worker {
 
     fn with_own_writes(&mut self, page: Page, contents: Contents) -> PageBytes {
         let mut bytes = [0; PAGE_SIZE];
-        match contents {
-            Contents::Plain(image) => image.write_to(&mut bytes),
-            Contents::Stamped(mut patch) => {
-                self.writes.drop_superseded(page, &patch);
-                for own in self.writes.on(page) {
-                    patch.merge(own);
-                }
-                patch.write_to(&mut bytes);
-            }
+        contents.image.write_to(&mut bytes);
+        if let (Some(mut rivals), Some(own)) = (contents.rivals, self.writes.on(page)) {
+            self.writes.drop_superseded(page, &rivals);
+            rivals.merge(&own);
+            rivals.write_to(&mut bytes);
         }
         bytes
     }

@@ -96,10 +96,13 @@ impl Writes {
         pages.take(PART_PAGES).map(|(page, own)| (page, own.patch)).collect()
     }
 
-    /// The worker's unsent bytes on a page.
-    pub fn on(&self, page: Page) -> impl Iterator<Item = &Patch> {
-        let bound = self.sections.iter().filter_map(move |section| section.changes.get(page));
-        bound.chain(self.unpublished.get(&page).map(|own| &own.patch))
+    /// The worker's unsent bytes on a page, if it has any.
+    pub fn on(&self, page: Page) -> Option<Patch> {
+        let bound = self.sections.iter().filter_map(|section| section.changes.get(page));
+        let mut patches = bound.chain(self.unpublished.get(&page).map(|own| &own.patch));
+        let mut all = patches.next()?.clone();
+        patches.for_each(|patch| _ = all.merge(patch));
+        Some(all)
     }
 
     /// Forgets unpublished bytes that have since been overwritten by writes which the node has.
