@@ -6,6 +6,7 @@ use crate::control::{Notice, Order, Plan};
 use crate::disk::Disk;
 use crate::launcher::Launcher;
 use crate::net::{Contact, MAX_PACKET, Network};
+use crate::pulse::Pulse;
 use crate::seal::{Lane, random};
 use crate::snapshot::Snapshot;
 use crate::source::Source;
@@ -84,7 +85,9 @@ impl<'a> Daemon<'a> {
     /// Serves until the job is over, or goes on without this node.
     pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
+        let mut pulse = Pulse::start(self.node.heartbeat_interval())?;
         loop {
+            pulse.visit(&self.node, &self.network, now());
             self.transmit();
             if self.is_done() {
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));

@@ -12,6 +12,7 @@ mod disk;
 mod launcher;
 pub mod net;
 pub mod program;
+mod pulse;
 pub mod seal;
 pub mod snapshot;
 mod source;

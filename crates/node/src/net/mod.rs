@@ -3,9 +3,11 @@
 //! Any packet may be lost. The first for a peer waits here for the handshake, which that packet starts.
 
 pub mod frames;
+mod sidedoor;
 mod tcp;
 mod udp;
 
+pub use sidedoor::Sidedoor;
 pub use tcp::MAX_PACKET;
 pub use udp::{MAX_MTU, header_bytes};
 
@@ -262,6 +264,12 @@ impl Network {
             }
             self.tcp.queue(to, |out| self.sealer.seal(to, lane, Carrier::Stream, text, out));
         }
+    }
+
+    /// A way for another thread to send to `to`, if there is a session.
+    pub fn sidedoor(&self, to: Slot) -> Option<Sidedoor> {
+        let (outlet, socket) = (self.sealer.outlet(to)?.clone(), self.udp.socket().clone());
+        Some(Sidedoor { outlet, socket, address: self.peers[to.index()].address })
     }
 
     /// Sends what has been queued. Datagrams go first, since a handshake must end before its packets come.

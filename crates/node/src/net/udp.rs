@@ -4,6 +4,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
 
 /// The largest IP packet that a node sends by UDP, whatever the route allows: a jumbo frame.
 pub const MAX_MTU: usize = 9000;
@@ -51,7 +52,7 @@ impl Inbox {
 
 /// A node's one UDP socket, and the datagrams waiting to leave by it.
 pub struct Udp {
-    socket: Socket,
+    socket: Arc<Socket>,
     peers: Vec<SockAddr>,
     header_bytes: usize,
     /// The waiting datagrams, one after another.
@@ -76,13 +77,17 @@ impl Udp {
         socket.set_send_buffer_size(BUFFER_BYTES)?;
         socket.bind(&address.into())?;
         Ok(Self {
-            socket,
+            socket: Arc::new(socket),
             peers: peers.iter().map(|&peer| peer.into()).collect(),
             header_bytes: header_bytes(address),
             backlog: Vec::new(),
             waiting: Vec::new(),
             sent: Sent::default(),
         })
+    }
+
+    pub fn socket(&self) -> &Arc<Socket> {
+        &self.socket
     }
 
     pub fn fd(&self) -> RawFd {

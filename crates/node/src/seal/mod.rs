@@ -22,6 +22,8 @@ use hello::Hello;
 use lockclock_protocol::Slot;
 use ring::{aead, hmac};
 use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use window::Window;
 
@@ -92,16 +94,26 @@ pub struct Greeted {
     pub answer: Option<Vec<u8>>,
 }
 
+/// The number of the next packet to one peer, for each carrier.
+type Numbers = [AtomicU64; 2];
+
+/// The sending half of a session. Any thread may use it, since each packet takes a number of its own.
+pub struct Outlet {
+    me: Slot,
+    key: aead::LessSafeKey,
+    numbers: Arc<Numbers>,
+}
+
 struct Session {
     boot: Boot,
-    sealing: aead::LessSafeKey,
+    outlet: Arc<Outlet>,
     opening: aead::LessSafeKey,
     windows: [Window; 2],
 }
 
 struct Peer {
     challenge: Challenge,
-    numbers: [u64; 2],
+    numbers: Arc<Numbers>,
     session: Option<Box<Session>>,
 }
 
@@ -121,11 +133,25 @@ fn nonce(lane: Lane, carrier: Carrier, number: u64) -> aead::Nonce {
     aead::Nonce::assume_unique_for_key(bytes)
 }
 
+impl Outlet {
+    /// Appends the sealed form of `text` to `out`.
+    pub fn seal(&self, lane: Lane, carrier: Carrier, text: &[u8], out: &mut Vec<u8>) {
+        let number = self.numbers[carrier as usize].fetch_add(1, Relaxed);
+        out.extend_from_slice(&lane.label(self.me));
+        out.extend_from_slice(&(number as u32).to_le_bytes());
+        let start = out.len();
+        out.extend_from_slice(text);
+        let nonce = nonce(lane, carrier, number);
+        let tag = self.key.seal_in_place_separate_tag(nonce, aead::Aad::empty(), &mut out[start..]);
+        out.extend_from_slice(tag.expect("no packet is too long for AES-GCM").as_ref());
+    }
+}
+
 impl Sealer {
     /// A new run of the node in slot `me`. Only nodes with the same key and `identity` get a session.
     pub fn new(me: Slot, slots: u16, key: JobKey, identity: [u8; 32]) -> Self {
         assert!(slots <= 1 << SLOT_BITS);
-        let peer = |_| Peer { challenge: random(), numbers: [0; 2], session: None };
+        let peer = |_| Peer { challenge: random(), numbers: Arc::default(), session: None };
         let peers = (0..slots).map(peer).collect();
         Self { me, boot: random(), hello_key: key.for_hellos(), key, identity, peers }
     }
@@ -141,7 +167,8 @@ impl Sealer {
     }
 
     fn hello_echoing(&self, to: Slot, echo: Option<Challenge>) -> Vec<u8> {
-        let Peer { challenge, numbers, ref session } = self.peers[usize::from(to.0)];
+        let Peer { challenge, ref numbers, ref session } = self.peers[usize::from(to.0)];
+        let numbers = numbers.each_ref().map(|number| number.load(Relaxed));
         let knows = session.as_ref().map(|session| session.boot);
         Hello { to, identity: self.identity, boot: self.boot, challenge, echo, knows, numbers }
             .sign(self.me, &self.hello_key)
@@ -169,7 +196,11 @@ impl Sealer {
             peer.challenge = random();
             peer.session = Some(Box::new(Session {
                 boot: hello.boot,
-                sealing: self.key.for_packets(mine, theirs),
+                outlet: Arc::new(Outlet {
+                    me: self.me,
+                    key: self.key.for_packets(mine, theirs),
+                    numbers: peer.numbers.clone(),
+                }),
                 opening: self.key.for_packets(theirs, mine),
                 windows: hello.numbers.map(Window::starting_at),
             }));
@@ -180,17 +211,12 @@ impl Sealer {
 
     /// Appends the sealed form of `text` to `out`. There must be a session.
     pub fn seal(&mut self, to: Slot, lane: Lane, carrier: Carrier, text: &[u8], out: &mut Vec<u8>) {
-        let peer = &mut self.peers[usize::from(to.0)];
-        let session = peer.session.as_ref().expect("the caller checked for a session");
-        let number = peer.numbers[carrier as usize];
-        peer.numbers[carrier as usize] += 1;
-        out.extend_from_slice(&lane.label(self.me));
-        out.extend_from_slice(&(number as u32).to_le_bytes());
-        let start = out.len();
-        out.extend_from_slice(text);
-        let nonce = nonce(lane, carrier, number);
-        let tag = session.sealing.seal_in_place_separate_tag(nonce, aead::Aad::empty(), &mut out[start..]);
-        out.extend_from_slice(tag.expect("no packet is too long for AES-GCM").as_ref());
+        self.outlet(to).expect("the caller checked for a session").seal(lane, carrier, text, out);
+    }
+
+    /// What seals packets for `to`, until it restarts.
+    pub fn outlet(&self, to: Slot) -> Option<&Arc<Outlet>> {
+        self.peers[usize::from(to.0)].session.as_ref().map(|session| &session.outlet)
     }
 
     /// Opens a sealed packet in place, and gives its text.

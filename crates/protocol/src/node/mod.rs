@@ -213,6 +213,17 @@ impl Node {
         Some(event)
     }
 
+    /// Packets for a driver to keep at hand, and to send each [`Self::heartbeat_interval`] for as long as
+    /// one call into this node keeps it busy. They stop the machine from being given up as silent.
+    pub fn excuses(&self) -> impl Iterator<Item = Transmit> {
+        self.membership.excuses()
+    }
+
+    /// How often the voters expect to hear from this node.
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.membership.heartbeat_interval()
+    }
+
     /// The job as this node sees it.
     pub fn status(&self) -> Status {
         let Some(service) = &self.service else { return Status::default() };

@@ -7,7 +7,7 @@ use super::lease::Lease;
 use super::newcomer::mismatch;
 use super::note::{Beat, Formation, Grant, Knock, NOTE_ENTRIES, News, Note, Outbox};
 use super::roster::{Decree, Roster, first_voters};
-use super::timing::{BEAT_TICKS, LATE_TICKS, Timing};
+use super::timing::{LATE_TICKS, Timing};
 use super::watch::Watch;
 use crate::{Epoch, NodeId, ShardId, Slot, Time};
 use std::collections::BTreeSet;
@@ -138,7 +138,7 @@ impl Insider {
             self.beat_to(voter, deaf, step);
         }
         if self.lease.holds(step.now) {
-            self.beat_at = step.now + self.timing.tick * BEAT_TICKS;
+            self.beat_at = step.now + self.timing.beat();
             self.retry = FIRST_RETRY;
             return;
         }
@@ -181,6 +181,7 @@ impl Insider {
             // The two common notes change nothing that cannot wait for the next tick.
             Note::Beat(beat) => return self.handle_beat(&beat, step),
             Note::Grant(grant) if grant.to == self.me => return self.handle_grant(&grant, step),
+            Note::Busy(node) => self.watch.iter_mut().for_each(|watch| watch.handle_busy(node)),
             Note::Resigned(node) => self.watch.iter_mut().for_each(|watch| watch.handle_resignation(node)),
             Note::Knock(knock) => self.handle_knock(from, &knock, step),
             Note::News(news) => {

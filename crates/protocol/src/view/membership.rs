@@ -9,6 +9,7 @@ use crate::job::{Ending, Job};
 use crate::link::{Links, Transmit};
 use crate::{Epoch, NodeId, ShardId, Slot, Time};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// What the rest of the node must act on. New views are read from the roster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +67,19 @@ impl Membership {
     /// The voter that last claimed to lead.
     pub fn leader(&self) -> Option<NodeId> {
         self.insider()?.leader()
+    }
+
+    pub fn heartbeat_interval(&self) -> Duration {
+        self.timing.beat()
+    }
+
+    /// Notes that tell the other voters that this node is busy.
+    pub fn excuses(&self) -> impl Iterator<Item = Transmit> {
+        let me = self.insider().map(Insider::id);
+        let others = self.roster.voters().iter().filter(move |&&voter| Some(voter) != me);
+        others.filter_map(move |&voter| {
+            Some(Transmit { to: self.roster.job().slot_of(voter), bytes: Note::Busy(me?).encode() })
+        })
     }
 
     /// Whether a packet is for [`Self::handle_packet`], rather than for a link.

@@ -31,6 +31,8 @@ pub enum Note {
         reason: String,
     },
     Beat(Beat),
+    /// This node, the sender, is alive but too busy for heartbeats. It asks for no lease.
+    Busy(NodeId),
     Grant(Grant),
     News(News),
     Report(Report),

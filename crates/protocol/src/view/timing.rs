@@ -30,6 +30,11 @@ impl Timing {
         Self { timeout, tick: (timeout / TICKS_PER_TIMEOUT).clamp(SHORTEST_TICK, LONGEST_TICK) }
     }
 
+    /// The time from one heartbeat to the next.
+    pub fn beat(&self) -> Duration {
+        self.tick * BEAT_TICKS
+    }
+
     /// How long a node acts on a grant, from when it *sent* the heartbeat.
     pub fn lease(&self) -> Duration {
         self.timeout * 4 / 5

@@ -55,6 +55,11 @@ impl Watch {
         watched.out_of_reach.clone_from(&beat.out_of_reach);
     }
 
+    /// It is not silent, but nor does it answer on its links, so complaints about it mean nothing.
+    pub fn handle_busy(&mut self, node: NodeId) {
+        self.members.entry(node).and_modify(|watched| (watched.silence, watched.steady) = (0, 0));
+    }
+
     pub fn handle_resignation(&mut self, node: NodeId) {
         self.members.entry(node).and_modify(|watched| watched.resigned = true);
     }

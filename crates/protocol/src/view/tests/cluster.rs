@@ -166,6 +166,15 @@ impl Cluster {
         }
     }
 
+    /// Sends the excuses of a machine that is too busy to be driven.
+    pub fn excuse(&mut self, machine: u16) {
+        let from = Slot(machine * self.job.nodes_per_host);
+        for transmit in self.on(machine).membership.excuses().collect::<Vec<_>>() {
+            self.serial += 1;
+            self.flight.insert((self.now, self.serial), (from, transmit));
+        }
+    }
+
     pub fn on(&self, machine: u16) -> &Process {
         self.processes[usize::from(machine * self.job.nodes_per_host)].as_ref().expect("it was started")
     }

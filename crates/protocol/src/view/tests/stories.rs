@@ -142,6 +142,22 @@ fn paused_observers_evict_nobody() {
 }
 
 #[test]
+fn a_busy_node_loses_its_lease_but_not_its_place() {
+    let mut cluster = Cluster::formed(job(3, 1, 2));
+    cluster.run(TIMEOUT * 2);
+    cluster.pause(0, true);
+    cluster.chatter();
+    for _ in 0..100 {
+        cluster.run(cluster.on(0).membership.heartbeat_interval());
+        cluster.excuse(0);
+    }
+    assert!(!cluster.is_leased(cluster.on(0)));
+    cluster.pause(0, false);
+    cluster.run(TIMEOUT * 3);
+    assert_eq!(cluster.roster().view().epoch, Epoch::FIRST);
+}
+
+#[test]
 fn a_long_pause_ends_in_expulsion() {
     let mut cluster = Cluster::formed(job(3, 1, 2));
     cluster.pause(0, true);
