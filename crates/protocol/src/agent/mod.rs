@@ -18,7 +18,7 @@ use crate::call::{Answer, Question, Refusal};
 use crate::engine::{Context, Output};
 use crate::job::Exit;
 use crate::message::{Message, Ticket, ToCondHome, ToPageHome, ToSteward};
-use crate::registry::Ask;
+use crate::registry::{Ask, Stir};
 use crate::request::{Done, Part, Reply, Request};
 use crate::{Epoch, LockId, WorkerId};
 use cache::Cache;
@@ -38,6 +38,7 @@ pub(crate) struct Agent {
     tokens: FxHashMap<LockId, Token>,
     cache: Cache,
     errands: Errands,
+    stir: Stir,
     /// How many of the registry's facts have come, and what they said.
     facts: u32,
     retired: FxHashSet<WorkerId>,
@@ -183,6 +184,7 @@ impl Agent {
 
     /// Reports what this node holds, and asks again for all that it was waiting for.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
+        self.stir = Stir::Busy;
         self.cache.enter(previous, cx);
         self.errands.enter(cx);
         self.ask_again(cx);

@@ -16,8 +16,15 @@ impl Agent {
         self.facts
     }
 
+    /// Tells the steward that this node's home has folded its locks.
+    pub fn finish_round(&mut self, cx: &mut Context) {
+        let unlocking = self.clients.values().any(|client| matches!(client.task, Task::Save(..)));
+        let quiet = self.stir.finish_round(unlocking);
+        cx.tell_steward(ToSteward::RoundDone { floor: self.floor().min(cx.time), time: cx.time, quiet });
+    }
+
     /// No write of this node's workers that is not yet saved or published is earlier than this.
-    pub fn floor(&self) -> Stamp {
+    fn floor(&self) -> Stamp {
         let floor = |client: &Client| match client.task {
             _ if client.exit_sent || client.retired => None,
             // Its answer will bring it the node's time.

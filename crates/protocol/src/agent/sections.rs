@@ -9,7 +9,7 @@ use super::client::{Held, Task};
 use crate::call::Refusal;
 use crate::engine::Context;
 use crate::job::Consistency;
-use crate::message::ToLockUser;
+use crate::message::{ToLockUser, ToSteward};
 use crate::request::Done;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock};
@@ -167,6 +167,9 @@ impl Agent {
         keep: bool,
         cx: &mut Context,
     ) -> Clock {
+        if self.stir.release() {
+            cx.tell_steward(ToSteward::Stirring);
+        }
         let client = self.clients.get_mut(&worker).expect("the worker is this node's");
         let mut nested = false;
         for other in client.held.iter_mut().filter(|held| held.lock != lock) {

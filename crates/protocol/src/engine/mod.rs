@@ -224,8 +224,7 @@ impl Engine {
                 }
             }
             if self.home.take_finished_round() {
-                let floor = self.agent.floor().min(self.cx.time);
-                self.cx.tell_steward(ToSteward::RoundDone { floor, time: self.cx.time });
+                self.agent.finish_round(&mut self.cx);
             }
             let Some(message) = self.cx.loopback.pop_front() else { return };
             self.dispatch(self.cx.me, message);

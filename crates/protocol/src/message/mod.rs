@@ -85,7 +85,11 @@ pub enum ToSteward {
         floor: Stamp,
         /// Its time.
         time: Stamp,
+        /// Its unlocks are all folded, and it will say so when it makes another.
+        quiet: bool,
     },
+    /// The sender is no longer quiet.
+    Stirring,
     /// What dead nodes left unfinished at the sender's shards is now saved and folded, or gone for good.
     Recovered,
     /// The sender knows that the job has ended.

@@ -4,9 +4,12 @@
 //! answer is given only from confirmed state. Each worker numbers its questions, and the last answer is
 //! kept, so a question that is put again after a failure gets the same answer and has no second effect.
 
+mod arrivals;
 mod barriers;
+mod lull;
 mod steward;
 
+pub(crate) use lull::Stir;
 pub(crate) use steward::Steward;
 
 use crate::call::{Answer, Outcome, Question, Refusal};

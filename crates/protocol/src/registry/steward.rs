@@ -1,16 +1,20 @@
 //! The steward: the registry's primary, which runs rounds and gives out facts and answers.
 //!
-//! Why it is safe. A barrier's waiters are answered only after a round that began once the barrier was
-//! complete, and in a round every lock folds what it has saved. A death is logged only after such a round
-//! too. The steward keeps nothing that matters: a new epoch has a new one, and agents ask again.
+//! Why it is safe. A barrier's waiters are answered only after a round that began after the last of them
+//! arrived, and in a round every lock folds what it has saved; or else in a [lull](super::lull). A death is
+//! logged only after a round too. The steward keeps nothing that matters: a new epoch has a new one, and
+//! agents ask again.
 
+use super::arrivals::{Arrivals, RoundNumber};
+use super::lull::Lull;
 use super::{Ask, Fact, Life, Registry};
-use crate::call::{Outcome, Question};
+use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::engine::Context;
 use crate::job::Exit;
 use crate::message::{Bulletin, Message, ToSteward};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::Stamp;
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 /// An answer, with the node to send it to and the number of its question.
@@ -21,6 +25,14 @@ type Reply = (NodeId, (WorkerId, u64, Outcome));
 struct Waiting {
     answers: Vec<Reply>,
     deaths: Vec<Ask>,
+    /// A barrier will be waiting too, once the registry has confirmed its last arrival.
+    expected: bool,
+}
+
+impl Waiting {
+    fn is_empty(&self) -> bool {
+        self.answers.is_empty() && self.deaths.is_empty() && !self.expected
+    }
 }
 
 struct Round {
@@ -35,8 +47,11 @@ pub(crate) struct Steward {
     told: BTreeMap<NodeId, usize>,
     told_all: Option<usize>,
     recovered: usize,
+    begun: RoundNumber,
     round: Option<Round>,
     next: Waiting,
+    arrivals: Arrivals,
+    lull: Lull,
     /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
     /// home once one more round has passed; and then the floor becomes the horizon.
     floor: Stamp,
@@ -55,11 +70,15 @@ impl Steward {
 
     pub fn handle_message(&mut self, message: ToSteward, registry: &Registry, cx: &mut Context) {
         match message {
-            ToSteward::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, cx)),
-            ToSteward::RoundDone { floor, time } => {
+            ToSteward::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
+            ToSteward::RoundDone { floor, time, quiet } => {
                 cx.time = cx.time.max(time);
+                if !quiet {
+                    self.lull.disturb();
+                }
                 self.handle_round_done(floor, cx);
             }
+            ToSteward::Stirring => self.lull.disturb(),
             ToSteward::Heard => self.handle_heard(cx),
             ToSteward::Recovered => {
                 self.recovered += 1;
@@ -74,15 +93,44 @@ impl Steward {
     /// Gives out what a confirmed change to the registry has settled.
     pub fn handle_applied(&mut self, answered: Vec<WorkerId>, registry: &Registry, cx: &mut Context) {
         self.tell_facts(registry, cx);
-        let mut now = Vec::new();
+        let (mut now, mut passed, mut arrivals) = (Vec::new(), Vec::new(), Vec::new());
         for worker in answered {
             let record = &registry.workers[worker.0 as usize];
             let Some(verdict) = record.verdict else { continue };
-            let replies = if verdict.after_round { &mut self.next.answers } else { &mut now };
+            let arrival = self.arrivals.remove(worker);
+            let replies = match verdict.outcome {
+                Ok(Answer::Passed { .. }) => {
+                    arrivals.push(arrival);
+                    &mut passed
+                }
+                _ if verdict.after_round => &mut self.next.answers,
+                _ => &mut now,
+            };
             replies.push((record.node, (worker, record.asked, verdict.outcome)));
+        }
+        if !passed.is_empty() {
+            self.round_for(&arrivals, registry).map_or(&mut now, |round| &mut round.answers).extend(passed);
         }
         answer(now, cx);
         self.advance(registry, cx);
+    }
+
+    /// The round that the waiters of complete barriers must still wait for, given the first round after each
+    /// one's arrival.
+    fn round_for(&mut self, arrivals: &[Option<RoundNumber>], registry: &Registry) -> Option<&mut Waiting> {
+        if self.is_lull_for(arrivals.iter().flatten().count(), registry) {
+            self.lull.count_barrier();
+            return None;
+        }
+        match arrivals.iter().map(|arrival| arrival.unwrap_or(self.begun + 1)).max()?.cmp(&self.begun) {
+            Ordering::Less => None,
+            Ordering::Equal => self.round.as_mut().map(|round| &mut round.waiting),
+            Ordering::Greater => Some(&mut self.next),
+        }
+    }
+
+    fn is_lull_for(&self, waiters: usize, registry: &Registry) -> bool {
+        self.lull.holds() && waiters + registry.joining.len() >= registry.living
     }
 
     /// Inputs for the registry's log.
@@ -90,8 +138,15 @@ impl Steward {
         (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))
     }
 
-    fn admit(&mut self, ask: Ask, cx: &Context) {
+    fn admit(&mut self, ask: Ask, registry: &Registry, cx: &Context) {
         match ask {
+            Ask::Question(worker, _, Question::Barrier(barrier)) => {
+                let gathered = self.arrivals.add(worker, barrier, self.begun + 1);
+                let count =
+                    if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };
+                self.next.expected |= gathered >= count && !self.is_lull_for(gathered, registry);
+                self.asks.push(ask);
+            }
             Ask::Question(worker, number, Question::Spawn { start }) => {
                 self.spawned += 1;
                 let node = cx.view.members[self.spawned % cx.view.members.len()].id;
@@ -100,7 +155,10 @@ impl Steward {
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)
             }
-            Ask::Exit(..) => self.next.deaths.push(ask),
+            Ask::Exit(worker, _) => {
+                self.arrivals.remove(worker);
+                self.next.deaths.push(ask);
+            }
             _ => self.asks.push(ask),
         }
     }
@@ -109,7 +167,7 @@ impl Steward {
         self.tell_facts(registry, cx);
         for (index, record) in registry.workers.iter().enumerate() {
             if record.life == Life::Living && !cx.view.has(record.node) {
-                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), cx);
+                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);
             }
         }
         cx.broadcast(&Message::Bulletin(Bulletin::Settled));
@@ -141,9 +199,11 @@ impl Steward {
             self.farewells = Some(members);
             cx.broadcast(&Message::Bulletin(Bulletin::Farewell));
         }
-        let wanted = !(self.next.answers.is_empty() && self.next.deaths.is_empty());
+        let wanted = self.lull.wants_round() || !self.next.is_empty();
         if wanted && self.round.is_none() && !registry.ended {
             let waiting = std::mem::take(&mut self.next);
+            self.begun += 1;
+            self.lull.begin_round();
             self.round = Some(Round { waiting, outstanding: members, floor: Stamp(u64::MAX) });
             cx.broadcast(&Message::Bulletin(Bulletin::Round { time: cx.time, horizon: self.horizon }));
         }
@@ -155,6 +215,7 @@ impl Steward {
         round.outstanding -= 1;
         if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
             self.horizon = std::mem::replace(&mut self.floor, round.floor);
+            self.lull.end_round();
             answer(round.waiting.answers, cx);
             self.asks.extend(round.waiting.deaths);
         }
