@@ -31,6 +31,16 @@ struct Listing {
     surrendered: PageSet,
     /// Requests that wait for exclusive pages.
     parked: Vec<(NodeId, ToPageHome)>,
+    /// The publications that are logged and not yet confirmed, oldest first.
+    coming: VecDeque<Coming>,
+}
+
+/// A publication whose notices left with it, so that they travel while it is being replicated.
+struct Coming {
+    /// The pages that other nodes had.
+    shared: PageSet,
+    /// Fetches of those pages. Were they served now, they would only need another notice.
+    fetches: Vec<(NodeId, ToPageHome)>,
 }
 
 /// The notices of one write, and the acknowledgement that waits for them.
@@ -81,10 +91,32 @@ impl Pages {
         chains: &mut Chains,
         cx: &mut Context,
     ) {
-        let shard = cx.view.shard_of_block(block);
-        if let ToPageHome::Noticed { wave } = message {
-            return self.handle_noticed(shard, wave, from, cx);
+        match message {
+            ToPageHome::Noticed { wave } => {
+                self.handle_noticed(cx.view.shard_of_block(block), wave, from, cx)
+            }
+            ToPageHome::Fetch { need, ahead, .. }
+                if let Some(coming) = self.last_coming(block, need | ahead) =>
+            {
+                coming.fetches.push((from, message))
+            }
+            _ => self.serve(from, block, message, chains, cx),
         }
+    }
+
+    fn last_coming(&mut self, block: Block, pages: PageSet) -> Option<&mut Coming> {
+        self.listings.get_mut(&block)?.coming.iter_mut().rfind(|coming| !(coming.shared & pages).is_empty())
+    }
+
+    fn serve(
+        &mut self,
+        from: NodeId,
+        block: Block,
+        message: ToPageHome,
+        chains: &mut Chains,
+        cx: &mut Context,
+    ) {
+        let shard = cx.view.shard_of_block(block);
         let listing = self.listings.entry(block).or_default();
         let sheaf = chains.store(shard).sheaf(block);
         let away = sheaf.owned() | listing.reserved;
@@ -103,7 +135,8 @@ impl Pages {
             listing.parked.push((from, message));
             return listing.recall(block, need, ahead, sheaf, cx);
         }
-        let write = |changes, source| Op::Write(PageWrite { block, changes, source, horizon: cx.horizon });
+        let horizon = cx.horizon;
+        let write = |changes, source| Op::Write(PageWrite { block, changes, source, horizon });
         let (op, then) = match message {
             ToPageHome::Fetch { have, .. } => {
                 let (asked, given) = (need | ahead, (need | ahead) & !away);
@@ -116,6 +149,9 @@ impl Pages {
                 );
             }
             ToPageHome::Publish(ticket, changes) => {
+                let shared = self.begin_wave(block, need, Some(from), cx);
+                self.listing(block).coming.push_back(Coming { shared, fetches: Vec::new() });
+                self.acknowledge(shard, cx);
                 (write(changes, Source::Publication(from)), Then::Published(from, ticket))
             }
             ToPageHome::Fold(changes) => {
@@ -153,30 +189,51 @@ impl Pages {
         cx: &mut Context,
     ) {
         let (block, shard) = (write.block, cx.view.shard_of_block(write.block));
-        let listing = self.listings.entry(block).or_default();
         let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
-        self.last_wave += 1;
-        let (unheard, shared) = listing.send_notices(block, changed, writer, self.last_wave, cx);
+        let shared = self.begin_wave(block, changed, writer, cx);
         let acknowledgement = match then {
             Some(Then::Published(node, ticket)) => {
-                let offer =
-                    listing.count_publication(changed, shared) & !chains.store(shard).sheaf(block).saved();
+                let listing = self.listing(block);
+                let came = listing.coming.pop_front().expect("it was logged in this epoch");
+                let offer = listing.count_publication(changed, shared | came.shared)
+                    & !chains.store(shard).sheaf(block).saved();
+                for (from, fetch) in came.fetches {
+                    self.serve(from, block, fetch, chains, cx);
+                }
                 Some((node, Message::PageUser(block, ToPageUser::Published { ticket, offer })))
             }
             Some(Then::Send(node, message)) => Some((node, message)),
             _ => None,
         };
-        self.waves.entry(shard).or_default().push_back(Wave {
-            number: self.last_wave,
-            unheard,
-            acknowledgement,
-        });
+        let wave = self.waves.entry(shard).or_default().back_mut().expect("it has just begun");
+        wave.acknowledgement = acknowledgement;
         if let Source::Surrender(pages) = write.source {
+            let listing = self.listing(block);
             listing.recalled &= !pages;
             listing.surrendered &= !pages;
             self.retry(block, chains, cx);
         }
         self.acknowledge(shard, cx);
+    }
+
+    fn listing(&mut self, block: Block) -> &mut Listing {
+        self.listings.entry(block).or_default()
+    }
+
+    /// Sends notices to every cacher of these pages but their writer, and gives the pages that those had.
+    fn begin_wave(
+        &mut self,
+        block: Block,
+        pages: PageSet,
+        writer: Option<NodeId>,
+        cx: &mut Context,
+    ) -> PageSet {
+        self.last_wave += 1;
+        let number = self.last_wave;
+        let (unheard, shared) = self.listing(block).send_notices(block, pages, writer, number, cx);
+        let waves = self.waves.entry(cx.view.shard_of_block(block)).or_default();
+        waves.push_back(Wave { number, unheard, acknowledgement: None });
+        shared
     }
 
     /// It is confirmed that these pages are exclusive.
