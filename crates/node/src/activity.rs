@@ -78,7 +78,7 @@ impl Activity {
             Request::Sleep => self.queue.map_or(Wait::Answer, Wait::Signal),
             Request::Fetch { .. } => Wait::Page,
             Request::Publish { .. } => Wait::Publication,
-            Request::Ask { question: Question::Barrier(_), .. } => Wait::Barrier,
+            Request::Arrive { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,
             Request::Cancel | Request::Surrender(_) | Request::Shed => return,

@@ -3,7 +3,7 @@
 //! A worker has one request outstanding at a time, and each is answered by one [`Reply::Done`]. The
 //! exceptions are marked: they are never answered, and may be sent at any time.
 
-use crate::call::{Answer, Outcome, Question};
+use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Image, Page, PageSet, Patch, Stamp};
 use serde::{Deserialize, Serialize};
@@ -54,6 +54,15 @@ pub enum Request {
         changes: Changes,
         /// What they are part of.
         part: Part,
+    },
+    /// Send these last unlocked writes, and then wait at a barrier.
+    Arrive {
+        /// The writes.
+        changes: Changes,
+        /// The barrier.
+        barrier: Barrier,
+        /// As in [`Request::Ask`].
+        oldest: Option<Stamp>,
     },
     /// Put this question to the registry.
     Ask {
@@ -125,14 +134,14 @@ pub struct Done {
     pub outcome: Outcome,
     /// The node's time, which is past every stamp that it has seen.
     pub time: Stamp,
+    /// Pages that are exclusive to the worker from now on.
+    pub exclusive: Vec<(Block, PageSet)>,
     /// Pages that have changed since they were shown, and are to be discarded.
     pub stale: Vec<(Block, PageSet)>,
     /// Pages to install.
     pub shown: Vec<(Page, Contents)>,
     /// Pages that this section will probably write.
     pub predicted: Vec<Page>,
-    /// Pages that are exclusive to the worker from now on.
-    pub exclusive: Vec<(Block, PageSet)>,
     /// The lock granted is a publishing mutex.
     pub publishing: bool,
 }

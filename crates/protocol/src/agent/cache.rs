@@ -231,10 +231,13 @@ impl Cache {
         }
     }
 
-    pub fn handle_notice(&mut self, block: Block, pages: PageSet) {
+    pub fn handle_notice(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         if let Some(shelf) = self.shelves.get_mut(&block) {
             shelf.valid &= !pages;
             shelf.outdate(block, pages, None, &mut self.arrears);
+            let halos =
+                shelf.readers.iter_mut().fold(PageSet::NONE, |all, reader| all | reader.draw_halo(pages));
+            shelf.request(block, PageSet::NONE, halos, cx);
         }
     }
 
@@ -253,12 +256,13 @@ impl Cache {
     }
 
     /// Shows a worker the page that it faulted on, and those that it seems about to; or else asks for
-    /// them, and has the worker wait.
+    /// them, and has the worker wait. `barriers` are those that it has passed, unless it holds a lock.
     pub fn fault(
         &mut self,
         worker: WorkerId,
         page: Page,
         own: Option<&Patch>,
+        barriers: Option<u64>,
         cx: &mut Context,
     ) -> Option<Vec<(Page, Contents)>> {
         let block = page.block();
@@ -275,7 +279,7 @@ impl Cache {
             }
             return None;
         }
-        let pages = shelf.reader(worker).faulted(page, plan, ready);
+        let pages = shelf.reader(worker).faulted(page, plan, ready, barriers);
         let shown = shelf.show(worker, block, pages, own.map(|own| (page, own)));
         self.recharge(block, cx);
         Some(shown)
@@ -301,6 +305,26 @@ impl Cache {
         let pages = PageSet::of(page) & shelf.ready() & !shelf.reader(worker).held;
         let shown = shelf.show(worker, page.block(), pages, None);
         self.recharge(page.block(), cx);
+        shown
+    }
+
+    /// Shows a worker what is at hand of its halos, among the pages that it is about to discard.
+    pub fn renew_halos(
+        &mut self,
+        worker: WorkerId,
+        stale: &[(Block, PageSet)],
+        cx: &Context,
+    ) -> Vec<(Page, Contents)> {
+        let mut shown = Vec::new();
+        for &(block, pages) in stale {
+            let shelf = self.shelves.entry(block).or_default();
+            let ready = pages & shelf.ready();
+            let halo = shelf.reader(worker).draw_halo(ready);
+            if !halo.is_empty() {
+                shown.extend(shelf.show(worker, block, halo, None));
+                self.recharge(block, cx);
+            }
+        }
         shown
     }
 

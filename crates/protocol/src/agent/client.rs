@@ -1,6 +1,6 @@
 //! What an agent keeps for each of its workers.
 
-use crate::call::{Outcome, Question};
+use crate::call::{Barrier, Outcome, Question};
 use crate::job::Exit;
 use crate::request::{Part, Request};
 use crate::{CondId, LockId};
@@ -92,6 +92,9 @@ pub(super) struct Client {
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
+    /// The barrier that it will arrive at once its publication is complete, and those that it has passed.
+    pub bound_for: Option<Barrier>,
+    pub barriers: u64,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
     /// The registry knows that it has finished or died.

@@ -112,6 +112,10 @@ impl Agent {
                 );
             }
             Request::Publish { changes, part } => client.task = Task::Publish(changes, part),
+            Request::Arrive { changes, barrier, oldest } => {
+                (client.oldest, client.bound_for) = (oldest, Some(barrier));
+                client.task = Task::Publish(changes, Part::BeforeBarrier);
+            }
             Request::Ask { question, oldest } => {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
             }
@@ -247,7 +251,9 @@ impl Agent {
         let done = match task {
             Task::Fault { page, ref own } => {
                 let stale = self.cache.take_arrears(worker, false);
-                match self.cache.fault(worker, page, own.as_ref(), cx) {
+                let client = self.client(worker);
+                let barriers = client.held.is_empty().then_some(client.barriers);
+                match self.cache.fault(worker, page, own.as_ref(), barriers, cx) {
                     Some(shown) => Done { stale, shown, ..Done::default() },
                     None if stale.is_empty() => return Break(task),
                     // The worker frees memory now, and faults again.
@@ -280,7 +286,10 @@ impl Agent {
             }
             Task::Errands(outcome) if errands == 0 => {
                 self.client(worker).offers.clear();
-                Done { exclusive: self.take_claimed(worker, cx), ..outcome.into() }
+                match self.client(worker).bound_for.take().filter(|_| exit.is_none()) {
+                    Some(barrier) => return Continue(Task::Question(Question::Barrier(barrier))),
+                    None => outcome.into(),
+                }
             }
             Task::Sleep if queued == Queued::Woken || alarmed => return Continue(self.dequeue(worker, cx)),
             Task::Dequeue if errands == 0 => {

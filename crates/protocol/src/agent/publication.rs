@@ -22,7 +22,7 @@ impl Agent {
                 self.retry_faults(block, cx);
             }
             ToPageUser::Notice { wave, pages } => {
-                self.cache.handle_notice(block, pages);
+                self.cache.handle_notice(block, pages, cx);
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { wave }));
             }
             ToPageUser::Published { ticket, offer } => {

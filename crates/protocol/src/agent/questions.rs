@@ -94,13 +94,17 @@ impl Agent {
                 client.task = Task::Linger;
                 continue;
             }
-            if matches!(question, Question::Barrier(_)) {
+            let at_barrier = matches!(question, Question::Barrier(_));
+            if at_barrier {
+                client.barriers += 1;
                 client.used.clear();
                 client.used_publishing.retain(|&lock| client.held.iter().any(|held| held.lock == lock));
             }
             client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
+            let exclusive = self.take_claimed(worker, cx);
             let stale = self.cache.take_arrears(worker, true);
-            self.reply(worker, Done { stale, ..outcome.into() }, cx);
+            let shown = if at_barrier { self.cache.renew_halos(worker, &stale, cx) } else { Vec::new() };
+            self.reply(worker, Done { exclusive, stale, shown, ..outcome.into() }, cx);
         }
     }
 

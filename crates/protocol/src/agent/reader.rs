@@ -3,11 +3,18 @@
 //! Reads cannot be seen once a page is shown, so a page read ahead might never be used. That is cheap the
 //! first time, but fetching it again at every barrier would keep it from ever becoming exclusive to its
 //! writer. So a page that has gone stale is read ahead only after the worker has once faulted on it.
+//!
+//! A *halo* is a page that the worker faults on again barrier after barrier. It is fetched as soon as it
+//! changes, and shown with the barrier's answer. That hides its reads too, so the favour runs out.
 
 use crate::WorkerId;
 use lockclock_memory::{BLOCK_PAGES, Page, PageSet};
 
 const FULL_WINDOW: u8 = BLOCK_PAGES as u8;
+/// Pages are a halo if they are faulted on again within this many barriers: two buffers take turns.
+const HALO_BARRIERS: u64 = 2;
+/// Times that a halo is fetched or shown unasked, before faults must prove again that it is read.
+const HALO_CREDIT: u8 = 200;
 
 #[derive(Clone, Copy)]
 pub(super) struct Reader {
@@ -24,6 +31,10 @@ pub(super) struct Reader {
     /// Where its next fault is if it reads on, and how many pages were last allowed for.
     next: u8,
     window: u8,
+    halo: PageSet,
+    credit: u8,
+    /// The barriers that it had passed when it last faulted on a page for the second time.
+    refaulted: Option<u64>,
 }
 
 /// The pages to go with a fault.
@@ -40,7 +51,20 @@ impl Reader {
     pub fn new(worker: WorkerId) -> Self {
         let none = PageSet::NONE;
         let (held, behind, exclusive, offered, seen, demanded) = (none, none, none, none, none, none);
-        Self { worker, held, behind, exclusive, offered, seen, demanded, next: u8::MAX, window: 0 }
+        Self {
+            worker,
+            held,
+            behind,
+            exclusive,
+            offered,
+            seen,
+            demanded,
+            next: u8::MAX,
+            window: 0,
+            halo: none,
+            credit: 0,
+            refaulted: None,
+        }
     }
 
     /// Puts it behind on these pages. True if it was behind on none before.
@@ -81,9 +105,26 @@ impl Reader {
         Plan { fetch: if known { show } else { absent }, show, window }
     }
 
+    /// Those of these pages that are its halo, which it is about to be brought unasked.
+    pub fn draw_halo(&mut self, pages: PageSet) -> PageSet {
+        let pages = pages & self.halo;
+        self.credit -= u8::from(!pages.is_empty());
+        if self.credit == 0 {
+            self.halo = PageSet::NONE;
+        }
+        pages
+    }
+
     /// Gives the pages to show for a fault, of those that are `ready`.
-    pub fn faulted(&mut self, page: Page, plan: Plan, ready: PageSet) -> PageSet {
+    pub fn faulted(&mut self, page: Page, plan: Plan, ready: PageSet, barriers: Option<u64>) -> PageSet {
         let pages = run_within(page, plan.show & ready);
+        if let Some(barriers @ 1..) = barriers.filter(|_| self.demanded.contains(page)) {
+            if self.refaulted.is_some_and(|last| barriers - last <= HALO_BARRIERS) {
+                self.credit = if self.halo.is_empty() { HALO_CREDIT } else { self.credit };
+                self.halo |= pages & self.demanded;
+            }
+            self.refaulted = Some(barriers);
+        }
         self.demanded |= PageSet::of(page);
         self.next = (page.0 % BLOCK_PAGES) as u8 + pages.0.count_ones() as u8;
         self.window = plan.window;

@@ -11,12 +11,12 @@ mod plan;
 mod show;
 mod writes;
 
-use crate::call::{Access, Answer, Call, Memory, Outcome};
+use crate::call::{Access, Answer, Barrier, Call, Memory, Outcome};
 use crate::job::{Consistency, Job, Mode};
 use crate::request::{Done, Part, Reply, Request};
 use crate::{LockId, WorkerId};
 use frames::Frames;
-use lockclock_memory::{Address, Block, Page, PageSet, Stamp};
+use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
 use plan::Step;
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -158,7 +158,8 @@ impl Worker {
                 return Some(Request::Acquire { lock, wait });
             }
             Step::Release { lock, keep } => return Some(self.release(lock, keep)),
-            Step::Publish(part) => return self.publish(part),
+            Step::Publish(except) => return self.publish(except),
+            Step::Arrive(barrier) => return Some(self.arrive(barrier)),
             Step::Sleep => return Some(Request::Sleep),
             Step::Ask(ref question) => {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
@@ -177,6 +178,9 @@ impl Worker {
 
     fn finish(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
+        for (block, pages) in done.exclusive {
+            self.frames.own(block, pages);
+        }
         // Pages are read ahead only for a program that goes through them in order, so it will write those too.
         let writes_on = matches!(step, Step::Touch { access: Access::Write, .. });
         let access =
@@ -188,9 +192,6 @@ impl Worker {
         if let (Step::Acquire { lock, .. }, Ok(_)) = (&step, done.outcome) {
             self.writes.enter(*lock, done.publishing);
             self.note_use(*lock);
-        }
-        for (block, pages) in done.exclusive {
-            self.frames.own(block, pages);
         }
         if done.outcome != Ok(Answer::Done) {
             self.outcome = Some(done.outcome);
@@ -242,19 +243,29 @@ impl Worker {
         Request::Release { lock, changes, keep, withheld }
     }
 
-    fn publish(&mut self, part: Part) -> Option<Request> {
+    fn publish(&mut self, except: Option<LockId>) -> Option<Request> {
         let changes = self.writes.take_unpublished();
         if self.writes.has_unpublished() {
-            self.steps.push_front(Step::Publish(part));
-            return Some(Request::Publish { changes, part: Part::More });
+            return Some(self.publish_more(changes, Step::Publish(except)));
         }
-        let left = match part {
-            Part::Last { except: Some(lock) } => Used::One(lock),
-            _ => Used::None,
-        };
+        let left = except.map_or(Used::None, Used::One);
         let used = std::mem::replace(&mut self.used, left);
-        let folds = part != Part::BeforeBarrier && used != Used::None && used != left;
-        (folds || !changes.is_empty()).then_some(Request::Publish { changes, part })
+        let folds = used != Used::None && used != left;
+        (folds || !changes.is_empty()).then_some(Request::Publish { changes, part: Part::Last { except } })
+    }
+
+    fn arrive(&mut self, barrier: Barrier) -> Request {
+        let changes = self.writes.take_unpublished();
+        if self.writes.has_unpublished() {
+            return self.publish_more(changes, Step::Arrive(barrier));
+        }
+        self.used = Used::None;
+        Request::Arrive { changes, barrier, oldest: self.writes.oldest() }
+    }
+
+    fn publish_more(&mut self, changes: Changes, again: Step) -> Request {
+        self.steps.push_front(again);
+        Request::Publish { changes, part: Part::More }
     }
 
     fn note_use(&mut self, lock: LockId) {

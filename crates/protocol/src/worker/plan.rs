@@ -1,9 +1,9 @@
 //! Each call as a list of steps. This is where the memory model's rules on publication are kept.
 
 use super::Worker;
-use crate::call::{Access, Call, Question, Refusal};
+use crate::call::{Access, Barrier, Call, Question, Refusal};
 use crate::job::{Consistency, Mode};
-use crate::request::{Part, Request};
+use crate::request::Request;
 use crate::{CondId, LockId};
 use lockclock_memory::{Address, Page};
 use std::ops::Range;
@@ -25,7 +25,9 @@ pub(super) enum Step {
         lock: LockId,
         keep: bool,
     },
-    Publish(Part),
+    /// With the publishing mutex that is being unlocked, if any.
+    Publish(Option<LockId>),
+    Arrive(Barrier),
     Sleep,
     Ask(Question),
     /// Binds what has been written so far to the locks now held.
@@ -58,7 +60,7 @@ impl Worker {
             }
             Call::Wait { cond, lock, publishes } => self.plan_wait(cond, lock, publishes)?,
             Call::Signal { cond, all, publishes } => self.plan_signal(cond, all, publishes),
-            Call::Publish => self.plan_publication(Part::Last { except: None }),
+            Call::Publish => self.plan_publication(Step::Publish(None)),
             Call::Alive(worker) => self.then(Step::Send(Request::Alive(worker))),
             Call::Ask(question) => self.plan_question(question),
         }
@@ -72,7 +74,7 @@ impl Worker {
     fn plan_unlock(&mut self, lock: LockId, publishing: bool) {
         self.then(Step::Close);
         if publishing {
-            self.then(Step::Publish(Part::Last { except: Some(lock) }));
+            self.then(Step::Publish(Some(lock)));
         }
         self.then(Step::Release { lock, keep: false });
     }
@@ -101,31 +103,31 @@ impl Worker {
             if let Some(lock) = self.just_unlocked.take() {
                 self.then(Step::Ask(Question::Publishing(lock)));
                 self.then(Step::Close);
-                self.then(Step::Publish(Part::Last { except: Some(lock) }));
+                self.then(Step::Publish(Some(lock)));
             }
         }
         self.then(Step::Send(Request::Signal { cond, all }));
     }
 
-    fn plan_publication(&mut self, part: Part) {
+    fn plan_publication(&mut self, last: Step) {
         self.just_unlocked = None;
         self.then(Step::Close);
         // The oldest section has the writes of all, so it goes first and they are saved as one.
         let held = self.writes.sections.iter();
         self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));
-        self.then(Step::Publish(part));
+        self.then(last);
     }
 
     fn plan_question(&mut self, question: Question) {
         match question {
-            Question::Barrier(_) => self.plan_publication(Part::BeforeBarrier),
-            Question::Spawn { .. } => self.plan_publication(Part::Last { except: None }),
+            Question::Barrier(barrier) => return self.plan_publication(Step::Arrive(barrier)),
+            Question::Spawn { .. } => self.plan_publication(Step::Publish(None)),
             Question::Leave { .. } => {
                 self.steps.extend([Step::Close, Step::Abandon]);
                 if self.mode == Mode::Threads {
                     self.then(Step::SurrenderAll);
                 }
-                self.then(Step::Publish(Part::Last { except: None }));
+                self.then(Step::Publish(None));
             }
             _ => {}
         }

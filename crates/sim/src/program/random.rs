@@ -70,7 +70,7 @@ impl RandomProgram {
                 0 => Stage::Barrier,
                 1 => Stage::TeamBarrier,
                 2 => Stage::Queue(Queue::draw(&mut arena, &mut ids, dice)),
-                _ => Stage::Stencil((0..dice.roll(2..=7)).map(|_| dice.chance(25)).collect()),
+                _ => Stage::Stencil((0..dice.roll(2..=12)).map(|_| dice.chance(25)).collect()),
             }));
         }
         let (habits, team_has_met) = (Habits::draw(dice), Cell::new(members == 0));
@@ -167,15 +167,21 @@ impl RandomProgram {
 
     async fn stencil(&self, mix: &mut Mix<'_>, rounds: &[bool]) {
         let (thread, own) = (mix.thread, &self.arena.slabs[mix.thread.id.0 as usize]);
-        let most_moves = mix.dice.pick(&[0, 0, 3]);
+        let (most_moves, lulls) = mix.dice.pick(&[(0, 0), (3, 0), (3, 85)]);
+        let neighbour = mix.dice.pick(&self.arena.slabs);
+        let halo = mix.dice.chance(50).then(|| piece(&neighbour, 2048, mix.dice));
         for &looks in rounds {
             let moves = mix.dice.roll(0..=most_moves);
             for start in (own.start.0..own.end.0).step_by(2048) {
                 let part = piece(&(Address(start)..own.end), 2048, mix.dice);
                 thread.store(part.start, &self.habits.values(&part, mix.dice)).await;
             }
-            mix.run(moves).await;
+            let is_lull = mix.dice.chance(lulls);
+            mix.run(if is_lull { 0 } else { moves }).await;
             self.meet(mix, self.everyone).await;
+            if let Some(halo) = &halo {
+                thread.load(halo.clone()).await;
+            }
             if looks {
                 self.visit(mix).await;
             }
