@@ -1,4 +1,4 @@
-//! Eight races, each of which broke an early draft of the design.
+//! Races, most of which broke an early draft of the design.
 
 use crate::story::{Story, after, barrier_of, read, write};
 use lockclock_memory::Address;
@@ -177,4 +177,23 @@ fn the_root_of_a_barrier_dies_having_answered_some_waiters() {
     let outcomes: Vec<_> = errands.into_iter().map(|errand| story.finishes(errand)).collect();
     let count = |serial| outcomes.iter().filter(|&&outcome| outcome == Ok(Answer::Passed { serial })).count();
     assert_eq!((count(true), count(false)), (1, 3));
+}
+
+#[test]
+fn a_team_sees_an_outsider_s_write_though_the_steward_still_believes_in_a_lull() {
+    let mut story = Story::new(4, 4);
+    let x = story.page_at(&[1, 2]);
+    let lock = story.lock_at(&[2, 3], x);
+    assert_eq!(story.does(1, async move |t| t.get(x).await), 0);
+    (0..4).for_each(|_| story.meet(&[1]));
+    story.cut(3, 0);
+    story.writes(3, lock, x, 5);
+    let team = story.starts(1, async move |t| {
+        _ = t.ask(Question::Barrier(barrier_of(&[1]))).await;
+        t.get(x).await
+    });
+    story.settle();
+    story.world.mend();
+
+    assert_eq!(story.finishes(team), 5);
 }
