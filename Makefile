@@ -10,7 +10,7 @@ RELEASE := target/release
 all:
 	$(CARGO) build --release --workspace
 
-demo: all build/rtm build/rtm_threads
+demo: all build/rtm_threads
 	@examples/demo.sh
 
 install: all

@@ -69,3 +69,17 @@ fn ranks_make_the_same_image_whichever_machine_is_killed() {
 fn the_shot_of_a_team_that_dies_whole_is_redone() {
     Imaging::new().assert_survives(0, "--ranks 4", "./rtm --team 1");
 }
+
+#[test]
+fn threads_make_the_sequential_image() {
+    let imaging = Imaging::new();
+    imaging.assert_right(imaging.start("--nodes 3", "./rtm_threads --threads 5 --team 3"));
+}
+
+#[test]
+fn threads_make_the_same_image_whichever_machine_but_main_s_is_killed() {
+    let imaging = Imaging::new();
+    for machine in 1..MACHINES {
+        imaging.assert_survives(machine, "", "./rtm_threads --threads 6 --team 2");
+    }
+}
