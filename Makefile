@@ -5,7 +5,7 @@ PREFIX  ?= $(HOME)/.local
 CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 
-.PHONY: all demo install uninstall test lint comparisons clean
+.PHONY: all demo install uninstall test fuzz lint comparisons clean
 
 all:
 	$(CARGO) build --release --workspace
@@ -29,6 +29,9 @@ uninstall:
 
 test: all
 	$(CARGO) test --release --workspace
+
+fuzz:
+	fuzz/run.sh
 
 lint:
 	$(CARGO) fmt --all --check

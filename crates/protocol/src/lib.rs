@@ -7,6 +7,7 @@
 mod agent;
 pub mod call;
 pub mod disk;
+pub mod decoders;
 pub mod engine;
 mod home;
 mod ids;

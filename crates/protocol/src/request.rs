@@ -5,7 +5,7 @@
 
 use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::{CondId, LockId, WorkerId};
-use lockclock_memory::{Block, Changes, Image, Page, PageSet, Patch, Stamp};
+use lockclock_memory::{Block, Changes, Image, PAGE_SIZE, Page, PageSet, Patch, Stamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -79,6 +79,23 @@ pub enum Request {
     Surrender(Surrender),
     /// Not answered: I have discarded every page that is not exclusive.
     Shed,
+}
+
+impl Request {
+    /// Whether its pages and stamps are such as a real worker could have, so that no sum with them overflows.
+    pub(crate) fn is_in_range(&self) -> bool {
+        const LAST_PAGE: Page = Page(u64::MAX / PAGE_SIZE as u64 / 2);
+        const LAST_STAMP: Stamp = Stamp(u64::MAX / 2);
+        let fits = |page: Page, patch: &Patch| page <= LAST_PAGE && patch.latest() <= LAST_STAMP;
+        match self {
+            Self::Fetch { page, own } => own.as_ref().map_or(*page <= LAST_PAGE, |own| fits(*page, own)),
+            Self::Release { changes, .. } | Self::Publish { changes, .. } => {
+                changes.iter().all(|(page, patch)| fits(page, patch))
+            }
+            Self::Surrender(surrender) => surrender.block <= LAST_PAGE.block(),
+            _ => true,
+        }
+    }
 }
 
 /// The place of one [`Request::Publish`] in a publication.

@@ -156,6 +156,17 @@ impl Sealer {
         Self { me, boot: random(), hello_key: key.for_hellos(), key, identity, peers }
     }
 
+    /// The two nodes of a job that has no network, with a session between them.
+    pub fn pair(key: &JobKey) -> (Self, Self) {
+        let [mut a, mut b] = [0, 1].map(|slot| Self::new(Slot(slot), 2, key.clone(), [0; 32]));
+        let mut hello = Some(a.hello(b.me));
+        while let Some(packet) = hello {
+            hello = b.handle_hello(&packet).expect("they share the key").answer;
+            std::mem::swap(&mut a, &mut b);
+        }
+        (a, b)
+    }
+
     /// Whether packets for `to` can be sealed.
     pub fn has_session(&self, to: Slot) -> bool {
         self.peers[usize::from(to.0)].session.is_some()
@@ -237,13 +248,7 @@ impl Sealer {
 /// Measures how long this processor takes to seal and open a packet of so many bytes, at best.
 pub fn round_trip_cost(bytes: usize) -> Duration {
     const BATCH: u32 = 100;
-    let key = JobKey::fresh();
-    let [mut a, mut b] = [0, 1].map(|slot| Sealer::new(Slot(slot), 2, key.clone(), [0; 32]));
-    let mut hello = Some(a.hello(b.me));
-    while let Some(packet) = hello {
-        hello = b.handle_hello(&packet).expect("they share the key").answer;
-        std::mem::swap(&mut a, &mut b);
-    }
+    let (mut a, mut b) = Sealer::pair(&JobKey::fresh());
     let (text, mut packet) = (vec![0; bytes], Vec::new());
     let batch = |_| {
         let start = Instant::now();

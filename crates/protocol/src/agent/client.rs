@@ -109,6 +109,7 @@ impl Client {
     pub fn may_send(&self, request: &Request) -> bool {
         let holds = |lock: &LockId| self.held.iter().any(|held| held.lock == *lock);
         match request {
+            _ if !request.is_in_range() => false,
             Request::Cancel | Request::Shed => true,
             Request::Surrender(surrender) => {
                 surrender.contents.iter().all(|(page, _)| page.block() == surrender.block)

@@ -24,4 +24,5 @@ mod watch;
 
 pub use layout::{Chain, Copy, Member, View};
 pub(crate) use membership::{Membership, Turn};
+pub(crate) use note::Note;
 pub use timing::{FORMATION_PATIENCE, STRANDED_PATIENCE};
