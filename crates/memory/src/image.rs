@@ -33,10 +33,6 @@ impl Image {
         self.first..self.first + self.lines.len()
     }
 
-    pub(crate) fn line(&self, index: usize) -> &Line {
-        &self.lines[index - self.first]
-    }
-
     /// Makes room for `lines` too.
     pub(crate) fn widen(&mut self, lines: Range<usize>) {
         let old = self.span();
@@ -52,8 +48,13 @@ impl Image {
 
     /// Takes the bytes in `mask` from `other`. Both must store its lines.
     pub(crate) fn copy(&mut self, other: &Self, mask: &Mask) {
-        for (index, bits) in mask.lines() {
-            line::blend(&mut self.lines[index - self.first], other.line(index), bits);
+        if !mask.is_empty() {
+            let first = mask.span().start;
+            line::blend(
+                &mut self.lines[first - self.first..],
+                &other.lines[first - other.first..],
+                mask.bits(),
+            );
         }
     }
 }

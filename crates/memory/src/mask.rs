@@ -1,6 +1,6 @@
 //! Sets of one page's bytes, a bit for each.
 
-use crate::line::{LINE_SIZE, LINES};
+use crate::line::{self, LINE_SIZE, LINES};
 use smallvec::SmallVec;
 use std::ops::Range;
 
@@ -31,7 +31,7 @@ impl Mask {
     }
 
     pub fn len(&self) -> usize {
-        self.bits.iter().map(|word| word.count_ones() as usize).sum()
+        line::count(&self.bits)
     }
 
     /// The lines from the first member's to the last's.
@@ -39,9 +39,9 @@ impl Mask {
         self.first..self.first + self.bits.len()
     }
 
-    /// Each line of the span, with its bits.
-    pub fn lines(&self) -> impl Iterator<Item = (usize, u64)> {
-        self.span().zip(self.bits.iter().copied())
+    /// A word for each line of the span.
+    pub fn bits(&self) -> &[u64] {
+        &self.bits
     }
 
     /// Whether the span shares a line with `lines`.
@@ -77,7 +77,9 @@ impl Mask {
 
     /// How many [`Self::edges`] there are.
     pub fn edge_count(&self) -> usize {
-        self.edge_bits().map(|edges| edges.count_ones() as usize).sum()
+        let mut edges = [0; LINES + 1];
+        edges.iter_mut().zip(self.edge_bits()).for_each(|(word, bits)| *word = bits);
+        line::count(&edges[..=self.bits.len()])
     }
 
     fn edge_bits(&self) -> impl Iterator<Item = u64> {

@@ -31,11 +31,8 @@ impl Patch {
     /// Exactly the bytes in which `now` differs from `twin`.
     pub fn diff(twin: &PageBytes, now: &PageBytes, stamp: Stamp) -> Self {
         let mask = Mask::new(0, &line::differences(twin, now));
-        let now = line::of(now);
         let mut values = Image::blank(mask.span());
-        for (value, (index, bits)) in values.lines.iter_mut().zip(mask.lines()) {
-            line::blend(value, &now[index], bits);
-        }
+        line::blend(&mut values.lines, &line::of(now)[mask.span()], mask.bits());
         Self::of_one_write(mask, values, stamp)
     }
 
@@ -218,10 +215,8 @@ impl Patch {
     /// Stores the bytes that have a value, and leaves the others.
     pub fn write_to(&self, page: &mut PageBytes) {
         let present: Bitmap = self.masks().collect();
-        let page = line::of_mut(page);
-        for index in self.values.span() {
-            line::blend(&mut page[index], self.values.line(index), present.0[index]);
-        }
+        let span = self.values.span();
+        line::blend(&mut line::of_mut(page)[span.clone()], &self.values.lines, &present.0[span]);
     }
 
     /// The page that has these values, and zeroes elsewhere.

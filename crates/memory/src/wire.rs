@@ -4,7 +4,7 @@
 //! patch = count, count * layer, the values in address order
 //! layer = stamp less the last layer's, clock less the last layer's (zigzag), mask
 //! mask  = 2 * edges, edges * distance from the last edge      runs
-//!       | 2 * lines + 1, first line, lines * 8 bytes of bits   when the runs would take more
+//!       | 2 * lines + 1, first line, lines * 8 bytes of bits   when the runs would take more, or are many
 //! image = first line, the lines
 //! ```
 //! All numbers are base-128 varints.
@@ -20,6 +20,9 @@ use std::fmt;
 /// Room to reserve for a layer's header; a ragged one takes more.
 const USUAL_LAYER_BYTES: usize = 24;
 
+/// A mask with more edges goes as bits: at most 384 bytes more, and much quicker to write and read.
+const MAX_EDGES: usize = 128;
+
 impl Serialize for Patch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut out =
@@ -33,9 +36,7 @@ impl Serialize for Patch {
             last = layer.order();
         }
         let present: Bitmap = self.masks().collect();
-        for index in self.values.span() {
-            line::pack(self.values.line(index), present.0[index], &mut out);
-        }
+        line::pack(&self.values.lines, &present.0[self.values.span()], &mut out);
         serializer.serialize_bytes(&out)
     }
 }
@@ -68,14 +69,14 @@ fn put(out: &mut Vec<u8>, mut number: u64) {
 
 fn put_mask(out: &mut Vec<u8>, mask: &Mask) {
     let (edges, lines) = (mask.edge_count(), mask.span());
-    if edges <= lines.len() * size_of::<u64>() {
+    if edges <= MAX_EDGES.min(lines.len() * size_of::<u64>()) {
         put(out, 2 * edges as u64);
         let mut last = 0;
         mask.edges().for_each(|edge| put(out, (edge - std::mem::replace(&mut last, edge)) as u64));
     } else {
         put(out, 2 * lines.len() as u64 + 1);
         put(out, lines.start as u64);
-        mask.lines().for_each(|(_, bits)| out.extend_from_slice(&bits.to_le_bytes()));
+        out.extend(mask.bits().iter().flat_map(|bits| bits.to_le_bytes()));
     }
 }
 
@@ -155,10 +156,9 @@ impl<'a> Input<'a> {
             layers.push(layer);
         }
         let span = hull(layers.iter().map(|layer| layer.mask.span()));
-        let mut values = Image { first: span.start, lines: Vec::with_capacity(span.len()) };
-        for &bits in &present.0[span] {
-            values.lines.push(line::unpack(self.bytes(bits.count_ones() as usize)?, bits));
-        }
+        let present = &present.0[span.clone()];
+        let values =
+            Image { first: span.start, lines: line::unpack(self.bytes(line::count(present))?, present) };
         let clock = layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
         Some(Patch { layers, values, clock })
     }

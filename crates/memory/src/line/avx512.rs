@@ -3,7 +3,7 @@
 //! It matters for arrays of floats, whose diffs are ragged: their high bytes often stay the same.
 #![allow(unsafe_code, reason = "instructions that only some processors have")]
 
-use super::{LINE_SIZE, LINES, Line, of};
+use super::{LINE_SIZE, LINES, Line, of, take};
 use crate::PageBytes;
 use std::arch::x86_64::*;
 use std::mem::transmute;
@@ -54,18 +54,29 @@ operations! {
         bits
     }
 
-    fn blend(to: &mut Line, from: &Line, bits: u64) {
-        *to = store(_mm512_mask_blend_epi8(bits, load(to), load(from)));
+    fn count(bits: &[u64]) -> usize {
+        bits.iter().map(|word| word.count_ones() as usize).sum()
     }
 
-    fn pack(line: &Line, bits: u64, out: &mut Vec<u8>) {
-        out.extend_from_slice(&store(_mm512_maskz_compress_epi8(bits, load(line))));
-        out.truncate(out.len() - LINE_SIZE + bits.count_ones() as usize);
+    fn blend(to: &mut [Line], from: &[Line], bits: &[u64]) {
+        for ((to, from), &bits) in to.iter_mut().zip(from).zip(bits).filter(|(_, bits)| **bits != 0) {
+            *to = store(_mm512_mask_blend_epi8(bits, load(to), load(from)));
+        }
     }
 
-    fn unpack(packed: &[u8], bits: u64) -> Line {
-        assert_eq!(packed.len(), bits.count_ones() as usize);
-        // SAFETY: it reads one byte for each bit.
-        store(unsafe { _mm512_maskz_expandloadu_epi8(bits, packed.as_ptr().cast()) })
+    fn pack(lines: &[Line], bits: &[u64], out: &mut Vec<u8>) {
+        for (line, &bits) in lines.iter().zip(bits) {
+            out.extend_from_slice(&store(_mm512_maskz_compress_epi8(bits, load(line))));
+            out.truncate(out.len() - LINE_SIZE + bits.count_ones() as usize);
+        }
+    }
+
+    fn unpack(packed: &[u8], bits: &[u64]) -> Vec<Line> {
+        let (mut rest, mut lines) = (packed, Vec::with_capacity(bits.len()));
+        for &bits in bits {
+            // SAFETY: it reads one byte for each bit.
+            lines.push(store(unsafe { _mm512_maskz_expandloadu_epi8(bits, take(&mut rest, bits).as_ptr().cast()) }));
+        }
+        lines
     }
 }

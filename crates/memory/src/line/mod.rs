@@ -40,6 +40,12 @@ pub fn whole_words(bits: u64) -> u64 {
     nonzero_bytes(bits) * 0xff
 }
 
+/// Splits one byte for each of `bits` off the front.
+#[inline(always)]
+fn take<'a>(packed: &mut &'a [u8], bits: u64) -> &'a [u8] {
+    packed.split_off(..bits.count_ones() as usize).expect("there is a byte for each bit")
+}
+
 /// Does an operation in the fastest way that this processor has.
 macro_rules! fastest {
     ($operation:ident($($argument:expr),*)) => {{
@@ -56,18 +62,23 @@ pub fn differences(one: &PageBytes, other: &PageBytes) -> [u64; LINES] {
     fastest!(differences(one, other))
 }
 
-/// Copies the bytes that `bits` picks, and no others.
-pub fn blend(to: &mut Line, from: &Line, bits: u64) {
+/// How many bits are set.
+pub fn count(bits: &[u64]) -> usize {
+    fastest!(count(bits))
+}
+
+/// Copies the bytes that `bits` picks, and no others. Here and below, each line has one word of `bits`.
+pub fn blend(to: &mut [Line], from: &[Line], bits: &[u64]) {
     fastest!(blend(to, from, bits))
 }
 
 /// Appends the bytes that `bits` picks.
-pub fn pack(line: &Line, bits: u64, out: &mut Vec<u8>) {
-    fastest!(pack(line, bits, out))
+pub fn pack(lines: &[Line], bits: &[u64], out: &mut Vec<u8>) {
+    fastest!(pack(lines, bits, out))
 }
 
 /// The inverse of [`pack`]: `packed` has one byte for each of `bits`.
-pub fn unpack(packed: &[u8], bits: u64) -> Line {
+pub fn unpack(packed: &[u8], bits: &[u64]) -> Vec<Line> {
     fastest!(unpack(packed, bits))
 }
 
@@ -82,20 +93,22 @@ mod tests {
             one: [u8; 64], other: [u8; 64], ragged: u64, shifts in (0..=64u32, 0..=64u32), index in 0..LINES,
         ) {
             let run = u64::MAX.unbounded_shl(shifts.0).unbounded_shr(shifts.1);
-            for bits in [ragged, run, ragged & run] {
-                let (mut before, mut fast, mut slow) = ([0; PAGE_SIZE], [0; PAGE_SIZE], [0; PAGE_SIZE]);
-                [&mut before, &mut fast, &mut slow].into_iter().for_each(|page| of_mut(page)[index] = one);
-                blend(&mut of_mut(&mut fast)[index], &other, bits);
-                portable::blend(&mut of_mut(&mut slow)[index], &other, bits);
-                prop_assert_eq!(fast, slow);
-                prop_assert_eq!(differences(&before, &fast), portable::differences(&before, &fast));
+            let bits = [ragged, run, ragged & run];
+            prop_assert_eq!(count(&bits), portable::count(&bits));
 
-                let (mut fast, mut slow) = (vec![7], vec![7]);
-                pack(&one, bits, &mut fast);
-                portable::pack(&one, bits, &mut slow);
-                prop_assert_eq!(&fast, &slow);
-                prop_assert_eq!(unpack(&fast[1..], bits), portable::unpack(&slow[1..], bits));
-            }
+            let mut before = [0; PAGE_SIZE];
+            of_mut(&mut before)[index..].fill(one);
+            let (mut fast, mut slow) = (before, before);
+            blend(&mut of_mut(&mut fast)[index..], &[other; 3], &bits);
+            portable::blend(&mut of_mut(&mut slow)[index..], &[other; 3], &bits);
+            prop_assert_eq!(fast, slow);
+            prop_assert_eq!(differences(&before, &fast), portable::differences(&before, &fast));
+
+            let (mut fast, mut slow) = (vec![7], vec![7]);
+            pack(&[one, other, one], &bits, &mut fast);
+            portable::pack(&[one, other, one], &bits, &mut slow);
+            prop_assert_eq!(&fast, &slow);
+            prop_assert_eq!(unpack(&fast[1..], &bits), portable::unpack(&slow[1..], &bits));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The operations on lines, a word at a time, for any processor.
 
-use super::{BLANK, LINE_SIZE, LINES, Line, nonzero_bytes, of};
+use super::{BLANK, LINE_SIZE, LINES, Line, nonzero_bytes, of, take};
 use crate::PageBytes;
 
 /// For each set of eight bits, the word whose matching bytes are all ones.
@@ -32,7 +32,15 @@ fn differences_in_line(one: &Line, other: &Line) -> u64 {
     changed.enumerate().fold(0, |bits, (index, eight)| bits | eight << (8 * index))
 }
 
-pub fn blend(to: &mut Line, from: &Line, bits: u64) {
+pub fn count(bits: &[u64]) -> usize {
+    bits.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+pub fn blend(to: &mut [Line], from: &[Line], bits: &[u64]) {
+    to.iter_mut().zip(from).zip(bits).for_each(|((to, from), &bits)| blend_line(to, from, bits));
+}
+
+fn blend_line(to: &mut Line, from: &Line, bits: u64) {
     match bits {
         0 => {}
         u64::MAX => *to = *from,
@@ -47,7 +55,11 @@ pub fn blend(to: &mut Line, from: &Line, bits: u64) {
     }
 }
 
-pub fn pack(line: &Line, mut bits: u64, out: &mut Vec<u8>) {
+pub fn pack(lines: &[Line], bits: &[u64], out: &mut Vec<u8>) {
+    lines.iter().zip(bits).for_each(|(line, &bits)| pack_line(line, bits, out));
+}
+
+fn pack_line(line: &Line, mut bits: u64, out: &mut Vec<u8>) {
     if let Some(run) = single_run(bits) {
         return out.extend_from_slice(&line[run]);
     }
@@ -60,7 +72,11 @@ pub fn pack(line: &Line, mut bits: u64, out: &mut Vec<u8>) {
     out.extend_from_slice(&packed[..count]);
 }
 
-pub fn unpack(packed: &[u8], mut bits: u64) -> Line {
+pub fn unpack(mut packed: &[u8], bits: &[u64]) -> Vec<Line> {
+    bits.iter().map(|&bits| unpack_line(take(&mut packed, bits), bits)).collect()
+}
+
+fn unpack_line(packed: &[u8], mut bits: u64) -> Line {
     let mut line = BLANK;
     if let Some(run) = single_run(bits) {
         line[run].copy_from_slice(packed);

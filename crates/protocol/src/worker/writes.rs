@@ -18,7 +18,6 @@ pub(super) struct Section {
     luggage: Changes,
 }
 
-#[derive(Default)]
 struct Unpublished {
     patch: Patch,
     /// How far each lock has already carried these bytes.
@@ -54,8 +53,8 @@ impl Writes {
     /// A twin cannot see a store of the value that was already there. If the worker put that value there
     /// itself, unlocked, nobody else has it; so a section takes along the page's unpublished bytes.
     pub fn bind(&mut self, page: Page, patch: Patch) {
-        if self.sections.is_empty() && !patch.is_empty() {
-            self.unpublished.entry(page).or_default().patch.merge(&patch);
+        if self.sections.is_empty() {
+            return self.keep_unpublished(page, patch);
         }
         for section in &mut self.sections {
             section.changes.add(page, &patch);
@@ -63,6 +62,14 @@ impl Writes {
                 let carried = own.carried.insert(section.lock, own.patch.latest()).unwrap_or_default();
                 section.luggage.absorb(page, own.patch.stamped_after(carried));
             }
+        }
+    }
+
+    fn keep_unpublished(&mut self, page: Page, patch: Patch) {
+        match self.unpublished.get_mut(&page) {
+            Some(own) => _ = own.patch.merge(&patch),
+            None if patch.is_empty() => {}
+            None => _ = self.unpublished.insert(page, Unpublished { patch, carried: BTreeMap::new() }),
         }
     }
 
