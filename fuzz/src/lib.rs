@@ -7,10 +7,10 @@ mod workers;
 use lockclock_node::aside::Aside;
 use lockclock_node::net::frames::Frames;
 use lockclock_node::seal::{Carrier, JobKey, Sealer};
+use lockclock_protocol::decoders;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
 use lockclock_protocol::message::Message;
 use lockclock_protocol::request::Reply;
-use lockclock_protocol::decoders;
 use serde::{Serialize, de::DeserializeOwned};
 use std::cell::RefCell;
 use std::time::Duration;
@@ -94,7 +94,9 @@ fn every_target_survives_random_inputs() {
         for _ in 0..20_000 {
             // Mostly small numbers, which are far more often a valid tag or length.
             let length = random.usize(..200);
-            target(&(0..length).map(|_| random.u8(..) >> [0, 4, 6, 7][random.usize(..4)]).collect::<Vec<_>>());
+            target(
+                &(0..length).map(|_| random.u8(..) >> [0, 4, 6, 7][random.usize(..4)]).collect::<Vec<_>>(),
+            );
         }
     }
 }

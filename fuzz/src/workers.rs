@@ -53,7 +53,9 @@ pub fn requests(input: &[u8]) {
             }
             match flying.pop_front() {
                 Some((from, NodeId(to), message)) => engines[to as usize].handle_message(from, message),
-                None if engines.iter().any(Engine::wants_tick) => engines.iter_mut().for_each(Engine::handle_tick),
+                None if engines.iter().any(Engine::wants_tick) => {
+                    engines.iter_mut().for_each(Engine::handle_tick)
+                }
                 None => break,
             }
         }

@@ -125,7 +125,8 @@ impl Changes {
     pub fn forget_through(&mut self, clock: Clock) {
         self.patches_mut().for_each(|patch| patch.forget_through(clock));
         self.rest.retain(|_, patch| !patch.is_empty());
-        self.first = self.first.take().filter(|(_, patch)| !patch.is_empty()).or_else(|| self.rest.pop_first());
+        self.first =
+            self.first.take().filter(|(_, patch)| !patch.is_empty()).or_else(|| self.rest.pop_first());
     }
 
     /// The greatest stamp, or zero.

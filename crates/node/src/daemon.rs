@@ -16,6 +16,7 @@ use lockclock_protocol::job::{Ending, Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::request::{Done, Reply};
 use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
+use lockclock_sys::spin::Spinner;
 use mio::{Events, Poll};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
@@ -24,6 +25,8 @@ use std::time::Duration;
 
 /// Events taken from the kernel in one turn.
 const MAX_EVENTS: usize = 256;
+/// How long a node with a core to itself looks for more input before it sleeps.
+const SPIN: Duration = Duration::from_micros(100);
 /// How long workers that have left may take over their exit, once the node itself is finished.
 const EXIT_GRACE: Duration = Duration::from_secs(10);
 /// The longest sleep while the node is winding down.
@@ -53,6 +56,7 @@ pub struct Daemon<'a> {
     launcher: &'a Launcher,
     farewell: Farewell,
     phase: Phase,
+    spinner: Spinner,
 }
 
 impl<'a> Daemon<'a> {
@@ -79,6 +83,7 @@ impl<'a> Daemon<'a> {
             launcher,
             farewell: Farewell::default(),
             phase: Phase::Running,
+            spinner: Spinner::default(),
         }
     }
 
@@ -93,12 +98,7 @@ impl<'a> Daemon<'a> {
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
                 return Ok(());
             }
-            // After a stop, the wait is interrupted. What has arrived must be seen before any timeout.
-            while let Err(error) = poll.poll(&mut events, self.sleep()) {
-                if error.kind() != io::ErrorKind::Interrupted {
-                    return Err(error);
-                }
-            }
+            self.wait(&mut poll, &mut events)?;
             self.workers.woke();
             for event in &events {
                 match event.token().into() {
@@ -113,6 +113,25 @@ impl<'a> Daemon<'a> {
             self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, now));
             if self.node.poll_timeout().is_some_and(|due| due <= now) {
                 self.node.handle_timeout(now);
+            }
+        }
+    }
+
+    /// Returns when there is input, or something is due.
+    fn wait(&mut self, poll: &mut Poll, events: &mut Events) -> io::Result<()> {
+        let has_input = || {
+            let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
+            polled && !(events.is_empty() && self.workers.are_quiet())
+        };
+        let may_spin = self.workers.leave_room() && self.network.due().is_none();
+        if may_spin && self.spinner.spin(SPIN, has_input) {
+            return Ok(());
+        }
+        // After a stop, the wait is interrupted. What has arrived must be seen before any timeout.
+        loop {
+            match poll.poll(events, self.sleep()) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                outcome => return outcome,
             }
         }
     }
@@ -173,7 +192,8 @@ impl<'a> Daemon<'a> {
         if let Some(gatherer) = self.farewell.poll_due(now()) {
             self.send_aside(gatherer, &Aside::Tell(self.snapshot(None)));
         }
-        // Packets first: they have further to go, and a worker that wakes may take this core.
+        // Packets before wake-ups: they have further to go, and a worker that wakes may take this core.
+        self.workers.post();
         self.network.flush();
         self.disk.iter_mut().for_each(|disk| disk.feed(&mut self.node, now()));
         self.workers.flush();

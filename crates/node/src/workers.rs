@@ -3,6 +3,7 @@
 use crate::activity::{Activity, Tally};
 use crate::clock;
 use crate::program::Program;
+use crate::room::Room;
 use crate::snapshot::{Figures, LockUse, WorkerState};
 use crate::source::Source;
 use lockclock_protocol::job::{Exit, Welcome};
@@ -57,13 +58,14 @@ pub struct Workers {
     /// To and from the thread that starts processes, so that a slow `exec` never holds up the node.
     to_start: Sender<(WorkerId, Plug)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
+    room: Room,
     stopping: bool,
     next_sweep: Time,
     tally: Tally,
 }
 
 impl Workers {
-    pub fn new(program: Program, registry: &Registry, waker: Arc<Waker>) -> io::Result<Self> {
+    pub fn new(program: Program, room: Room, registry: &Registry, waker: Arc<Waker>) -> io::Result<Self> {
         let switchboard = Switchboard::new()?;
         let bell = switchboard.as_fd().as_raw_fd();
         registry.register(&mut SourceFd(&bell), Source::Bell.into(), Interest::READABLE)?;
@@ -84,6 +86,7 @@ impl Workers {
             lines,
             to_start,
             started,
+            room,
             stopping: false,
             next_sweep: Time(0),
             tally,
@@ -96,6 +99,7 @@ impl Workers {
         self.lines.insert(line, welcome.worker);
         self.workers
             .insert(welcome.worker, Worker { line, process: None, activity: Activity::new(clock::now()) });
+        self.switchboard.set_roomy(self.room.fits(self.workers.len()));
         self.to_start.send((welcome.worker, plug)).map_err(io::Error::other)
     }
 
@@ -136,6 +140,7 @@ impl Workers {
     fn remove(&mut self, id: WorkerId) -> (Worker, Vec<Request>) {
         let worker = self.workers.remove(&id).expect("a worker is removed once");
         self.lines.remove(&worker.line);
+        self.switchboard.set_roomy(self.room.fits(self.workers.len()));
         self.tally.handle_exit(&worker.activity, clock::now());
         let requests = self.switchboard.disconnect(worker.line);
         (worker, requests)
@@ -156,11 +161,29 @@ impl Workers {
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
+        if matches!(reply, Reply::Next) && !self.room.fits(2) {
+            return;
+        }
         if let Reply::Done(done) = reply {
             let site = self.switchboard.hints(worker.line).site;
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
         }
         self.switchboard.send(worker.line, reply, reply.is_urgent());
+    }
+
+    /// Shows the queued replies to the workers that are awake.
+    pub fn post(&mut self) {
+        self.switchboard.post();
+    }
+
+    /// Whether the node has a core to spin on.
+    pub fn leave_room(&self) -> bool {
+        self.room.fits(1)
+    }
+
+    /// Whether no request waits.
+    pub fn are_quiet(&self) -> bool {
+        self.switchboard.is_quiet()
     }
 
     pub fn flush(&mut self) {

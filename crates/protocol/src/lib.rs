@@ -6,8 +6,8 @@
 
 mod agent;
 pub mod call;
-pub mod disk;
 pub mod decoders;
+pub mod disk;
 pub mod engine;
 mod home;
 mod ids;

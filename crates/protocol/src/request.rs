@@ -128,6 +128,8 @@ pub struct Surrender {
 pub enum Reply {
     /// The answer to the outstanding request.
     Done(Done),
+    /// The lock that the worker waits for is on its node, and its turn is near: worth staying awake for.
+    Next,
     /// Somebody needs these exclusive pages. This can come at any time.
     Recall {
         /// Their block.

@@ -8,4 +8,5 @@ pub mod descriptor;
 pub mod futex;
 pub mod pages;
 pub mod process;
+pub mod spin;
 pub mod stack;

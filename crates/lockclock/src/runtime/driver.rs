@@ -10,6 +10,11 @@ use lockclock_protocol::job::Welcome;
 use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::{Garbled, Hints, Line};
 use lockclock_sys::futex::{Deadline, Ticket};
+use lockclock_sys::spin::Spinner;
+use std::time::Duration;
+
+/// How long a worker may look for its answer before it sleeps: a few hops on one machine.
+const SPIN: Duration = Duration::from_micros(200);
 
 pub(super) struct Driver {
     worker: Worker,
@@ -21,6 +26,7 @@ pub(super) struct Driver {
     /// Outcomes not yet picked up: at most one for each interrupted call.
     finished: Vec<(u64, Outcome)>,
     has_service: bool,
+    spinner: Spinner,
 }
 
 struct Current {
@@ -42,7 +48,16 @@ pub(super) enum Progress {
 impl Driver {
     pub fn new(welcome: &Welcome, line: Line, memory: SharedMemory) -> Self {
         let worker = Worker::new(welcome.worker, &welcome.job);
-        Self { worker, memory, line, begun: 0, current: None, finished: Vec::new(), has_service: false }
+        Self {
+            worker,
+            memory,
+            line,
+            begun: 0,
+            current: None,
+            finished: Vec::new(),
+            has_service: false,
+            spinner: Spinner::default(),
+        }
     }
 
     pub fn worker(&self) -> &Worker {
@@ -81,12 +96,18 @@ impl Driver {
                 _ => {}
             }
             match ticket {
+                None if self.spin() => {}
                 None => ticket = Some(self.line.news().ticket()),
                 Some(ticket) => {
                     return Progress::Sleep(ticket, self.current.as_ref().and_then(|c| c.deadline));
                 }
             }
         }
+    }
+
+    /// Waits for the node without sleeping, if there is a core to spare or the answer is about to come.
+    fn spin(&mut self) -> bool {
+        (self.worker.is_next() || self.line.is_roomy()) && self.spinner.spin(SPIN, || self.line.has_news())
     }
 
     fn begin(&mut self, turn: &mut Turn) {

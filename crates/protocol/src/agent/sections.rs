@@ -7,10 +7,10 @@
 use super::Agent;
 use super::client::{Held, Task};
 use crate::call::Refusal;
-use crate::engine::Context;
+use crate::engine::{Context, Output};
 use crate::job::Consistency;
 use crate::message::{ToLockUser, ToSteward};
-use crate::request::Done;
+use crate::request::{Done, Reply};
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock};
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,7 @@ impl Agent {
         match message {
             ToLockUser::Token { news, keep } => token.handle_token(lock, news, keep, &mut self.cache, cx),
             ToLockUser::CatchUp(news) => token.handle_catch_up(lock, news, &mut self.cache, cx),
-            ToLockUser::Saved(clock) => token.handle_saved(clock),
+            ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
             ToLockUser::Follow(visit, follower) => token.handle_follow(visit, follower),
             ToLockUser::Probe(visit, node, bid) => token.handle_probe(lock, visit, node, bid, cx),
             ToLockUser::Busy => {
@@ -125,6 +125,9 @@ impl Agent {
             done.shown.extend(self.cache.offer(worker, page, cx));
         }
         self.reply(worker, Done { predicted, ..done }, cx);
+        for worker in self.token(lock).coming_up() {
+            cx.emit(Output::Reply { worker, reply: Reply::Next });
+        }
     }
 
     pub(super) fn release(

@@ -15,6 +15,8 @@ use std::sync::Arc;
 
 /// Sections that a token serves in one visit, unless it is to be kept and no other node has asked.
 const TURNS_PER_VISIT: u32 = 32;
+/// Local waiters that are woken ahead of their turn.
+const WOKEN_AHEAD: usize = 2;
 /// Unsaved bytes that a token may carry on. With more it waits until they are saved.
 const UNSAVED_BYTES: usize = 16 << 10;
 /// The most pages that a section is predicted to write.
@@ -43,6 +45,9 @@ pub(super) struct Token {
     news: News,
     /// The home will tell this node when this clock is saved.
     awaited: Clock,
+    /// Releases made here and not yet submitted. While the token stays and one submission is on its way,
+    /// they gather here, to be saved as one.
+    gathered: Option<Span>,
     /// Bytes in the last section seen here.
     section: usize,
     pub holder: Option<WorkerId>,
@@ -99,6 +104,12 @@ impl Token {
         None
     }
 
+    /// The waiters that the turn just given has brought near to theirs.
+    pub fn coming_up(&self) -> impl Iterator<Item = WorkerId> {
+        let told = if self.turns == 1 { 0 } else { WOKEN_AHEAD - 1 };
+        self.waiters.iter().copied().take(WOKEN_AHEAD).skip(told)
+    }
+
     fn ask(&mut self, lock: LockId, cx: &mut Context) {
         self.visit.0 = self.visit.0.wrapping_add(1);
         let bid = Bid { visit: self.visit, known: self.news.clock };
@@ -108,7 +119,8 @@ impl Token {
     }
 
     fn pass(&mut self, lock: LockId, follower: Follower, cx: &mut Context) {
-        self.handle_saved(follower.saved);
+        self.note_saved(follower.saved);
+        self.submit(lock, cx);
         self.await_saved(lock, cx);
         if self.news.changes.len_since(self.news.saved) > UNSAVED_BYTES {
             self.turns = TURNS_PER_VISIT;
@@ -123,6 +135,7 @@ impl Token {
     }
 
     fn give_back(&mut self, lock: LockId, cx: &mut Context) {
+        self.submit(lock, cx);
         self.await_saved(lock, cx);
         cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.news.clock));
         self.depart();
@@ -146,7 +159,7 @@ impl Token {
 
     /// Makes sure that this node will hear when all that it has is saved.
     pub fn await_saved(&mut self, lock: LockId, cx: &mut Context) {
-        if self.news.clock > self.awaited.max(self.news.saved) {
+        if self.gathered.is_none() && self.news.clock > self.awaited.max(self.news.saved) {
             self.awaited = self.news.clock;
             cx.tell_lock_home(lock, ToLockHome::Await(self.awaited));
         }
@@ -170,12 +183,28 @@ impl Token {
         changes.set_clock(through);
         cache.merge(&changes, Some(lock), self.holder, cx);
         self.news.changes.merge(&changes);
-        (self.news.clock, self.awaited) = (through, through);
+        self.news.clock = through;
         self.news.nested |= nested;
         self.section = changes.len();
         self.predict(&changes);
-        cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(Span { after, through, changes, nested })));
+        match &mut self.gathered {
+            Some(span) => {
+                span.changes.merge(&changes);
+                (span.through, span.nested) = (through, span.nested | nested);
+            }
+            None => self.gathered = Some(Span { after, through, changes, nested }),
+        }
+        if self.is_saved(self.awaited) || self.waiters.is_empty() {
+            self.submit(lock, cx);
+        }
         through
+    }
+
+    fn submit(&mut self, lock: LockId, cx: &mut Context) {
+        if let Some(span) = self.gathered.take() {
+            self.awaited = span.through;
+            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(span)));
+        }
     }
 
     fn predict(&mut self, changes: &Changes) {
@@ -234,7 +263,14 @@ impl Token {
         self.news = news;
     }
 
-    pub fn handle_saved(&mut self, clock: Clock) {
+    pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
+        self.note_saved(clock);
+        if self.is_saved(self.awaited) {
+            self.submit(lock, cx);
+        }
+    }
+
+    fn note_saved(&mut self, clock: Clock) {
         self.news.saved = self.news.saved.max(clock.min(self.news.clock));
         self.tidy();
     }
@@ -263,8 +299,8 @@ impl Token {
     /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
     pub fn enter(&mut self, lock: LockId, cx: &mut Context) {
         if !self.is_saved(self.news.clock) {
-            self.awaited = self.news.clock;
-            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(self.news.unsaved())));
+            self.gathered = Some(self.news.unsaved());
+            self.submit(lock, cx);
         }
         if self.holder.is_some() {
             (self.keep, self.follower) = (false, None);

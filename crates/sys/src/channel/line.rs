@@ -56,6 +56,16 @@ impl Line {
         &self.wires.alarm
     }
 
+    /// Whether there is something to receive.
+    pub fn has_news(&self) -> bool {
+        self.inbox.can_fill(&self.wires.to_worker)
+    }
+
+    /// Whether the node says that there is a core for every worker.
+    pub fn is_roomy(&self) -> bool {
+        self.board.roomy.load(Relaxed) != 0
+    }
+
     /// Describes the call that is beginning.
     pub fn show(&self, hints: Hints) {
         self.wires.has_deadline.store(hints.has_deadline.into(), Relaxed);

@@ -31,6 +31,8 @@ pub struct Switchboard {
     scanned: bool,
     /// Lines that may have bytes to flush.
     unflushed: Vec<LineId>,
+    /// Lines whose receivers have yet to be woken.
+    posted: Vec<LineId>,
 }
 
 /// The descriptors that every worker gets.
@@ -80,6 +82,7 @@ impl Switchboard {
             calling: VecDeque::new(),
             scanned: false,
             unflushed: Vec::new(),
+            posted: Vec::new(),
         })
     }
 
@@ -176,10 +179,18 @@ impl Switchboard {
 
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.
     pub fn flush(&mut self) {
+        self.post();
+        for line in self.posted.drain(..) {
+            self.lines[line.0].iter().for_each(|end| end.wires.news.wake());
+        }
+    }
+
+    /// The first half of a flush, which is all that a receiver that is awake needs.
+    pub fn post(&mut self) {
         for line in self.unflushed.drain(..) {
             let Some(end @ End { garbled: false, .. }) = &mut self.lines[line.0] else { continue };
             match end.outbox.flush(&end.wires.to_worker) {
-                Ok(true) => end.wires.news.wake(),
+                Ok(true) => self.posted.push(line),
                 Ok(false) => {}
                 Err(Garbled) => {
                     end.garbled = true;
@@ -202,8 +213,18 @@ impl Switchboard {
     /// Whether there is nothing to receive or flush. If so, the next message makes the descriptor readable.
     pub fn may_sleep(&mut self) -> bool {
         self.board.asleep.store(1, SeqCst);
+        self.is_quiet()
+    }
+
+    /// Whether there is nothing to receive or flush.
+    pub fn is_quiet(&self) -> bool {
         let words = &self.board.calling[..self.lines.len().div_ceil(64)];
         self.calling.is_empty() && self.unflushed.is_empty() && words.iter().all(|w| w.load(SeqCst) == 0)
+    }
+
+    /// Tells the workers whether there is a core for each of them.
+    pub fn set_roomy(&self, roomy: bool) {
+        self.board.roomy.store(roomy.into(), SeqCst);
     }
 
     /// Says that the poll has returned, which spares workers a system call. Receiving says so too.
