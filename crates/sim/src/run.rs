@@ -29,7 +29,7 @@ pub fn run(seed: u64, trial: Trial) -> Tally {
     trace::set_time(Duration::ZERO);
     trace::set_actor(trace::Actor::Fate);
     let mut dice = Dice::new(seed);
-    let workers = dice.pick(&[2, 3, 3, 4, 4, 5, 6, 8, 12]);
+    let workers = dice.pick(&[2, 3, 4, 5, 6, 8, 8, 12, 12, 16]);
     let setup = draw_setup(workers, trial, &mut dice);
     log::info!("{setup:?}");
     let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
@@ -90,7 +90,7 @@ fn judge_ending(world: &World, excuses: Excuses) -> Tally {
 
 fn draw_setup(workers: u32, trial: Trial, dice: &mut Dice) -> Setup {
     let machines =
-        dice.pick(if trial == Trial::Noise { &[1, 2, 3, 3, 4, 6] } else { &[3, 3, 4, 4, 5, 5, 6, 7] });
+        dice.pick(if trial == Trial::Noise { &[1, 2, 3, 3, 4, 6] } else { &[3, 3, 3, 4, 4, 5, 5, 7] });
     let job = Job {
         machines,
         nodes_per_host: dice.pick(&[1, 1, 1, 2]),

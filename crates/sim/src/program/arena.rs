@@ -41,7 +41,7 @@ impl Arena {
         let next = SHARED_BASE.0 + dice.roll(0..=1000) * BLOCK_PAGES * PAGE;
         let mut arena = Self { locks: vec![], own_locks: vec![], fields: vec![], slabs: vec![], next };
         let spread = dice.pick(&[0, 10, 60]);
-        for _ in 0..dice.pick(&[1, 2, 3, 5, 12]) {
+        for _ in 0..dice.pick(&[1, 2, 2, 3, 5, 12]) {
             arena.skip(spread, dice);
             let lock = LockId(arena.word());
             arena.locks.push(lock);

@@ -4,8 +4,8 @@ use super::arena::{Arena, Field, Guard};
 use super::{Patience, Thread};
 use crate::Dice;
 use lockclock_memory::Address;
-use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::{LockId, WorkerId};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -13,7 +13,9 @@ use std::time::Duration;
 enum Move {
     /// Lock, use one field, unlock.
     Section,
-    /// The same, on the lock that no other worker wants.
+    /// The same with two locks, one inside the other.
+    Transfer,
+    /// A section on the lock that no other worker wants.
     OwnSection,
     Lock,
     TryLock,
@@ -44,7 +46,7 @@ impl Habits {
     pub fn draw(dice: &mut Dice) -> Self {
         use Move::*;
         let mut moves = vec![Section, Section, Use, Use, Unlock];
-        let common = [Section, Lock, Use, Look].map(|it| (it, 6));
+        let common = [Section, Transfer, Lock, Use, Look].map(|it| (it, 6));
         let rare = [OwnSection, TryLock, TimedLock, Regroup, Free, Reuse, Publish, AskAlive, Compute]
             .map(|it| (it, 2));
         for (it, most) in common.into_iter().chain(rare) {
@@ -102,6 +104,7 @@ impl<'a> Mix<'a> {
                 self.use_field().await;
                 thread.unlock(lock).await;
             }
+            Move::Transfer => self.transfer(in_order.collect()).await?,
             Move::Lock => thread.lock(self.dice.any(in_order)?).await,
             Move::TryLock => thread.just(Call::TryLock(self.dice.any(free)?)).await,
             Move::TimedLock => _ = thread.call(Call::Lock(self.dice.any(free)?), Patience::For(brief)).await,
@@ -119,6 +122,20 @@ impl<'a> Mix<'a> {
                 thread.just(Call::Alive(WorkerId(self.dice.index(thread.id.0 as usize + 1) as u32))).await
             }
             Move::Compute => thread.compute(brief).await,
+        }
+        Some(())
+    }
+
+    async fn transfer(&mut self, locks: Vec<LockId>) -> Option<()> {
+        let outer = self.dice.any(locks.iter().copied())?;
+        let mut pair = [outer, self.dice.any(locks.into_iter().filter(|&inner| inner > outer))?];
+        for lock in pair {
+            self.thread.lock(lock).await;
+            self.use_field().await;
+        }
+        self.dice.shuffle(&mut pair);
+        for lock in pair {
+            self.thread.unlock(lock).await;
         }
         Some(())
     }
