@@ -330,6 +330,7 @@ impl<'a> Daemon<'a> {
         figures.bytes_by_purpose = traffic.by_purpose().map(|(name, bytes)| (name.into(), bytes)).collect();
         figures.counters = self.node.engine().map(|engine| by_name(engine.counters())).unwrap_or_default();
         figures.counters.insert("resent_packets".into(), traffic.resent_packets);
+        figures.counters.insert("bare_acks".into(), traffic.bare_acks);
         let mut shards = FxHashMap::<NodeId, usize>::default();
         for copy in self.node.view().iter().flat_map(|view| &view.chains).flat_map(|chain| &chain.copies) {
             *shards.entry(copy.node).or_default() += 1;

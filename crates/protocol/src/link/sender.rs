@@ -63,6 +63,9 @@ pub struct Sender {
 
 impl Sender {
     pub fn push(&mut self, message: &[u8]) {
+        if self.cut > self.stream.len() / 2 {
+            self.stream.drain(..std::mem::take(&mut self.cut));
+        }
         self.stream.reserve(LONGEST_NUMBER + message.len());
         put_number(&mut self.stream, message.len() as u64);
         self.stream.extend_from_slice(message);
@@ -226,9 +229,8 @@ impl Sender {
         let end = self.stream.len().min(self.cut + most);
         let bytes = self.stream[self.cut..end].to_vec();
         self.cut = end;
-        if self.cut > self.stream.len() / 2 {
-            self.stream = self.stream.split_off(self.cut);
-            self.cut = 0;
+        if end == self.stream.len() {
+            (self.stream, self.cut) = (Vec::new(), 0);
         }
         bytes
     }
