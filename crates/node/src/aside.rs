@@ -5,7 +5,7 @@
 use crate::snapshot::Snapshot;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::Status;
-use lockclock_protocol::{Slot, Time};
+use lockclock_protocol::{NodeId, Slot, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,8 +24,8 @@ pub enum Aside {
     Tell(Box<Snapshot>),
     /// Your last word has come.
     Thanks,
-    /// My launcher has ended the job.
-    Stop(Ending),
+    /// My launcher has ended the job. I am this member, or none yet.
+    Stop(Option<NodeId>, Ending),
 }
 
 /// The gathering of last words at the job's first living node, whose launcher writes the full report.

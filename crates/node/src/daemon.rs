@@ -279,7 +279,7 @@ impl<'a> Daemon<'a> {
     /// Ends the job here, and tells every other node, each of which does the same.
     fn stop(&mut self, ending: Ending) {
         if self.phase == Phase::Running {
-            let (me, aside) = (self.slot, Aside::Stop(ending.clone()));
+            let (me, aside) = (self.slot, Aside::Stop(self.node.status().id, ending.clone()));
             for other in (0..self.plan.job.slots()).map(Slot).filter(|&other| other != me) {
                 self.send_aside(other, &aside);
             }
@@ -296,6 +296,9 @@ impl<'a> Daemon<'a> {
                 self.network.greet(slot, now());
             }
         }
+        if let Some(address) = self.network.tcp_blocked() {
+            self.complain(format!("large transfers are stuck: UDP reaches {address} and TCP does not; open that port for TCP too"));
+        }
         self.launcher.tell(Notice::Snapshot(snapshot));
         others.iter().for_each(|&other| self.send_aside(other, &Aside::Ask(round)));
     }
@@ -311,7 +314,12 @@ impl<'a> Daemon<'a> {
                 self.launcher.tell(Notice::Snapshot(snapshot));
             }
             Aside::Tell(_) => {}
-            Aside::Stop(ending) => self.stop(ending),
+            // A node that has been dropped, or cannot get back in, has no say over a running job.
+            Aside::Stop(sender, ending) => {
+                if self.node.view().is_none_or(|view| sender.is_some_and(|sender| view.has(sender))) {
+                    self.stop(ending);
+                }
+            }
             Aside::Thanks => self.farewell.handle_answer(from),
         }
     }

@@ -14,6 +14,14 @@ fn machine(sandbox: &Sandbox, port: u16, index: usize, rest: &str) -> Running {
     ))
 }
 
+/// A command that closes the third machine's port 7000.
+fn block(protocol: &str) -> String {
+    format!(
+        "nft 'add table ip t; add chain ip t c {{ type filter hook input priority 0; }}
+            add rule ip t c ip daddr 127.0.0.3 {protocol} dport 7000 drop'"
+    )
+}
+
 #[test]
 fn the_first_machines_report_covers_the_job() {
     let sandbox = furnished();
@@ -83,13 +91,38 @@ fn a_machine_that_is_late_is_waited_for_and_named() {
 }
 
 #[test]
+fn a_machine_that_cannot_rejoin_yet_waits_and_harms_nothing() {
+    let (sandbox, port) = (furnished(), free_ports());
+    let start =
+        |index| machine(&sandbox, port, index, "--key-file key --ranks 1 --failure-timeout 1h -- sleep 1000");
+    let [first, _second, third] = [0, 1, 2].map(start);
+    signal(node_pid(&await_workers(&sandbox, 1), 1), Signal::STOP);
+    signal(third.pid(), Signal::TERM);
+    third.finish();
+    let again = start(2);
+    eventually("the remark", || again.stderr().contains("waiting to rejoin").then_some(()));
+    assert_eq!(first.stderr(), "");
+}
+
+#[test]
+fn a_blocked_tcp_port_is_named() {
+    if !installed(&["ip", "nft"]) {
+        return;
+    }
+    let script = "./lockclock bench stencil --workers 3 --size 16M --port 7000 2>log &
+        until grep 'open that port for TCP' log; do kill -0 $!; sleep 0.1; done; kill $!";
+    assert!(
+        isolated(&furnished(), &format!("{}; {script}", block("tcp"))).success().contains("127.0.0.3:7000")
+    );
+}
+
+#[test]
 fn a_blocked_udp_port_is_named() {
     if !installed(&["ip", "nft"]) {
         return;
     }
     let sandbox = furnished();
-    let block = "nft 'add table ip t; add chain ip t c { type filter hook input priority 0; }
-        add rule ip t c ip daddr 127.0.0.3 udp dport 7000 drop'";
+    let block = block("udp");
     let run = "./lockclock run --port 7000 --ranks 3";
     let apart = format!(
         "{block}; for i in 1 2; do {run} {HOSTS} --host-index $i --key-file key -- true 2>/dev/null & done

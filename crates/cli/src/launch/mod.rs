@@ -7,6 +7,7 @@ pub mod cluster;
 mod console;
 mod diagnosis;
 mod event;
+mod forming;
 pub mod local;
 mod output;
 pub mod relay;

@@ -3,6 +3,7 @@
 use super::cluster::Role;
 use super::console::say;
 use super::event::{Event, News};
+use super::forming::{Forming, Obstacle};
 use super::setting::Setting;
 use super::stuck::Stillness;
 use super::survey::Survey;
@@ -22,9 +23,7 @@ use std::time::{Duration, Instant};
 /// The longest that the loop sleeps.
 const TICK: Duration = Duration::from_millis(50);
 /// How often the launcher looks at its nodes unasked.
-const CHECK_GAP: Duration = Duration::from_secs(2);
-/// How long nodes may take to form the job, before the launcher looks for a reason.
-const FORMING_PATIENCE: Duration = Duration::from_secs(8);
+const CHECK_GAP: Duration = Duration::from_secs(1);
 /// After the job's end, how long nodes that all know of it get to leave by themselves.
 const LEAVING_PATIENCE: Duration = Duration::from_secs(1);
 /// After the job's end, how long any node gets.
@@ -42,6 +41,7 @@ pub struct Supervisor<'a> {
     checked: Instant,
     /// Whether one of the launcher's nodes has been a member.
     formed: bool,
+    forming: Forming,
     stillness: Stillness,
     /// Askers for the round in progress, and for the next.
     served: Vec<UnixStream>,
@@ -64,6 +64,7 @@ impl<'a> Supervisor<'a> {
             started: Instant::now(),
             checked: Instant::now(),
             formed: false,
+            forming: Forming::new(),
             stillness: Stillness::default(),
             served: Vec::new(),
             queued: Vec::new(),
@@ -109,7 +110,9 @@ impl<'a> Supervisor<'a> {
             || since_end >= ENDING_PATIENCE
             || (since_end >= LEAVING_PATIENCE
                 && !self.setting.is_apart()
-                && living.all(|(_, known)| known.ended && known.workers.is_empty()))
+                && living.all(|(slot, known)| {
+                    self.lost.contains(&slot) || (known.ended && known.workers.is_empty())
+                }))
     }
 
     /// How the launcher ends when all its nodes have gone before the job's end.
@@ -261,7 +264,8 @@ impl<'a> Supervisor<'a> {
         if !self.survey.is_asking() && (due || !self.queued.is_empty()) {
             self.checked = Instant::now();
             self.served = std::mem::take(&mut self.queued);
-            orders = self.survey.begin(!self.served.is_empty() || self.stillness.is_suspected());
+            let worried = if self.formed { self.stillness.is_suspected() } else { self.forming.is_late() };
+            orders = self.survey.begin(worried || !self.served.is_empty());
         }
         orders.iter().for_each(|(slot, order)| self.nodes.order(*slot, order));
     }
@@ -275,10 +279,10 @@ impl<'a> Supervisor<'a> {
             if let Some(reason) = verdict.or_else(|| diagnosis::lost_majority(self.setting, &self.survey)) {
                 self.stop(reason);
             }
-        } else if self.started.elapsed() >= FORMING_PATIENCE {
-            match diagnosis::why_unformed(self.setting, self.painter.addresses(), &self.survey) {
-                Some(diagnosis::Obstacle::Lasting(reason)) => self.stop(reason),
-                Some(diagnosis::Obstacle::Passing(remark)) => self.warn("", remark),
+        } else {
+            match self.forming.observe(self.setting, self.painter.addresses(), &self.survey) {
+                Some(Obstacle::Lasting(reason)) => self.stop(reason),
+                Some(Obstacle::Passing(remark)) => self.warn("", remark),
                 None => {}
             }
         }

@@ -25,6 +25,8 @@ use udp::{Inbox, Udp};
 
 /// The least time between two unasked hellos to one peer, so that forged packets cause few.
 const HELLO_GAP: Duration = Duration::from_millis(10);
+/// How long connections to a living peer may fail before the user is told.
+const DIALLING_PATIENCE: Duration = Duration::from_secs(8);
 /// Packets that wait for one peer's handshake. One more drops the oldest.
 const MAX_HELD: usize = 64;
 /// Batches of datagrams, and turns of connections, that are read before the node answers any.
@@ -55,8 +57,8 @@ pub fn route_mtu(peer: SocketAddr) -> io::Result<usize> {
     Ok(if peer.is_ipv4() { ip_mtu(&socket) } else { ipv6_mtu(&socket) }? as usize)
 }
 
-/// What has come from another node so far.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What has come from another node so far, from the least telling to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Contact {
     /// Nothing.
     Silent,
@@ -88,6 +90,10 @@ struct Peer {
     contact: Contact,
     held: Vec<(Lane, Vec<u8>)>,
     next_hello: Time,
+    /// When its latest datagram came.
+    heard: Time,
+    /// Since when connections to it have been tried in vain.
+    dialling: Option<Time>,
 }
 
 /// A node's sockets and sessions.
@@ -113,8 +119,14 @@ impl Network {
         let mtu = plan.mtu.or_else(|| machines.map(|&peer| route_mtu(peer).unwrap_or(COMMON_MTU)).min());
         let udp = Udp::bind(local, addresses)?;
         registry.register(&mut SourceFd(&udp.fd()), Source::Datagrams.into(), Interest::READABLE)?;
-        let peer =
-            |&address| Peer { address, contact: Contact::Silent, held: Vec::new(), next_hello: Time(0) };
+        let peer = |&address| Peer {
+            address,
+            contact: Contact::Silent,
+            held: Vec::new(),
+            next_hello: Time(0),
+            heard: Time(0),
+            dialling: None,
+        };
         Ok(Self {
             sealer: Sealer::new(me, plan.job.slots(), plan.key.clone(), plan.identity),
             udp,
@@ -138,6 +150,13 @@ impl Network {
         self.peers.iter().map(|peer| peer.contact).collect()
     }
 
+    /// A peer whose datagrams still come, although it has long taken no connection.
+    pub fn tcp_blocked(&self) -> Option<SocketAddr> {
+        let is_blocked =
+            |peer: &&Peer| peer.dialling.is_some_and(|since| peer.heard - since > DIALLING_PATIENCE);
+        self.peers.iter().find(is_blocked).map(|peer| peer.address)
+    }
+
     /// The counts so far.
     pub fn wire(&self) -> Wire {
         let udp::Sent { datagrams, bytes, dropped } = self.udp.sent;
@@ -152,7 +171,10 @@ impl Network {
             Source::Listener => self.listener_ready = true,
             Source::Incoming(id) => self.tcp.handle_readable(id),
             Source::Outgoing(to) if event.is_error() || event.is_write_closed() => self.tcp.disconnect(to),
-            Source::Outgoing(to) => self.tcp.handle_writable(to),
+            Source::Outgoing(to) => {
+                self.peers[to.index()].dialling = None;
+                self.tcp.handle_writable(to);
+            }
             Source::Bell | Source::Helper | Source::Exit(_) => {}
         }
     }
@@ -204,7 +226,10 @@ impl Network {
         let (lane, from) = self.sealer.sender(datagram).ok_or(Refusal::Noise)?;
         let outcome = match lane {
             Lane::Hello => self.handle_hello(from, datagram, now),
-            _ => self.sealer.open(Carrier::Datagram, datagram).map(|text| deliver(lane, from, text)),
+            _ => self.sealer.open(Carrier::Datagram, datagram).map(|text| {
+                self.peers[from.index()].heard = now;
+                deliver(lane, from, text);
+            }),
         };
         // The sender may have restarted, or have the wrong key: a hello lets it find out.
         outcome.inspect_err(|&refusal| {
@@ -230,6 +255,7 @@ impl Network {
         }
         if greeted.began {
             self.tcp.disconnect(from);
+            peer.dialling = None;
             for (lane, text) in std::mem::take(&mut peer.held) {
                 self.send(from, lane, &text, now);
             }
@@ -260,6 +286,7 @@ impl Network {
             self.udp.queue(to.0.into(), |out| self.sealer.seal(to, lane, Carrier::Datagram, text, out));
         } else {
             if !self.tcp.is_connected(to) && self.tcp.connect(to, peer.address).is_ok() {
+                peer.dialling.get_or_insert(now);
                 self.tcp.queue(to, |out| self.sealer.seal(to, Lane::Preface, Carrier::Stream, &[], out));
             }
             self.tcp.queue(to, |out| self.sealer.seal(to, lane, Carrier::Stream, text, out));
