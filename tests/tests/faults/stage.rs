@@ -121,7 +121,7 @@ impl Stage {
         let arguments =
             format!("{options} --ranks {N} -- ./puppet").split_whitespace().map(Into::into).collect();
         let mut stage =
-            Self { cluster: Cluster::start(network, &lockclock, &folder, arguments).unwrap(), door };
+            Self { cluster: Cluster::start(network, &lockclock, &folder, arguments, false).unwrap(), door };
         let mut puppets = [(); N].map(|()| stage.greet());
         puppets.sort_by_key(|&(rank, _)| rank);
         stage.await_repair();

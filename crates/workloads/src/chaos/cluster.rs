@@ -37,21 +37,24 @@ pub struct Cluster {
     folder: PathBuf,
     name: String,
     arguments: Vec<OsString>,
+    has_disks: bool,
     launchers: Vec<Child>,
 }
 
 impl Cluster {
-    /// Starts `lockclock run` with `arguments` on every machine. Its key and its logs go in `folder`.
+    /// Starts `lockclock run` with `arguments` on every machine. Its key, its logs and any disks go in `folder`.
     pub fn start(
         network: Rc<Network>,
         lockclock: &Path,
         folder: &Path,
         arguments: Vec<OsString>,
+        has_disks: bool,
     ) -> io::Result<Self> {
         let name = format!("chaos-{:016x}", fastrand::u64(..));
         fs::write(folder.join("key"), format!("{:032x}", fastrand::u128(..)))?;
         let (lockclock, folder) = (lockclock.to_owned(), folder.to_owned());
-        let mut cluster = Self { network, lockclock, folder, name, arguments, launchers: Vec::new() };
+        let mut cluster =
+            Self { network, lockclock, folder, name, arguments, has_disks, launchers: Vec::new() };
         for machine in 0..cluster.network.addresses().len() {
             let launcher = cluster.launch(machine)?;
             cluster.launchers.push(launcher);
@@ -65,10 +68,31 @@ impl Cluster {
         let mut command = self.network.command(machine, self.lockclock.as_os_str());
         command.args(["run", "--hosts", &hosts.join(","), "--host-index", &machine.to_string()]);
         command.args(["--port", PORT, "--name", &self.name, "--key-file"]).arg(self.folder.join("key"));
+        command.args(
+            self.has_disks.then(|| [Path::new("--data").into(), self.disk(machine)]).into_iter().flatten(),
+        );
         command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // SAFETY: needed so that no machine outlives us. One system call is sound between fork and exec.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         command.spawn()
+    }
+
+    /// A machine's `--data`.
+    pub fn disk(&self, machine: usize) -> PathBuf {
+        self.folder.join(format!("disk-{machine}"))
+    }
+
+    /// Kills all machines, none of which sees another die.
+    pub fn kill_all(&mut self) {
+        (0..self.launchers.len()).for_each(|machine| self.pause(machine));
+        (0..self.launchers.len()).for_each(|machine| self.kill(machine));
+    }
+
+    /// Starts another job on all machines, with other arguments.
+    pub fn start_again(&mut self, arguments: Vec<OsString>) -> io::Result<()> {
+        self.kill_all();
+        self.arguments = arguments;
+        (0..self.launchers.len()).try_for_each(|machine| self.restart(machine))
     }
 
     /// The network that the machines are on.

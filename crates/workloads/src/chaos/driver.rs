@@ -3,6 +3,7 @@
 //! The promises cover one machine's failure at a time, so each fault waits until the job has repaired the last and
 //! passed barriers again. A machine that rejoins brings no ranks, so a job wears out, and a new one follows it.
 
+use super::blackout::Mishap;
 use super::check::{self, Promise, Records, Verdict, Violation};
 use super::cluster::Cluster;
 use super::dealer::Dealer;
@@ -27,6 +28,10 @@ const POLL: Duration = Duration::from_millis(50);
 const CRASHES: [&str; 7] = ["panicked", "SIGABRT", "SIGBUS", "SIGSEGV", "signal 6", "signal 7", "signal 11"];
 /// Keeps one job's records small enough to check in memory.
 const MOST_FAULTS_PER_JOB: u32 = 20;
+/// The same for a job that is resumed.
+const MOST_BLACKOUTS: i64 = 100;
+/// How long an attempt to resume lives, at most, when it is to be cut short.
+const BRIEF_MILLIS: u64 = 250;
 /// Fewer machines could not outvote the one that is struck.
 const FEWEST_MACHINES: i64 = 3;
 
@@ -55,6 +60,10 @@ pub struct Chaos {
     /// Faults between one repair and the next; the job needs more copies than this
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..))]
     at_once: u8,
+    /// Run with --data, and this many times kill all machines, perhaps spoil one's disk, and resume
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "threads")]
+    #[arg(value_parser = value_parser!(u16).range(..=MOST_BLACKOUTS))]
+    blackouts: u16,
     /// Leave dead machines dead
     #[arg(long)]
     no_rejoin: bool,
@@ -134,20 +143,23 @@ impl Chaos {
         }
     }
 
-    fn arguments(&self, lockclock: &Path, records: &Path, seed: u64) -> Vec<OsString> {
+    fn arguments(&self, lockclock: &Path, records: &Path, seed: u64, run: u16) -> Vec<OsString> {
         let timeout = format!("{}ms", self.failure_timeout.as_millis());
         let workers = self.workers.unwrap_or(4 * u32::from(self.machines)).to_string();
         let mut arguments: Vec<OsString> = vec!["--on-failure=continue".into(), "--failure-timeout".into()];
         arguments.push(timeout.into());
         arguments.extend_from_slice(&self.run_options);
-        let seed = seed.to_string();
+        arguments.extend((run > 0).then(|| "--resume".into()));
+        let (seed, run) = (seed.to_string(), run.to_string());
         match &self.threads {
             Some(program) => {
                 arguments.extend(["--".into(), program.into(), records.into(), seed.into(), workers.into()]);
             }
             None => {
                 arguments.extend(["--ranks".into(), workers.into(), "--".into(), lockclock.into()]);
-                arguments.extend(["chaos", "worker", "--seed", &seed, "--records"].map(OsString::from));
+                arguments.extend(
+                    ["chaos", "worker", "--seed", &seed, "--run", &run, "--records"].map(OsString::from),
+                );
                 arguments.push(records.into());
             }
         }
@@ -175,6 +187,9 @@ struct Driver<'a> {
     rng: Rng,
     dealer: Dealer,
     faults: u32,
+    blackouts: u16,
+    /// How often the job has been started again.
+    resumptions: u16,
     needless_drops: usize,
 }
 
@@ -185,13 +200,24 @@ impl<'a> Driver<'a> {
             if options.kinds.is_empty() { Kind::value_variants() } else { &options.kinds }.to_vec();
         kinds.retain(|kind| !kind.is_cut() || network.can_cut());
         let dealer = Dealer::new(rng.fork(), kinds, options.failure_timeout, options.threads.is_some());
-        Self { options, lockclock, network, rng, dealer, faults: 0, needless_drops: 0 }
+        Self {
+            options,
+            lockclock,
+            network,
+            rng,
+            dealer,
+            faults: 0,
+            blackouts: 0,
+            resumptions: 0,
+            needless_drops: 0,
+        }
     }
 
     fn run_job(&mut self, folder: &Path) -> Result<Verdict, ChaosError> {
         fs::create_dir(folder)?;
-        let arguments = self.options.arguments(self.lockclock, folder, self.rng.u64(..));
-        let mut cluster = Cluster::start(self.network.clone(), self.lockclock, folder, arguments)?;
+        let arguments = self.options.arguments(self.lockclock, folder, self.rng.u64(..), 0);
+        let has_disks = self.options.blackouts > 0;
+        let mut cluster = Cluster::start(self.network.clone(), self.lockclock, folder, arguments, has_disks)?;
         let outcome = self.torment(&mut cluster, folder);
         drop(cluster);
         let mut verdict = check::check_folder(folder, Records::Complete)?;
@@ -207,7 +233,19 @@ impl<'a> Driver<'a> {
 
     fn torment(&mut self, cluster: &mut Cluster, folder: &Path) -> Result<(), Halt> {
         self.await_recovery(cluster, folder)?;
-        let (first, last) = (self.faults, self.options.faults.min(self.faults + MOST_FAULTS_PER_JOB));
+        self.wear_out(cluster, folder)?;
+        while self.blackouts < self.options.blackouts {
+            self.black_out(cluster, folder)?;
+            self.wear_out(cluster, folder)?;
+        }
+        finish(cluster, folder)
+    }
+
+    /// Causes the faults that come before the next blackout, or as many as the job can take.
+    fn wear_out(&mut self, cluster: &mut Cluster, folder: &Path) -> Result<(), Halt> {
+        let share =
+            (self.options.faults - self.faults) / u32::from(self.options.blackouts - self.blackouts + 1);
+        let (first, last) = (self.faults, self.faults + share.min(MOST_FAULTS_PER_JOB));
         while self.faults < last {
             let count = u32::from(self.options.at_once).min(last - self.faults) as usize;
             let targets = cluster.running().into_iter().map(|at| (at, cluster.workers(at).len())).collect();
@@ -217,7 +255,33 @@ impl<'a> Driver<'a> {
                 None => break,
             }
         }
-        finish(cluster, folder)
+        Ok(())
+    }
+
+    fn black_out(&mut self, cluster: &mut Cluster, folder: &Path) -> Result<(), Halt> {
+        let mishap = Mishap::ALL[usize::from(self.blackouts) % Mishap::ALL.len()];
+        let machine = self.rng.usize(..usize::from(self.options.machines));
+        self.blackouts += 1;
+        println!("blackout {}: {}", self.blackouts, mishap.describe(machine));
+        mishap.prepare(&cluster.disk(machine))?;
+        if mishap == Mishap::DiesFirst {
+            cluster.kill(machine);
+        }
+        sleep(self.options.failure_timeout * self.rng.u32(20..150) / 100);
+        cluster.kill_all();
+        mishap.inflict(&cluster.disk(machine), &mut self.rng)?;
+        if mishap == Mishap::Twice {
+            self.resume(cluster, folder)?;
+            sleep(Duration::from_millis(self.rng.u64(..BRIEF_MILLIS)));
+        }
+        self.resume(cluster, folder)?;
+        self.await_recovery(cluster, folder)
+    }
+
+    fn resume(&mut self, cluster: &mut Cluster, folder: &Path) -> io::Result<()> {
+        self.resumptions += 1;
+        let seed = self.rng.u64(..);
+        cluster.start_again(self.options.arguments(self.lockclock, folder, seed, self.resumptions))
     }
 
     fn strike(
