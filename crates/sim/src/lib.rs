@@ -7,7 +7,9 @@
 mod dice;
 mod nemesis;
 mod oracle;
+mod platter;
 pub mod program;
+mod resume;
 mod run;
 mod tally;
 pub mod trace;

@@ -16,6 +16,9 @@ struct Options {
     /// Also kill, crash, restart, pause and cut off.
     #[arg(long, global = true)]
     faults: bool,
+    /// Also keep disks, stop all machines, spoil disks and resume.
+    #[arg(long, global = true)]
+    disks: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -51,10 +54,14 @@ thread_local! {
 }
 
 fn main() -> ExitCode {
-    let Options { faults, command } = Options::parse();
-    let trial = if faults { Trial::Faults } else { Trial::Noise };
+    let Options { faults, disks, command } = Options::parse();
+    let (trial, flag) = match (disks, faults) {
+        (true, _) => (Trial::Disks, " --disks"),
+        (_, true) => (Trial::Faults, " --faults"),
+        _ => (Trial::Noise, ""),
+    };
     panic::set_hook(Box::new(move |panic| {
-        let (seed, flag) = (SEED.get(), if faults { " --faults" } else { "" });
+        let seed = SEED.get();
         let place = panic.location().map(ToString::to_string).unwrap_or_default();
         let what = panic.payload_as_str().unwrap_or_default();
         eprintln!("seed {seed} failed at {place}: {what}\n  to see why: lockclock-sim replay {seed}{flag}");

@@ -146,6 +146,11 @@ impl<'a> Nemesis<'a> {
     fn strike(&mut self, victim: Machine) {
         self.world.suspect(victim);
         let others: Vec<_> = self.world.machines().filter(|&other| other != victim).collect();
+        if self.world.has_disks() && self.dice.chance(15) {
+            self.world.fill_disks(victim);
+            self.burst();
+            return self.world.crash(victim);
+        }
         match self.dice.roll(0..=10) {
             0 | 1 => self.world.crash(victim),
             2 | 3 | 10 => self.falter(victim, others),

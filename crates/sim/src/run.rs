@@ -2,7 +2,7 @@
 
 use crate::nemesis::{Excuses, Nemesis};
 use crate::program::RandomProgram;
-use crate::{Dice, Setup, Tally, Weather, World, trace};
+use crate::{Dice, Setup, Tally, Weather, World, resume, trace};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
@@ -19,6 +19,8 @@ pub enum Trial {
     Noise,
     /// Those, and kills, crashes, restarts, pauses and partitions.
     Faults,
+    /// Those, in a job with disks that loses all its machines, and some disks, and is resumed.
+    Disks,
 }
 
 /// Runs the job that a seed stands for.
@@ -29,33 +31,42 @@ pub fn run(seed: u64, trial: Trial) -> Tally {
     trace::set_time(Duration::ZERO);
     trace::set_actor(trace::Actor::Fate);
     let mut dice = Dice::new(seed);
-    let workers = dice.pick(&[2, 3, 4, 5, 6, 8, 8, 12, 12, 16]);
+    if trial == Trial::Disks {
+        return resume::run(dice);
+    }
+    let workers = draw_workers(&mut dice);
     let setup = draw_setup(workers, trial, &mut dice);
     log::info!("{setup:?}");
     let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
     let main = program.clone();
     let mut world = World::new(setup, dice.fork(), Box::new(move |thread| Some(main.clone().task(thread))));
+    play(&mut world, &program, trial, dice) + world.tally()
+}
 
+/// Runs a job to its end, and gives the verdict on that.
+pub(crate) fn play(world: &mut World, program: &RandomProgram, trial: Trial, dice: Dice) -> Tally {
     let mut excuses = Excuses::default();
     if trial == Trial::Faults {
         let underway = |world: &World| world.workers().next().is_some() && program.bears_deaths();
-        if run_while_alive(&mut world, |world| underway(world) || world.ending().is_some()) {
-            excuses = Nemesis::new(&mut world, dice).run();
+        if run_while_alive(world, |world| underway(world) || world.ending().is_some()) {
+            excuses = Nemesis::new(world, dice).run();
         }
     }
-    if !run_while_alive(&mut world, |world| world.ending().is_some()) {
+    if !run_while_alive(world, |world| world.ending().is_some()) {
         assert!(excuses.may_block, "the job hangs{}", world.describe());
-        return Tally { blocked: 1, ..world.tally() };
+        return Tally { blocked: 1, ..Tally::default() };
     }
-    let verdict = judge_ending(&world, excuses);
-    let all_exit =
-        run_while_alive(&mut world, |world| world.nodes().all(|(_, node)| node.engine().is_none()));
+    if world.blackout().is_some() {
+        return Tally::default();
+    }
+    let verdict = judge_ending(world, excuses);
+    let all_exit = run_while_alive(world, |world| world.nodes().all(|(_, node)| node.engine().is_none()));
     assert!(all_exit || world.has_suspects(), "the job ended, but nodes remain{}", world.describe());
-    verdict + world.tally()
+    verdict
 }
 
 /// Runs until `done`, unless calls stop returning.
-fn run_while_alive(world: &mut World, done: impl Fn(&World) -> bool) -> bool {
+pub(crate) fn run_while_alive(world: &mut World, done: impl Fn(&World) -> bool) -> bool {
     let patience = world.job().failure_timeout * TIMEOUTS_TO_HANG;
     while !world.run_until(patience, &done) {
         if world.stalled_for() >= patience {
@@ -88,7 +99,11 @@ fn judge_ending(world: &World, excuses: Excuses) -> Tally {
     Tally { stopped: 1, ..Tally::default() }
 }
 
-fn draw_setup(workers: u32, trial: Trial, dice: &mut Dice) -> Setup {
+pub(crate) fn draw_workers(dice: &mut Dice) -> u32 {
+    dice.pick(&[2, 3, 4, 5, 6, 8, 8, 12, 12, 16])
+}
+
+pub(crate) fn draw_setup(workers: u32, trial: Trial, dice: &mut Dice) -> Setup {
     let machines =
         dice.pick(if trial == Trial::Noise { &[1, 2, 3, 3, 4, 6] } else { &[3, 3, 3, 4, 4, 5, 5, 7] });
     let job = Job {
@@ -112,6 +127,6 @@ fn draw_setup(workers: u32, trial: Trial, dice: &mut Dice) -> Setup {
         weather: Weather::draw(dice),
         packet_limit: dice.pick(&[500, 1400, 1400, 60_000]),
         room: dice.pick(&[usize::MAX, usize::MAX, 3, 10]),
-        mortal: trial == Trial::Faults,
+        mortal: trial != Trial::Noise,
     }
 }

@@ -44,6 +44,10 @@ tally! {
     views,
     /// Unlocks in doubt that turned out not to be saved.
     releases_lost,
+    /// Jobs that began from the disks of an earlier one.
+    resumes,
+    /// Jobs that would not, for want of good disks.
+    refusals,
     /// Packets sent.
     packets,
     /// A hash of every packet and its time: equal for equal runs.

@@ -27,6 +27,15 @@ fn programs_are_right_under_faults() {
 }
 
 #[test]
+fn saved_writes_outlive_jobs_and_disks() {
+    let tally = run_all(200, Trial::Disks);
+    assert!(
+        tally.resumes > 200 && tally.refusals > 0 && tally.views > 0 && tally.releases_lost > 0,
+        "{tally:?}"
+    );
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run_all(30, Trial::Faults), run_all(30, Trial::Faults));
 }

@@ -14,7 +14,7 @@ use crate::view::Copy;
 use crate::{Epoch, NodeId, ShardId, Slot};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// The epoch of a disk that was ready for a run, and had not heard that it began.
@@ -97,6 +97,16 @@ impl Inventory {
     }
 }
 
+/// Whether the `last` view must really be the last. Two or more machines whose disks are now bad may have gone
+/// on by themselves, unless the good ones outnumber them.
+fn has_quorum(last: &Label, good: &BTreeMap<NodeId, Epoch>) -> bool {
+    let machines = |only_bad: bool| {
+        let nodes = last.view.nodes().filter(|node| !(only_bad && good.contains_key(node)));
+        nodes.map(|node| last.job.machine_of_node(node)).collect::<BTreeSet<_>>().len()
+    };
+    machines(true) < 2 || 2 * machines(true) < machines(false)
+}
+
 /// The inventories of all slots, in order.
 pub struct Census<'a> {
     pub job: &'a Job,
@@ -154,7 +164,7 @@ impl Census<'_> {
             }
         }
         let sources = last.view.shards().map(|shard| self.source(shard, last, &good));
-        let Some(sources) = sources.collect::<Option<Vec<_>>>() else {
+        let Some(sources) = sources.collect::<Option<Vec<_>>>().filter(|_| has_quorum(last, &good)) else {
             return Err(Refusal::TooFew(bad.join(", ")));
         };
         let tried = self.disks.iter().flat_map(|disk| &disk.standing.ready_for).map(|run| run.number);

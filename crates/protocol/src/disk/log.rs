@@ -114,7 +114,7 @@ impl<F: Folder> Log<F> {
     /// Notes a record's size, and gives it back unless that is live data.
     fn count(&mut self, record: &Record, size: usize) -> usize {
         match record {
-            Record::Copy(_, Entry::Pieces(_)) => self.pieces += size,
+            Record::Head(..) | Record::Copy(_, Entry::Pieces(_)) => self.pieces += size,
             Record::Blank(_) | Record::Complete => self.checkpoint = self.pieces,
             _ => return size,
         }
@@ -149,7 +149,7 @@ impl<F: Folder> Log<F> {
         self.folder.create(start.segment, &bytes)?;
         (self.end, self.ragged) = (start.after(bytes.len()), false);
         (self.bytes, self.pieces) = (self.bytes + bytes.len(), 0);
-        self.count(first, 0);
+        self.count(first, bytes.len());
         Ok(())
     }
 

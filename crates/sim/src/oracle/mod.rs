@@ -8,6 +8,7 @@
 
 mod barriers;
 mod history;
+mod resume;
 mod sections;
 
 use crate::Tally;
@@ -38,6 +39,8 @@ pub struct Oracle {
     regions: BTreeMap<String, Address>,
     /// Whether any worker or machine has failed.
     troubled: bool,
+    /// Jobs before this one on the same disks.
+    pub(crate) earlier_runs: u64,
     pub(crate) tally: Tally,
 }
 
@@ -100,6 +103,7 @@ impl Oracle {
             wakeups: BTreeMap::new(),
             regions: BTreeMap::new(),
             troubled: false,
+            earlier_runs: 0,
             tally: Tally::default(),
         }
     }
@@ -114,7 +118,8 @@ impl Oracle {
 
     /// Whether the worker was killed or its node dropped. It may be running still.
     pub fn is_dead(&self, id: WorkerId) -> bool {
-        self.workers.get(id.0 as usize).is_some_and(|worker| matches!(worker.life, Life::Dead { .. }))
+        id == resume::BYGONE
+            || self.workers.get(id.0 as usize).is_some_and(|worker| matches!(worker.life, Life::Dead { .. }))
     }
 
     /// Whether it is dead, or is a thread that has not started and may have been dealt to a node that failed.

@@ -17,7 +17,7 @@ pub type ReleaseId = usize;
 
 /// Writes that are saved together or not at all.
 pub struct Release {
-    maker: WorkerId,
+    pub maker: WorkerId,
     batches: Vec<BatchId>,
     depends_on: Vec<ReleaseId>,
     state: State,
@@ -33,7 +33,7 @@ enum State {
 #[derive(Default)]
 pub struct Lock {
     holder: Option<WorkerId>,
-    publishing: bool,
+    pub publishing: bool,
     /// In clock order.
     versions: Vec<Version>,
 }

@@ -93,15 +93,26 @@ impl RandomProgram {
         self.team_has_met.get()
     }
 
+    /// Makes it ready for another job on the same memory.
+    pub fn begin_run(&self) {
+        self.team_has_met.set(self.team.0.is_empty());
+    }
+
     /// One worker's whole life.
     pub fn task(self: Rc<Self>, thread: Thread) -> Task {
         Box::pin(async move {
-            let mut dice = Dice::new(self.seed ^ u64::from(thread.id.0));
+            let earlier_runs = thread.oracle.borrow().earlier_runs;
+            let mut dice = Dice::new(self.seed ^ earlier_runs << 32 ^ u64::from(thread.id.0));
             let mut mix = Mix { thread: &thread, arena: &self.arena, habits: &self.habits, dice: &mut dice };
             if self.mode == Mode::Threads && thread.id == WorkerId(0) {
                 return self.main(&mut mix).await;
             }
             _ = thread.ask(Question::Region { name: format!("r{}", mix.dice.index(2)), bytes: 100 }).await;
+            if earlier_runs > 0 {
+                for field in &self.arena.fields {
+                    thread.load(field.bytes.clone()).await;
+                }
+            }
             self.work(&mut mix).await;
             if mix.dice.chance(15) {
                 mix.leave_sections_open().await;

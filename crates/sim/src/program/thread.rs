@@ -60,7 +60,8 @@ pub struct Thread {
 
 impl Thread {
     pub(crate) fn new(id: WorkerId, oracle: Rc<RefCell<Oracle>>, marks: bool) -> Self {
-        let mark = marks.then(|| Rc::new(Cell::new(u64::from(id.0) << 32)));
+        let first_mark = oracle.borrow().earlier_runs << 48 | u64::from(id.0) << 32;
+        let mark = marks.then(|| Rc::new(Cell::new(first_mark)));
         Self { id, mailbox: Rc::default(), oracle, held: Rc::default(), mark }
     }
 

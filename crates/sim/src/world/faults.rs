@@ -10,12 +10,12 @@ use std::time::Duration;
 const SIGKILL: i32 = 9;
 
 impl World {
-    fn slots_of(&self, machine: Machine) -> impl Iterator<Item = Slot> + use<> {
+    pub(super) fn slots_of(&self, machine: Machine) -> impl Iterator<Item = Slot> + use<> {
         let each = self.job().nodes_per_host;
         (machine.0 * each..(machine.0 + 1) * each).map(Slot)
     }
 
-    fn note_fault(&mut self, what: std::fmt::Arguments<'_>) {
+    pub(super) fn note_fault(&mut self, what: std::fmt::Arguments<'_>) {
         trace::set_actor(trace::Actor::Fate);
         log::info!("{what}");
         self.tally.faults += 1;
@@ -59,6 +59,7 @@ impl World {
     }
 
     pub(super) fn halt(&mut self, slot: Slot) {
+        self.stop_disk(slot);
         if let Some(id) = self.host_mut(slot).node.take().and_then(|node| node.status().id) {
             self.bury(id);
         }

@@ -56,8 +56,12 @@ impl World {
     pub(super) fn boot(&mut self, slot: Slot) {
         let (boot, now) = (self.dice.roll(0..=u64::MAX), self.host(slot).clock.read(self.now()));
         trace::set_actor(trace::Actor::Node(slot));
-        self.host_mut(slot).node =
-            Some(Node::new(slot, self.job().clone(), boot, self.setup.packet_limit, now));
+        let mut node = Node::new(slot, self.job().clone(), boot, self.setup.packet_limit, now);
+        if let Some(disks) = &self.disks {
+            node = node.with_disk(disks.resume, boot);
+        }
+        self.stop_disk(slot);
+        self.host_mut(slot).node = Some(node);
         self.input(slot, |_, _| {});
     }
 
@@ -94,6 +98,7 @@ impl World {
         }
         transmits.into_iter().for_each(|transmit| self.transmit(slot, transmit));
         events.into_iter().for_each(|event| self.act_on(slot, event));
+        self.begin_chore(slot);
     }
 
     fn transmit(&mut self, from: Slot, Transmit { to, bytes }: Transmit) {

@@ -1,17 +1,20 @@
 //! One job on simulated machines: the real nodes and the real workers' page logic, with nothing else real.
 
 mod agenda;
+mod disks;
 mod faults;
 mod host;
 mod memory;
 mod network;
 mod process;
 
+pub(crate) use disks::Data;
 pub use network::Weather;
 
 use crate::program::{Task, Thread};
 use crate::{Dice, Oracle, Tally, trace};
 use agenda::Agenda;
+use disks::Disks;
 use host::Host;
 use lockclock_memory::Page;
 use lockclock_protocol::job::{Ending, Job};
@@ -53,6 +56,9 @@ pub struct World {
     agenda: Agenda<Event>,
     network: Network,
     hosts: Vec<Host>,
+    disks: Option<Disks>,
+    /// See [`Self::blackout`].
+    blackout: Option<bool>,
     processes: BTreeMap<WorkerId, Process>,
     main: Main,
     oracle: Rc<RefCell<Oracle>>,
@@ -79,6 +85,9 @@ enum Event {
     Timeout(Slot),
     /// A node has had a batch of inputs.
     Drain(Slot),
+    /// Its disk has done a chore.
+    Chore(Slot),
+    Blackout,
     /// The oldest message in a worker's ring reaches its node.
     ToNode(WorkerId),
     ToWorker(WorkerId),
@@ -90,13 +99,20 @@ enum Event {
 
 impl World {
     /// Starts every node.
-    pub fn new(setup: Setup, mut dice: Dice, main: Main) -> Self {
+    pub fn new(setup: Setup, dice: Dice, main: Main) -> Self {
+        Self::with_data(setup, dice, main, None)
+    }
+
+    pub(crate) fn with_data(setup: Setup, mut dice: Dice, main: Main, mut data: Option<Data>) -> Self {
+        let earlier = data.as_mut().and_then(|data| data.earlier.take());
         let mut world = Self {
             hosts: Host::all(&setup, &mut dice),
+            disks: data.map(|data| Disks::new(data, earlier.is_some())),
+            blackout: None,
             agenda: Agenda::new(),
             network: Network::new(setup.weather.clone()),
             processes: BTreeMap::new(),
-            oracle: Rc::new(RefCell::new(Oracle::new(&setup.job))),
+            oracle: Rc::new(RefCell::new(earlier.unwrap_or_else(|| Oracle::new(&setup.job)))),
             suspects: BTreeSet::new(),
             allowance: u64::MAX,
             parked: Vec::new(),
@@ -135,9 +151,11 @@ impl World {
 
     fn dispatch(&mut self, event: Event) {
         let paused_until = match event {
-            Event::Packet { to: slot, .. } | Event::Timeout(slot) | Event::Drain(slot) => {
-                self.host(slot).paused_until
-            }
+            Event::Packet { to: slot, .. }
+            | Event::Timeout(slot)
+            | Event::Drain(slot)
+            | Event::Chore(slot) => self.host(slot).paused_until,
+            Event::Blackout => Duration::ZERO,
             Event::ToNode(id) => self.host(self.processes[&id].slot).paused_until,
             Event::ToWorker(id) | Event::Resume(id) | Event::Deadline(id, _) => {
                 self.processes[&id].paused_until
@@ -153,6 +171,8 @@ impl World {
             }
             Event::Timeout(slot) => self.timeout(slot),
             Event::Drain(slot) => self.drain(slot),
+            Event::Chore(slot) => self.finish_chore(slot),
+            Event::Blackout => self.black_out(),
             Event::ToNode(id) => self.ring_to_node(id),
             Event::ToWorker(id) => self.ring_to_worker(id),
             Event::Resume(id) => self.resume(id),

@@ -1,0 +1,113 @@
+//! The disk thread's part: does a node's chores after a while, and is cut short with the node.
+
+use super::{Event, World};
+use crate::platter::Platter;
+use crate::{Oracle, trace};
+use lockclock_protocol::disk::{Chore, Log};
+use lockclock_protocol::job::Ending;
+use lockclock_protocol::{Machine, Slot};
+use std::time::Duration;
+
+/// A job's `--data`.
+pub struct Data {
+    /// One for each slot.
+    pub platters: Vec<Platter>,
+    /// The judge of the jobs before, if this one resumes them.
+    pub earlier: Option<Oracle>,
+    /// See [`Log::new`].
+    pub slack: usize,
+    /// The most that a chore usually takes.
+    pub latency: Duration,
+    /// Chores that are begun before all machines stop.
+    pub fuse: u64,
+}
+
+/// The disks of a running job.
+pub(super) struct Disks {
+    pub resume: bool,
+    data: Data,
+    /// The log of each node, with the chore that it is doing.
+    logs: Vec<(Log<Platter>, Option<Chore>)>,
+}
+
+impl Disks {
+    pub fn new(data: Data, resume: bool) -> Self {
+        let logs =
+            data.platters.iter().map(|platter| (Log::new(platter.clone(), data.slack), None)).collect();
+        Self { resume, data, logs }
+    }
+}
+
+impl World {
+    /// Whether the job has `--data`.
+    pub fn has_disks(&self) -> bool {
+        self.disks.is_some()
+    }
+
+    /// Whether all machines were stopped at once, and if so, whether one disk could then be spared.
+    pub fn blackout(&self) -> Option<bool> {
+        self.blackout
+    }
+
+    pub(super) fn begin_chore(&mut self, slot: Slot) {
+        let (Some(disks), Some(node)) = (&mut self.disks, &mut self.hosts[slot.index()].node) else { return };
+        let Some(chore) = node.poll_chore() else { return };
+        assert!(disks.logs[slot.index()].1.replace(chore).is_none(), "a disk has one chore at a time");
+        let longest = disks.data.latency * if self.dice.chance(3) { 20 } else { 1 };
+        self.agenda.after(self.dice.up_to(longest), Event::Chore(slot));
+        disks.data.fuse = disks.data.fuse.wrapping_sub(1);
+        if disks.data.fuse == 0 {
+            self.agenda.after(self.dice.up_to(disks.data.latency), Event::Blackout);
+        }
+    }
+
+    pub(super) fn finish_chore(&mut self, slot: Slot) {
+        let (log, chore) = &mut self.disks.as_mut().expect("only disks have chores").logs[slot.index()];
+        if let Some(done) = chore.take().map(|chore| log.perform(chore)) {
+            self.input(slot, |node, _| node.handle_done(done));
+        }
+    }
+
+    /// The slot's node has gone, perhaps in the middle of a chore, and perhaps with its machine's power.
+    pub(super) fn stop_disk(&mut self, slot: Slot) {
+        let Some(Disks { data, logs, .. }) = &mut self.disks else { return };
+        let platter = &data.platters[slot.index()];
+        let fresh = (Log::new(platter.clone(), data.slack), None);
+        if let (mut log, Some(chore)) = std::mem::replace(&mut logs[slot.index()], fresh) {
+            platter.fuse.set(Some(self.dice.pick(&[0, 1, 1, 1, 2, 2, 3, 4, 5, 6, 7, 8, 9])));
+            log.perform(chore);
+        }
+        platter.fuse.set(None);
+        if self.dice.chance(70) {
+            platter.contents.borrow_mut().lose_power(&mut self.dice);
+        }
+    }
+
+    /// The disks of a machine soon refuse every write, until its nodes have stopped.
+    pub fn fill_disks(&mut self, machine: Machine) {
+        self.note_fault(format_args!("the disks of {machine:?} fill up"));
+        for slot in self.slots_of(machine) {
+            let disks = self.disks.as_ref().expect("the job has disks");
+            disks.data.platters[slot.index()].fuse.set(Some(self.dice.roll(0..=6)));
+        }
+    }
+
+    /// Stops all machines at once.
+    pub fn black_out(&mut self) {
+        trace::set_actor(trace::Actor::Fate);
+        log::info!("all machines stop");
+        if self.ending.is_none() {
+            self.blackout = Some(!self.processes.is_empty() && !self.has_suspects() && self.is_healthy());
+            self.ending = Some(Ending { status: Ending::FAILED, reason: None });
+        }
+        (0..self.job().slots()).map(Slot).for_each(|slot| self.halt(slot));
+    }
+
+    /// Stops whatever still runs, and gives the judge for a job that resumes this one.
+    pub fn into_oracle(mut self) -> Oracle {
+        self.black_out();
+        let mut oracle = self.oracle.replace(Oracle::new(self.job()));
+        oracle.resume();
+        oracle
+    }
+}
