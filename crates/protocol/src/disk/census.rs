@@ -1,10 +1,10 @@
 //! Which copy of each shard a job resumes from, or why it must not start.
 //!
-//! Why it is safe. A change is confirmed only when it, and the view before it, are synced at every copy. So
-//! while fewer machines' disks are bad than there are copies, the newest view on any disk is the last in which
-//! anything was confirmed, or later. Only that view's own whole copies are *heirs*; each has every confirmed
-//! change unless its disk is an old one, and then another heir is ahead of it. A shard with no heir is never
-//! taken from an earlier copy, and neither is one whose only heir is known to be old.
+//! Why it is safe. A change is confirmed only when it is synced at every copy, and its view at every member. So
+//! while most machines' disks are good, nothing was confirmed in a later view than the newest on any disk. Only
+//! that view's own whole copies are *heirs*; each has every confirmed change unless its disk is an old one, and
+//! then another heir is ahead of it. A shard with no heir is never taken from an earlier copy, and neither is
+//! one whose only heir is known to be old.
 
 use super::image::Image;
 use super::record::{Label, Lineage, Run, Standing};

@@ -102,7 +102,9 @@ impl Opening {
             ToKeeper::Give(shard, entries, more) => {
                 entries.into_iter().for_each(|entry| self.write(Record::Copy(shard, entry), cx));
                 match more {
-                    Some(sent) => cx.scribe().then(Sequel::Tell(from, ToKeeper::WantPieces(shard, sent))),
+                    Some(sent) => cx
+                        .scribe()
+                        .then(Sequel::Send(from, Message::Keeper(ToKeeper::WantPieces(shard, sent)))),
                     None => self.arrived(cx),
                 }
             }
@@ -180,7 +182,7 @@ impl Opening {
         self.awaited -= 1;
         if self.awaited == 0 {
             self.write(Record::Ready(self.plan().run), cx);
-            cx.scribe().then(Sequel::Tell(COUNTER, ToKeeper::Ready));
+            cx.scribe().then(Sequel::Send(COUNTER, Message::Keeper(ToKeeper::Ready)));
         }
     }
 

@@ -1,10 +1,9 @@
 //! Group commit: what a node logs while its disk is busy goes in the next batch, with one sync for all shards.
 
-use super::opening::ToKeeper;
 use super::record::{Entry, Label, Record, Run, Standing};
 use super::{Chore, Room, Work};
 use crate::home::{Key, Store};
-use crate::message::{Op, Piece, Seq};
+use crate::message::{Message, Op, Piece, Seq};
 use crate::view::View;
 use crate::{NodeId, ShardId};
 use std::collections::BTreeMap;
@@ -21,7 +20,7 @@ pub enum Sequel {
         shard: ShardId,
         last: bool,
     },
-    Tell(NodeId, ToKeeper),
+    Send(NodeId, Message),
 }
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! An engine with a disk: it begins only when the opening is over, and keeps its scribe and its disk busy.
 
 use super::{Context, Engine, Output};
-use crate::disk::{Chore, Done, Opening, Progress, Record, ToKeeper};
+use crate::disk::{Chore, Done, Opening, Progress, Record, Sequel, ToKeeper};
 use crate::job::{Ending, Job};
 use crate::message::Message;
 use crate::view::View;
@@ -100,6 +100,12 @@ impl Engine {
 }
 
 impl Context {
+    /// Tells every member, but with `--data` only when all that has been written is on disk.
+    pub(super) fn broadcast_once_synced(&mut self, message: &Message) {
+        let Some(scribe) = &mut self.scribe else { return self.broadcast(message) };
+        self.view.nodes().for_each(|node| scribe.then(Sequel::Send(node, message.clone())));
+    }
+
     /// Tells nodes that have come back which run this is.
     pub(super) fn greet_joiners(&mut self) {
         let Some(run) = self.scribe.as_ref().map(|scribe| scribe.run()) else { return };

@@ -175,7 +175,7 @@ impl Engine {
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
-        self.cx.broadcast(&Message::Reported { facts: self.agent.facts() });
+        self.cx.broadcast_once_synced(&Message::Reported { facts: self.agent.facts() });
         for (from, epoch, message) in std::mem::take(&mut self.early) {
             self.admit(from, epoch, message);
         }

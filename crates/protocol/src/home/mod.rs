@@ -169,7 +169,11 @@ impl Home {
     }
 
     pub fn handle_sequel(&mut self, sequel: Sequel, cx: &mut Context) {
-        self.chains.handle_sequel(sequel, cx);
+        match (&sequel, self.stage) {
+            // Some member may not have this view on its disk yet. The mark that ends this stage is synced too.
+            (&Sequel::Synced(shard, _), Stage::Gathering(_)) if cx.is_primary(shard) => {}
+            _ => self.chains.handle_sequel(sequel, cx),
+        }
     }
 
     pub fn wants_tick(&self) -> bool {

@@ -2,8 +2,8 @@
 //!
 //! Why it is safe. A change flows down the chain at once, so that all copies sync it at the same time. Behind it
 //! flows word of how far the log is synced at every copy so far, and the last copy confirms no more than that.
-//! The count starts afresh in each epoch, behind the record of its view. A new copy says that it is filled only
-//! when all its pieces are synced.
+//! The count starts afresh in each epoch, and only when every member has the epoch's view on its disk. A new
+//! copy says that it is filled only when all its pieces are synced.
 
 use super::{Chains, Replica, place};
 use crate::ShardId;
@@ -49,7 +49,7 @@ impl Chains {
                 self.pass_synced(shard, cx);
             }
             Sequel::Absorbed { shard, last } => super::acknowledge_pieces(shard, last, cx),
-            Sequel::Tell(node, message) => cx.send(node, Message::Keeper(message)),
+            Sequel::Send(node, message) => cx.send(node, message),
         }
     }
 
