@@ -3,6 +3,8 @@
 //   bank work [N]   each rank counts and transfers, N times or for ever, and prints each count once it is saved
 //   bank hold       rank 0 spoils the counter inside a section, says so, and stays there
 //   bank show       rank 0 checks everything, without taking a lock, and prints the count
+//   bank churn      each rank rewrites the same 256 KB under a lock, 400 times
+//   bank waves HOW  each rank rewrites its own pages of a `region` or of `scratch`, and prints what it first found
 #include <assert.h>
 #include <lockclock.h>
 #include <pthread.h>
@@ -76,10 +78,32 @@ static void show(const Bank *bank) {
     printf("%ld\n", balance(&bank->counter));
 }
 
+static void churn(void) {
+    enum { BYTES = 1 << 18, TIMES = 400 };
+    struct { pthread_mutex_t lock; char bytes[BYTES]; } *heap = lockclock_region("heap", sizeof *heap);
+    for (int time = 0; time < TIMES; time++) {
+        pthread_mutex_lock(&heap->lock);
+        memset(heap->bytes, heap->bytes[0] + 1, BYTES);
+        pthread_mutex_unlock(&heap->lock);
+    }
+}
+
+static void waves(void *(*memory)(const char *, size_t)) {
+    enum { BYTES = 1 << 18, STEPS = 12 };
+    char *own = (char *)memory("waves", lockclock_ranks() * BYTES) + lockclock_rank() * BYTES;
+    printf("%d\n", own[BYTES / 2]);
+    for (int step = 1; step <= STEPS; step++) {
+        memset(own, step, BYTES);
+        lockclock_barrier();
+    }
+}
+
 int main(int argc, char **argv) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     Bank *bank = lockclock_region("bank", sizeof *bank);
     if (!strcmp(argv[1], "work")) work(bank, argc > 2 ? atol(argv[2]) : -1);
+    if (!strcmp(argv[1], "churn")) churn();
+    if (!strcmp(argv[1], "waves")) waves(strcmp(argv[2], "scratch") ? lockclock_region : lockclock_scratch);
     if (!strcmp(argv[1], "hold") && lockclock_rank() == 0) hold(bank);
     if (!strcmp(argv[1], "show") && lockclock_rank() == 0) show(bank);
 }

@@ -1,6 +1,6 @@
 //! A scratch directory that holds the command, its library and a test's programs.
 
-use crate::{Finished, Running};
+use crate::{Finished, Running, Signal, eventually, signal};
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::{fs::PermissionsExt, process::CommandExt};
@@ -154,6 +154,19 @@ impl Sandbox {
     /// Runs `lockclock` with these arguments to its end.
     pub fn run(&self, arguments: &str) -> Finished {
         self.start(arguments).finish()
+    }
+
+    /// Kills every node of the job called [`Self::job_name`] so that none sees another die, and gives what is left.
+    pub fn black_out(&self, job: Running) -> Finished {
+        let nodes: Vec<u32> = eventually("every node to be known", || {
+            let status = self.status()?;
+            let running = status["nodes"].as_array()?.iter().filter(|node| node["state"] != "down");
+            running.map(|node| Some(node["pid"].as_u64()? as u32)).collect()
+        });
+        for which in [Signal::STOP, Signal::KILL] {
+            nodes.iter().for_each(|&node| signal(node, which));
+        }
+        job.finish()
     }
 
     /// The status of the job called [`Self::job_name`], if it is running.

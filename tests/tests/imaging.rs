@@ -71,6 +71,17 @@ fn the_shot_of_a_team_that_dies_whole_is_redone() {
 }
 
 #[test]
+fn ranks_make_the_same_image_though_all_are_killed_three_times() {
+    let imaging = Imaging::new();
+    for (ranks, resume) in [(4, ""), (6, "--resume"), (3, "--resume")] {
+        let job = imaging.start(&format!("--ranks {ranks} --data data {resume}"), "./rtm --team 6");
+        eventually("a shot", || job.stderr().contains("/12 shots").then_some(()));
+        imaging.sandbox.black_out(job).failure();
+    }
+    imaging.assert_right(imaging.start("--ranks 4 --data data --resume", "./rtm --team 2"));
+}
+
+#[test]
 fn threads_make_the_sequential_image() {
     let imaging = Imaging::new();
     imaging.assert_right(imaging.start("--nodes 3", "./rtm_threads --threads 5 --team 3"));

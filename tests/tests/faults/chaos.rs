@@ -28,6 +28,11 @@ fn the_promises_hold_for_plain_threads() {
 }
 
 #[test]
+fn the_promises_hold_through_blackouts() {
+    passes(&Sandbox::new(), "--seed 3 --machines 4 --workers 12 --faults 2 --kinds reboot --blackouts 5");
+}
+
+#[test]
 fn the_workload_and_the_checker_run_by_themselves() {
     let sandbox = Sandbox::new();
     sandbox.run("run --ranks 6 -- ./lockclock chaos worker --records records --seconds 1").success();

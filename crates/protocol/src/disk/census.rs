@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// The epoch of a disk that was ready for a run, and had not heard that it began.
+/// The epoch of a disk whose node had not begun, or whose log does not say so yet.
 const UNBEGUN: Epoch = Epoch(0);
 
 /// What a founder has in its folder.
@@ -192,6 +192,7 @@ impl Census<'_> {
     fn judge(&self, disk: &Inventory, node: NodeId, last: &Label) -> Result<Epoch, String> {
         let of_run =
             |standing: &&Standing| standing.label.as_ref().is_some_and(|label| label.run == last.run);
+        let filled = Copy { node, filled: true };
         let (epoch, progress) = match (&disk.damage, &disk.standing.label) {
             (Some(damage), _) => return Err(format!("damaged ({damage})")),
             (_, Some(label)) if (label.run, label.node) == (last.run, node) => {
@@ -201,6 +202,10 @@ impl Census<'_> {
                 (UNBEGUN, 0)
             }
             (_, None) => return Err("missing or empty".to_owned()),
+            // It was just coming back, and nothing had been entrusted to it.
+            (_, Some(_)) if last.view.chains.iter().all(|chain| !chain.copies.contains(&filled)) => {
+                (UNBEGUN, 0)
+            }
             (_, Some(_)) => return Err("an old one".to_owned()),
         };
         let witnesses = self.disks.iter().map(|disk| &disk.standing).filter(of_run);

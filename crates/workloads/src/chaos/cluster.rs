@@ -84,7 +84,7 @@ impl Cluster {
 
     /// Kills all machines, none of which sees another die.
     pub fn kill_all(&mut self) {
-        (0..self.launchers.len()).for_each(|machine| self.pause(machine));
+        self.pause(&Vec::from_iter(0..self.launchers.len()));
         (0..self.launchers.len()).for_each(|machine| self.kill(machine));
     }
 

@@ -1,0 +1,6 @@
+//! `--data` and `--resume`, on real processes and real files.
+
+mod bank;
+mod refusals;
+mod resuming;
+mod running;

@@ -1,0 +1,101 @@
+//! Each bad case is told clearly, and changes nothing on disk.
+
+use crate::bank::Bank;
+
+#[track_caller]
+fn assert_refused(bank: &Bank, options: &str, words: &str) {
+    let before = bank.files();
+    let job = bank.run(options, "work 1");
+    assert!(job.stdout.is_empty() && job.stderr.contains(words), "{job:?}");
+    job.failure();
+    assert!(bank.files() == before, "the data was changed");
+}
+
+#[test]
+fn a_used_folder_needs_resume_and_an_empty_one_cannot_have_it() {
+    let bank = Bank::new();
+    assert_refused(&bank, "--resume --ranks 3", "nothing to resume");
+    assert!(!bank.sandbox.path("data").exists());
+    bank.run("--ranks 3", "work 1").success();
+    assert_refused(&bank, "--ranks 3", "add --resume");
+}
+
+#[test]
+fn a_job_of_another_shape_is_not_resumed() {
+    let bank = Bank::used();
+    assert_refused(&bank, "--resume", "threads program");
+    assert_refused(&bank, "--resume --ranks 3 --nodes 4", "saved by 3 machines");
+    assert_refused(&bank, "--resume --ranks 3 --nodes 2", "saved by 3 machines");
+    assert_refused(&bank, "--resume --ranks 3 --memory 1G", "at least that memory");
+}
+
+#[test]
+fn folders_of_another_job_or_node_are_not_used() {
+    let bank = Bank::used();
+    bank.shell("mv data other");
+    bank.run("--ranks 3", "work 1").success();
+    bank.shell("mv data/node-1 own; mv other/node-1 data");
+    assert_refused(&bank, "--resume --ranks 3", "machine 1 belong to another job");
+    bank.shell("rm -r data/node-1; mv data/node-2 data/node-1; mv own data/node-2");
+    assert_refused(&bank, "--resume --ranks 3", "under its own name");
+}
+
+#[test]
+fn a_folder_of_another_version_is_not_used() {
+    let bank = Bank::used();
+    bank.edit(1, |bytes| {
+        bytes[8] += 1;
+        let checksum = crc32fast::hash(&[&1_u64.to_le_bytes(), &[0; 8], &bytes[..20]].concat());
+        bytes[20..24].copy_from_slice(&checksum.to_le_bytes());
+    });
+    assert_refused(&bank, "--resume --ranks 3", "another version");
+}
+
+#[test]
+fn a_folder_in_use_is_left_alone() {
+    let bank = Bank::used();
+    let job = bank.start("--resume --ranks 3", "work");
+    bank.await_progress(&job);
+    assert!(
+        bank.sandbox.run("run --data data --resume --ranks 1 -- ./bank show").failure().contains("in use")
+    );
+    bank.await_progress(&job);
+}
+
+#[test]
+fn two_bad_disks_are_too_many() {
+    let bank = Bank::used();
+    bank.shell("cp -r data old");
+    bank.run("--resume --ranks 3", "work 1").success();
+    bank.shell("cp -r data good; rm -r data/node-0");
+    bank.flip(1, 500);
+    assert_refused(&bank, "--resume --ranks 3", "too few good disks");
+    bank.shell("rm -r data/node-1; cp -r old/node-1 data");
+    assert_refused(&bank, "--resume --ranks 3", "node 1 is an old one");
+    bank.shell("cp -r good/node-0 data");
+    assert_eq!(bank.count(""), 63);
+}
+
+#[test]
+fn an_old_disk_of_the_same_run_does_not_stand_in_for_a_missing_one() {
+    let bank = Bank::used();
+    let job = bank.start("--resume --ranks 3", "work");
+    bank.await_progress(&job);
+    bank.shell("cp -r data/node-1 old || true");
+    // Witnesses are told ten times a second.
+    for _ in 0..5 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        bank.await_progress(&job);
+    }
+    bank.sandbox.black_out(job);
+    bank.shell("rm -r data/node-0 data/node-1; mv old data/node-1");
+    assert_refused(&bank, "--resume --ranks 3", "too few good disks");
+}
+
+#[test]
+fn damage_to_the_only_copy_is_reported() {
+    let bank = Bank::new();
+    bank.run("--copies 1 --ranks 3", "work 5").success();
+    bank.flip(2, 1000);
+    assert_refused(&bank, "--copies 1 --resume --ranks 3", "node 2 is damaged");
+}
