@@ -38,7 +38,7 @@ lint:
 	$(CARGO) clippy --workspace --all-targets -- -D warnings
 
 # What benchmarks/compare.py runs. It names the packages that these need.
-comparisons: all $(addprefix build/,rtm rtm_threads threads_records wire_floor redis_records mpi_records)
+comparisons: all $(addprefix build/,sweep rtm rtm_threads threads_records wire_floor redis_records mpi_records)
 	$(CARGO) build --release --workspace --example native_stencil
 
 clean:
@@ -65,3 +65,6 @@ build/redis_records: benchmarks/redis_records.c benchmarks/records.h | build
 
 build/mpi_records: benchmarks/mpi_records.c benchmarks/records.h | build
 	mpicc $(CFLAGS) -o $@ $< -lm
+
+build/sweep: benchmarks/sweep.c | all build
+	$(CC) $(CFLAGS) -Iinclude -o $@ $< -L$(RELEASE) -llockclock

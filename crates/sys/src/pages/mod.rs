@@ -1,8 +1,10 @@
 //! Pages that fault when they are absent, or written while closed: by `userfaultfd`, or else by `mprotect`.
 
+mod huge;
 mod mprotect;
 mod userfault;
 
+use huge::HugePages;
 use lockclock_memory::{PAGE_SIZE, Page, PageBytes};
 use mprotect::Mprotect;
 use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
@@ -23,7 +25,10 @@ pub enum Mechanism {
 /// The ranges of this process in which pages can be absent or closed to writes.
 ///
 /// Its methods take pages of those ranges only. They panic when the kernel refuses, which leaves no way on.
-pub struct Pages(Trap);
+pub struct Pages {
+    trap: Trap,
+    huge: HugePages,
+}
 
 enum Trap {
     Userfault(Userfault),
@@ -33,15 +38,16 @@ enum Trap {
 impl Pages {
     /// No ranges yet. Fails if this kernel or container does not allow the mechanism.
     pub fn new(mechanism: Mechanism) -> io::Result<Self> {
-        Ok(Self(match mechanism {
+        let trap = match mechanism {
             Mechanism::Userfaultfd => Trap::Userfault(Userfault::new()?),
             Mechanism::Mprotect => Trap::Mprotect(Mprotect::new()),
-        }))
+        };
+        Ok(Self { trap, huge: HugePages::default() })
     }
 
     /// The mechanism in use.
     pub fn mechanism(&self) -> Mechanism {
-        match self.0 {
+        match self.trap {
             Trap::Userfault(_) => Mechanism::Userfaultfd,
             Trap::Mprotect(_) => Mechanism::Mprotect,
         }
@@ -77,7 +83,7 @@ impl Pages {
         if unsafe { mmap_anonymous(start, length, ProtFlags::READ | ProtFlags::WRITE, flags) }? != start {
             return Err(io::ErrorKind::AddrInUse.into());
         }
-        match &mut self.0 {
+        match &mut self.trap {
             Trap::Userfault(trap) => trap.arm(pages),
             // SAFETY: just mapped, and writable.
             Trap::Mprotect(trap) => unsafe { trap.arm(pages) },
@@ -89,7 +95,7 @@ impl Pages {
     /// # Safety
     /// The page must lie in one of the ranges.
     pub unsafe fn install(&mut self, page: Page, bytes: &PageBytes, writable: bool) {
-        let done = match &mut self.0 {
+        let done = match &mut self.trap {
             Trap::Userfault(trap) => trap.install(page, bytes, writable),
             // SAFETY: the caller's promise.
             Trap::Mprotect(trap) => unsafe { trap.install(page, bytes, writable) },
@@ -97,17 +103,18 @@ impl Pages {
         done.expect("cannot fill a shared page; is memory exhausted?");
     }
 
-    /// Opens present pages to writes, or closes them.
+    /// Opens present pages to writes, or closes them. A long run that is opened moves into huge pages.
     ///
     /// # Safety
     /// The pages must lie in the ranges.
     pub unsafe fn protect(&mut self, pages: Range<Page>, writable: bool) {
-        let done = match &mut self.0 {
+        let done = match &mut self.trap {
             Trap::Userfault(trap) => trap.protect(&pages, writable),
             // SAFETY: the caller's promise.
             Trap::Mprotect(trap) => unsafe { trap.protect(&pages, writable) },
         };
         done.expect("cannot change the protection of shared pages");
+        self.huge.protected(&pages, writable);
     }
 
     /// Makes pages absent, and frees their memory.
@@ -115,10 +122,11 @@ impl Pages {
     /// # Safety
     /// The pages must lie in the ranges.
     pub unsafe fn discard(&mut self, pages: Range<Page>) {
+        self.huge.discarded(&pages);
         let (start, length) = span(&pages);
         // SAFETY: the caller's promise.
         unsafe {
-            if let Trap::Mprotect(trap) = &mut self.0 {
+            if let Trap::Mprotect(trap) = &mut self.trap {
                 trap.hide(&pages).expect("cannot change the protection of shared pages");
             }
             madvise(start, length, Advice::LinuxDontNeed).expect("cannot drop shared pages");
@@ -127,7 +135,7 @@ impl Pages {
 
     /// Whether the kernel's limit on mappings is near.
     pub fn is_crowded(&self) -> bool {
-        matches!(&self.0, Trap::Mprotect(trap) if trap.is_crowded())
+        matches!(&self.trap, Trap::Mprotect(trap) if trap.is_crowded())
     }
 }
 
