@@ -120,17 +120,7 @@ impl Pages {
         let listing = self.listings.entry(block).or_default();
         let sheaf = chains.store(shard).sheaf(block);
         let away = sheaf.owned() | listing.reserved;
-        let (need, ahead) = match &message {
-            ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
-            // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
-            ToPageHome::Fold(changes) if !away.is_empty() => {
-                (changes.pages().collect::<PageSet>() & !sheaf.bygone(), PageSet::NONE)
-            }
-            ToPageHome::Publish(_, changes) | ToPageHome::Fold(changes) => {
-                (changes.pages().collect(), PageSet::NONE)
-            }
-            _ => Default::default(),
-        };
+        let (need, ahead) = wants(&message, sheaf);
         if !(need & away).is_empty() {
             listing.parked.push((from, message));
             return listing.recall(block, need, ahead, sheaf, cx);
@@ -171,8 +161,8 @@ impl Pages {
                 (write(Arc::new(changes), Source::Surrender(pages)), Then::Send(from, Message::Done(ticket)))
             }
             ToPageHome::Lost(worker, pages) => {
-                let lost = block.pages(pages & listing.recalled & !listing.surrendered);
-                return lost.take(1).for_each(|page| stop_for_loss(page, worker, cx));
+                let lost = listing.give_up(pages, sheaf);
+                return block.pages(lost).take(1).for_each(|page| stop_for_loss(page, worker, cx));
             }
             ToPageHome::Noticed { .. } => return,
         };
@@ -317,6 +307,16 @@ impl Listing {
         self.twice & cached(true) & !cached(false)
     }
 
+    /// Recalled pages will not come. Gives those that are needed: the rest were only read ahead, and harm nobody
+    /// until they are recalled again.
+    fn give_up(&mut self, pages: PageSet, sheaf: &Sheaf) -> PageSet {
+        let lost = pages & self.recalled & !self.surrendered;
+        let needed =
+            self.parked.iter().fold(PageSet::NONE, |all, (_, message)| all | wants(message, sheaf).0);
+        self.recalled &= !lost | needed;
+        lost & needed
+    }
+
     /// Asks for the needed pages back, and for what their owners have of those read ahead.
     fn recall(&mut self, block: Block, need: PageSet, ahead: PageSet, sheaf: &Sheaf, cx: &mut Context) {
         for page in block.pages(need) {
@@ -335,6 +335,21 @@ impl Listing {
             self.recalled |= pages;
             cx.tell_page_user(owner.node, block, ToPageUser::Recall(owner.worker, pages));
         }
+    }
+}
+
+/// The pages that a request cannot do without, and those that it reads ahead.
+fn wants(message: &ToPageHome, sheaf: &Sheaf) -> (PageSet, PageSet) {
+    match message {
+        ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
+        // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
+        ToPageHome::Fold(changes) if !sheaf.owned().is_empty() => {
+            (changes.pages().collect::<PageSet>() & !sheaf.bygone(), PageSet::NONE)
+        }
+        ToPageHome::Publish(_, changes) | ToPageHome::Fold(changes) => {
+            (changes.pages().collect(), PageSet::NONE)
+        }
+        _ => Default::default(),
     }
 }
 
