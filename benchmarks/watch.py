@@ -3,13 +3,14 @@
 
     unshare --user --map-root-user --net benchmarks/watch.py [--kill NODE --after SECONDS] WORKLOAD [OPTIONS]
 
-Prints the benchmark's JSON with three more keys: `loopback_bytes`, what the loopback interface carried
-from the job's start to its end, and `node_mib` and `worker_mib`, the resident memory of the largest node
-and of the largest worker, once a second. In a network namespace of its own, as above, nothing else is
-counted. With --kill, that node's process is killed on the way.
+Prints the benchmark's JSON with more keys. `loopback_bytes` is what the loopback interface carried from the
+job's start to its end; in a network namespace of its own, as above, nothing else is counted. `node_mib`,
+`least_node_mib` and `worker_mib` are the resident memory of the largest node, the smallest node and the
+largest worker, once a second. With --kill, that node's process is killed on the way.
 """
 
 import argparse
+import collections
 import json
 import os
 import pathlib
@@ -27,17 +28,22 @@ def loopback_bytes():
     return next(int(line.split(":")[1].split()[0]) for line in lines if line.strip().startswith("lo:"))
 
 
-def largest_mib(pids):
-    def resident_mib(pid):
-        try:
-            return int(pathlib.Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
-        except OSError:
-            return 0
-
-    return round(max(map(resident_mib, pids), default=0), 1)
+def resident_mib(pid):
+    try:
+        pages = int(pathlib.Path(f"/proc/{pid}/statm").read_text().split()[1])
+    except OSError:
+        return 0
+    return round(pages * os.sysconf("SC_PAGESIZE") / 2**20, 1)
 
 
-def nodes():
+def note_memory(nodes, watched):
+    sizes = [resident_mib(node["pid"]) for node in nodes]
+    watched["node_mib"].append(max(sizes, default=0))
+    watched["least_node_mib"].append(min(sizes, default=0))
+    watched["worker_mib"].append(max((resident_mib(pid) for node in nodes for pid in node["workers"]), default=0))
+
+
+def job_nodes():
     status = subprocess.run([LOCKCLOCK, "status", "--name", NAME, "--json"], capture_output=True, check=False)
     return json.loads(status.stdout)["nodes"] if status.returncode == 0 else []
 
@@ -52,15 +58,14 @@ def main():
 
     before, began = loopback_bytes(), time.monotonic()
     job = subprocess.Popen([LOCKCLOCK, "bench", *benchmark, "--name", NAME, "--json"], stdout=subprocess.PIPE)
-    seen, watched, output = [], {"node_mib": [], "worker_mib": []}, None
+    seen, watched, output = [], collections.defaultdict(list), None
     while output is None:
         try:
             output = job.communicate(timeout=1)[0]
         except subprocess.TimeoutExpired:
             if not (seen and all(node["workers"] for node in seen)):
-                seen = nodes()
-            watched["node_mib"].append(largest_mib(node["pid"] for node in seen))
-            watched["worker_mib"].append(largest_mib(pid for node in seen for pid in node["workers"]))
+                seen = job_nodes()
+            note_memory(seen, watched)
             if seen and arguments.kill is not None and time.monotonic() - began >= arguments.after:
                 os.kill(seen[arguments.kill]["pid"], signal.SIGKILL)
                 watched["killed_unix_ms"], arguments.kill = round(time.time() * 1000), None
