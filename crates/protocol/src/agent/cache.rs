@@ -53,6 +53,8 @@ struct Shelf {
     /// Pages that count against `--cache`, and whether it was used since eviction last passed.
     charge: usize,
     used: bool,
+    /// It was evicted, and has had no charge since.
+    evicted: bool,
 }
 
 /// Pages that a worker is to discard.
@@ -79,6 +81,16 @@ impl Shelf {
             self.readers.len() - 1
         });
         &mut self.readers[index]
+    }
+
+    /// The pages that a worker is to discard. An evicted block then forgets a reader that has no others.
+    fn take_behind(&mut self, worker: WorkerId) -> PageSet {
+        let behind = std::mem::take(&mut self.reader(worker).behind);
+        if self.evicted {
+            self.readers.retain(|reader| !(reader.held | reader.behind | reader.exclusive).is_empty());
+            self.readers.shrink_to_fit();
+        }
+        behind
     }
 
     fn ready(&self) -> PageSet {
@@ -335,8 +347,7 @@ impl Cache {
             return Vec::new();
         };
         arrears.pressing = false;
-        let behind =
-            |block| Some((block, std::mem::take(&mut self.shelves.get_mut(&block)?.reader(worker).behind)));
+        let behind = |block| Some((block, self.shelves.get_mut(&block)?.take_behind(worker)));
         arrears.blocks.drain(..).filter_map(behind).collect()
     }
 
@@ -417,6 +428,7 @@ impl Cache {
         let charge = 1 + shelf.frames.len() + shelf.readers.iter().map(Reader::borrowed).sum::<usize>();
         if shelf.charge == 0 {
             self.charged.push_back(block);
+            shelf.evicted = false;
         }
         self.charge = self.charge + charge - std::mem::replace(&mut shelf.charge, charge);
     }
@@ -445,7 +457,7 @@ impl Cache {
     fn evict(&mut self, block: Block) {
         let shelf = self.shelves.get_mut(&block).expect("a charged block has a shelf");
         self.charge -= std::mem::take(&mut shelf.charge);
-        shelf.valid = PageSet::NONE;
+        (shelf.valid, shelf.evicted, shelf.waiters) = (PageSet::NONE, true, Vec::new());
         for (page, frame) in std::mem::take(&mut shelf.frames) {
             for (lock, clock) in frame.locks {
                 shelf.widen_gap(lock, PageSet::of(page), Clock::ZERO, clock);

@@ -149,7 +149,14 @@ impl Token {
     /// Keeps no more than may still be needed.
     fn tidy(&mut self) {
         self.news.nested &= !self.is_saved(self.news.clock);
-        if self.whereabouts == Whereabouts::Here {
+        if self.whereabouts == Whereabouts::Here
+            && self.keep
+            && self.follower.is_none()
+            && self.waiters.is_empty()
+        {
+            // It may stay for good, like thousands of others, and --cache does not count their bytes.
+            self.news.lighten(self.section + self.section / 2);
+        } else if self.whereabouts == Whereabouts::Here {
             self.news.lighten(UNSAVED_BYTES.max(News::push_limit(self.section)));
         } else if self.is_saved(self.news.clock) {
             let clock = self.news.clock;
