@@ -49,7 +49,6 @@ pub(crate) fn acquire(lock: LockId, patience: Patience) -> c_int {
         Patience::Endless => status(synchronise(Call::Lock(lock))),
         Patience::None => try_or(libc::EBUSY),
         Patience::Invalid => try_or(libc::EINVAL),
-        Patience::Until(deadline) if deadline.has_passed() => try_or(libc::ETIMEDOUT),
         Patience::Until(deadline) => status(synchronise_until(Call::Lock(lock), Some(deadline))),
     }
 }

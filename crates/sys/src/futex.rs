@@ -21,12 +21,17 @@ impl Deadline {
         Self::Monotonic(now(ClockId::Monotonic).saturating_add(span))
     }
 
+    /// The time until then, or zero.
+    pub fn left(self) -> Duration {
+        match self {
+            Self::Monotonic(moment) => moment.saturating_sub(now(ClockId::Monotonic)),
+            Self::Realtime(moment) => moment.saturating_sub(now(ClockId::Realtime)),
+        }
+    }
+
     /// Whether its clock has reached it.
     pub fn has_passed(self) -> bool {
-        match self {
-            Self::Monotonic(moment) => now(ClockId::Monotonic) >= moment,
-            Self::Realtime(moment) => now(ClockId::Realtime) >= moment,
-        }
+        self.left().is_zero()
     }
 
     /// Sleeps until it has passed.

@@ -48,10 +48,12 @@ static void refuse_while_held(void) {
     BARRIER();
     if (rank == 0) OK(pthread_mutex_unlock(mutex));
     /* A free mutex is taken, however late it is, and whichever node had it last. */
-    for (int turn = 0; turn < 2 * ranks; turn++) {
+    for (int turn = 0; turn < 20 * ranks; turn++) {
         BARRIER();
         if (turn % ranks != rank) continue;
-        OK(turn < ranks ? pthread_mutex_trylock(mutex) : pthread_mutex_timedlock(mutex, &past));
+        struct timespec imminent = from_now(CLOCK_REALTIME, 0);
+        imminent.tv_nsec = (imminent.tv_nsec + turn * 1000) % 1000000000;
+        OK(turn < ranks ? pthread_mutex_trylock(mutex) : pthread_mutex_timedlock(mutex, &imminent));
         OK(pthread_mutex_unlock(mutex));
         EQUAL(pthread_mutex_unlock(mutex), EPERM);
     }

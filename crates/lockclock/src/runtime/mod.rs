@@ -30,7 +30,8 @@ pub use space::{is_shared, overlaps_shared};
 use driver::{Driver, Progress, Turn};
 use join::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::call::{Answer, Call, Outcome, Question};
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::worker::Worker;
 use lockclock_sys::stack;
 use std::cell::Cell;
@@ -38,9 +39,12 @@ use std::fmt::Arguments;
 use std::hint::black_box;
 use std::io::Write;
 use std::ops::Range;
+use std::time::Duration;
 
 /// The exit status of a worker that the runtime ends.
 const FATAL_STATUS: i32 = 70;
+/// The least time that a timed lock allows for learning whether its mutex is free.
+const REACH_TIME: Duration = Duration::from_secs(1);
 
 thread_local! {
     /// Whether this thread has the driver, and so could not serve a fault of its own.
@@ -59,12 +63,23 @@ pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
             Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
             _ => 0,
         };
-        let outcome = see_through(Turn::Waiting(call, deadline));
+        let outcome = match (call, deadline) {
+            (Call::Lock(lock), Some(deadline)) if deadline.left() < REACH_TIME => lock_soon(lock, deadline),
+            (call, _) => see_through(Turn::Waiting(call, deadline)),
+        };
         if let Ok(Answer::Address(start)) = outcome {
             fault::note_dealt(Address(start.0 + size));
         }
         outcome
     })
+}
+
+/// A free mutex must be taken however near the deadline is, though that may take a few messages.
+fn lock_soon(lock: LockId, deadline: Deadline) -> Outcome {
+    match see_through(Turn::Waiting(Call::TryLock(lock), Some(Deadline::after(REACH_TIME)))) {
+        Err(Refusal::Busy) => see_through(Turn::Waiting(Call::Lock(lock), Some(deadline))),
+        outcome => outcome,
+    }
 }
 
 fn see_through(mut turn: Turn) -> Outcome {

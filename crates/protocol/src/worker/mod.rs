@@ -94,7 +94,7 @@ impl Worker {
         }
     }
 
-    /// Gives up the `Lock` or `Wait` in progress, unless it has already succeeded.
+    /// Gives up the `Lock`, `TryLock` or `Wait` in progress, unless it has already succeeded.
     pub fn handle_deadline(&mut self) {
         if !std::mem::replace(&mut self.deadline_passed, true) {
             self.cancel_if_late();

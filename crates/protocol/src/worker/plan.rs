@@ -52,7 +52,7 @@ impl Worker {
             Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
             Call::Lock(lock) => self.then(Step::Acquire { lock, wait: true, timed: true }),
-            Call::TryLock(lock) => self.then(Step::Acquire { lock, wait: false, timed: false }),
+            Call::TryLock(lock) => self.then(Step::Acquire { lock, wait: false, timed: true }),
             Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
                 self.just_unlocked = (!publishing && call == Call::Unlock(lock)).then_some(lock);
