@@ -36,6 +36,6 @@ still write to regions. So the exit handler only notes the status, and the last 
 ## Timed locks
 
 At first a timed lock was an acquire that was cancelled at its deadline. Then a deadline shorter than a round trip
-never got a mutex that nobody held, which POSIX forbids. Trying once more after the time-out does not help, since
+never got a mutex that nobody held, which POSIX forbids. Trying once more after the time-out would not help, since
 the node's own request is still on its way and makes the mutex look busy. So a lock whose deadline is less than
 a second away tries first, and waits only if the mutex is really held.
