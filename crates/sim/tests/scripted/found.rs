@@ -1,0 +1,91 @@
+//! Bugs that random seeds found. A seed's meaning changes with the protocol, so each is kept as a story.
+
+use crate::story::{Story, TIMEOUT, after, barrier_of, read, write};
+use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::{Epoch, WorkerId};
+use lockclock_sim::program::Thread;
+use std::time::Duration;
+
+/// Every moment at which a message can arrive in the first `hops` of a still network.
+fn moments(hops: u64) -> impl Iterator<Item = Duration> {
+    (0..hops).map(|hop| Duration::from_micros(50 + 100 * hop))
+}
+
+#[test]
+fn unlocked_bytes_that_an_inner_section_carries_do_not_save_the_outer_one() {
+    let mut story = Story::new(4, 4);
+    let x = story.page_at(&[0]);
+    let (outer, inner) = (story.lock_at(&[2], x), story.lock_at(&[3], x));
+    story.does(1, async move |t| {
+        t.set(x, 1).await;
+        t.lock(outer).await;
+        t.set(x, 2).await;
+        write(&t, inner, after(x, 64), 3).await;
+    });
+    story.world.kill(WorkerId(1));
+    assert_ne!(story.reads(2, outer, x), 2);
+}
+
+#[test]
+fn a_publication_inside_two_sections_saves_both_or_neither() {
+    for moment in moments(8) {
+        let mut story = Story::new(4, 4);
+        let (x, y) = (story.page_at(&[0]), after(story.page_at(&[0]), 64));
+        let (outer, inner) = (story.lock_at(&[2], x), story.lock_at(&[3], x));
+        story.does(1, async move |t| {
+            t.lock(outer).await;
+            t.set(x, 1).await;
+            t.lock(inner).await;
+            t.set(y, 1).await;
+        });
+        story.starts(1, async |t| t.just(Call::Publish).await);
+        story.world.run_for(moment);
+        story.world.kill(WorkerId(1));
+        assert_eq!(story.reads(2, outer, x), story.reads(2, inner, y));
+    }
+}
+
+#[test]
+fn a_page_whose_claim_was_cut_short_by_a_new_epoch_does_not_go_stale_for_ever() {
+    for (rounds, moment) in (2..5).flat_map(|rounds| moments(10).map(move |moment| (rounds, moment))) {
+        let mut story = Story::new(4, 3);
+        let x = story.page_at(&[0, 3]);
+        let rewrite = async move |t: Thread| {
+            t.set(x, t.get(x).await + 1).await;
+            _ = t.ask(Question::Barrier(barrier_of(&[1]))).await;
+        };
+        (0..rounds).for_each(|_| story.does(1, rewrite));
+        let last = story.starts(1, rewrite);
+        story.world.run_for(moment);
+        story.crash(3);
+        story.finishes(last);
+
+        story.does(2, async move |t| t.set(after(x, 8), 7).await);
+        story.meet(&[1, 2]);
+        assert_eq!(story.does(1, async move |t| t.get(after(x, 8)).await), 7);
+    }
+}
+
+#[test]
+fn a_token_that_came_back_ahead_of_a_lost_release_waits_for_recovery() {
+    let mut story = Story::with(7, 7, |setup| setup.job.copies = 3);
+    let x = story.page_at(&[4]);
+    let (a, b) = (story.lock_at(&[0], x), story.lock_at(&[3], x));
+    story.does(5, async move |t| {
+        t.lock(a).await;
+        write(&t, b, x, 1).await;
+    });
+    story.blocks(6, async move |t| read(&t, a, x).await);
+    story.cut(5, 0);
+    story.blocks(5, async move |t| t.unlock(a).await);
+    story.crash(5);
+    story.crash(6);
+
+    let reader = story.blocks(1, async move |t| read(&t, a, x).await);
+    story.world.run_for(TIMEOUT * 9 / 10);
+    story.cut(3, 4);
+    story.until("the dead are dropped", |world| world.epoch() > Epoch::FIRST);
+    story.settle();
+    story.world.mend();
+    assert_eq!(story.finishes(reader), 1, "what was saved through B is seen through A too");
+}
