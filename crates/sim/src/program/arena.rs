@@ -61,7 +61,7 @@ impl Arena {
         let alignment = dice.pick(&[PAGE, PAGE, 4]);
         for _ in 0..workers {
             arena.skip(spread, dice);
-            let slab = arena.take(dice.roll(1..=3) * PAGE, alignment);
+            let slab = arena.take(dice.pick(&[1, 1, 2, 3, 3, 8]) * PAGE, alignment);
             arena.slabs.push(slab);
         }
         arena.take(0, PAGE);
