@@ -14,6 +14,7 @@ use std::time::Duration;
 
 /// Below the ports that the kernel deals out. Every machine has an address of its own, so they can share it.
 const PORT: &str = "7677";
+const USUAL_COPIES: usize = 2;
 
 /// What `lockclock status --json` says, as far as it matters here.
 #[derive(Debug, Deserialize)]
@@ -182,13 +183,22 @@ impl Cluster {
         self.own_nodes(machine).flat_map(|node| node.workers).collect()
     }
 
-    /// Whether all running machines say that they, and no others, are in the job, and that no copy is missing.
+    /// The job's `--copies`.
+    fn copies(&self) -> usize {
+        let words = self.arguments.iter().filter_map(|word| word.to_str()).flat_map(|word| word.split('='));
+        let value = words.take_while(|&word| word != "--").skip_while(|&word| word != "--copies").nth(1);
+        value.and_then(|value| value.parse().ok()).unwrap_or(USUAL_COPIES)
+    }
+
+    /// Whether all running machines say that they, and no others, are in the job, and that no copy is missing
+    /// for which there is a machine.
     pub fn is_repaired(&mut self) -> bool {
         let running = self.running();
+        let has_room = running.len() >= self.copies();
         let agrees = |status: Status| {
             let is_right =
                 |node: &Node| node.state == if running.contains(&node.machine) { "up" } else { "down" };
-            status.under_replicated == 0 && status.nodes.iter().all(is_right)
+            (status.under_replicated == 0 || !has_room) && status.nodes.iter().all(is_right)
         };
         !running.is_empty() && running.iter().all(|&machine| self.status(machine).is_some_and(agrees))
     }

@@ -8,13 +8,13 @@ use super::check::{self, Promise, Records, Verdict, Violation};
 use super::cluster::Cluster;
 use super::dealer::Dealer;
 use super::fault::{Fault, Kind};
-use super::network::{MOST_MACHINES, Network, Starter};
+use super::network::{Network, Starter};
+use super::options::Chaos;
 use super::record::{self, RecordError};
 use super::workload::stop_file;
-use clap::{ValueEnum, value_parser};
+use clap::ValueEnum;
 use fastrand::Rng;
-use std::ffi::OsString;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 use std::rc::Rc;
 use std::thread::sleep;
@@ -28,55 +28,8 @@ const POLL: Duration = Duration::from_millis(50);
 const CRASHES: [&str; 7] = ["panicked", "SIGABRT", "SIGBUS", "SIGSEGV", "signal 6", "signal 7", "signal 11"];
 /// Keeps one job's records small enough to check in memory.
 const MOST_FAULTS_PER_JOB: u32 = 20;
-/// The same for a job that is resumed.
-const MOST_BLACKOUTS: i64 = 100;
 /// How long an attempt to resume lives, at most, when it is to be cut short.
 const BRIEF_MILLIS: u64 = 250;
-/// Fewer machines could not outvote the one that is struck.
-const FEWEST_MACHINES: i64 = 3;
-
-/// The options of a fault test.
-#[derive(Clone, Debug, clap::Args)]
-pub struct Chaos {
-    /// Machines to pose
-    #[arg(long, value_name = "N", default_value_t = 5)]
-    #[arg(value_parser = value_parser!(u8).range(FEWEST_MACHINES..=MOST_MACHINES as i64))]
-    machines: u8,
-    /// Workers in each job [default: 4 for each machine]
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(6..))]
-    workers: Option<u32>,
-    /// How many faults to cause
-    #[arg(long, value_name = "N", default_value_t = 26)]
-    faults: u32,
-    /// Which faults, with commas; each comes once before any comes again [default: all]
-    #[arg(long, value_name = "LIST", value_enum, value_delimiter = ',')]
-    kinds: Vec<Kind>,
-    /// Decides the faults and what each worker does [default: a fresh one]
-    #[arg(long)]
-    seed: Option<u64>,
-    /// The job's failure timeout, to which pauses and cuts are scaled
-    #[arg(long, value_name = "T", default_value = "1s", value_parser = humantime::parse_duration)]
-    failure_timeout: Duration,
-    /// Faults between one repair and the next; the job needs more copies than this
-    #[arg(long, value_name = "N", default_value_t = 1, value_parser = value_parser!(u8).range(1..))]
-    at_once: u8,
-    /// Run with --data, and this many times kill all machines, perhaps spoil one's disk, and resume
-    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with = "threads")]
-    #[arg(value_parser = value_parser!(u16).range(..=MOST_BLACKOUTS))]
-    blackouts: u16,
-    /// Leave dead machines dead
-    #[arg(long)]
-    no_rejoin: bool,
-    /// Run `PROGRAM RECORDS SEED WORKERS`, a threads program that keeps the same records, and spare main's machine
-    #[arg(long, value_name = "PROGRAM")]
-    threads: Option<PathBuf>,
-    /// Keep all records and logs in this new folder [default: only those of a job that fails]
-    #[arg(long, value_name = "DIR")]
-    keep: Option<PathBuf>,
-    /// More options for `lockclock run`, such as --copies 3
-    #[arg(last = true, value_name = "RUN OPTIONS")]
-    run_options: Vec<OsString>,
-}
 
 /// Why a fault test could not be carried out.
 #[derive(Debug, thiserror::Error)]
@@ -141,29 +94,6 @@ impl Chaos {
                 Ok(Network::loopback(self.machines.into(), starter))
             }
         }
-    }
-
-    fn arguments(&self, lockclock: &Path, records: &Path, seed: u64, run: u16) -> Vec<OsString> {
-        let timeout = format!("{}ms", self.failure_timeout.as_millis());
-        let workers = self.workers.unwrap_or(4 * u32::from(self.machines)).to_string();
-        let mut arguments: Vec<OsString> = vec!["--on-failure=continue".into(), "--failure-timeout".into()];
-        arguments.push(timeout.into());
-        arguments.extend_from_slice(&self.run_options);
-        arguments.extend((run > 0).then(|| "--resume".into()));
-        let (seed, run) = (seed.to_string(), run.to_string());
-        match &self.threads {
-            Some(program) => {
-                arguments.extend(["--".into(), program.into(), records.into(), seed.into(), workers.into()]);
-            }
-            None => {
-                arguments.extend(["--ranks".into(), workers.into(), "--".into(), lockclock.into()]);
-                arguments.extend(
-                    ["chaos", "worker", "--seed", &seed, "--run", &run, "--records"].map(OsString::from),
-                );
-                arguments.push(records.into());
-            }
-        }
-        arguments
     }
 }
 

@@ -13,12 +13,14 @@ mod dealer;
 mod driver;
 mod fault;
 mod network;
+mod options;
 pub mod record;
 mod witness;
 mod workload;
 
 pub use cluster::Cluster;
-pub use driver::{Chaos, ChaosError};
+pub use driver::ChaosError;
 pub use network::{Network, Starter};
+pub use options::Chaos;
 pub use witness::WorkError;
 pub use workload::Workload;
