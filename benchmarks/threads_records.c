@@ -1,9 +1,9 @@
 // The `records` workload as a plain threads program.
 //
-//     lockclock run --nodes 8 --report FILE -- build/threads_records WORKERS LOCKS SKEW SECONDS [counters]
+//     lockclock run --nodes 8 --report FILE -- build/threads_records WORKERS LOCKS SKEW SECONDS [outside|inside]
 //
-// Each mutex lies beside its record. With `counters`, each worker also counts its sections in the heap, both
-// inside and outside them, where it would otherwise use its stack.
+// Each mutex lies beside its record. A worker counts its sections on its stack. With `outside` it counts them in
+// the heap, beside the other workers' counts, and with `inside` it also changes one count within each section.
 #include "records.h"
 #include <pthread.h>
 
@@ -22,7 +22,7 @@ static Worker *workers;
 static Popularity popularity;
 static pthread_barrier_t ready;
 static double seconds;
-static bool counts_in_heap;
+static bool counts_in_heap, counts_inside;
 
 static void *work(void *argument) {
     Worker *worker = argument;
@@ -34,8 +34,9 @@ static void *work(void *argument) {
         int lock = choose_lock(popularity, erand48(random));
         pthread_mutex_lock(&rows[lock].mutex);
         check_and_rewrite(lock, &rows[lock].record);
-        sections->all++;
+        if (counts_inside) sections->all++;
         pthread_mutex_unlock(&rows[lock].mutex);
+        if (!counts_inside) sections->all++;
         sections->timely += now_s() < end;
     }
     worker->sections = *sections;
@@ -43,11 +44,12 @@ static void *work(void *argument) {
 }
 
 int main(int argc, char **argv) {
-    if (argc < 5) return fprintf(stderr, "usage: %s WORKERS LOCKS SKEW SECONDS [counters]\n", argv[0]), 2;
+    if (argc < 5) return fprintf(stderr, "usage: %s WORKERS LOCKS SKEW SECONDS [outside|inside]\n", argv[0]), 2;
     int count = atoi(argv[1]), locks = atoi(argv[2]);
     popularity = popularity_of(locks, atof(argv[3]));
     seconds = atof(argv[4]);
     counts_in_heap = argc > 5;
+    counts_inside = counts_in_heap && strcmp(argv[5], "inside") == 0;
     rows = calloc(locks, sizeof *rows);
     workers = calloc(count, sizeof *workers);
     for (int lock = 0; lock < locks; lock++) pthread_mutex_init(&rows[lock].mutex, NULL);
