@@ -25,6 +25,8 @@ pub enum Request {
         lock: LockId,
         /// False to be refused if somebody holds it.
         wait: bool,
+        /// Pages that the worker keeps open, each with its unsent bytes there. Show me those that go stale.
+        standing: Vec<(Page, Option<Patch>)>,
     },
     /// Save this section.
     Release {
@@ -87,8 +89,11 @@ impl Request {
         const LAST_PAGE: Page = Page(u64::MAX / PAGE_SIZE as u64 / 2);
         const LAST_STAMP: Stamp = Stamp(u64::MAX / 2);
         let fits = |page: Page, patch: &Patch| page <= LAST_PAGE && patch.latest() <= LAST_STAMP;
+        let own_fits =
+            |page, own: &Option<Patch>| own.as_ref().map_or(page <= LAST_PAGE, |own| fits(page, own));
         match self {
-            Self::Fetch { page, own } => own.as_ref().map_or(*page <= LAST_PAGE, |own| fits(*page, own)),
+            Self::Fetch { page, own } => own_fits(*page, own),
+            Self::Acquire { standing, .. } => standing.iter().all(|(page, own)| own_fits(*page, own)),
             Self::Release { changes, .. } | Self::Publish { changes, .. } => {
                 changes.iter().all(|(page, patch)| fits(page, patch))
             }

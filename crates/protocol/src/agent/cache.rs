@@ -312,10 +312,16 @@ impl Cache {
     }
 
     /// Shows a worker a page unasked, if it lacks it and it is at hand. Its arrears must have been taken.
-    pub fn offer(&mut self, worker: WorkerId, page: Page, cx: &mut Context) -> Vec<(Page, Contents)> {
+    pub fn offer(
+        &mut self,
+        worker: WorkerId,
+        page: Page,
+        own: Option<&Patch>,
+        cx: &mut Context,
+    ) -> Vec<(Page, Contents)> {
         let shelf = self.shelves.entry(page.block()).or_default();
         let pages = PageSet::of(page) & shelf.ready() & !shelf.reader(worker).held;
-        let shown = shelf.show(worker, page.block(), pages, None);
+        let shown = shelf.show(worker, page.block(), pages, own.map(|own| (page, own)));
         self.recharge(page.block(), cx);
         shown
     }

@@ -70,6 +70,8 @@ pub(super) enum Queued {
 pub(super) struct Client {
     pub task: Task,
     pub held: Vec<Held>,
+    /// The pages that it keeps open, as its last acquire gave them.
+    pub standing: Vec<(Page, Option<Patch>)>,
     /// Locks whose bytes it has met since its last publication.
     pub used: BTreeSet<LockId>,
     /// The publishing mutexes among them.

@@ -90,7 +90,10 @@ impl Agent {
                 cx.counters.faults += 1;
                 client.task = Task::Fault { page, own };
             }
-            Request::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
+            Request::Acquire { lock, wait, standing } => {
+                client.standing = standing;
+                self.acquire(worker, lock, wait, cx);
+            }
             Request::Release { lock, changes, keep, withheld } => {
                 self.token(lock).withheld |= withheld;
                 self.release(worker, lock, changes, keep, cx);

@@ -119,10 +119,14 @@ impl Agent {
         client.held.push(Held { lock, shown, owed: Changes::default() });
         client.used.insert(lock);
         client.used_publishing.extend(publishing.then_some(lock));
+        let standing = std::mem::take(&mut client.standing);
         let mut done = Done { stale: self.cache.take_arrears(worker, true), publishing, ..Done::default() };
+        for (page, own) in &standing {
+            done.shown.extend(self.cache.offer(worker, *page, own.as_ref(), cx));
+        }
         for &page in &predicted {
             self.cache.prefetch(page, cx);
-            done.shown.extend(self.cache.offer(worker, page, cx));
+            done.shown.extend(self.cache.offer(worker, page, None, cx));
         }
         self.reply(worker, Done { predicted, ..done }, cx);
         for worker in self.token(lock).coming_up() {

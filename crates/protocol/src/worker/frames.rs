@@ -3,6 +3,7 @@
 //! A page is absent, closed (read-only) or open. An open page has a twin, so that closing it finds
 //! exactly the bytes that changed; or it is exclusive, and then its home keeps the twin.
 
+use super::standing::Standing;
 use crate::call::{Access, Memory};
 use crate::request::Surrender;
 use lockclock_memory::{BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
@@ -28,12 +29,32 @@ struct Twin {
     bytes: Box<PageBytes>,
     /// Offsets that count as written even if they compare equal.
     rewritten: Vec<Range<usize>>,
+    /// Whether the page was left open at the last comparison.
+    stood: bool,
+}
+
+/// Which of the open pages to close.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Closing {
+    All,
+    NotStanding,
+}
+
+/// What was written on one open page.
+pub(super) struct Written {
+    pub page: Page,
+    pub patch: Patch,
+    /// Some of it is memory that is being used again.
+    pub reused: bool,
+    /// The page had been left open, so nothing says that the program has written it at all.
+    pub stood: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Frames {
     blocks: FxHashMap<Block, Sets>,
     twins: BTreeMap<Page, Twin>,
+    standing: Standing,
     spare: Vec<Box<PageBytes>>,
     /// Blocks with exclusive pages open, so that closing does not visit the others.
     open_blocks: Vec<Block>,
@@ -105,10 +126,13 @@ impl Frames {
     }
 
     fn make_twin(&mut self, page: Page, bytes: &PageBytes) {
+        if let Some(twin) = self.twins.get_mut(&page) {
+            return twin.bytes.copy_from_slice(bytes);
+        }
         let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; PAGE_SIZE]));
         twin.copy_from_slice(bytes);
         self.blocks.entry(page.block()).or_default().twinned |= PageSet::of(page);
-        self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new() });
+        self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new(), stood: false });
     }
 
     /// Counts some bytes of an open page as written.
@@ -119,27 +143,52 @@ impl Frames {
         }
     }
 
-    /// Closes every twinned page, and gives each one's changes, empty or not.
-    pub fn close(&mut self, stamp: Stamp, memory: &mut impl Memory) -> Vec<(Page, Patch)> {
-        protect(self.twins.keys().copied(), Access::Read, memory);
+    /// Compares every twinned page and gives its changes, empty or not. It is then closed, unless it stands.
+    pub fn close(&mut self, stamp: Stamp, which: Closing, memory: &mut impl Memory) -> Vec<Written> {
+        let stands = |standing: &Standing, page| which == Closing::NotStanding && standing.contains(page);
+        protect(
+            self.twins.keys().copied().filter(|&page| !stands(&self.standing, page)),
+            Access::Read,
+            memory,
+        );
         let mut written = Vec::with_capacity(self.twins.len());
-        while let Some((page, twin)) = self.twins.pop_first() {
-            self.blocks.entry(page.block()).or_default().twinned = PageSet::NONE;
+        for (page, mut twin) in std::mem::take(&mut self.twins) {
             let now = memory.bytes(page);
             let mut patch = Patch::diff(&twin.bytes, now, stamp);
-            for offsets in twin.rewritten {
+            let (reused, stood) = (!twin.rewritten.is_empty(), twin.stood);
+            for offsets in twin.rewritten.drain(..) {
                 patch.merge(&Patch::written(offsets.start, &now[offsets], stamp));
             }
-            written.push((page, patch));
-            if self.spare.len() < SPARE_TWINS {
-                self.spare.push(twin.bytes);
+            if stands(&self.standing, page) {
+                patch.write_to(&mut twin.bytes);
+                self.twins.insert(page, Twin { stood: true, ..twin });
+            } else {
+                self.drop_twin(page, twin);
             }
+            written.push(Written { page, patch, reused, stood });
         }
+        self.standing.note(written.iter().filter(|it| !it.patch.is_empty()).map(|it| it.page));
         written
     }
 
-    /// Discards closed pages. Exclusive ones stay.
+    fn drop_twin(&mut self, page: Page, twin: Twin) {
+        self.blocks.entry(page.block()).or_default().twinned &= !PageSet::of(page);
+        if self.spare.len() < SPARE_TWINS {
+            self.spare.push(twin.bytes);
+        }
+    }
+
+    /// The open pages that are to stay so.
+    pub fn standing(&self) -> impl Iterator<Item = Page> {
+        self.standing.pages().filter(|&page| self.is_open(page))
+    }
+
+    /// Discards pages that are closed, or have just been compared. Exclusive ones stay.
     pub fn discard(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
+        for page in block.pages(pages & self.opened(block)) {
+            let twin = self.twins.remove(&page).expect("the page is open");
+            self.drop_twin(page, twin);
+        }
         let Some(sets) = self.blocks.get_mut(&block) else { return };
         let pages = pages & sets.present & !sets.exclusive;
         sets.present &= !pages;

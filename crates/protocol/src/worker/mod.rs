@@ -1,6 +1,6 @@
 //! The worker's page logic: finds what the program writes, and keeps what it reads fresh enough.
 //!
-//! Why it is safe. Open pages are closed whenever the set of locks held changes, so each changed byte is
+//! Why it is safe. Open pages are compared whenever the set of locks held changes, so each changed byte is
 //! bound to exactly the locks under which it was written. A page is only ever filled from the node's
 //! copy, merged by stamp with the worker's own unsent bytes, so it can be discarded at any moment. And
 //! each answer moves the worker's time past all that the node has seen, so a write is stamped later than
@@ -9,13 +9,14 @@
 mod frames;
 mod plan;
 mod show;
+mod standing;
 mod writes;
 
 use crate::call::{Access, Answer, Barrier, Call, Memory, Outcome};
 use crate::job::{Consistency, Job, Mode};
 use crate::request::{Done, Part, Reply, Request};
 use crate::{LockId, WorkerId};
-use frames::Frames;
+use frames::{Closing, Frames};
 use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
 use plan::Step;
 use std::collections::VecDeque;
@@ -162,9 +163,10 @@ impl Worker {
             Step::Rewrite(ref range) => self.rewrite(range.clone(), memory),
             Step::Acquire { lock, wait, .. } => {
                 self.just_unlocked = None;
-                self.close(memory);
+                self.close(Closing::NotStanding, memory);
                 self.frames.close_exclusive(memory);
-                return Some(Request::Acquire { lock, wait });
+                let standing = self.frames.standing().map(|page| (page, self.writes.on(page))).collect();
+                return Some(Request::Acquire { lock, wait, standing });
             }
             Step::Release { lock, keep } => return Some(self.release(lock, keep)),
             Step::Publish(except) => return self.publish(except),
@@ -173,7 +175,7 @@ impl Worker {
             Step::Ask(ref question) => {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
             }
-            Step::Close => self.close(memory),
+            Step::Close(which) => self.close(which, memory),
             Step::Abandon => self.writes.sections.clear(),
             Step::SurrenderAll => {
                 for block in self.frames.blocks() {
@@ -282,16 +284,16 @@ impl Worker {
             if [Used::None, Used::One(lock)].contains(&self.used) { Used::One(lock) } else { Used::Many };
     }
 
-    fn close(&mut self, memory: &mut impl Memory) {
+    fn close(&mut self, which: Closing, memory: &mut impl Memory) {
         self.time = self.time.next(self.id.0);
-        for (page, patch) in self.frames.close(self.time, memory) {
-            self.writes.bind(page, patch);
+        for written in self.frames.close(self.time, which, memory) {
+            self.writes.bind(written);
         }
     }
 
     fn shed_if_crowded(&mut self, memory: &mut impl Memory) {
         if memory.crowded() {
-            self.close(memory);
+            self.close(Closing::All, memory);
             for block in self.frames.blocks() {
                 self.frames.discard(block, PageSet::ALL, memory);
             }

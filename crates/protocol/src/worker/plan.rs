@@ -1,6 +1,7 @@
 //! Each call as a list of steps. This is where the memory model's rules on publication are kept.
 
 use super::Worker;
+use super::frames::Closing;
 use crate::call::{Access, Barrier, Call, Question, Refusal};
 use crate::job::{Consistency, Mode};
 use crate::request::Request;
@@ -31,7 +32,7 @@ pub(super) enum Step {
     Sleep,
     Ask(Question),
     /// Binds what has been written so far to the locks now held.
-    Close,
+    Close(Closing),
     /// Forgets the open sections, with their writes.
     Abandon,
     SurrenderAll,
@@ -72,7 +73,7 @@ impl Worker {
     }
 
     fn plan_unlock(&mut self, lock: LockId, publishing: bool) {
-        self.then(Step::Close);
+        self.then(Step::Close(Closing::NotStanding));
         if publishing {
             self.then(Step::Publish(Some(lock)));
         }
@@ -102,7 +103,7 @@ impl Worker {
             }
             if let Some(lock) = self.just_unlocked.take() {
                 self.then(Step::Ask(Question::Publishing(lock)));
-                self.then(Step::Close);
+                self.then(Step::Close(Closing::NotStanding));
                 self.then(Step::Publish(Some(lock)));
             }
         }
@@ -111,7 +112,7 @@ impl Worker {
 
     fn plan_publication(&mut self, last: Step) {
         self.just_unlocked = None;
-        self.then(Step::Close);
+        self.then(Step::Close(Closing::All));
         // The oldest section has the writes of all, so it goes first and they are saved as one.
         let held = self.writes.sections.iter();
         self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));
@@ -123,7 +124,7 @@ impl Worker {
             Question::Barrier(barrier) => return self.plan_publication(Step::Arrive(barrier)),
             Question::Spawn { .. } => self.plan_publication(Step::Publish(None)),
             Question::Leave { .. } => {
-                self.steps.extend([Step::Close, Step::Abandon]);
+                self.steps.extend([Step::Close(Closing::All), Step::Abandon]);
                 if self.mode == Mode::Threads {
                     self.then(Step::SurrenderAll);
                 }

@@ -1,7 +1,7 @@
 //! What an answer does to the worker's pages: drops the stale ones, and puts in those that it shows.
 
 use super::Worker;
-use super::frames::protect;
+use super::frames::{Closing, protect};
 use crate::call::{Access, Memory};
 use crate::request::Contents;
 use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageSet};
@@ -15,10 +15,10 @@ impl Worker {
         access: impl Fn(Page) -> Access,
         memory: &mut impl Memory,
     ) {
+        if stale.iter().any(|&(block, pages)| !(pages & self.frames.opened(block)).is_empty()) {
+            self.close(Closing::NotStanding, memory);
+        }
         for &(block, pages) in stale {
-            if !(pages & self.frames.opened(block)).is_empty() {
-                self.close(memory);
-            }
             self.surrender_exclusive(block, pages, memory);
         }
         // Without stamps a page cannot be merged with the worker's own bytes. A fault will ask properly.
@@ -37,15 +37,16 @@ impl Worker {
         }
         renewed.sort_unstable();
 
-        protect(renewed.iter().copied(), Access::Write, memory);
+        protect(renewed.iter().copied().filter(|&page| !self.frames.is_open(page)), Access::Write, memory);
         for (page, contents) in shown {
             let is_renewed = renewed.binary_search(&page).is_ok();
             if is_renewed || !self.frames.is_present(page) {
                 let bytes = self.with_own_writes(page, contents);
-                self.frames.fill(page, &bytes, access(page), memory);
+                let access = if self.frames.is_open(page) { Access::Write } else { access(page) };
+                self.frames.fill(page, &bytes, access, memory);
             }
         }
-        renewed.retain(|&page| access(page) == Access::Read);
+        renewed.retain(|&page| !self.frames.is_open(page));
         protect(renewed.into_iter(), Access::Read, memory);
     }
 
