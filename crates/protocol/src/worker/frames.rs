@@ -29,8 +29,6 @@ struct Twin {
     bytes: Box<PageBytes>,
     /// Offsets that count as written even if they compare equal.
     rewritten: Vec<Range<usize>>,
-    /// Whether the page was left open at the last comparison.
-    stood: bool,
 }
 
 /// Which of the open pages to close.
@@ -38,16 +36,8 @@ struct Twin {
 pub(super) enum Closing {
     All,
     NotStanding,
-}
-
-/// What was written on one open page.
-pub(super) struct Written {
-    pub page: Page,
-    pub patch: Patch,
-    /// Some of it is memory that is being used again.
-    pub reused: bool,
-    /// The page had been left open, so nothing says that the program has written it at all.
-    pub stood: bool,
+    /// The same, at an unlock: what has changed decides which pages stand.
+    AfterSection,
 }
 
 #[derive(Default)]
@@ -132,7 +122,7 @@ impl Frames {
         let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; PAGE_SIZE]));
         twin.copy_from_slice(bytes);
         self.blocks.entry(page.block()).or_default().twinned |= PageSet::of(page);
-        self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new(), stood: false });
+        self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new() });
     }
 
     /// Counts some bytes of an open page as written.
@@ -144,8 +134,8 @@ impl Frames {
     }
 
     /// Compares every twinned page and gives its changes, empty or not. It is then closed, unless it stands.
-    pub fn close(&mut self, stamp: Stamp, which: Closing, memory: &mut impl Memory) -> Vec<Written> {
-        let stands = |standing: &Standing, page| which == Closing::NotStanding && standing.contains(page);
+    pub fn close(&mut self, stamp: Stamp, which: Closing, memory: &mut impl Memory) -> Vec<(Page, Patch)> {
+        let stands = |standing: &Standing, page| which != Closing::All && standing.contains(page);
         protect(
             self.twins.keys().copied().filter(|&page| !stands(&self.standing, page)),
             Access::Read,
@@ -155,19 +145,20 @@ impl Frames {
         for (page, mut twin) in std::mem::take(&mut self.twins) {
             let now = memory.bytes(page);
             let mut patch = Patch::diff(&twin.bytes, now, stamp);
-            let (reused, stood) = (!twin.rewritten.is_empty(), twin.stood);
             for offsets in twin.rewritten.drain(..) {
                 patch.merge(&Patch::written(offsets.start, &now[offsets], stamp));
             }
             if stands(&self.standing, page) {
                 patch.write_to(&mut twin.bytes);
-                self.twins.insert(page, Twin { stood: true, ..twin });
+                self.twins.insert(page, twin);
             } else {
                 self.drop_twin(page, twin);
             }
-            written.push(Written { page, patch, reused, stood });
+            written.push((page, patch));
         }
-        self.standing.note(written.iter().filter(|it| !it.patch.is_empty()).map(|it| it.page));
+        if which == Closing::AfterSection {
+            self.standing.note(written.iter().filter(|(_, patch)| !patch.is_empty()).map(|&(page, _)| page));
+        }
         written
     }
 

@@ -286,8 +286,8 @@ impl Worker {
 
     fn close(&mut self, which: Closing, memory: &mut impl Memory) {
         self.time = self.time.next(self.id.0);
-        for written in self.frames.close(self.time, which, memory) {
-            self.writes.bind(written);
+        for (page, patch) in self.frames.close(self.time, which, memory) {
+            self.writes.bind(page, patch);
         }
     }
 

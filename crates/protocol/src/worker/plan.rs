@@ -73,7 +73,7 @@ impl Worker {
     }
 
     fn plan_unlock(&mut self, lock: LockId, publishing: bool) {
-        self.then(Step::Close(Closing::NotStanding));
+        self.then(Step::Close(Closing::AfterSection));
         if publishing {
             self.then(Step::Publish(Some(lock)));
         }

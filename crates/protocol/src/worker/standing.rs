@@ -1,17 +1,20 @@
 //! Which pages stay open from one section to the next.
 //!
 //! Comparing a page with its twin costs a hundredth of closing it and faulting on it again. So a page that
-//! keeps changing, such as one with the worker's own counters, is only compared when a section begins or ends.
+//! section after section changes, such as one with the worker's own counters, is only compared in between.
+//!
+//! Each section then counts as writing it, and takes along its unpublished bytes. That is why a page which
+//! changes only outside sections does not stand.
 
 use lockclock_memory::Page;
 use smallvec::SmallVec;
 
 /// Pages that are watched at a time. While there are this many, others are not considered.
-const WATCHED: usize = 12;
+const WATCHED: usize = 16;
 /// Changes after which a page stands open.
 const CHANGES: u8 = 4;
-/// Comparisons without a change after which it is forgotten.
-const PATIENCE: u8 = 5;
+/// Sections without a change after which it is forgotten.
+const PATIENCE: u8 = 3;
 
 struct Watched {
     page: Page,
@@ -31,7 +34,7 @@ impl Standing {
         self.0.iter().filter(|watched| watched.changes >= CHANGES).map(|watched| watched.page)
     }
 
-    /// Takes the outcome of one comparison of all open pages.
+    /// Takes the pages that a section has changed.
     pub fn note(&mut self, changed: impl Iterator<Item = Page>) {
         self.0.iter_mut().for_each(|watched| watched.idle += 1);
         for page in changed.take(WATCHED) {

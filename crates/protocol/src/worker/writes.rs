@@ -2,7 +2,6 @@
 //!
 //! They stay in the worker until a release or a publication, so a worker that dies takes them with it.
 
-use super::frames::Written;
 use crate::LockId;
 use lockclock_memory::{Changes, Page, Patch, Stamp};
 use std::collections::BTreeMap;
@@ -23,7 +22,6 @@ struct Unpublished {
     patch: Patch,
     /// How far each lock has already carried these bytes.
     carried: BTreeMap<LockId, Stamp>,
-    reused: bool,
 }
 
 #[derive(Default)]
@@ -54,18 +52,9 @@ impl Writes {
     ///
     /// A twin cannot see a store of the value that was already there. If the worker put that value there
     /// itself, unlocked, nobody else has it; so a section takes along the page's unpublished bytes.
-    /// It leaves those of a page that merely stood open, unless they are in reused memory, where a program
-    /// cannot know which of its stores are of the value already there.
-    pub fn bind(&mut self, Written { page, patch, reused, stood }: Written) {
+    pub fn bind(&mut self, page: Page, patch: Patch) {
         if self.sections.is_empty() {
-            self.keep_unpublished(page, patch);
-            if let Some(own) = self.unpublished.get_mut(&page) {
-                own.reused |= reused;
-            }
-            return;
-        }
-        if stood && patch.is_empty() && !self.unpublished.get(&page).is_some_and(|own| own.reused) {
-            return;
+            return self.keep_unpublished(page, patch);
         }
         for section in &mut self.sections {
             section.changes.add(page, &patch);
@@ -80,11 +69,7 @@ impl Writes {
         match self.unpublished.get_mut(&page) {
             Some(own) => _ = own.patch.merge(&patch),
             None if patch.is_empty() => {}
-            None => {
-                _ = self
-                    .unpublished
-                    .insert(page, Unpublished { patch, carried: BTreeMap::new(), reused: false })
-            }
+            None => _ = self.unpublished.insert(page, Unpublished { patch, carried: BTreeMap::new() }),
         }
     }
 
