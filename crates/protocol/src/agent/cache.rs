@@ -25,7 +25,7 @@ struct Frame {
     bytes: Patch,
     /// The block's version at its home when this page was last fetched.
     version: Clock,
-    /// The locks whose bytes are merged in, each with the last such clock.
+    /// The locks whose bytes are merged in, in order, each with the last such clock.
     locks: SmallVec<[(LockId, Clock); 1]>,
 }
 
@@ -176,9 +176,9 @@ impl Cache {
             let shelf = self.shelves.entry(page.block()).or_default();
             let frame = shelf.frames.entry(page).or_default();
             if let Some(lock) = lock {
-                match frame.locks.iter_mut().find(|(merged, _)| *merged == lock) {
-                    Some((_, clock)) => *clock = patch.clock().max(*clock),
-                    None => frame.locks.push((lock, patch.clock())),
+                match frame.locks.binary_search_by_key(&lock, |&(merged, _)| merged) {
+                    Ok(index) => frame.locks[index].1 = patch.clock().max(frame.locks[index].1),
+                    Err(index) => frame.locks.insert(index, (lock, patch.clock())),
                 }
             } else if shelf.valid.contains(page) && frame.bytes.layers() > STAMPS_PER_PAGE {
                 frame.bytes.collapse(cx.horizon);
@@ -374,7 +374,7 @@ impl Cache {
     /// Whether a page has bytes of a lock.
     pub fn has_bytes_of(&self, page: Page, lock: LockId) -> bool {
         let frame = self.shelves.get(&page.block()).and_then(|shelf| shelf.frames.get(&page));
-        frame.is_some_and(|frame| frame.locks.iter().any(|&(merged, _)| merged == lock))
+        frame.is_some_and(|frame| frame.locks.binary_search_by_key(&lock, |&(merged, _)| merged).is_ok())
     }
 
     pub fn begin_publishing(&mut self, block: Block) {
