@@ -79,6 +79,9 @@ pub struct RunOptions {
     /// Show neither progress nor the summary
     #[arg(long, short)]
     pub quiet: bool,
+    /// Let a job stand whose workers are all blocked: for a debugger, or for a signal to wake them
+    #[arg(long)]
+    pub allow_deadlock: bool,
     /// The largest IP packet to send by UDP [default: what the routes allow, up to 9000]
     #[arg(long, value_name = "BYTES", value_parser = value_parser!(u16).range(1280..=9000))]
     pub mtu: Option<u16>,

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 /// The share of the workers' time above which one lock is said to dominate.
 const DOMINANT_LOCK: f64 = 0.25;
 /// The share of the bytes above which pages are said to dominate.
-const DOMINANT_PAGES: f64 = 0.5;
+const DOMINANT_PAGES: f64 = 0.3;
 /// Shares below this are not worth a word.
 const NEGLIGIBLE: f64 = 0.01;
 
@@ -91,28 +91,24 @@ fn summary(picture: &Picture) -> Vec<String> {
 
 /// The likely remedy, if one cause dominates.
 fn advice(picture: &Picture) -> Option<String> {
-    let count = |kind: &str| picture.waits.get(kind).map_or(0, |waits| waits.count);
-    let page_bytes = picture.bytes_by_purpose.get("fetches").copied().unwrap_or(0) as f64;
-    if let Some(lock) =
-        picture.busiest_locks.first().filter(|lock| lock.waited_s > DOMINANT_LOCK * picture.worker_s)
-    {
-        Some(format!(
-            "{:.0}% of the workers' time went in waiting for lock {}{}: split its data over several locks, \
-             or gather changes privately and take it less often",
-            100.0 * lock.waited_s / picture.worker_s,
-            lock.name,
-            lock.taken_at.as_ref().map_or(String::new(), |line| format!(" ({line})"))
-        ))
-    } else if page_bytes > DOMINANT_PAGES * picture.wire_bytes as f64
-        && count("acquire") > count("barrier")
-        && count("page") * 4 > count("acquire")
-    {
-        Some(
-            "most bytes were pages fetched again after barriers, as happens when many locks guard one page: \
-             give each lock's data pages of its own, or use fewer barriers"
-                .into(),
-        )
-    } else {
-        None
+    let hottest = picture.busiest_locks.first();
+    if let Some(lock) = hottest.filter(|lock| lock.waited_s > DOMINANT_LOCK * picture.worker_s) {
+        let (share, name) = (100.0 * lock.waited_s / picture.worker_s, &lock.name);
+        let line = lock.taken_at.as_ref().map_or(String::new(), |line| format!(" ({line})"));
+        return Some(format!(
+            "{share:.0}% of the workers' time went in waiting for lock {name}{line}: \
+             split its data over several locks, or gather changes privately and take it less often"
+        ));
     }
+    // Most writes were made under locks and folded, yet far more was fetched than was ever changed.
+    let count = |name: &str| picture.counters.get(name).copied().unwrap_or(0);
+    let fetched = picture.bytes_by_purpose.get("fetches").copied().unwrap_or(0);
+    let crowded = count("folded_bytes") > count("published_bytes")
+        && fetched > 2 * picture.changed_bytes
+        && fetched as f64 > DOMINANT_PAGES * picture.wire_bytes as f64;
+    crowded.then(|| {
+        "many bytes went in fetching other locks' changes after barriers, as happens when many locks share \
+         a page: give each lock's data pages of its own, or use fewer barriers"
+            .into()
+    })
 }

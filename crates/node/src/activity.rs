@@ -69,6 +69,10 @@ impl Activity {
             Request::Acquire { lock, .. } => Wait::Lock(lock),
             Request::Release { lock, ref changes, keep, .. } => {
                 self.releasing = (!keep).then(|| changes.len() as u64);
+                // The next holder may start before this section is saved.
+                if !keep && let Some(index) = self.holds.iter().rposition(|&held| held == lock) {
+                    self.holds.swap_remove(index);
+                }
                 Wait::Save(lock)
             }
             Request::Enqueue(cond) => {
@@ -114,10 +118,7 @@ impl Tally {
                 worker.holds.push(lock);
                 self.count_grant(lock, site, now - since);
             }
-            (Wait::Save(lock), Ok(_), Some(bytes)) => {
-                if let Some(index) = worker.holds.iter().rposition(|&held| held == lock) {
-                    worker.holds.swap_remove(index);
-                }
+            (Wait::Save(_), Ok(_), Some(bytes)) => {
                 self.sections += 1;
                 self.changed_bytes += bytes;
             }

@@ -59,8 +59,11 @@ fn a_deadlock_is_stopped_on_every_machine() {
 }
 
 #[test]
-fn a_long_wait_with_a_deadline_is_no_deadlock() {
-    furnished().run("run --ranks 3 -- ./trouble embrace 18").success();
+fn neither_a_wait_with_a_deadline_nor_an_allowed_deadlock_is_stopped() {
+    let sandbox = furnished();
+    let allowed = sandbox.start("run --ranks 3 --allow-deadlock -- ./trouble embrace");
+    sandbox.run("run --ranks 3 -- ./trouble embrace 18").success();
+    assert!(is_alive(allowed.pid()), "{}", allowed.stderr());
 }
 
 #[test]

@@ -20,6 +20,7 @@ pub struct Setting {
     pub cluster: Cluster,
     pub job: Job,
     pub program: Vec<OsString>,
+    pub allow_deadlock: bool,
     key: JobKey,
     port: Option<u16>,
     mtu: Option<usize>,
@@ -47,7 +48,17 @@ impl Setting {
         let (port, mtu) = (options.port, options.mtu.map(usize::from));
         let path = options.data.as_ref().map(std::path::absolute).transpose().context("bad --data")?;
         let data = path.map(|path| Data { path, resume: options.resume });
-        Ok(Self { name, cluster, job, program: program.into(), key, port, mtu, data })
+        Ok(Self {
+            name,
+            cluster,
+            job,
+            program: program.into(),
+            allow_deadlock: options.allow_deadlock,
+            key,
+            port,
+            mtu,
+            data,
+        })
     }
 
     /// Whether each machine has a launcher of its own.

@@ -9,8 +9,10 @@ use lockclock_node::snapshot::{Snapshot, Wait, WorkerState};
 use lockclock_protocol::Epoch;
 use std::time::{Duration, Instant};
 
-/// How long nothing must move. It also leaves time to look at the job with `status`.
-const STILL_FOR: Duration = Duration::from_secs(10);
+/// A shorter wait is everyday contention, and not worth asking every node about.
+const LONG_WAIT: Duration = Duration::from_secs(3);
+/// How long nothing must move after that. It also leaves time to look at the job with `status`.
+const STILL_FOR: Duration = Duration::from_secs(7);
 /// Traffic that goes on whatever the workers do.
 const BACKGROUND: [&str; 2] = ["membership", "link"];
 
@@ -33,7 +35,7 @@ pub struct Stillness {
 fn is_blocked(worker: &WorkerState) -> bool {
     let on_others = matches!(
         worker.waits,
-        Some((Wait::Lock(_) | Wait::Signal(_) | Wait::Barrier | Wait::Join(_) | Wait::Leave, _))
+        Some((Wait::Lock(_) | Wait::Signal(_) | Wait::Barrier | Wait::Join(_) | Wait::Leave, waited)) if waited >= LONG_WAIT
     );
     on_others && !worker.has_deadline
 }

@@ -274,7 +274,7 @@ impl<'a> Supervisor<'a> {
     fn examine(&mut self, wide: bool) {
         let whole = wide || !self.setting.is_apart();
         if self.formed {
-            let stuck = self.stillness.observe(&self.survey, whole);
+            let stuck = !self.setting.allow_deadlock && self.stillness.observe(&self.survey, whole);
             let verdict = stuck.then(|| self.painter.paint(&self.survey).deadlock());
             if let Some(reason) = verdict.or_else(|| diagnosis::lost_majority(self.setting, &self.survey)) {
                 self.stop(reason);
