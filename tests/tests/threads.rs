@@ -88,6 +88,18 @@ fn globals_stack_and_surroundings_are_shared_however_the_program_is_linked() {
 }
 
 #[test]
+fn libraries_may_lie_where_an_unlimited_stack_puts_them() {
+    let Program { sandbox, .. } = Program::new("many.c");
+    let script = "ulimit -s hard; ./lockclock run --nodes 4 -- ./many 4";
+    assert_eq!(Running::start(sandbox.command("bash").args(["-c", script])).finish().success(), "6\n");
+}
+
+#[test]
+fn a_system_call_survives_the_recall_of_its_page() {
+    Program::new("recalled.c").compare_under(&["auto"], "");
+}
+
+#[test]
 fn the_heap_is_shared() {
     Program::new("heap.c").compare_under(&["auto"], "");
 }

@@ -138,3 +138,14 @@ fn a_blocked_udp_port_is_named() {
     });
     assert_nothing_left(&sandbox);
 }
+
+#[test]
+fn a_threads_program_that_differs_between_machines_is_stopped() {
+    let (sandbox, port) = (furnished(), free_ports());
+    fs::rename(sandbox.compile("tests/programs/threads/many.c", &["-O0"]), sandbox.path("other")).unwrap();
+    sandbox.compile("tests/programs/threads/many.c", &[]);
+    let jobs = [(2, "other"), (1, "many"), (0, "many")]
+        .map(|(index, program)| machine(&sandbox, port, index, &format!("--key-file key -- ./{program} 4")));
+    let [.., first] = jobs.map(|job| job.finish().failure());
+    assert!(first.contains("the program differs"), "{first}");
+}

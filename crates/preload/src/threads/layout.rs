@@ -1,4 +1,6 @@
 //! Where things lie in a threads program's address space. It is the same in every worker.
+//!
+//! Linux puts an executable near 0 or 85 TB, and libraries near 128 TB, or near 21 or 43 TB if the stack has no limit.
 
 use lockclock_protocol::WorkerId;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
@@ -8,13 +10,13 @@ const GB: usize = 1 << 30;
 const TB: usize = 1 << 40;
 
 /// The runtime's own shared records.
-pub const COMMONS: Range<usize> = 3 * TB..4 * TB;
+pub const COMMONS: Range<usize> = 87 * TB..88 * TB;
 /// Heap blocks, in one area for each size class, so that an address tells the size of its block.
-pub const CLASSES: Range<usize> = 4 * TB..27 * TB;
+pub const CLASSES: Range<usize> = 88 * TB..111 * TB;
 /// The most that the blocks of one class can come to.
 pub const CLASS_BYTES: usize = 256 * GB;
 /// Heap blocks too large for any class.
-pub const VAST: Range<usize> = 96 * TB..112 * TB;
+pub const VAST: Range<usize> = 2 * TB..18 * TB;
 
 /// Each worker has a *plot*, for its stack and for libc's allocations. No other worker maps anything there,
 /// so a pointer that should not have left the worker faults, and can be explained.

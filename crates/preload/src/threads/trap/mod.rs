@@ -9,6 +9,7 @@
 pub mod descriptors;
 mod masks;
 pub mod pointers;
+mod stubs;
 
 use super::surroundings::Signals;
 use super::{children, image, mappings, output, stop};
@@ -19,18 +20,11 @@ use rustix::io::Errno;
 use std::arch::{asm, naked_asm};
 use std::io;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
 const PR_SYS_DISPATCH_ON: usize = 1;
 const SYS_USER_DISPATCH: c_int = 2;
 const SA_RESTORER: c_int = 0x0400_0000;
-/// The most places in the program and its libraries from which system calls can be made. libc has about 500.
-const SITES: usize = 4096;
-const STUB_BYTES: usize = 8;
-
-/// Where each stub jumps back to.
-static RETURNS: [AtomicUsize; SITES] = [const { AtomicUsize::new(0) }; SITES];
 
 /// A system call that is about to be made.
 #[derive(Clone, Copy)]
@@ -55,7 +49,7 @@ struct Action {
 /// Traps the calling thread's system calls from now on.
 pub fn start() -> io::Result<()> {
     static OWN_CODE: OnceLock<std::ops::Range<usize>> = OnceLock::new();
-    let own_code = OWN_CODE.get_or_init(|| image::code_around((stubs as *const ()).addr()));
+    let own_code = OWN_CODE.get_or_init(|| image::code_around((restorer as *const ()).addr()));
     let flags = (libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | SA_RESTORER) as usize;
     change_action(libc::SIGSYS, |action| {
         *action = Action { handler: (handle as *const ()).addr(), flags, ..*action }
@@ -108,28 +102,6 @@ unsafe extern "C" fn restorer() {
     naked_asm!("mov rax, {number}", "syscall", "ud2", number = const libc::SYS_rt_sigreturn)
 }
 
-#[unsafe(naked)]
-unsafe extern "C" fn stubs() {
-    naked_asm!(
-        ".set .Lsite, 0",
-        ".rept {sites}",
-        "syscall",
-        "jmp qword ptr [rip + {returns} + 8 * .Lsite]",
-        ".set .Lsite, .Lsite + 1",
-        ".endr",
-        sites = const SITES,
-        returns = sym RETURNS,
-    )
-}
-
-/// The stub that jumps back to `site`.
-fn stub_for(site: usize) -> usize {
-    let index = (site..site + SITES).map(|probe| probe % SITES).find(|&index| {
-        RETURNS[index].compare_exchange(0, site, Relaxed, Relaxed).unwrap_or_else(|taken| taken ^ site) == 0
-    });
-    (stubs as *const ()).addr() + STUB_BYTES * index.expect("system calls are made from too many places")
-}
-
 extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
     if info.si_code != SYS_USER_DISPATCH {
         return;
@@ -137,14 +109,18 @@ extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t)
     let registers = context.uc_mcontext.gregs;
     let arguments =
         [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
-    let call = SystemCall { number: registers[REG_RAX as usize], arguments };
+    let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
+    let call = SystemCall { number: number & !stubs::AGAIN, arguments };
     // SAFETY: the program owes the kernel good pointers.
     let emulated = unsafe { masks::keep_open(call, context).or_else(|| consider(call)) };
     let registers = &mut context.uc_mcontext.gregs;
     match emulated {
         Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,
         Some(Err(error)) => registers[REG_RAX as usize] = -i64::from(error.raw_os_error()),
-        None => registers[REG_RIP as usize] = stub_for(registers[REG_RIP as usize] as usize) as i64,
+        None => {
+            registers[REG_RAX as usize] = call.number;
+            registers[REG_RIP as usize] = stubs::find(site as u64, number) as i64;
+        }
     }
 }
 
