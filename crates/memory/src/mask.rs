@@ -59,8 +59,15 @@ impl Mask {
         for (word, line) in self.bits.iter_mut().zip(self.first..) {
             *word &= kept(line);
         }
-        if self.bits.first() == Some(&0) || self.bits.last() == Some(&0) {
-            *self = Self::new(self.first, &self.bits);
+        let end = self.bits.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
+        let start = self.bits[..end].iter().position(|&word| word != 0).unwrap_or(0);
+        if start > 0 {
+            self.bits.copy_within(start..end, 0);
+        }
+        self.bits.truncate(end - start);
+        self.first = if end == 0 { 0 } else { self.first + start };
+        if self.bits.spilled() && (1..=INLINE_LINES).contains(&self.bits.len()) {
+            self.bits.shrink_to_fit();
         }
     }
 

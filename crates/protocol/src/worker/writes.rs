@@ -6,8 +6,8 @@ use crate::LockId;
 use lockclock_memory::{Changes, Page, Patch, Stamp};
 use std::collections::BTreeMap;
 
-/// Pages in one part of a publication.
-const PART_PAGES: usize = 256;
+/// Pages in one part of a publication: few enough to stay in the processor's cache while the node handles them.
+const PART_PAGES: usize = 64;
 
 /// A lock that is held.
 pub(super) struct Section {
