@@ -6,6 +6,7 @@
 //! acquire or barrier returns. Only bytes that will be kept are merged: a release that this node has is
 //! saved as long as this node lives, and so is a publication.
 
+use super::loans::Loans;
 use super::reader::Reader;
 use crate::engine::Context;
 use crate::home::STAMPS_PER_PAGE;
@@ -45,6 +46,7 @@ struct Shelf {
     valid: PageSet,
     fetching: PageSet,
     gaps: SmallVec<[Gap; 1]>,
+    loans: Loans,
     readers: Vec<Reader>,
     /// Workers whose faults wait here.
     waiters: Vec<WorkerId>,
@@ -72,6 +74,8 @@ pub(super) struct Cache {
     /// The blocks that have a charge, in the order that eviction visits them.
     charged: VecDeque<Block>,
     charge: usize,
+    /// The blocks with lent pages that the next round will make doubtful.
+    vouched: Vec<Block>,
 }
 
 impl Shelf {
@@ -94,7 +98,7 @@ impl Shelf {
     }
 
     fn ready(&self) -> PageSet {
-        self.gaps.iter().fold(self.valid, |ready, gap| ready & !gap.pages)
+        self.gaps.iter().fold(self.valid & !self.loans.doubtful(), |ready, gap| ready & !gap.pages)
     }
 
     /// Puts every worker but `except` behind on these pages.
@@ -133,6 +137,7 @@ impl Shelf {
             cx.tell_page_home(block, ToPageHome::Fetch { need: needed, ahead: asked & !needed, have });
             self.fetching |= asked;
         }
+        self.loans.check(need & self.valid, cx);
         for gap in self.gaps.iter_mut().filter(|gap| !(need & gap.pages & !gap.reading).is_empty()) {
             let pages = (need | ahead) & gap.pages & !gap.reading;
             cx.tell_lock_home(
@@ -180,7 +185,9 @@ impl Cache {
                     Ok(index) => frame.locks[index].1 = patch.clock().max(frame.locks[index].1),
                     Err(index) => frame.locks.insert(index, (lock, patch.clock())),
                 }
-            } else if shelf.valid.contains(page) && frame.bytes.layers() > STAMPS_PER_PAGE {
+            } else if (shelf.valid & !shelf.loans.lent).contains(page)
+                && frame.bytes.layers() > STAMPS_PER_PAGE
+            {
                 frame.bytes.collapse(cx.horizon);
             }
             cx.time = cx.time.max(patch.latest());
@@ -227,6 +234,7 @@ impl Cache {
         (asked, given): (PageSet, PageSet),
         version: Clock,
         changes: &Changes,
+        lenders: &[(Page, LockId)],
         cx: &mut Context,
     ) {
         self.merge(changes, None, None, cx);
@@ -234,12 +242,35 @@ impl Cache {
         let shelf = self.shelves.entry(block).or_default();
         shelf.fetching &= !asked;
         shelf.valid |= given;
+        shelf.loans.handle_fetched(given, lenders);
         for page in block.pages(given) {
             let Some(frame) = shelf.frames.get_mut(&page) else { continue };
             frame.version = version;
-            if frame.bytes.layers() > STAMPS_PER_PAGE {
+            if frame.bytes.layers() > STAMPS_PER_PAGE && !shelf.loans.lent.contains(page) {
                 frame.bytes.collapse(cx.horizon);
             }
+        }
+    }
+
+    /// This node has all that `lock` had saved when the last round began.
+    pub fn vouch(&mut self, page: Page, lock: LockId) {
+        let Some(shelf) = self.shelves.get_mut(&page.block()) else { return };
+        let was_listed = shelf.loans.is_sure_of_any();
+        shelf.loans.vouch(page, lock);
+        self.vouched.extend((!was_listed && shelf.loans.is_sure_of_any()).then_some(page.block()));
+    }
+
+    /// A lender has answered: in time, or else after another round began.
+    pub fn handle_checked(&mut self, page: Page, in_time: Option<LockId>) {
+        self.shelves.entry(page.block()).or_default().loans.handle_checked(page);
+        in_time.into_iter().for_each(|lock| self.vouch(page, lock));
+    }
+
+    pub fn doubt_loans(&mut self) {
+        for block in self.vouched.drain(..) {
+            let shelf = self.shelves.entry(block).or_default();
+            let pages = shelf.loans.doubt();
+            shelf.outdate(block, pages, None, &mut self.arrears);
         }
     }
 
@@ -258,6 +289,7 @@ impl Cache {
         for (&block, shelf) in &mut self.shelves {
             shelf.fetching = PageSet::NONE;
             shelf.waiters.clear();
+            shelf.loans.forget_checks();
             shelf.gaps.iter_mut().for_each(|gap| gap.reading = PageSet::NONE);
             if cx.view.chain(cx.view.shard_of_block(block)).primary_since > previous {
                 shelf.valid = PageSet::NONE;

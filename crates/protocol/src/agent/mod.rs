@@ -6,6 +6,7 @@
 mod cache;
 mod client;
 mod errands;
+mod loans;
 mod publication;
 mod questions;
 mod reader;
@@ -254,6 +255,7 @@ impl Agent {
         let Client { errands, publishing, queued, alarmed, exit, exit_sent, .. } = *self.client(worker);
         let done = match task {
             Task::Fault { page, ref own } => {
+                self.clients[&worker].held.iter().for_each(|held| self.cache.vouch(page, held.lock));
                 let stale = self.cache.take_arrears(worker, false);
                 let client = self.client(worker);
                 let barriers = client.held.is_empty().then_some(client.barriers);

@@ -17,8 +17,8 @@ use std::sync::Arc;
 impl Agent {
     pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
         match message {
-            ToPageUser::Fetched { asked, given, version, changes } => {
-                self.cache.handle_fetched(block, (asked, given), version, &changes, cx);
+            ToPageUser::Fetched { asked, given, version, changes, lenders } => {
+                self.cache.handle_fetched(block, (asked, given), version, &changes, &lenders, cx);
                 self.retry_faults(block, cx);
             }
             ToPageUser::Notice { wave, pages } => {
@@ -41,7 +41,7 @@ impl Agent {
                 self.errand_done(worker, cx);
             }
             ToPageUser::Recall(worker, pages) => self.recall(worker, block, pages, cx),
-            ToPageUser::Folded => unreachable!("folds are the home's"),
+            ToPageUser::Folded(_) => unreachable!("folds are the home's"),
         }
     }
 

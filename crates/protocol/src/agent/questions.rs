@@ -16,6 +16,10 @@ impl Agent {
         self.facts
     }
 
+    pub fn begin_round(&mut self) {
+        self.cache.doubt_loans();
+    }
+
     /// Tells the steward that this node's home has folded its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
         let unlocking = self.clients.values().any(|client| matches!(client.task, Task::Save(..)));

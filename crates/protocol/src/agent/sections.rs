@@ -65,6 +65,12 @@ impl Agent {
                 token.handle_busy();
                 self.refuse_triers(lock, cx);
             }
+            ToLockUser::Checked(page, round, changes) => {
+                cx.counters.received_bytes += changes.len() as u64;
+                self.cache.merge(&changes, Some(lock), None, cx);
+                self.cache.handle_checked(page, (round == cx.counters.rounds).then_some(lock));
+                return self.retry_faults(page.block(), cx);
+            }
             ToLockUser::Bytes { block, pages, changes, others, covers } => {
                 cx.counters.received_bytes += changes.len() as u64;
                 self.cache.merge(&changes, Some(lock), None, cx);
@@ -126,6 +132,7 @@ impl Agent {
         }
         for &page in &predicted {
             self.cache.prefetch(page, cx);
+            self.cache.vouch(page, lock);
             done.shown.extend(self.cache.offer(worker, page, None, cx));
         }
         self.reply(worker, Done { predicted, ..done }, cx);

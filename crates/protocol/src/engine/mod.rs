@@ -246,7 +246,7 @@ impl Engine {
             Message::Fold(ticket, locks) => home.handle_fold(from, ticket, locks),
             Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
             Message::Steward(message) => home.handle_steward(message, cx),
-            Message::PageUser(_, ToPageUser::Folded) => home.handle_folded(),
+            Message::PageUser(_, ToPageUser::Folded(lent)) => home.handle_folded(&lent),
             Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
             Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
             Message::Wake(worker) => agent.handle_wake(worker, cx),
@@ -267,6 +267,7 @@ impl Engine {
                 cx.time = cx.time.max(time);
                 cx.horizon = cx.horizon.max(horizon);
                 cx.counters.rounds += 1;
+                agent.begin_round();
                 home.begin_round();
             }
             Bulletin::Settled => {

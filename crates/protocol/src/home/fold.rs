@@ -7,10 +7,11 @@
 
 use super::Then;
 use super::chain::Chains;
+use super::loans::Borrowers;
 use crate::engine::Context;
 use crate::message::{Op, Ticket, ToPageHome};
 use crate::{LockId, NodeId, ShardId};
-use lockclock_memory::{Block, Changes, Clock};
+use lockclock_memory::{Block, Changes, Clock, Page};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -41,6 +42,7 @@ struct Batch {
 pub(super) struct Folder {
     batch: Option<Batch>,
     next: Vec<Client>,
+    borrowers: Borrowers,
 }
 
 impl Folder {
@@ -48,7 +50,8 @@ impl Folder {
         self.next.push(client);
     }
 
-    pub fn handle_acknowledged(&mut self) {
+    pub fn handle_acknowledged(&mut self, lent: &[(Page, LockId)]) {
+        lent.iter().for_each(|&(page, lock)| self.borrowers.handle_lent(page, lock));
         self.batch.as_mut().expect("only a batch is acknowledged").outstanding -= 1;
     }
 
@@ -60,7 +63,7 @@ impl Folder {
         let batch = self.batch.as_mut()?;
         if batch.outstanding == 0 {
             batch.forget_sent(chains, cx);
-            batch.send_window(chains, cx);
+            batch.send_window(&mut self.borrowers, chains, cx);
         }
         self.batch.take_if(|batch| batch.outstanding == 0).map(|batch| batch.clients)
     }
@@ -74,15 +77,18 @@ impl Client {
         }
     }
 
-    fn locks(&self, chains: &Chains, cx: &Context) -> Vec<LockId> {
+    fn locks(&self, borrowers: &mut Borrowers, chains: &Chains, cx: &Context) -> Vec<LockId> {
         if let Self::Publisher(.., locks) = self {
             return locks.clone();
         }
-        let of_shard = |shard| {
-            let store = chains.store(shard);
-            store.unfolded().filter(move |&lock| *self == Self::Round || store.ledger(lock).is_marked())
-        };
-        self.shards(cx).into_iter().flat_map(of_shard).collect()
+        let mut locks = if *self == Self::Round { borrowers.begin_round() } else { Vec::new() };
+        for store in self.shards(cx).into_iter().map(|shard| chains.store(shard)) {
+            locks.extend(store.unfolded().filter(|&lock| match self {
+                Self::Round => !borrowers.covers(lock, store.ledger(lock)),
+                _ => store.ledger(lock).is_marked(),
+            }));
+        }
+        locks
     }
 }
 
@@ -96,20 +102,25 @@ impl Batch {
         Self { clients, outstanding: shards.len(), todo: None, sent: Vec::new() }
     }
 
-    fn send_window(&mut self, chains: &Chains, cx: &mut Context) {
+    fn send_window(&mut self, borrowers: &mut Borrowers, chains: &Chains, cx: &mut Context) {
         let todo = self.todo.get_or_insert_with(|| {
             let locks: BTreeSet<LockId> =
-                self.clients.iter().flat_map(|client| client.locks(chains, cx)).collect();
+                self.clients.iter().flat_map(|client| client.locks(borrowers, chains, cx)).collect();
             locks.into_iter().collect()
         });
-        let (mut blocks, mut bytes) = (BTreeMap::<Block, Changes>::new(), 0);
+        let (mut blocks, mut bytes) = (BTreeMap::<Block, (Changes, Vec<_>)>::new(), 0);
         while bytes < WINDOW_BYTES
             && let Some(lock) = todo.pop()
         {
             let ledger = chains.store(cx.view.shard_of_lock(lock)).ledger(lock);
             for (page, patch) in ledger.changes().iter() {
-                blocks.entry(page.block()).or_default().add(page, patch);
+                blocks.entry(page.block()).or_default().0.add(page, patch);
                 bytes += patch.len();
+            }
+            if self.clients.contains(&Client::Round) {
+                for (page, wanted) in borrowers.renew(lock, ledger) {
+                    blocks.entry(page.block()).or_default().1.push((page, lock, wanted));
+                }
             }
             if !ledger.changes().is_empty() {
                 self.sent.push((lock, ledger.clock()));
@@ -117,9 +128,9 @@ impl Batch {
         }
         cx.counters.folded_bytes += bytes as u64;
         self.outstanding = blocks.len();
-        for (block, mut changes) in blocks {
+        for (block, (mut changes, wishes)) in blocks {
             changes.set_clock(Clock::ZERO);
-            cx.tell_page_home(block, ToPageHome::Fold(Arc::new(changes)));
+            cx.tell_page_home(block, ToPageHome::Fold(Arc::new(changes), wishes));
         }
     }
 

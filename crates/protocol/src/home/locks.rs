@@ -133,7 +133,16 @@ impl Locks {
                 let covers = (since, saved);
                 cx.tell_lock_user(from, lock, ToLockUser::Bytes { block, pages, changes, others, covers });
             }
-            ToLockHome::Await(_) | ToLockHome::Read { .. } => {
+            ToLockHome::Check { page, round, through: Clock::ZERO } if !line.unsaved.is_empty() => {
+                line.awaiting.push((from, ToLockHome::Check { page, round, through: line.logged(saved) }));
+                chains.hurry(shard, cx);
+            }
+            ToLockHome::Check { page, round, through } if through <= saved => {
+                let changes =
+                    ledger.changes().get(page).map(|patch| (page, patch.clone())).into_iter().collect();
+                cx.tell_lock_user(from, lock, ToLockUser::Checked(page, round, changes));
+            }
+            ToLockHome::Await(_) | ToLockHome::Read { .. } | ToLockHome::Check { .. } => {
                 line.awaiting.push((from, message));
                 chains.hurry(shard, cx);
             }

@@ -7,6 +7,7 @@ mod chain;
 mod conds;
 mod fold;
 mod ledger;
+mod loans;
 mod locks;
 mod pages;
 mod sheaf;
@@ -24,7 +25,7 @@ use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use chain::{Applied, Chains};
 use conds::Conds;
 use fold::{Client, Folder};
-use lockclock_memory::Block;
+use lockclock_memory::{Block, Page};
 use locks::Locks;
 use pages::Pages;
 use std::collections::BTreeMap;
@@ -140,8 +141,8 @@ impl Home {
         self.folder.ask(Client::Publisher(from, ticket, locks));
     }
 
-    pub fn handle_folded(&mut self) {
-        self.folder.handle_acknowledged();
+    pub fn handle_folded(&mut self, lent: &[(Page, LockId)]) {
+        self.folder.handle_acknowledged(lent);
     }
 
     pub fn begin_round(&mut self) {
@@ -218,7 +219,7 @@ impl Home {
         }
         match (then, self.stage) {
             (Some(Then::Send(node, message)), _) => cx.send(node, message),
-            (Some(Then::Fold), _) => self.folder.handle_acknowledged(),
+            (Some(Then::Fold), _) => self.folder.handle_acknowledged(&[]),
             (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1),
             _ => {}
         }

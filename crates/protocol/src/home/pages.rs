@@ -7,6 +7,7 @@
 
 use super::Then;
 use super::chain::Chains;
+use super::loans::Folders;
 use super::sheaf::{BYGONE, Sheaf};
 use crate::engine::Context;
 use crate::message::{Message, Op, Owner, PageWrite, Source, ToPageHome, ToPageUser, ToSteward};
@@ -55,6 +56,7 @@ pub(super) struct Pages {
     listings: FxHashMap<Block, Listing>,
     waves: BTreeMap<ShardId, VecDeque<Wave>>,
     last_wave: u64,
+    folders: Folders,
 }
 
 impl Pages {
@@ -126,16 +128,19 @@ impl Pages {
             return listing.recall(block, need, ahead, sheaf, cx);
         }
         let horizon = cx.horizon;
-        let write = |changes, source| Op::Write(PageWrite { block, changes, source, horizon });
+        let write =
+            |changes, source| Op::Write(PageWrite { block, changes, source, lenders: Vec::new(), horizon });
         let (op, then) = match message {
             ToPageHome::Fetch { have, .. } => {
                 let (asked, given) = (need | ahead, (need | ahead) & !away);
                 listing.list(from, given);
                 let (version, changes) = (sheaf.version(), sheaf.read(block, given, &have));
+                let lenders =
+                    block.pages(given).filter_map(|page| Some((page, sheaf.lender(page)?))).collect();
                 return cx.tell_page_user(
                     from,
                     block,
-                    ToPageUser::Fetched { asked, given, version, changes },
+                    ToPageUser::Fetched { asked, given, version, changes, lenders },
                 );
             }
             ToPageHome::Publish(ticket, changes) => {
@@ -144,8 +149,11 @@ impl Pages {
                 self.acknowledge(shard, cx);
                 (write(changes, Source::Publication(from)), Then::Published(from, ticket))
             }
-            ToPageHome::Fold(changes) => {
-                (write(changes, Source::Fold), Then::Send(from, Message::PageUser(block, ToPageUser::Folded)))
+            ToPageHome::Fold(changes, wishes) => {
+                let lenders = self.folders.decide(&wishes, sheaf, chains.unconfirmed(shard));
+                let lent = lenders.iter().filter_map(|&(page, lender)| Some((page, lender?))).collect();
+                let write = PageWrite { block, changes, source: Source::Fold, lenders, horizon };
+                (Op::Write(write), Then::Send(from, Message::PageUser(block, ToPageUser::Folded(lent))))
             }
             ToPageHome::Claim(ticket, worker, pages) => {
                 let writing = |op: &Op| matches!(op, Op::Write(write) if write.block == block);
@@ -343,10 +351,10 @@ fn wants(message: &ToPageHome, sheaf: &Sheaf) -> (PageSet, PageSet) {
     match message {
         ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
         // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
-        ToPageHome::Fold(changes) if !sheaf.owned().is_empty() => {
+        ToPageHome::Fold(changes, _) if !sheaf.owned().is_empty() => {
             (changes.pages().collect::<PageSet>() & !sheaf.bygone(), PageSet::NONE)
         }
-        ToPageHome::Publish(_, changes) | ToPageHome::Fold(changes) => {
+        ToPageHome::Publish(_, changes) | ToPageHome::Fold(changes, _) => {
             (changes.pages().collect(), PageSet::NONE)
         }
         _ => Default::default(),

@@ -1,7 +1,7 @@
 //! A block's stored state: its published bytes, and which of its pages are exclusive to a worker.
 
-use crate::NodeId;
 use crate::message::{Owner, PageWrite, Seq, Source};
+use crate::{LockId, NodeId};
 use lockclock_memory::{Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -24,6 +24,8 @@ pub struct Sheaf {
     /// Each page's last change of owner. While a page is exclusive, its bytes here are its twin.
     owners: BTreeMap<Page, (Seq, Option<Owner>)>,
     owned: PageSet,
+    /// Each page's last change of lender. A lent page lacks writes below the horizon.
+    lenders: BTreeMap<Page, (Seq, Option<LockId>)>,
 }
 
 impl Sheaf {
@@ -41,6 +43,10 @@ impl Sheaf {
 
     pub(super) fn owner(&self, page: Page) -> Option<Owner> {
         self.owners.get(&page)?.1
+    }
+
+    pub(super) fn lender(&self, page: Page) -> Option<LockId> {
+        self.lenders.get(&page)?.1
     }
 
     pub(super) fn len(&self) -> usize {
@@ -72,6 +78,7 @@ impl Sheaf {
         self.version = self.version.next();
         let mut changed = PageSet::NONE;
         for (page, patch) in write.changes.iter() {
+            let whole = whole && self.lender(page).is_none();
             let stored = self.pages.entry(page).or_default();
             if whole && stored.layers() > STAMPS_PER_PAGE {
                 stored.collapse(write.horizon);
@@ -79,6 +86,12 @@ impl Sheaf {
             if stored.merge_at(patch, self.version) {
                 changed |= PageSet::of(page);
             }
+        }
+        for &(page, lender) in &write.lenders {
+            if self.lender(page) != lender {
+                changed |= PageSet::of(page);
+            }
+            self.note_lender(page, seq, lender);
         }
         match write.source {
             Source::Publication(_) => {}
@@ -90,6 +103,12 @@ impl Sheaf {
 
     pub(super) fn set_owner(&mut self, seq: Seq, block: Block, pages: PageSet, owner: Option<Owner>) {
         block.pages(pages).for_each(|page| self.note_owner(page, seq, owner));
+    }
+
+    fn note_lender(&mut self, page: Page, seq: Seq, lender: Option<LockId>) {
+        if self.lenders.get(&page).is_none_or(|&(known, _)| known <= seq) {
+            self.lenders.insert(page, (seq, lender));
+        }
     }
 
     fn note_owner(&mut self, page: Page, seq: Seq, owner: Option<Owner>) {
@@ -113,6 +132,7 @@ impl Sheaf {
         self.pages.retain(|&page, _| kept.contains(page));
         self.owners.retain(|&page, _| kept.contains(page));
         self.owned &= kept;
+        self.lenders.clear();
         self.owners.values_mut().flat_map(|(_, owner)| owner).for_each(|owner| owner.node = BYGONE);
         !(self.pages.is_empty() && self.owners.is_empty())
     }
@@ -124,6 +144,9 @@ impl Sheaf {
             self.pages.entry(page).or_default().merge_at(patch, self.version);
         }
         self.saved |= other.saved;
+        for (&page, &(seq, lender)) in &other.lenders {
+            self.note_lender(page, seq, lender);
+        }
         for (&page, &(seq, owner)) in &other.owners {
             self.note_owner(page, seq, owner);
         }

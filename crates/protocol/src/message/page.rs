@@ -1,8 +1,8 @@
 //! The messages of a block of pages.
 
 use super::Ticket;
-use crate::WorkerId;
 use crate::request::Surrender;
+use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -22,7 +22,8 @@ pub enum ToPageHome {
     /// Keep these unlocked writes. Answered by [`ToPageUser::Published`].
     Publish(Ticket, Arc<Changes>),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::Folded`].
-    Fold(Arc<Changes>),
+    /// Each lock named wants the page beside it lent to it, or does not.
+    Fold(Arc<Changes>, Vec<(Page, LockId, bool)>),
     /// Make these pages exclusive to a worker. Answered by [`ToPageUser::Claimed`].
     Claim(Ticket, WorkerId, PageSet),
     /// Take them back. Answered by [`super::Message::Done`].
@@ -49,6 +50,8 @@ pub enum ToPageUser {
         version: Clock,
         /// What the asker lacked.
         changes: Changes,
+        /// Those that are lent to a lock, which may have newer bytes.
+        lenders: Vec<(Page, LockId)>,
     },
     /// These pages have changed. There will be no more word of them until they are fetched again.
     Notice {
@@ -64,8 +67,8 @@ pub enum ToPageUser {
         /// Pages that only this node has used for a while, which it may claim.
         offer: PageSet,
     },
-    /// The same for a fold.
-    Folded,
+    /// The same for a fold, with the loans granted.
+    Folded(Vec<(Page, LockId)>),
     /// The pages granted to a claim.
     Claimed(Ticket, PageSet),
     /// Have this worker surrender these pages.

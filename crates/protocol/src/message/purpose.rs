@@ -57,8 +57,8 @@ impl Message {
         match self {
             Self::LockHome(_, ToLockHome::Submit(_) | ToLockHome::Await(_))
             | Self::LockUser(_, ToLockUser::Saved(_)) => Purpose::Releases,
-            Self::LockHome(_, ToLockHome::Read { .. })
-            | Self::LockUser(_, ToLockUser::Bytes { .. })
+            Self::LockHome(_, ToLockHome::Read { .. } | ToLockHome::Check { .. })
+            | Self::LockUser(_, ToLockUser::Bytes { .. } | ToLockUser::Checked(..))
             | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
             | Self::PageUser(_, ToPageUser::Fetched { .. } | ToPageUser::Recall(..)) => Purpose::Fetches,
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,

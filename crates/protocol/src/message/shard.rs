@@ -3,7 +3,7 @@
 use super::Span;
 use crate::registry::{Ask, Registry};
 use crate::{LockId, NodeId, WorkerId};
-use lockclock_memory::{Block, Changes, Clock, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -61,6 +61,8 @@ pub struct PageWrite {
     pub changes: Arc<Changes>,
     /// Where they come from.
     pub source: Source,
+    /// Pages that are lent to a lock from now on, or no longer.
+    pub lenders: Vec<(Page, Option<LockId>)>,
     /// Stamps before this one need no longer be told apart.
     pub horizon: Stamp,
 }

@@ -1,0 +1,71 @@
+//! One block's pages that are lent to a lock, and so are not folded at barriers (see `home::loans`).
+//!
+//! Each round makes them doubtful. A doubt ends when the node has the lock's token, which costs nothing, or
+//! when it has asked the lock's home.
+
+use crate::LockId;
+use crate::engine::Context;
+use crate::message::ToLockHome;
+use lockclock_memory::{Clock, Page, PageSet};
+use smallvec::SmallVec;
+
+#[derive(Default)]
+pub(super) struct Loans {
+    lenders: SmallVec<[(Page, LockId); 1]>,
+    pub lent: PageSet,
+    /// Those of them that have all that their lender had saved when the last round began.
+    current: PageSet,
+    checking: PageSet,
+}
+
+impl Loans {
+    pub fn doubtful(&self) -> PageSet {
+        self.lent & !self.current
+    }
+
+    /// Takes the home's word on the lenders of the pages `given`.
+    pub fn handle_fetched(&mut self, given: PageSet, lenders: &[(Page, LockId)]) {
+        let same: PageSet =
+            lenders.iter().filter(|loan| self.lenders.contains(loan)).map(|&(page, _)| page).collect();
+        self.lenders.retain(|(page, _)| !given.contains(*page));
+        self.lenders.extend_from_slice(lenders);
+        self.lent = self.lenders.iter().map(|&(page, _)| page).collect();
+        self.current &= !given | same;
+    }
+
+    /// The node has all that `lock` had saved when the last round began.
+    pub fn vouch(&mut self, page: Page, lock: LockId) {
+        if self.lenders.contains(&(page, lock)) {
+            self.current |= PageSet::of(page);
+        }
+    }
+
+    /// Asks the lenders of these pages, where that is needed.
+    pub fn check(&mut self, pages: PageSet, cx: &mut Context) {
+        let pages = pages & self.doubtful() & !self.checking;
+        self.checking |= pages;
+        for &(page, lock) in self.lenders.iter().filter(|(page, _)| pages.contains(*page)) {
+            cx.tell_lock_home(
+                lock,
+                ToLockHome::Check { page, round: cx.counters.rounds, through: Clock::ZERO },
+            );
+        }
+    }
+
+    pub fn handle_checked(&mut self, page: Page) {
+        self.checking &= !PageSet::of(page);
+    }
+
+    pub fn forget_checks(&mut self) {
+        self.checking = PageSet::NONE;
+    }
+
+    pub fn is_sure_of_any(&self) -> bool {
+        !self.current.is_empty()
+    }
+
+    /// A round has begun. Gives the pages that this makes doubtful.
+    pub fn doubt(&mut self) -> PageSet {
+        std::mem::take(&mut self.current)
+    }
+}

@@ -1,0 +1,103 @@
+//! Loans: a page that only one busy lock writes is lent to that lock, and barriers then leave it unfolded.
+//!
+//! Why it is safe. A lock skips a fold only once the page's home has confirmed the loan and every node that
+//! cached the page has had a notice. So whoever has the page knows its lender, and after each round shows it
+//! only when it has had the lock's token or asked the lock's home (`agent::loans`). Only the lender ends a
+//! loan, and it folds as it does. A lender that forgets a loan merely folds again.
+
+use super::ledger::Ledger;
+use super::sheaf::Sheaf;
+use crate::LockId;
+use crate::message::Op;
+use lockclock_memory::{Clock, Page};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+/// The most pages that a lock borrows. One with more folds them all.
+const MOST_PAGES: usize = 4;
+/// Rounds after which a lock asks again, so that a loan ends once the lock is idle or the page is shared.
+const TERM: u64 = 64;
+
+struct Loan {
+    pages: SmallVec<[Page; 2]>,
+    /// The round in which the lock last folded, and its clock then.
+    round: u64,
+    clock: Clock,
+}
+
+/// The lock's side.
+#[derive(Default)]
+pub(super) struct Borrowers {
+    round: u64,
+    loans: BTreeMap<LockId, Loan>,
+}
+
+impl Borrowers {
+    /// Gives the locks whose term is over. They fold in this round, even with no bytes.
+    pub fn begin_round(&mut self) -> Vec<LockId> {
+        self.round += 1;
+        self.loans.retain(|_, loan| !loan.pages.is_empty() || loan.round + TERM > self.round);
+        self.loans.iter().filter(|(_, loan)| loan.round + TERM <= self.round).map(|(&lock, _)| lock).collect()
+    }
+
+    /// Whether a round may leave this lock unfolded.
+    pub fn covers(&self, lock: LockId, ledger: &Ledger) -> bool {
+        let lent = |loan: &Loan| ledger.changes().pages().all(|page| loan.pages.contains(&page));
+        self.loans.get(&lock).is_some_and(lent)
+    }
+
+    /// For a lock that folds in a round: the pages that it has a say about, and whether it wants each.
+    /// It wants them if it was busy in an earlier round of the term too.
+    pub fn renew(&mut self, lock: LockId, ledger: &Ledger) -> Vec<(Page, bool)> {
+        let small = ledger.changes().page_count() <= MOST_PAGES;
+        let old = self.loans.remove(&lock);
+        let wanted = old.as_ref().is_some_and(|old| old.clock < ledger.clock());
+        let mut pages: BTreeMap<Page, bool> =
+            old.iter().flat_map(|old| &old.pages).map(|&page| (page, false)).collect();
+        if small {
+            pages.extend(ledger.changes().pages().map(|page| (page, wanted)));
+            self.loans
+                .insert(lock, Loan { pages: SmallVec::new(), round: self.round, clock: ledger.clock() });
+        }
+        pages.into_iter().collect()
+    }
+
+    pub fn handle_lent(&mut self, page: Page, lock: LockId) {
+        self.loans.get_mut(&lock).expect("only what was asked for is lent").pages.push(page);
+    }
+}
+
+/// The page's side: for each page, the one lock that has folded into it, or none if several have.
+#[derive(Default)]
+pub(super) struct Folders(FxHashMap<Page, Option<LockId>>);
+
+impl Folders {
+    /// The changes of lender that these wishes bring, after those in `sheaf` and those `logged`.
+    pub fn decide<'a>(
+        &mut self,
+        wishes: &[(Page, LockId, bool)],
+        sheaf: &Sheaf,
+        logged: impl Iterator<Item = &'a Op>,
+    ) -> Vec<(Page, Option<LockId>)> {
+        let writes = logged.filter_map(|op| if let Op::Write(write) = op { Some(write) } else { None });
+        let mut lenders: Vec<_> = writes.flat_map(|write| write.lenders.iter().copied()).collect();
+        let earlier = lenders.len();
+        for &(page, lock, wanted) in wishes {
+            let latest = lenders.iter().rfind(|&&(changed, _)| changed == page);
+            let lender = latest.map_or_else(|| sheaf.lender(page), |&(_, lender)| lender);
+            let granted = self.is_alone(page, lock) && wanted;
+            if lender == Some(lock) || (lender.is_none() && granted) {
+                lenders.push((page, granted.then_some(lock)));
+            }
+        }
+        lenders.split_off(earlier)
+    }
+
+    /// Notes that `lock` folds into `page`, and tells whether no other has.
+    fn is_alone(&mut self, page: Page, lock: LockId) -> bool {
+        let sole = self.0.entry(page).or_insert(Some(lock));
+        sole.take_if(|sole| *sole != lock);
+        sole.is_some()
+    }
+}
