@@ -23,6 +23,8 @@ use std::{io, thread};
 
 /// How often every line is looked at, called or not. Renewing its lease wakes even an idle node for this.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
+/// How long a node stays awake for a lock that has more of its workers waiting.
+const RELAY: Duration = Duration::from_millis(1);
 
 struct Worker {
     line: LineId,
@@ -59,6 +61,7 @@ pub struct Workers {
     to_start: Sender<(WorkerId, Plug)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
     room: Room,
+    relaying_until: Time,
     stopping: bool,
     next_sweep: Time,
     tally: Tally,
@@ -87,6 +90,7 @@ impl Workers {
             to_start,
             started,
             room,
+            relaying_until: Time(0),
             stopping: false,
             next_sweep: Time(0),
             tally,
@@ -161,8 +165,11 @@ impl Workers {
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
-        if matches!(reply, Reply::Next) && !self.room.fits(2) {
-            return;
+        if matches!(reply, Reply::Next) {
+            if !self.room.fits_one_lock() {
+                return;
+            }
+            self.relaying_until = clock::now() + RELAY;
         }
         if let Reply::Done(done) = reply {
             let site = self.switchboard.hints(worker.line).site;
@@ -176,9 +183,9 @@ impl Workers {
         self.switchboard.post();
     }
 
-    /// Whether the node has a core to spin on.
-    pub fn leave_room(&self) -> bool {
-        self.room.fits(1)
+    /// Whether the node should spin: it has a core for that, or a busy lock is going round its workers.
+    pub fn want_spin(&self) -> bool {
+        self.room.fits(1) || clock::now() < self.relaying_until
     }
 
     /// Whether no request waits.
