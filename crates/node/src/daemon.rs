@@ -123,7 +123,7 @@ impl<'a> Daemon<'a> {
             let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
             polled && !(events.is_empty() && self.workers.are_quiet())
         };
-        let may_spin = self.workers.want_spin() && self.network.due().is_none();
+        let may_spin = self.workers.leave_room() && self.network.due().is_none();
         if may_spin && self.spinner.spin(SPIN, has_input) {
             return Ok(());
         }

@@ -23,8 +23,6 @@ use std::{io, thread};
 
 /// How often every line is looked at, called or not. Renewing its lease wakes even an idle node for this.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
-/// How long a node stays awake for a lock that has more of its workers waiting.
-const RELAY: Duration = Duration::from_millis(1);
 
 struct Worker {
     line: LineId,
@@ -61,7 +59,6 @@ pub struct Workers {
     to_start: Sender<(WorkerId, Plug)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
     room: Room,
-    relaying_until: Time,
     stopping: bool,
     next_sweep: Time,
     tally: Tally,
@@ -90,7 +87,6 @@ impl Workers {
             to_start,
             started,
             room,
-            relaying_until: Time(0),
             stopping: false,
             next_sweep: Time(0),
             tally,
@@ -165,11 +161,8 @@ impl Workers {
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
-        if matches!(reply, Reply::Next) {
-            if !self.room.fits_one_lock() {
-                return;
-            }
-            self.relaying_until = clock::now() + RELAY;
+        if matches!(reply, Reply::Next) && !self.room.fits(2) {
+            return;
         }
         if let Reply::Done(done) = reply {
             let site = self.switchboard.hints(worker.line).site;
@@ -183,9 +176,9 @@ impl Workers {
         self.switchboard.post();
     }
 
-    /// Whether the node should spin: it has a core for that, or a busy lock is going round its workers.
-    pub fn want_spin(&self) -> bool {
-        self.room.fits(1) || clock::now() < self.relaying_until
+    /// Whether the node has a core to spin on.
+    pub fn leave_room(&self) -> bool {
+        self.room.fits(1)
     }
 
     /// Whether no request waits.
