@@ -16,6 +16,8 @@ use std::ops::Range;
 const RUN_BLOCKS: u64 = 8;
 /// Twins kept for reuse. More are freed.
 const SPARE_TWINS: usize = 1024;
+/// Barriers that a page stays open without a change. By then, comparing it has cost as much as a fault.
+const IDLE_BARRIERS: u8 = 16;
 
 #[derive(Clone, Copy, Default)]
 struct Sets {
@@ -29,6 +31,19 @@ struct Twin {
     bytes: Box<PageBytes>,
     /// Offsets that count as written even if they compare equal.
     rewritten: Vec<Range<usize>>,
+    /// Comparisons in a row that found no change.
+    unchanged: u8,
+}
+
+impl Twin {
+    fn diff(&mut self, now: &PageBytes, stamp: Stamp) -> Patch {
+        let mut patch = Patch::diff(&self.bytes, now, stamp);
+        for offsets in self.rewritten.drain(..) {
+            patch.merge(&Patch::written(offsets.start, &now[offsets], stamp));
+        }
+        self.unchanged = if patch.is_empty() { self.unchanged.saturating_add(1) } else { 0 };
+        patch
+    }
 }
 
 /// Which of the open pages to close.
@@ -38,6 +53,8 @@ pub(super) enum Closing {
     NotStanding,
     /// The same, at an unlock: what has changed decides which pages stand.
     AfterSection,
+    /// At a barrier: those that have not changed for a while. The next step will probably write the rest.
+    Idle,
 }
 
 #[derive(Default)]
@@ -122,7 +139,7 @@ impl Frames {
         let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; PAGE_SIZE]));
         twin.copy_from_slice(bytes);
         self.blocks.entry(page.block()).or_default().twinned |= PageSet::of(page);
-        self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new() });
+        self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new(), unchanged: 0 });
     }
 
     /// Counts some bytes of an open page as written.
@@ -135,34 +152,36 @@ impl Frames {
 
     /// Compares every twinned page and gives its changes, empty or not. It is then closed, unless it stands.
     pub fn close(&mut self, stamp: Stamp, which: Closing, memory: &mut impl Memory) -> Vec<(Page, Patch)> {
-        let stands = |standing: &Standing, page| which != Closing::All && standing.contains(page);
-        protect(
-            self.twins.keys().copied().filter(|&page| !stands(&self.standing, page)),
-            Access::Read,
-            memory,
-        );
+        let few = self.twins.len() <= SPARE_TWINS;
+        let stands = |(&page, twin): (&Page, &Twin)| match which {
+            Closing::All => false,
+            Closing::NotStanding | Closing::AfterSection => self.standing.contains(page),
+            Closing::Idle => few && twin.unchanged < IDLE_BARRIERS,
+        };
+        let closing: Vec<Page> = self.twins.iter().filter(|&it| !stands(it)).map(|(&page, _)| page).collect();
+        protect(closing.iter().copied(), Access::Read, memory);
         let mut written = Vec::with_capacity(self.twins.len());
-        for (page, mut twin) in std::mem::take(&mut self.twins) {
-            let now = memory.bytes(page);
-            let mut patch = Patch::diff(&twin.bytes, now, stamp);
-            for offsets in twin.rewritten.drain(..) {
-                patch.merge(&Patch::written(offsets.start, &now[offsets], stamp));
-            }
-            if stands(&self.standing, page) {
+        for (&page, twin) in &mut self.twins {
+            let patch = twin.diff(memory.bytes(page), stamp);
+            if closing.binary_search(&page).is_err() {
                 patch.write_to(&mut twin.bytes);
-                self.twins.insert(page, twin);
-            } else {
-                self.drop_twin(page, twin);
             }
             written.push((page, patch));
         }
+        closing.into_iter().for_each(|page| self.drop_twin(page));
         if which == Closing::AfterSection {
             self.standing.note(written.iter().filter(|(_, patch)| !patch.is_empty()).map(|&(page, _)| page));
         }
         written
     }
 
-    fn drop_twin(&mut self, page: Page, twin: Twin) {
+    /// Gives the changes of an open page that is about to be discarded or filled anew.
+    pub fn changes(&mut self, page: Page, stamp: Stamp, memory: &impl Memory) -> Patch {
+        self.twins.get_mut(&page).expect("the page is open").diff(memory.bytes(page), stamp)
+    }
+
+    fn drop_twin(&mut self, page: Page) {
+        let twin = self.twins.remove(&page).expect("the page is open");
         self.blocks.entry(page.block()).or_default().twinned &= !PageSet::of(page);
         if self.spare.len() < SPARE_TWINS {
             self.spare.push(twin.bytes);
@@ -176,10 +195,7 @@ impl Frames {
 
     /// Discards pages that are closed, or have just been compared. Exclusive ones stay.
     pub fn discard(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
-        for page in block.pages(pages & self.opened(block)) {
-            let twin = self.twins.remove(&page).expect("the page is open");
-            self.drop_twin(page, twin);
-        }
+        block.pages(pages & self.opened(block)).for_each(|page| self.drop_twin(page));
         let Some(sets) = self.blocks.get_mut(&block) else { return };
         let pages = pages & sets.present & !sets.exclusive;
         sets.present &= !pages;
@@ -189,8 +205,11 @@ impl Frames {
         runs(block.pages(pages)).for_each(|run| memory.discard(run));
     }
 
-    /// Makes closed pages exclusive.
-    pub fn own(&mut self, block: Block, pages: PageSet) {
+    /// Makes pages exclusive. One that is open needs its twin no more, since its home has the same.
+    pub fn own(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
+        let open = pages & self.opened(block);
+        protect(block.pages(open), Access::Read, memory);
+        block.pages(open).for_each(|page| self.drop_twin(page));
         let Some(sets) = self.blocks.get_mut(&block) else { return };
         let pages = pages & sets.present & !sets.exclusive;
         sets.exclusive |= pages;

@@ -190,7 +190,7 @@ impl Worker {
     fn finish(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
         for (block, pages) in done.exclusive {
-            self.frames.own(block, pages);
+            self.frames.own(block, pages, memory);
         }
         // Pages are read ahead only for a program that goes through them in order, so it will write those too.
         let writes_on = matches!(step, Step::Touch { access: Access::Write, .. });

@@ -112,7 +112,8 @@ impl Worker {
 
     fn plan_publication(&mut self, last: Step) {
         self.just_unlocked = None;
-        self.then(Step::Close(Closing::All));
+        let stepping = matches!(last, Step::Arrive(_)) && self.writes.sections.is_empty();
+        self.then(Step::Close(if stepping { Closing::Idle } else { Closing::All }));
         // The oldest section has the writes of all, so it goes first and they are saved as one.
         let held = self.writes.sections.iter();
         self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));

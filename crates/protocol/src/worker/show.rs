@@ -1,7 +1,7 @@
 //! What an answer does to the worker's pages: drops the stale ones, and puts in those that it shows.
 
 use super::Worker;
-use super::frames::{Closing, protect};
+use super::frames::protect;
 use crate::call::{Access, Memory};
 use crate::request::Contents;
 use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageSet};
@@ -15,10 +15,11 @@ impl Worker {
         access: impl Fn(Page) -> Access,
         memory: &mut impl Memory,
     ) {
-        if stale.iter().any(|&(block, pages)| !(pages & self.frames.opened(block)).is_empty()) {
-            self.close(Closing::NotStanding, memory);
-        }
         for &(block, pages) in stale {
+            for page in block.pages(pages & self.frames.opened(block)) {
+                self.time = self.time.next(self.id.0);
+                self.writes.bind(page, self.frames.changes(page, self.time, memory));
+            }
             self.surrender_exclusive(block, pages, memory);
         }
         // Without stamps a page cannot be merged with the worker's own bytes. A fault will ask properly.
