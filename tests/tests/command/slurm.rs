@@ -29,5 +29,6 @@ fn a_step_needs_no_option_and_survives_a_machine() {
     assert_eq!(fragile.status.code(), Some(5));
 
     let launch = |arguments: &str| slurm(&format!("srun -N4 --no-kill ./lockclock run {arguments}"));
-    image_despite_a_death(&sandbox, launch, |status| node_pid(status, 1));
+    image_despite_a_death(&sandbox, RANKS, launch, |status| node_pid(status, 0));
+    image_despite_a_death(&sandbox, THREADS, launch, |status| node_pid(status, 1));
 }

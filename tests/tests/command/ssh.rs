@@ -79,10 +79,30 @@ fn the_image_is_right_although_a_node_is_killed_or_a_connection_lost() {
     let Some(site) = Site::new() else { return };
     let node = |status: &Value| node_pid(status, 0);
     let its_sshd = |status: &Value| parent(parent(node_pid(status, 2)));
-    for victim in [node, its_sshd] {
-        image_despite_a_death(&site.sandbox, |arguments| site.run(&format!("{HOSTS} {arguments}")), victim);
+    for (program, victim) in [RANKS, THREADS].into_iter().zip([node, its_sshd]) {
+        image_despite_a_death(
+            &site.sandbox,
+            program,
+            |arguments| site.run(&format!("{HOSTS} {arguments}")),
+            victim,
+        );
         assert_nothing_left(&site.sandbox);
     }
+}
+
+#[test]
+fn a_machine_that_hangs_with_its_connection_open_does_not_keep_the_launcher() {
+    let Some(site) = Site::new() else { return };
+    let name = site.sandbox.job_name();
+    let job = site.run(&format!("{HOSTS} --name {name} --ranks 4 --on-failure continue -- ./counter stop"));
+    job.await_output("rank 3 is running");
+    let node = node_pid(&await_workers(&site.sandbox, 4), 3);
+    let machine = [node, parent(node)];
+    machine.into_iter().for_each(|pid| signal(pid, Signal::STOP));
+    stop(&site.sandbox);
+    assert!(job.finish().success().contains("total "));
+    machine.into_iter().for_each(|pid| signal(pid, Signal::CONT));
+    assert_nothing_left(&site.sandbox);
 }
 
 #[test]

@@ -69,19 +69,27 @@ pub fn assert_one_message(finished: Finished, words: &[&str]) {
     assert!(words.iter().all(|word| message.contains(word)), "{words:?} are not all in: {message}");
 }
 
+/// The imaging job as four ranks, and how many workers that makes.
+pub const RANKS: (&str, usize) = ("--ranks 4 -- ./rtm", 4);
+/// The same as an unmodified program of four threads.
+pub const THREADS: (&str, usize) = ("-- ./rtm_threads --threads 4", 5);
+
 /// Runs the imaging job by `launch`, which gets the command's arguments. One process is killed after the
 /// first shot: the one that `victim` picks from the job's status. The image must be a sequential run's.
-pub fn image_despite_a_death(sandbox: &Sandbox, launch: impl Fn(&str) -> Running, victim: fn(&Value) -> u32) {
-    const SURVEY: &str = "--width 192 --depth 96 --shots 12";
+pub fn image_despite_a_death(
+    sandbox: &Sandbox,
+    (program, workers): (&str, usize),
+    launch: impl Fn(&str) -> Running,
+    victim: fn(&Value) -> u32,
+) {
+    const SURVEY: &str = "--width 320 --depth 128 --shots 12";
     sandbox.compile("examples/rtm.c", &["-O3", "-llockclock", "-lm"]);
     sandbox.compile("examples/rtm_threads.c", &["-O3", "-lm"]);
-    let digest =
-        sandbox.shell(&format!("./rtm_threads {SURVEY} --threads 1 --out native.png")).finish().success();
+    let native = format!("rm -f rtm.png; ./rtm_threads {SURVEY} --threads 1 --out native.png");
+    let digest = sandbox.shell(&native).finish().success();
     let name = sandbox.job_name();
-    let job = launch(&format!(
-        "--name {name} --ranks 4 --on-failure continue -- ./rtm {SURVEY} --team 2 --progress"
-    ));
-    let victim = victim(&await_workers(sandbox, 4));
+    let job = launch(&format!("--name {name} --on-failure continue {program} {SURVEY} --team 2 --progress"));
+    let victim = victim(&await_workers(sandbox, workers));
     eventually("the first shot", || job.stderr().contains("/12 shots").then_some(()));
     signal(victim, Signal::KILL);
     let finished = job.finish();
