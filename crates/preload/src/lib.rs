@@ -16,6 +16,19 @@ mod system;
 #[cfg(target_arch = "x86_64")]
 mod threads;
 
+/// Threads mode exists only on x86-64. Elsewhere every worker is a rank, which these do not concern.
+#[cfg(not(target_arch = "x86_64"))]
+mod threads {
+    pub fn before(_: &crate::Call) {}
+    pub fn is_still_private(_: usize) -> bool {
+        false
+    }
+    pub fn is_stalled(_: lockclock_protocol::LockId) -> bool {
+        false
+    }
+    pub use is_stalled as revive;
+}
+
 use libc::{c_int, clockid_t, timespec};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::{Address, Stamp};
@@ -69,14 +82,12 @@ fn synchronise(call: Call) -> Outcome {
 }
 
 fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
-    #[cfg(target_arch = "x86_64")]
     threads::before(&call);
     runtime::call_until(call, deadline)
 }
 
 /// Counts shared bytes as written, even where they hold what this worker already saw there.
 fn rewrite(range: Range<usize>) {
-    #[cfg(target_arch = "x86_64")]
     if threads::is_still_private(range.start) {
         return;
     }

@@ -3,7 +3,7 @@
 //! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
 //! when it matters: when its holder locks it again.
 
-use crate::{deadline, settle, shared_or_libc, status, synchronise, synchronise_until, waits};
+use crate::{deadline, settle, shared_or_libc, status, synchronise, synchronise_until, threads, waits};
 use libc::{c_int, clockid_t, pthread_mutex_t, pthread_mutexattr_t, timespec};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
@@ -55,7 +55,11 @@ pub(crate) fn acquire(lock: LockId, patience: Patience) -> c_int {
 
 fn lock(address: Address, patience: Patience) -> c_int {
     let lock = LockId(address);
-    if holds(lock) { lock_again(lock, patience) } else { acquire(lock, patience) }
+    match patience {
+        _ if holds(lock) => lock_again(lock, patience),
+        Patience::None if threads::is_stalled(lock) => libc::EBUSY,
+        _ => acquire(lock, patience),
+    }
 }
 
 fn holds(lock: LockId) -> bool {
@@ -101,7 +105,14 @@ fn unlock(lock: LockId) -> c_int {
         Some(1) => true,
         Some(depth) => depths.insert(lock, depth - 1).is_none(),
     });
-    if still_held { 0 } else { status(synchronise(Call::Unlock(lock))) }
+    if still_held {
+        return 0;
+    }
+    status(
+        synchronise(Call::Unlock(lock))
+            .map(drop)
+            .or_else(|refusal| threads::revive(lock).then_some(()).ok_or(refusal)),
+    )
 }
 
 fn with_depths<T>(work: impl FnOnce(&mut BTreeMap<LockId, u32>) -> T) -> T {
@@ -117,7 +128,8 @@ unsafe extern "C" fn pthread_mutex_init(
     mutex: *mut pthread_mutex_t,
     attributes: *const pthread_mutexattr_t,
 ) -> c_int {
-    shared_or_libc!(mutex, pthread_mutex_init(mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t));
+    let address = shared_or_libc!(mutex, pthread_mutex_init(mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t));
+    threads::revive(LockId(address));
     let mut model = libc::PTHREAD_MUTEX_INITIALIZER;
     let real = next!(fn pthread_mutex_init(*mut pthread_mutex_t, *const pthread_mutexattr_t) -> c_int);
     // SAFETY: the caller's pointers are good, and so is the model's.

@@ -38,6 +38,8 @@ static void *answer(void *unused) {
     return unused;
 }
 
+static void *end_holding(void *mutex) { return (void *)(long)pthread_mutex_lock(mutex); }
+
 int main(void) {
     pthread_spinlock_t on_stack;
     pthread_mutexattr_t attributes;
@@ -55,6 +57,11 @@ int main(void) {
     for (int i = 0; i < 50; i++) message++, sem_post(&ping), sem_wait(&pong);
     finish(thread);
     printf("message %ld\n", message);
+
+    pthread_mutex_t forsaken = PTHREAD_MUTEX_INITIALIZER;
+    finish(start(end_holding, &forsaken));
+    CHECK(pthread_mutex_trylock(&forsaken) == EBUSY);
+    CHECK(pthread_mutex_unlock(&forsaken) == 0 && pthread_mutex_trylock(&forsaken) == 0);
 
     int value;
     struct timespec soon = after_ms(CLOCK_REALTIME, 10);

@@ -20,6 +20,7 @@ pub enum Place {
     Keys,
     ExitHandlers,
     MainsResult,
+    Stalled,
     Random,
     Rand48,
 }
@@ -81,6 +82,14 @@ impl<T> Record<T> {
     }
 }
 
+impl<T, const LIMIT: usize> Record<List<T, LIMIT>> {
+    /// Whether the list was empty as of what has been published to this worker.
+    pub fn seems_empty(&self) -> bool {
+        // SAFETY: the record starts with the list's length.
+        unsafe { (self.address().0 as *const usize).read_volatile() == 0 }
+    }
+}
+
 fn call(call: Call) {
     runtime::call(call).expect("a record's lock is taken and given up in turn");
 }
@@ -103,6 +112,16 @@ impl<T: Copy, const LIMIT: usize> List<T, LIMIT> {
     pub fn pop(&mut self) -> Option<T> {
         self.length = self.length.checked_sub(1)?;
         Some(self.items[self.length])
+    }
+
+    /// Puts the last item in the place of `item`. False if there is none such.
+    pub fn remove(&mut self, item: &T) -> bool
+    where
+        T: PartialEq,
+    {
+        let Some(index) = self.items().iter().position(|found| found == item) else { return false };
+        self.items[index] = self.items[self.length - 1];
+        self.pop().is_some()
     }
 
     pub fn items(&mut self) -> &mut [T] {

@@ -5,7 +5,8 @@ use super::image::Identity;
 use super::start::{adopt_thread, program};
 use super::surroundings::{Signals, Surroundings};
 use super::{
-    MAIN, Solo, THREADED, exit, handles, heap, layout, me, output, program_or_libc, stack, stop, trap,
+    MAIN, Solo, THREADED, exit, handles, heap, layout, me, output, program_or_libc, stack, stalled, stop,
+    trap,
 };
 use crate::mutex::Patience;
 use crate::{errno, synchronise};
@@ -155,6 +156,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
 
 fn leave(value: u64) -> ! {
     output::flush_all();
+    stalled::note_held();
     heap::give_back();
     runtime::leave(value);
     runtime::at_once(0)

@@ -19,11 +19,13 @@ mod once;
 mod output;
 mod random;
 mod stack;
+mod stalled;
 mod start;
 mod surroundings;
 mod trap;
 
 pub(crate) use stack::is_still_private;
+pub(crate) use stalled::{is_stalled, revive};
 
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
