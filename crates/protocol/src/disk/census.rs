@@ -8,7 +8,7 @@
 
 use super::image::Image;
 use super::record::{Label, Lineage, Run, Standing};
-use crate::job::Job;
+use crate::job::{Job, Mode};
 use crate::message::Seq;
 use crate::view::Copy;
 use crate::{Epoch, NodeId, ShardId, Slot};
@@ -70,6 +70,8 @@ pub enum Refusal {
     Foreign(String),
     #[error("the data folder of node {0} was written by node {1}; put each folder back under its own name")]
     Misplaced(u16, u16),
+    #[error("the data is that of a threads program, which cannot be resumed; give --data another folder")]
+    Threads,
     #[error(
         "the data was saved by {machines} machines with --nodes-per-host {nodes_per_host} and --memory \
          {memory}; resume with the same machines and nodes, and at least that memory"
@@ -149,12 +151,7 @@ impl Census<'_> {
             let damaged = self.machines(|disk| disk.damage.is_some());
             return Err(damaged.map_or(Refusal::Nothing, |it| Refusal::TooFew(format!("damaged on {it}"))));
         };
-        let Job { machines, nodes_per_host, memory, .. } = last.job;
-        if (machines, nodes_per_host) != (self.job.machines, self.job.nodes_per_host)
-            || memory > self.job.memory
-        {
-            return Err(Refusal::Shape { machines, nodes_per_host, memory });
-        }
+        self.check_shape(&last.job)?;
         let mut good = BTreeMap::new();
         let mut bad = Vec::new();
         for member in &last.view.members {
@@ -173,6 +170,16 @@ impl Census<'_> {
         let warnings =
             bad.into_iter().map(|what| format!("{what}; it is being restored from the other copies"));
         Ok((Plan { run, sources, discarded }, warnings.collect()))
+    }
+
+    fn check_shape(&self, earlier: &Job) -> Result<(), Refusal> {
+        let &Job { machines, nodes_per_host, memory, mode, .. } = earlier;
+        let is_alike = (machines, nodes_per_host) == (self.job.machines, self.job.nodes_per_host);
+        match mode {
+            Mode::Threads => Err(Refusal::Threads),
+            Mode::Ranks(_) if is_alike && memory <= self.job.memory => Ok(()),
+            Mode::Ranks(_) => Err(Refusal::Shape { machines, nodes_per_host, memory }),
+        }
     }
 
     fn check_belonging(&self) -> Result<(), Refusal> {

@@ -5,11 +5,10 @@
 //! confirmed changes is a state that the job could have reached. Pieces merge in any order, so a checkpoint may
 //! be written while changes go on, and replayed over what it stands for.
 
-use super::record::{Entry, Label, Lineage, Record, Standing};
+use super::record::{Entry, Label, Lineage, Record, Standing, shards_of};
 use crate::ShardId;
 use crate::home::Store;
 use crate::message::{Op, Seq};
-use crate::view::Copy;
 use std::collections::{BTreeMap, VecDeque};
 
 /// One copy of a shard.
@@ -34,6 +33,8 @@ pub(crate) struct Image {
     pub standing: Standing,
     pub whole: BTreeMap<ShardId, Kept>,
     filling: BTreeMap<ShardId, Kept>,
+    /// The shards that the last checkpoint lacks, unless it is complete.
+    pub uncovered: Option<Vec<ShardId>>,
     /// Some checkpoint has all its pieces.
     complete: bool,
 }
@@ -55,15 +56,20 @@ impl Image {
         self.standing.follow(record);
         match record {
             Record::Blank(lineage) => *self = Self::blank(*lineage),
-            Record::Head(lineage, standing, entries) if self.lineage.is_none() => {
-                (self.lineage, self.standing) = (Some(*lineage), (**standing).clone());
-                entries.iter().try_for_each(|(shard, entry)| self.replay_entry(*shard, entry))?;
+            Record::Head(lineage, standing, entries) => {
+                self.uncovered = Some(shards_of(entries));
+                if self.lineage.replace(*lineage).is_none() {
+                    self.standing.clone_from(standing);
+                    entries.iter().try_for_each(|(shard, entry)| self.replay_entry(*shard, entry))?;
+                }
             }
-            Record::Complete => self.complete = true,
+            Record::Covered(shard) => {
+                self.uncovered.as_mut().ok_or(OutOfOrder)?.retain(|other| other != shard)
+            }
+            Record::Complete => (self.complete, self.uncovered) = (true, None),
             Record::Attempt => self.filling.clear(),
             Record::Entered(label) => {
-                let mine = Copy { node: label.node, filled: true };
-                self.whole.retain(|&shard, _| label.view.chain(shard).copies.contains(&mine));
+                self.whole.retain(|&shard, _| label.keeps(shard));
                 self.filling.clear();
             }
             Record::Restart(discarded) => {
@@ -74,7 +80,7 @@ impl Image {
                 }
             }
             Record::Copy(shard, entry) => self.replay_entry(*shard, entry)?,
-            Record::Head(..) | Record::Ready(_) | Record::Progress(_) | Record::Witnessed(..) => {}
+            Record::Ready(_) | Record::Progress(_) | Record::Witnessed(..) => {}
         }
         Ok(())
     }

@@ -6,16 +6,11 @@
 //! bad byte is damage, and nothing of a damaged log is used.
 
 use super::frame::{FORMAT, FRAME_HEADER, FrameHeader, Position, SEGMENT_HEADER, SegmentHeader};
+use super::gauge::{Gauge, Room};
 use super::image::Image;
-use super::{Chore, Done, Entry, Failure, Progress, Record, Room, Work};
+use super::{Chore, Done, Failure, Progress, Record, Work};
 use std::io;
 
-/// Bytes by which a log may outgrow one and a half checkpoints, before it writes another.
-pub const USUAL_SLACK: usize = 24 << 20;
-/// Bytes of a checkpoint written for each byte of changes meanwhile.
-const PACE: usize = 4;
-/// The least pace, as a part of the slack.
-const BATCHES_PER_SLACK: usize = 32;
 /// Bytes read at a time in search of a header.
 const SEARCH_BYTES: u64 = 1 << 20;
 
@@ -53,22 +48,18 @@ enum Flaw {
 /// Does a node's chores in its folder.
 pub struct Log<F> {
     folder: F,
-    slack: usize,
+    gauge: Gauge,
     /// Where the next frame goes.
     end: Position,
     /// What follows `end` was left by an earlier process.
     ragged: bool,
-    /// Bytes in all segments, in the pieces of the last one, and in those of the last whole checkpoint.
-    bytes: usize,
-    pieces: usize,
-    checkpoint: usize,
 }
 
 impl<F: Folder> Log<F> {
     /// The log in `folder`, which stays within three times its live data plus about `slack` bytes.
     pub fn new(folder: F, slack: usize) -> Self {
         let end = Position { segment: 0, offset: 0 };
-        Self { folder, slack, end, ragged: false, bytes: 0, pieces: 0, checkpoint: 0 }
+        Self { folder, gauge: Gauge::new(slack), end, ragged: false }
     }
 
     /// Does a chore. Only one that writes changes anything in the folder.
@@ -88,7 +79,7 @@ impl<F: Folder> Log<F> {
     }
 
     fn write(&mut self, records: &[Record]) -> io::Result<Room> {
-        let (mut frame, mut changes) = (vec![0; FRAME_HEADER], 0);
+        let mut frame = vec![0; FRAME_HEADER];
         for record in records {
             if matches!(record, Record::Blank(_) | Record::Head(..)) {
                 self.commit(&mut frame)?;
@@ -96,7 +87,7 @@ impl<F: Folder> Log<F> {
             } else {
                 let before = frame.len();
                 frame = postcard::to_extend(record, frame).expect("a record can be encoded");
-                changes += self.count(record, frame.len() - before);
+                self.gauge.count(record, frame.len() - before);
             }
             if matches!(record, Record::Blank(_) | Record::Complete) {
                 self.commit(&mut frame)?;
@@ -104,21 +95,7 @@ impl<F: Folder> Log<F> {
             }
         }
         self.commit(&mut frame)?;
-        let live = self.checkpoint.max(self.pieces);
-        Ok(Room {
-            crowded: self.bytes > live + live / 2 + self.slack,
-            pace: (PACE * changes).clamp(self.slack / BATCHES_PER_SLACK, 2 * self.slack),
-        })
-    }
-
-    /// Notes a record's size, and gives it back unless that is live data.
-    fn count(&mut self, record: &Record, size: usize) -> usize {
-        match record {
-            Record::Head(..) | Record::Copy(_, Entry::Pieces(_)) => self.pieces += size,
-            Record::Blank(_) | Record::Complete => self.checkpoint = self.pieces,
-            _ => return size,
-        }
-        0
+        Ok(self.gauge.read())
     }
 
     /// Writes and syncs the records in `frame`, which has room for a header before them, and empties it.
@@ -134,7 +111,8 @@ impl<F: Folder> Log<F> {
         header.copy_from_slice(&FrameHeader::of(records).encode(self.end));
         self.folder.write(segment, offset, frame)?;
         self.folder.sync(segment)?;
-        (self.end, self.bytes) = (self.end.after(frame.len()), self.bytes + frame.len());
+        self.end = self.end.after(frame.len());
+        self.gauge.add(FRAME_HEADER);
         frame.truncate(FRAME_HEADER);
         self.folder.write(segment, self.end.offset, &FrameHeader::of(&[]).encode(self.end))
     }
@@ -148,13 +126,11 @@ impl<F: Folder> Log<F> {
         let bytes = [header, FrameHeader::of(&record).encode(start.after(SEGMENT_HEADER)), record].concat();
         self.folder.create(start.segment, &bytes)?;
         (self.end, self.ragged) = (start.after(bytes.len()), false);
-        (self.bytes, self.pieces) = (self.bytes + bytes.len(), 0);
-        self.count(first, bytes.len());
+        self.gauge.count(first, bytes.len());
         Ok(())
     }
 
     fn remove_earlier(&mut self) -> io::Result<()> {
-        self.bytes = self.end.offset as usize;
         let mut earlier = self.folder.list()?.into_iter().filter(|&(segment, _)| segment < self.end.segment);
         earlier.try_for_each(|(segment, _)| self.folder.remove(segment))
     }
@@ -196,18 +172,18 @@ impl<F: Folder> Log<F> {
     /// Replays a segment up to `end`, or to the first frame that is not good.
     fn replay(&mut self, segment: u64, end: u64, image: &mut Image) -> Result<(), Flaw> {
         self.header(segment)?;
-        (self.end, self.pieces) = (Position { segment, offset: SEGMENT_HEADER as u64 }, 0);
+        self.end = Position { segment, offset: SEGMENT_HEADER as u64 };
         while let Some(frame) = self.frame(self.end, end)? {
             let mut unread = &frame[..];
             while !unread.is_empty() {
                 let (record, rest) = postcard::take_from_bytes(unread).map_err(|_| Flaw::At(self.end))?;
-                self.count(&record, unread.len() - rest.len());
+                self.gauge.count(&record, unread.len() - rest.len());
                 image.replay(&record).map_err(|_| Flaw::At(self.end))?;
                 unread = rest;
             }
             self.end = self.end.after(FRAME_HEADER + frame.len());
+            self.gauge.add(FRAME_HEADER);
         }
-        self.bytes += self.end.offset as usize;
         Ok(())
     }
 

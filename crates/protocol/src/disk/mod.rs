@@ -8,13 +8,15 @@
 
 mod census;
 mod frame;
+mod gauge;
 mod image;
 mod log;
 mod opening;
 mod record;
 mod scribe;
 
-pub use self::log::{Folder, Log, USUAL_SLACK};
+pub use self::log::{Folder, Log};
+pub use gauge::USUAL_SLACK;
 pub use opening::ToKeeper;
 
 pub(crate) use image::Kept;
@@ -22,6 +24,7 @@ pub(crate) use opening::Opening;
 pub(crate) use record::{Entry, Record};
 pub(crate) use scribe::{Scribe, Sequel};
 
+use gauge::Room;
 use image::Image;
 
 /// Work for a node's disk. It may block, so it is done off the event loop.
@@ -42,15 +45,6 @@ pub struct Done(pub(crate) Result<Progress, Failure>);
 pub(crate) enum Progress {
     Read(Box<Image>),
     Synced(Room),
-}
-
-/// What a log asks for, to stay small.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Room {
-    /// It is time for a checkpoint.
-    crowded: bool,
-    /// Bytes of a checkpoint to put in the next batch, so that it outruns the changes.
-    pace: usize,
 }
 
 /// Why a node cannot use its folder.

@@ -149,7 +149,7 @@ impl Opening {
 
     /// Sends for each copy that this node keeps in the first view, as far as it lacks it.
     fn follow(&mut self, plan: Box<Plan>, cx: &mut Context) {
-        *cx.scribe() = Scribe::after(self.image().standing.clone());
+        *cx.scribe() = Scribe::after(self.image());
         let is_used = self.image().lineage.is_some();
         self.write(if is_used { Record::Attempt } else { Record::Blank(plan.run.lineage) }, cx);
         for shard in cx.view.shards() {

@@ -3,7 +3,7 @@
 use crate::job::Job;
 use crate::message::{Op, Piece, Seq};
 use crate::registry::Registry;
-use crate::view::View;
+use crate::view::{Copy, View};
 use crate::{NodeId, ShardId};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
@@ -52,7 +52,9 @@ pub enum Record {
     Blank(Lineage),
     /// Begins a segment and a checkpoint. With the pieces that follow, it stands for all before it.
     Head(Lineage, Box<Standing>, Vec<(ShardId, Entry)>),
-    /// The checkpoint has all its pieces.
+    /// The checkpoint has all the pieces of this shard.
+    Covered(ShardId),
+    /// And of all.
     Complete,
     /// A job is being resumed. Copies that were being filled are given up.
     Attempt,
@@ -86,6 +88,18 @@ pub enum Entry {
     Pieces(Vec<Piece>),
     /// The new copy is whole, and replaces any earlier one.
     Whole,
+}
+
+impl Label {
+    /// Whether the node's copy of a shard carries over into the view.
+    pub fn keeps(&self, shard: ShardId) -> bool {
+        self.view.chain(shard).copies.contains(&Copy { node: self.node, filled: true })
+    }
+}
+
+/// The shards that have entries in a head.
+pub fn shards_of(entries: &[(ShardId, Entry)]) -> Vec<ShardId> {
+    entries.chunk_by(|one, next| one.0 == next.0).map(|entries| entries[0].0).collect()
 }
 
 impl Standing {

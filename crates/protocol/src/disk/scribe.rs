@@ -1,6 +1,7 @@
 //! Group commit: what a node logs while its disk is busy goes in the next batch, with one sync for all shards.
 
-use super::record::{Entry, Label, Record, Run, Standing};
+use super::image::Image;
+use super::record::{Entry, Label, Record, Run, Standing, shards_of};
 use super::{Chore, Room, Work};
 use crate::home::{Key, Store};
 use crate::message::{Message, Op, Piece, Seq};
@@ -52,9 +53,10 @@ pub struct Scribe {
 }
 
 impl Scribe {
-    /// For a log that has been read.
-    pub(super) fn after(standing: Standing) -> Self {
-        Self { standing, ..Self::default() }
+    /// For a log that has been read. It goes on with the last checkpoint, lest short jobs only ever begin them.
+    pub(super) fn after(image: &Image) -> Self {
+        let checkpoint = image.uncovered.clone().map(|shards| Checkpoint { shards, keys: None });
+        Self { standing: image.standing.clone(), checkpoint, ..Self::default() }
     }
 
     fn label(&self) -> &Label {
@@ -104,9 +106,7 @@ impl Scribe {
 
     /// `entries` are the copies as they are now, but for their pieces.
     pub fn begin_checkpoint(&mut self, entries: Vec<(ShardId, Entry)>) {
-        let mut shards: Vec<ShardId> = entries.iter().map(|&(shard, _)| shard).collect();
-        shards.dedup();
-        self.checkpoint = Some(Checkpoint { shards, keys: None });
+        self.checkpoint = Some(Checkpoint { shards: shards_of(&entries), keys: None });
         self.records.push(Record::Head(self.run().lineage, Box::new(self.standing.clone()), entries));
     }
 
@@ -128,7 +128,7 @@ impl Scribe {
                     return;
                 }
             }
-            shards.pop();
+            self.records.extend(shards.pop().map(Record::Covered));
             *keys = None;
         }
         self.checkpoint = None;
