@@ -2,5 +2,6 @@
 
 mod bank;
 mod refusals;
+mod rejoining;
 mod resuming;
 mod running;

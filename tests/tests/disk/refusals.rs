@@ -30,6 +30,13 @@ fn a_job_of_another_shape_is_not_resumed() {
 }
 
 #[test]
+fn a_threads_program_saves_to_disk_but_is_not_resumed() {
+    let bank = Bank::new();
+    bank.sandbox.run("run --data data -- true").success();
+    assert_refused(&bank, "--resume --ranks 3", "that of a threads program");
+}
+
+#[test]
 fn folders_of_another_job_or_node_are_not_used() {
     let bank = Bank::used();
     bank.shell("mv data other");
