@@ -247,7 +247,12 @@ impl<'a> Daemon<'a> {
     }
 
     fn fail_to_start(&mut self, worker: WorkerId, error: &io::Error) {
-        self.complain(error.to_string());
+        let remedy = match error.raw_os_error() {
+            Some(libc::EMFILE) => "; raise `ulimit -n`, or use more nodes",
+            Some(libc::EAGAIN) => "; raise `ulimit -u`, or use more machines",
+            _ => "",
+        };
+        self.complain(format!("cannot start the program: {error}{remedy}"));
         self.node.handle_exit(worker, NOT_STARTED, now());
     }
 

@@ -117,7 +117,6 @@ impl Program {
             niceness: NICENESS,
             fixed_layout: self.threads,
         };
-        let name = self.path.to_string_lossy();
-        recipe.start().map_err(|error| io::Error::new(error.kind(), format!("cannot start {name}: {error}")))
+        recipe.start()
     }
 }

@@ -123,6 +123,16 @@ fn by_default_a_nodes_death_ends_the_job_without_waiting_for_the_timeout() {
 }
 
 #[test]
+fn a_job_that_has_lost_its_majority_stops_and_says_so() {
+    let sandbox = Sandbox::new();
+    let job = sandbox
+        .start(&format!("run --name {} --ranks 1 --on-failure continue -- sleep 1000", sandbox.job_name()));
+    let status = await_workers(&sandbox, 1);
+    [1, 2].into_iter().for_each(|slot| signal(node_pid(&status, slot), Signal::KILL));
+    assert!(job.finish().failure().contains("(127.0.0.2, 127.0.0.3): those left are no majority"));
+}
+
+#[test]
 fn a_hundred_nodes_form_a_job() {
     assert_eq!(furnished().run("run --nodes 100 --ranks 100 -- ./counter 3").success(), "total 300\n");
 }

@@ -3,8 +3,8 @@
 use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, repository, signal};
 use serde_json::Value;
 use std::fs;
-use std::net::TcpListener;
-use std::sync::atomic::{AtomicU16, Ordering};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
 /// A sandbox with `./counter`, `./trouble`, and a key in `./key`.
 pub fn furnished() -> Sandbox {
@@ -17,11 +17,16 @@ pub fn furnished() -> Sandbox {
 
 /// The first of ten ports that are free, and outside the ranges that jobs and the kernel choose from.
 pub fn free_ports() -> u16 {
-    static TAKEN: AtomicU16 = AtomicU16::new(0);
-    let next =
-        || 20_000 + (std::process::id() as u16 % 50 * 24 + TAKEN.fetch_add(1, Ordering::Relaxed)) % 1200 * 10;
-    let is_free = |&first: &u16| (first..first + 10).all(|port| TcpListener::bind(("0.0.0.0", port)).is_ok());
-    std::iter::repeat_with(next).find(is_free).unwrap()
+    // Binding a port to try it would lend it to whatever another test is forking at that moment.
+    let tables = ["tcp", "udp", "tcp6", "udp6"].map(|name| fs::read_to_string(format!("/proc/net/{name}")));
+    let sockets: String = tables.into_iter().flatten().collect();
+    let is_free = |&first: &u16| (first..first + 10).all(|port| !sockets.contains(&format!(":{port:04X} ")));
+    // The claim lasts as long as this process, and other runs of these tests respect it.
+    let claim = |&first: &u16| {
+        let name = SocketAddr::from_abstract_name(format!("lockclock-test-ports-{first}")).unwrap();
+        UnixDatagram::bind_addr(&name).map(std::mem::forget).is_ok()
+    };
+    (20_000..32_000).step_by(10).filter(is_free).find(claim).unwrap()
 }
 
 /// Starts one of `tests/scripts`, which the sandbox's user may not be able to read where it lies.

@@ -39,8 +39,8 @@ pub fn lost_majority(setting: &Setting, survey: &Survey) -> Option<String> {
         survey.answers().count() == survey.living().len() && survey.answers().all(|one| !one.status.leased);
     (!setting.is_apart() && halted && !gone.is_empty() && votes * 2 <= status.voters.len()).then(|| {
         format!(
-            "too many machines were lost at once ({}): those left are no majority, and memory that only \
-             the lost ones held is gone; use more machines, and --copies 3",
+            "too many machines were lost ({}): those left are no majority, so the job cannot go on and its data \
+             is lost; surviving one loss takes three machines, and two at once takes five and --copies 3",
             hosts(setting, &gone)
         )
     })

@@ -8,7 +8,6 @@ use super::setting::Setting;
 use super::stuck::Stillness;
 use super::survey::Survey;
 use super::{Interrupted, Nodes, diagnosis};
-use crate::FAILED;
 use crate::status::picture::{Failure, Picture};
 use crate::status::{painter::Painter, socket};
 use lockclock_node::control::{Notice, Order};
@@ -125,7 +124,7 @@ impl<'a> Supervisor<'a> {
             Role::Task(_) => "this machine has left the job",
             Role::Posing | Role::Head => "every node is gone, and the job's memory is lost with them",
         };
-        Ending { status: if excused { 0 } else { FAILED.into() }, reason: Some(reason.into()) }
+        Ending { status: if excused { 0 } else { Ending::FAILED }, reason: Some(reason.into()) }
     }
 
     fn handle(&mut self, event: Event) {
@@ -244,7 +243,7 @@ impl<'a> Supervisor<'a> {
 
     /// Ends the job everywhere, for a reason that only the launcher can see.
     fn stop(&mut self, reason: String) {
-        let ending = Ending { status: FAILED.into(), reason: Some(reason) };
+        let ending = Ending { status: Ending::FAILED, reason: Some(reason) };
         let order = Order::Stop(ending.clone());
         self.survey.living().into_iter().for_each(|slot| self.nodes.order(slot, &order));
         self.end(ending);
