@@ -22,9 +22,9 @@ import subprocess
 import sys
 import tempfile
 import time
+from functools import partial
 
 ROOT = pathlib.Path(__file__).resolve().parent.parent
-LOCKCLOCK = f"{ROOT}/target/release/lockclock"
 BUILD = f"{ROOT}/build"
 
 NODES = 8
@@ -37,8 +37,7 @@ Traffic = collections.namedtuple("Traffic", "workers locks skew")
 
 
 def output_of(command):
-    options = {"check": True, "stdout": subprocess.PIPE, "text": True, "timeout": PATIENCE_S}
-    return subprocess.run(shlex.split(command), **options).stdout
+    return subprocess.check_output(shlex.split(command), text=True, timeout=PATIENCE_S)
 
 
 def result_of(command):
@@ -59,39 +58,56 @@ def servers(commands, ports):
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as running:
         for command in commands:
             quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
-            running.callback(running.enter_context(subprocess.Popen(shlex.split(command), cwd=directory, **quiet)).kill)
+            running.callback(
+                running.enter_context(subprocess.Popen(shlex.split(command), cwd=directory, **quiet)).kill
+            )
         for port in ports:
             await_port(port)
         yield
 
 
-def lockclock(traffic, seconds):
-    workload = "hot" if traffic.locks == 1 else f"records --locks {traffic.locks} --skew {traffic.skew}"
-    result = result_of(f"{LOCKCLOCK} bench {workload} --nodes {NODES} --workers {traffic.workers} --seconds {seconds} --json")
+def bench(tree, options):
+    result = result_of(f"{tree}/target/release/lockclock bench {options} --nodes {NODES} --json")
     del result["timeline"]
     return result
+
+
+def lockclock(traffic, seconds, tree=ROOT):
+    workload = "hot" if traffic.locks == 1 else f"records --locks {traffic.locks} --skew {traffic.skew}"
+    return bench(tree, f"{workload} --workers {traffic.workers} --seconds {seconds}")
 
 
 def floor(traffic, seconds):
     hosts = ",".join(f"127.0.0.{node + 1}" for node in range(NODES))
     rest = f"{hosts} 1 {traffic.workers // NODES} {int(time.time()) + 2} {seconds} {FLOOR_PORT}"
-    nodes = [subprocess.Popen(f"{BUILD}/wire_floor udp {i} {rest}".split(), stdout=subprocess.PIPE) for i in range(NODES)]
+    nodes = [
+        subprocess.Popen(f"{BUILD}/wire_floor udp {i} {rest}".split(), stdout=subprocess.PIPE)
+        for i in range(NODES)
+    ]
     return {"ok": True, "sections_per_s": sum(int(node.communicate()[0].split()[3]) for node in nodes)}
 
 
 def redis(traffic, seconds):
     shards = min(REDIS_SHARDS, traffic.locks)
-    server = 'redis-server --bind 127.0.0.1 --save "" --repl-diskless-sync-delay 0 --port {0} --dbfilename {0}.rdb'
+    server = (
+        'redis-server --bind 127.0.0.1 --save "" --repl-diskless-sync-delay 0 --port {0} --dbfilename {0}.rdb'
+    )
     primaries = [server.format(REDIS_PORT + i) for i in range(shards)]
-    replicas = [f"{server.format(REPLICA_PORT + i)} --replicaof 127.0.0.1 {REDIS_PORT + i}" for i in range(shards)]
+    replicas = [
+        f"{server.format(REPLICA_PORT + i)} --replicaof 127.0.0.1 {REDIS_PORT + i}" for i in range(shards)
+    ]
     with servers(primaries + replicas, range(REDIS_PORT, REDIS_PORT + shards)):
-        return result_of(f"{BUILD}/redis_records {REDIS_PORT} {shards} {traffic.workers} {traffic.locks} {traffic.skew} {seconds}")
+        return result_of(
+            f"{BUILD}/redis_records {REDIS_PORT} {shards} {traffic.workers} {traffic.locks} {traffic.skew} {seconds}"
+        )
 
 
 def mpi(traffic, seconds):
     over_tcp = "--mca pml ob1 --mca osc pt2pt --mca btl tcp,self --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo"
     crowded = "--allow-run-as-root --oversubscribe --bind-to none --mca mpi_yield_when_idle 1"
-    return result_of(f"mpirun {over_tcp} {crowded} -n {traffic.workers} {BUILD}/mpi_records {traffic.locks} {traffic.skew} {seconds}")
+    return result_of(
+        f"mpirun {over_tcp} {crowded} -n {traffic.workers} {BUILD}/mpi_records {traffic.locks} {traffic.skew} {seconds}"
+    )
 
 
 def etcd(traffic, seconds):
@@ -108,63 +124,65 @@ def etcd(traffic, seconds):
         return result_of(f"{client} {traffic.workers} {traffic.locks} {traffic.skew} {seconds}")
 
 
-def stencil(options):
-    def run(workers, seconds):
-        result = result_of(f"{LOCKCLOCK} bench stencil --nodes {NODES} --workers {workers} --warmup 5 --seconds {seconds} {options(workers)} --json")
-        del result["timeline"]
-        return result
-
-    return run
+def stencil(workers, seconds, sections_per_s=0):
+    rate = f"--rate {sections_per_s * workers}" if sections_per_s else ""
+    return bench(ROOT, f"stencil --workers {workers} --seconds {seconds} {rate}")
 
 
 def native_stencil(workers, seconds):
     return result_of(f"{ROOT}/target/release/examples/native_stencil {workers} 128 {seconds}")
 
 
-def imaging(command):
-    def run(workers, _):
-        began = time.monotonic()
-        digest = output_of(f"{command.format(workers)} --out {BUILD}/compare.png")
-        took = time.monotonic() - began
-        return {"ok": digests.setdefault(workers, digest) == digest, "wall_s": round(took, 2)}
-
-    return run
+def imaging(command, workers, _seconds):
+    began = time.monotonic()
+    digest = output_of(f"{command.format(workers)} --out {BUILD}/compare.png")
+    return {"ok": True, "wall_s": round(time.monotonic() - began, 2), "answer": digest.strip()}
 
 
-digests = {}
-
-LOCK_SYSTEMS = {"lockclock": lockclock, "redis": redis, "mpi": mpi, "etcd": etcd}
-STENCILS = {
-    "native": native_stencil,
-    "lockclock": stencil(lambda workers: ""),
-    "lockclock-sections": stencil(lambda workers: f"--rate {1000 * workers}"),
-}
-IMAGERS = {
-    "native": imaging(f"{BUILD}/rtm_threads --threads {{}}"),
-    "lockclock": imaging(f"{LOCKCLOCK} run --nodes 4 --ranks {{}} -- {BUILD}/rtm"),
-    "lockclock-threads": imaging(f"{LOCKCLOCK} run --nodes 4 -- {BUILD}/rtm_threads --threads {{}}"),
-}
-
-# For each case: the figure to compare, what each system is given, and the systems.
-CASES = {
-    "uniform": ("sections_per_s", Traffic(64, 20_000, 0), {"floor": floor, **LOCK_SYSTEMS}),
-    "zipf": ("sections_per_s", Traffic(64, 20_000, 0.99), LOCK_SYSTEMS),
-    "hot": ("sections_per_s", Traffic(500, 1, 0), {k: v for k, v in LOCK_SYSTEMS.items() if k != "mpi"}),
-    "stencil": ("step_p50_us", 8, STENCILS),
-    "rtm": ("wall_s", 8, IMAGERS),
-}
+def cases(baseline):
+    """For each case: the figure to compare, what each system is given, and the systems."""
+    run = "{0}/target/release/lockclock run --nodes 4"
+    ranks = run + " --ranks {{}} -- {0}/build/rtm"
+    threads = f"{BUILD}/rtm_threads --threads {{}}"
+    locks = {"lockclock": lockclock, "redis": redis, "etcd": etcd}
+    stencils = {
+        "native": native_stencil,
+        "lockclock": stencil,
+        "lockclock-sections": partial(stencil, sections_per_s=1000),
+    }
+    imagers = {
+        "native": partial(imaging, threads),
+        "lockclock": partial(imaging, ranks.format(ROOT)),
+        "lockclock-threads": partial(imaging, f"{run.format(ROOT)} -- {threads}"),
+    }
+    if baseline:
+        locks["baseline"] = partial(lockclock, tree=baseline)
+        imagers["baseline"] = partial(imaging, ranks.format(baseline))
+    return {
+        "uniform": ("sections_per_s", Traffic(64, 20_000, 0), {"floor": floor, **locks, "mpi": mpi}),
+        "zipf": ("sections_per_s", Traffic(64, 20_000, 0.99), {**locks, "mpi": mpi}),
+        "hot": ("sections_per_s", Traffic(500, 1, 0), locks),
+        "stencil": ("step_p50_us", 8, stencils),
+        "rtm": ("wall_s", 8, imagers),
+    }
 
 
 def run_case(case, arguments):
-    figure, given, systems = CASES[case]
-    chosen = {name: run for name, run in systems.items() if not arguments.systems or name in arguments.systems}
-    figures = collections.defaultdict(list)
+    figure, given, systems = cases(arguments.baseline)[case]
+    chosen = {
+        name: run for name, run in systems.items() if not arguments.systems or name in arguments.systems
+    }
+    figures, answers = collections.defaultdict(list), set()
     for _ in range(arguments.runs):
         for name, run in chosen.items():
             load = round(os.getloadavg()[0], 1)
             result = run(given, arguments.seconds)
-            print(json.dumps({"case": case, "system": name, "figure": figure, "load": load, **result}), flush=True)
-            if not result["ok"]:
+            print(
+                json.dumps({"case": case, "system": name, "figure": figure, "load": load, **result}),
+                flush=True,
+            )
+            answers.add(result.get("answer"))
+            if not result["ok"] or len(answers) > 1:
                 sys.exit(f"{name} gave a wrong answer")
             figures[name].append(result[figure])
     for name, runs in figures.items():
@@ -172,15 +190,20 @@ def run_case(case, arguments):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"some of: {', '.join(CASES)}")
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=f"some of: {', '.join(cases(None))}")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=5)
     parser.add_argument("--systems", type=lambda names: names.split(","))
+    parser.add_argument(
+        "--baseline", metavar="DIR", help="another checkout to run too, after `make all build/rtm`"
+    )
     arguments = parser.parse_args()
-    for case in set(arguments.cases) - set(CASES):
+    for case in set(arguments.cases) - set(cases(None)):
         parser.error(f"there is no case {case}")
-    for case in arguments.cases or CASES:
+    for case in arguments.cases or cases(None):
         run_case(case, arguments)
 
 

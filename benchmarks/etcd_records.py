@@ -75,7 +75,9 @@ def main():
     popularity = list(itertools.accumulate((lock + 1) ** -skew for lock in range(locks)))
     with multiprocessing.Pool(workers) as pool:
         start = time.monotonic() + SECONDS_TO_CONNECT
-        jobs = [(first_port + i % members, prefix, popularity, start, start + seconds) for i in range(workers)]
+        jobs = [
+            (first_port + i % members, prefix, popularity, start, start + seconds) for i in range(workers)
+        ]
         timely, every = map(sum, zip(*pool.starmap(work, jobs, chunksize=1)))
     span = {"key": encode(f"{prefix}/record/".encode()), "range_end": encode(f"{prefix}/record0".encode())}
     counted = sum(map(count_in, Member(first_port).call("kv/range", **span).get("kvs", [])))

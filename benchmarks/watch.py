@@ -40,7 +40,9 @@ def note_memory(nodes, watched):
     sizes = [resident_mib(node["pid"]) for node in nodes]
     watched["node_mib"].append(max(sizes, default=0))
     watched["least_node_mib"].append(min(sizes, default=0))
-    watched["worker_mib"].append(max((resident_mib(pid) for node in nodes for pid in node["workers"]), default=0))
+    watched["worker_mib"].append(
+        max((resident_mib(pid) for node in nodes for pid in node["workers"]), default=0)
+    )
 
 
 def job_nodes():
@@ -49,7 +51,9 @@ def job_nodes():
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False
+    )
     parser.add_argument("--kill", type=int, metavar="NODE")
     parser.add_argument("--after", type=float, default=5, metavar="SECONDS")
     arguments, benchmark = parser.parse_known_args()

@@ -112,7 +112,8 @@ static void stack(const Survey *survey, int index, int shot, const float *cells)
     Tile *tile = tile_at(survey, index);
     pthread_mutex_lock(&tile->lock);
     if (!tile->stacked[shot]) {
-        for (size_t i = 0; i < tile_cells(&survey->options); i++) tile->sums[i] += (int64_t)(cells[i] * fixed_point_one);
+        for (size_t i = 0; i < tile_cells(&survey->options); i++)
+            tile->sums[i] += (int64_t)(cells[i] * fixed_point_one);
         tile->stacked[shot] = true;
     }
     pthread_mutex_unlock(&tile->lock);

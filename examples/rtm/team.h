@@ -142,7 +142,8 @@ static bool fire(const Member *me, int shot) {
         for (int x = 0; x < me->columns; x++) {
             // Far receivers hear mostly waves that ran along the layers, which would smear the image.
             float weight = hill(x, source, 0.6f * options->depth);
-            me->echoes[(size_t)t * me->columns + x] = weight * (*at_surface(me, real, x) - *at_surface(me, modelled, x));
+            float echo = *at_surface(me, real, x) - *at_surface(me, modelled, x);
+            me->echoes[(size_t)t * me->columns + x] = weight * echo;
         }
         if (t % SNAPSHOT_EVERY == 0)
             memcpy(me->snapshots + t / SNAPSHOT_EVERY * me->cells, modelled.now, me->cells * sizeof(float));

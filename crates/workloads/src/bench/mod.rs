@@ -27,6 +27,9 @@ use std::time::{Duration, Instant};
 use tally::Tally;
 use window::{Rounds, Window};
 
+/// Steps of the stencil that are timed apart from the rest.
+const SETUP_STEPS: u32 = 12;
+
 /// What to run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
@@ -112,12 +115,12 @@ pub fn run(settings: &Settings) -> Result<Option<Report>, Error> {
         Workload::Scatter => Box::new(scatter::Scatter::open(settings)?),
         Workload::Hot { ring_bytes } => Box::new(hot::Hot::open(ring_bytes)?),
     };
+    let mut tally = Tally::default();
     let slab = match settings.workload {
-        Workload::Stencil { slab_bytes } => Some(stencil::shared_slab(slab_bytes, settings.seed)?),
+        Workload::Stencil { slab_bytes } => Some(set_up_slab(slab_bytes, settings.seed, &mut tally)?),
         _ => None,
     };
     let rounds = Rounds::open()?;
-    let mut tally = Tally::default();
     let window = Window::agree(settings, &mut tally)?;
     let meter = (lockclock::rank() == 0).then(|| Meter::start(window));
 
@@ -129,6 +132,20 @@ pub fn run(settings: &Settings) -> Result<Option<Report>, Error> {
     let wire = meter.and_then(Meter::finish);
     let total = gather::audit_and_pool(&sections, &tally)?;
     Ok(total.map(|total| Report::new(settings, total, wire)))
+}
+
+/// Fills this rank's slab and takes the first steps, in which all of it is still diffed and replicated.
+fn set_up_slab(bytes: u64, seed: u64, tally: &mut Tally) -> Result<stencil::Slab, Error> {
+    let began = Instant::now();
+    let mut slab = stencil::shared_slab(bytes, seed)?;
+    for _ in 0..SETUP_STEPS {
+        lockclock::barrier().map_err(|_| Error::SlabLost)?;
+        // SAFETY: all workers have just met, each having finished as many steps as this one.
+        slab.planes().for_each(|plane| unsafe { slab.advance(plane) });
+        slab.finish_step();
+    }
+    tally.setup.add(began.elapsed());
+    Ok(slab)
 }
 
 fn run_sections(

@@ -57,13 +57,14 @@ fn verdict(total: &Tally, dead_workers: u32) -> Option<String> {
 }
 
 fn times(total: &Tally) -> BTreeMap<String, u64> {
-    let histograms: [(&str, &Histogram); 6] = [
+    let histograms: [(&str, &Histogram); 7] = [
         ("acquire", &total.acquire),
         ("hold", &total.hold),
         ("unlock", &total.unlock),
         ("barrier", &total.barrier),
         ("empty_barrier", &total.empty_barrier),
         ("step", &total.step),
+        ("setup", &total.setup),
     ];
     let mut times = BTreeMap::new();
     for (name, histogram) in histograms {
@@ -115,7 +116,7 @@ impl Report {
 
     fn write_times(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{:<16}{:>12}{:>12}{:>12}", "microseconds", "median", "p99", "longest")?;
-        for name in ["acquire", "hold", "unlock", "step", "barrier", "empty_barrier"] {
+        for name in ["acquire", "hold", "unlock", "setup", "step", "barrier", "empty_barrier"] {
             let [median, p99, longest] =
                 ["p50", "p99", "max"].map(|label| self.times[&format!("{name}_{label}_us")]);
             if longest > 0 {

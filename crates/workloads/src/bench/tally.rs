@@ -36,6 +36,7 @@ pub struct Tally {
     pub barrier: Histogram,
     pub empty_barrier: Histogram,
     pub step: Histogram,
+    pub setup: Histogram,
 }
 
 impl Tally {
@@ -78,5 +79,6 @@ impl Tally {
         self.barrier.merge(&other.barrier);
         self.empty_barrier.merge(&other.empty_barrier);
         self.step.merge(&other.step);
+        self.setup.merge(&other.setup);
     }
 }
