@@ -1,5 +1,6 @@
 //! The faults, each of which can cost the job at most one machine.
 
+use super::ambush;
 use super::cluster::{Cluster, signal};
 use super::network::Network;
 use clap::ValueEnum;
@@ -70,7 +71,7 @@ pub struct Fault {
     machine: usize,
     /// The far end of a cut link.
     other: usize,
-    /// Chooses among the machine's processes.
+    /// Chooses among the machine's processes, and among their steps.
     choice: usize,
     span: Duration,
 }
@@ -97,9 +98,16 @@ impl Fault {
         let (incoming, outgoing) =
             (others.clone().map(|peer| (peer, machine)), others.map(|peer| (machine, peer)));
         match self.kind {
-            Kind::KillWorker => self.signal_one(&cluster.workers(machine), Signal::KILL),
+            Kind::KillWorker => {
+                let workers = cluster.workers(machine);
+                let caught = ambush::freeze(&workers, self.choice);
+                self.signal_one(&caught.map_or(workers, |pid| vec![pid]), Signal::KILL);
+            }
             Kind::KillNode => self.signal_one(&cluster.nodes(machine), Signal::KILL),
-            Kind::KillMachine => cluster.kill(machine),
+            Kind::KillMachine => {
+                ambush::freeze(&cluster.workers(machine), self.choice);
+                cluster.kill(machine);
+            }
             Kind::PauseWorker => self.pause_one(&cluster.workers(machine)),
             Kind::PauseNode => self.pause_one(&cluster.nodes(machine)),
             Kind::Reboot => {

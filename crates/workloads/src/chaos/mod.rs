@@ -4,6 +4,7 @@
 //! - The driver, [`Chaos`], runs it on posed machines and kills, pauses and cuts them off.
 //! - The [`check`]er reads the records, from here or from real machines, and judges them by the five promises.
 
+mod ambush;
 mod blackout;
 mod board;
 mod cell;

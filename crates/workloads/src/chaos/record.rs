@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 
 const EXTENSION: &str = "record";
 /// More than a worker writes between two barriers.
-const TAIL_BYTES: u64 = 128 << 10;
+const ROUND_BYTES: u64 = 128 << 10;
+/// More than the longest line.
+const LINE_BYTES: u64 = 256;
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 /// A piece of shared data with a lock of its own, by its number.
@@ -130,6 +132,11 @@ impl Recorder {
     }
 }
 
+/// Whether a file is named as a record is.
+pub fn is_record(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == EXTENSION)
+}
+
 /// The files of all records in `folder` and below it.
 pub fn find(folder: &Path) -> Result<Vec<PathBuf>, RecordError> {
     let mut paths = Vec::new();
@@ -137,7 +144,7 @@ pub fn find(folder: &Path) -> Result<Vec<PathBuf>, RecordError> {
         let path = entry.map_err(at(folder))?.path();
         if path.is_dir() {
             paths.extend(find(&path)?);
-        } else if path.extension().is_some_and(|extension| extension == EXTENSION) {
+        } else if is_record(&path) {
             paths.push(path);
         }
     }
@@ -154,22 +161,26 @@ pub fn read(path: &Path) -> Result<Record, RecordError> {
 pub fn last_barrier(folder: &Path) -> Result<u64, RecordError> {
     let mut last = 0;
     for path in find(folder)? {
-        let tail = tail(&path).map_err(at(&path))?;
-        let mut lines = tail.rsplit(|&byte| byte == b'\n');
-        let passed = lines.find_map(|line| match serde_json::from_slice::<(u64, Event)>(line) {
-            Ok((_, Event::Passed(barrier, _))) => Some(barrier),
+        let passed = search_back(&path, ROUND_BYTES, |event| match event {
+            Event::Passed(barrier, _) => Some(barrier),
             _ => None,
         });
-        last = last.max(passed.unwrap_or(0));
+        last = last.max(passed.map_err(at(&path))?.unwrap_or(0));
     }
     Ok(last)
 }
 
-fn tail(path: &Path) -> io::Result<Vec<u8>> {
+/// The last whole line of a record that is still growing.
+pub fn last_event(path: &Path) -> Option<Event> {
+    search_back(path, LINE_BYTES, Some).ok()?
+}
+
+fn search_back<T>(path: &Path, bytes: u64, pick: impl Fn(Event) -> Option<T>) -> io::Result<Option<T>> {
     let (mut file, mut tail) = (File::open(path)?, Vec::new());
-    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(TAIL_BYTES)))?;
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(bytes)))?;
     file.read_to_end(&mut tail)?;
-    Ok(tail)
+    let mut lines = tail.rsplit(|&byte| byte == b'\n');
+    Ok(lines.find_map(|line| pick(serde_json::from_slice::<(u64, Event)>(line).ok()?.1)))
 }
 
 fn parse(bytes: &[u8]) -> Record {
