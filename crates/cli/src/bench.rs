@@ -52,6 +52,9 @@ pub struct BenchOptions {
     /// For records: where they lie [default: packed]
     #[arg(long, value_enum)]
     layout: Option<Layout>,
+    /// For spread records: write all the memory between them first, and check it at the end
+    #[arg(long, requires = "layout")]
+    fill: bool,
     /// For hot: append each record to a ring of this size
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     ring: Option<u64>,
@@ -101,7 +104,9 @@ impl BenchOptions {
             "stencil has a barrier in every step; drop --barrier-ms"
         );
         let workload = match kind {
-            Kind::Records => Workload::Records { spread: self.layout == Some(Layout::Spread) },
+            Kind::Records => {
+                Workload::Records { spread: self.layout == Some(Layout::Spread), filled: self.fill }
+            }
             Kind::Scatter => Workload::Scatter,
             Kind::Hot => Workload::Hot { ring_bytes: self.ring },
             Kind::Stencil => Workload::Stencil { slab_bytes: self.size.unwrap_or(DEFAULT_SLAB_BYTES) },

@@ -30,6 +30,8 @@ pub struct Plan {
     pub addresses: Vec<SocketAddr>,
     /// The largest IP packet to send by UDP, if the routes are not to be trusted.
     pub mtu: Option<usize>,
+    /// Whether each node and its workers keep to their share of the cores, if the user has said.
+    pub bind: Option<bool>,
     /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
     pub apart: bool,
     /// With `--data`.

@@ -42,7 +42,7 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let launcher = Launcher::new(connection, waker.clone())?;
     let (plan, network, program, folder) = prepare(slot, command, &launcher, &poll)?;
     let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;
-    let workers = Workers::new(program, room::Room::of(&plan), poll.registry(), waker)?;
+    let workers = Workers::new(program, room::Room::take(slot, &plan), poll.registry(), waker)?;
     let mut daemon = Daemon::new(slot, plan, network, workers, disk, &launcher);
     let outcome = daemon.run(poll);
     // Freeing a store of many gigabytes piece by piece would only delay the exit.

@@ -1,15 +1,42 @@
-//! Whether this machine has cores to spare for waiting without sleeping.
+//! How a machine's cores are shared among its nodes, and whether any are spare for waiting without sleeping.
 
 use crate::control::Plan;
+use lockclock_protocol::Slot;
+use lockclock_protocol::job::Mode;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// Ranks for each core from which every core is about equally busy, however they are scheduled.
+const CROWDED: usize = 2;
 
 /// The cores that fall to one node and its workers.
 #[derive(Clone, Copy)]
 pub struct Room(usize);
 
 impl Room {
-    pub fn of(plan: &Plan) -> Self {
-        let nodes = if plan.apart { plan.job.nodes_per_host } else { plan.job.slots() };
-        Self(std::thread::available_parallelism().map_or(1, usize::from) / usize::from(nodes))
+    /// Takes this node's share of the cores, and keeps to it if the plan says so or the machine is crowded.
+    ///
+    /// A worker and its node wake each other twice in every section. Left to the scheduler, each wake-up goes
+    /// to whichever core is idle, which costs an interrupt and a cold cache.
+    pub fn take(slot: Slot, plan: &Plan) -> Self {
+        let nodes = usize::from(if plan.apart { plan.job.nodes_per_host } else { plan.job.slots() });
+        let room = Self(std::thread::available_parallelism().map_or(1, usize::from) / nodes);
+        let ranks = if let Mode::Ranks(ranks) = plan.job.mode { ranks as usize } else { 0 };
+        let allowed = sched_getaffinity(None).unwrap_or_default();
+        let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        let share = cores.len() / nodes;
+        let crowded =
+            cores.len().is_multiple_of(nodes) && ranks / usize::from(plan.job.slots()) >= CROWDED * share;
+        if share > 0 && plan.bind.unwrap_or(crowded) {
+            let mut mine = CpuSet::new();
+            cores
+                .iter()
+                .skip(usize::from(slot.0) % nodes * share)
+                .take(share)
+                .for_each(|&core| mine.set(core));
+            // Where this is not allowed, the job is only slower.
+            let _ = sched_setaffinity(None, &mine);
+        }
+        room
     }
 
     /// Whether the node can spin and still leave a core to so many workers each.

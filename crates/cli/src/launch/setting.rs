@@ -24,6 +24,7 @@ pub struct Setting {
     key: JobKey,
     port: Option<u16>,
     mtu: Option<usize>,
+    bind: Option<bool>,
     data: Option<Data>,
 }
 
@@ -57,6 +58,7 @@ impl Setting {
             key,
             port,
             mtu,
+            bind: options.bind,
             data,
         })
     }
@@ -86,6 +88,7 @@ impl Setting {
             identity: fingerprint(format!("{description} {:?}", (&self.job, self.data.is_some())).as_bytes()),
             addresses: self.cluster.addresses(self.job.nodes_per_host, port)?,
             mtu: self.mtu,
+            bind: self.bind,
             apart: self.is_apart(),
             data: self.data.clone(),
         })

@@ -62,6 +62,8 @@ pub enum Workload {
     Records {
         /// Whether the records lie 3.2 MB apart, rather than side by side.
         spread: bool,
+        /// Whether the space between them is written before the start, and checked at the end.
+        filled: bool,
     },
     /// Checks and rewrites one of the 10,000 records of one lock.
     Scatter,
@@ -82,7 +84,7 @@ impl Settings {
     pub fn shared_bytes(&self, workers: u32) -> u64 {
         let rows = |row: usize| u64::from(self.locks) * row as u64;
         let data = match self.workload {
-            Workload::Records { spread: false } => rows(size_of::<table::Row<1>>()),
+            Workload::Records { spread: false, .. } => rows(size_of::<table::Row<1>>()),
             Workload::Records { .. } | Workload::Scatter => rows(size_of::<table::Row<{ table::WIDE }>>()),
             Workload::Hot { ring_bytes } => ring_bytes.unwrap_or(0),
             Workload::Stencil { slab_bytes } => {
@@ -110,7 +112,7 @@ pub enum Error {
 /// Does this rank's part. One rank gets the report.
 pub fn run(settings: &Settings) -> Result<Option<Report>, Error> {
     let guarded: Box<dyn Guarded> = match settings.workload {
-        Workload::Records { spread: true } => Box::new(table::Table::<{ table::WIDE }>::open(settings)?),
+        Workload::Records { spread: true, .. } => Box::new(table::Table::<{ table::WIDE }>::open(settings)?),
         Workload::Records { .. } | Workload::Stencil { .. } => Box::new(table::Table::<1>::open(settings)?),
         Workload::Scatter => Box::new(scatter::Scatter::open(settings)?),
         Workload::Hot { ring_bytes } => Box::new(hot::Hot::open(ring_bytes)?),

@@ -1,16 +1,17 @@
 //! Locks that each guard the records behind them, and the `records` workload, which uses the first.
 
-use super::Settings;
 use super::gather::Roll;
 use super::record::{Record, Version, Wrong};
 use super::sections::{Count, Guarded};
 use super::traffic::Choice;
+use super::{Settings, Workload};
 use lockclock::RawMutex;
 use std::cell::Cell;
 use zerocopy::FromBytes;
 
 /// Records in the 3.2 MB that a lock guards when the data is spread out.
 pub const WIDE: usize = 10_000;
+const BALLAST: Version = Version { count: 1, founder: 0 };
 
 #[derive(FromBytes)]
 #[repr(C)]
@@ -33,11 +34,23 @@ pub struct Table<const RECORDS: usize> {
     rows: &'static [Row<RECORDS>],
     /// The count that this worker last saved under each lock.
     saved: Vec<u64>,
+    /// Whether the records that no section uses hold [`BALLAST`].
+    filled: bool,
 }
 
 impl<const RECORDS: usize> Table<RECORDS> {
     pub fn open(settings: &Settings) -> Result<Self, lockclock::Error> {
-        Ok(Self { rows: rows(settings)?, saved: vec![0; settings.locks as usize] })
+        let filled = matches!(settings.workload, Workload::Records { filled: true, .. });
+        let table = Self { rows: rows(settings)?, saved: vec![0; settings.locks as usize], filled };
+        for lock in (lockclock::rank() as usize..table.rows.len()).step_by(lockclock::ranks() as usize) {
+            table.ballast(lock).for_each(|(place, cell)| cell.set(Record::new(place, BALLAST)));
+        }
+        Ok(table)
+    }
+
+    fn ballast(&self, lock: usize) -> impl Iterator<Item = (u64, &Cell<Record>)> {
+        let records = if self.filled { &self.rows[lock].records[1..] } else { &[] };
+        ((lock * RECORDS) as u64..).zip(records)
     }
 
     fn check(&self, lock: usize) -> Result<Version, Wrong> {
@@ -57,6 +70,9 @@ impl<const RECORDS: usize> Guarded for Table<RECORDS> {
     }
 
     fn audit(&self, roll: &Roll) -> Result<Count, Wrong> {
+        for (place, cell) in roll.my_share(self.rows.len()).flat_map(|lock| self.ballast(lock)) {
+            cell.get().check(place, BALLAST.count)?;
+        }
         roll.my_share(self.rows.len()).map(|lock| Ok(self.check(lock)?.count)).sum()
     }
 }
