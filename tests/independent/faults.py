@@ -1,0 +1,178 @@
+"""Runs the ledger client while machines fail, one at a time, and hands its records to the checker."""
+
+import os
+import random
+import shutil
+import signal
+import time
+from collections import Counter
+from dataclasses import dataclass
+
+from history import History, load
+from machines import Violation, cluster, crash, send, status, wait_until
+
+CUTS = ("blink", "cut", "mute", "deafen", "cut-link", "cut-link-one-way")
+KINDS = ("kill", "kill-node", "kill-worker", "hiccup", "pause", *CUTS)
+DISK_STATES = ("good", "empty", "old", "damaged")
+RECORDED_PER_S, ROUND_MS, FOREVER_S = 300, 150, 3600
+
+
+@dataclass
+class Scenario:
+    name: str
+    seed: int
+    faults: tuple = ()
+    blackouts: tuple = ()  # the state in which one machine's disk is found after each
+    threads: bool = False
+    machines: int = 6
+    workers: int = 18
+    timeout_s: int = 1
+    options: tuple = ()
+
+
+class Job:
+    """Two machines are spared all long faults, since a machine that rejoins runs no workers."""
+
+    def __init__(self, scenario, machines, folder, build):
+        self.scenario, self.machines, self.folder, self.build = scenario, machines, folder, build
+        self.random = random.Random(scenario.seed)
+        self.spared = machines[:2] if scenario.threads else self.random.sample(machines, 2)
+        self.name = f"{scenario.name}-{os.getpid()}"
+        self.first_worker, self.tally = 0, Counter()
+        (folder / "key").write_bytes(os.urandom(32))
+
+    def start(self, machine):
+        scenario = self.scenario
+        options = ["--hosts", ",".join(each.address for each in self.machines), "--name", self.name]
+        options += ["--key-file", self.folder / "key", "--on-failure", "continue", *scenario.options]
+        options += ["--failure-timeout", f"{scenario.timeout_s}s"]
+        options += [] if scenario.threads else ["--ranks", scenario.workers]
+        options += ["--data", machine.disk] if scenario.blackouts else []
+        options += ["--resume"] if self.first_worker else []
+        program = self.build / ("ledger_threads" if scenario.threads else "ledger")
+        arguments = [self.folder, FOREVER_S, RECORDED_PER_S, ROUND_MS, self.first_worker, scenario.workers]
+        machine.start(options, [program, *arguments])
+
+    def expect_running(self):
+        if not all(machine.running() for machine in self.spared):
+            raise Violation("the job ended, though one machine at a time had failed")
+
+    def nodes(self):
+        """All nodes, if the job can afford to lose a machine."""
+        self.expect_running()
+        report = status(self.name, self.spared[0].enter)
+        nodes = report["nodes"] if report and not report["under_replicated"] else []
+        return all(node["state"] == "up" and node["responding"] for node in nodes) and nodes
+
+    def recover(self):
+        def whole():
+            for machine in self.machines:
+                if not machine.running() and machine not in self.spared:
+                    self.tally["rejoin"] += 1
+                    self.start(machine)
+            return self.nodes()
+
+        wait_until("the job is whole", whole)
+        self.see_progress()
+
+    def see_progress(self):
+        """Waits until some worker has done a whole round."""
+
+        def rounds():
+            self.expect_running()
+            workers = range(self.first_worker, self.first_worker + self.scenario.workers)
+            paths = (self.folder / f"{worker}.record" for worker in workers)
+            return max((path.read_bytes().count(b"\nC ") for path in paths if path.exists()), default=0)
+
+        before = rounds()
+        wait_until("the workers go on", lambda: rounds() > before + 1)
+
+    def inflict(self, kind):
+        exposed = [machine for machine in self.machines if machine not in self.spared]
+        victim, partner = self.random.sample(exposed, 2)
+        brief = kind in ("hiccup", "blink")
+        lasts = self.scenario.timeout_s * (0.3 if brief else self.random.uniform(0.9, 3.2))
+        with (self.folder / "faults.log").open("a") as log:
+            print(f"{time.monotonic():.4f} {kind} {victim.index} ({partner.index}) {lasts:.2f} s", file=log)
+        if kind in CUTS:
+            self.cut(kind, victim, partner, lasts)
+        elif kind in ("hiccup", "pause"):
+            pids = victim.processes()
+            send(pids, signal.SIGSTOP)
+            time.sleep(lasts)
+            send(pids, signal.SIGCONT)
+        elif not self.kill(kind, victim):
+            return
+        self.tally[kind] += 1
+        time.sleep(0.3 if brief or kind == "kill-worker" else self.scenario.timeout_s / 2)
+        self.recover()
+
+    def kill(self, kind, victim):
+        nodes = [node for node in wait_until("the job is whole", self.nodes) if node["host"] == victim.address]
+        workers = [pid for node in nodes for pid in node["workers"]]
+        pids = {"kill": victim.processes(), "kill-node": [nodes[-1]["pid"]], "kill-worker": workers[:1]}[kind]
+        crash(pids)
+        return pids
+
+    def cut(self, kind, victim, partner, lasts):
+        others = [partner] if kind.startswith("cut-link") else [each for each in self.machines if each is not victim]
+        if kind != "deafen":
+            victim.silence_towards(others)
+        if kind not in ("mute", "cut-link-one-way"):
+            for other in others:
+                other.silence_towards([victim])
+        time.sleep(lasts)
+        for machine in self.machines:
+            machine.reconnect()
+
+    def black_out(self, state):
+        victim = self.random.choice(self.machines)
+        backup = self.folder / "backup"
+        if state == "old":
+            pids = victim.processes()
+            send(pids, signal.SIGSTOP)
+            shutil.copytree(victim.disk, backup)
+            send(pids, signal.SIGCONT)
+            self.recover()
+        crash([pid for machine in self.machines for pid in machine.processes()])
+        for machine in self.machines:
+            machine.launcher.wait()
+        time.sleep(0.5)
+        if state in ("empty", "old"):
+            shutil.rmtree(victim.disk)
+        if state == "old":
+            backup.rename(victim.disk)
+        if state == "damaged":
+            largest = max((path for path in victim.disk.rglob("*") if path.is_file()), key=os.path.getsize)
+            with largest.open("r+b") as file:
+                file.seek(len(file.read().rstrip(b"\0")) // 2)
+                file.write(b"damage" * 10)
+        self.first_worker += self.scenario.workers
+        self.tally[f"blackout-{state}"] += 1
+
+    def run(self, isolated):
+        faults = [kind for kind in self.scenario.faults if isolated or kind not in CUTS]
+        for state in (*self.scenario.blackouts, None):
+            for machine in self.machines:
+                self.start(machine)
+            self.recover()
+            for kind in faults:
+                self.inflict(kind)
+            if state:
+                self.black_out(state)
+        (self.folder / "stop").touch()
+        wait_until("the job ends", lambda: not any(machine.running() for machine in self.machines))
+        statuses = [machine.launcher.returncode for machine in self.spared]
+        if any(statuses):
+            raise Violation(f"the launchers exited with {statuses}")
+
+
+def run(scenario, folder, build, isolated):
+    """Returns the figures of a good run, and raises Violation for any other."""
+    with cluster(scenario.machines, folder, isolated) as machines:
+        job = Job(scenario, machines, folder, build)
+        job.run(isolated)
+    history = History(load(folder))
+    if history.violations:
+        raise Violation("\n".join(f"promise {promise}: {evidence}" for promise, evidence in history.violations[:10]))
+    return history.figures() + job.tally

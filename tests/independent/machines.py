@@ -1,0 +1,114 @@
+"""Machines on one computer: a network namespace each, joined by a bridge, and the ways in which they fail."""
+
+import contextlib
+import itertools
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+RELEASE = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "release"
+LOCKCLOCK = str(RELEASE / "lockclock")
+HANG_S = 120  # not a speed limit: after this long, a wait counts as a hang
+NOWHERE = "02:00:00:00:00:99"
+bridges = itertools.count()
+
+
+class Violation(Exception):
+    pass
+
+
+def wait_until(what, condition):
+    deadline = time.monotonic() + HANG_S
+    while not (result := condition()):
+        if time.monotonic() > deadline:
+            raise Violation(f"hang: waited {HANG_S} s until {what}")
+        time.sleep(0.05)
+    return result
+
+
+def family(pid):
+    """A process that was started here, and all its descendants."""
+    children = []
+    for path in Path(f"/proc/{pid}/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            children += path.read_text().split()
+    return [pid] + [member for child in children for member in family(int(child))]
+
+
+def send(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def crash(pids):
+    """Stops all first, so that none has time to tell of another's death."""
+    send(pids, signal.SIGSTOP)
+    send(pids, signal.SIGKILL)
+
+
+def status(name, prefix=()):
+    command = [*prefix, LOCKCLOCK, "status", "--name", name, "--json"]
+    answer = subprocess.run(command, capture_output=True, timeout=HANG_S, check=False)
+    return json.loads(answer.stdout) if answer.returncode == 0 else None
+
+
+def ip(commands, prefix=()):
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+class Machine:
+    def __init__(self, index, bridge, folder):
+        self.index, self.launcher = index, None
+        self.disk, self.log = folder / f"disk{index}", folder / f"machine{index}.log"
+        self.address, self.enter, self.holder = f"127.0.0.{index + 1}", [], None
+        if bridge:
+            self.plug_into(bridge)
+
+    def plug_into(self, bridge):
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        self.holder = subprocess.Popen(["unshare", "--net", "sh", "-c", "echo; exec cat"], **pipes)
+        self.holder.stdout.readline()
+        self.address = f"192.0.2.{self.index + 1}"
+        self.enter = ["nsenter", f"--net=/proc/{self.holder.pid}/ns/net"]
+        port = f"{bridge}p{self.index}"
+        add = f"link add name {port} type veth peer name eth0 netns {self.holder.pid}"
+        ip([add, f"link set {port} master {bridge} up"])
+        ip(["link set lo up", f"address add {self.address}/24 dev eth0", "link set eth0 up"], self.enter)
+
+    def start(self, options, program):
+        command = [*self.enter, LOCKCLOCK, "run", "--host-index", self.index, *options, "--", *program]
+        with self.log.open("a") as log:
+            self.launcher = subprocess.Popen(map(str, command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def running(self):
+        return self.launcher is not None and self.launcher.poll() is None
+
+    def processes(self):
+        return family(self.launcher.pid) if self.running() else []
+
+    def silence_towards(self, others):
+        """What it sends them goes to a hardware address that nobody has, so it is lost without an error."""
+        ip([f"neighbour replace {other.address} lladdr {NOWHERE} dev eth0" for other in others], self.enter)
+
+    def reconnect(self):
+        ip(["neighbour flush dev eth0 nud permanent"], self.enter)
+
+
+@contextlib.contextmanager
+def cluster(size, folder, isolated):
+    bridge = f"b{next(bridges)}" if isolated else None
+    if bridge:
+        ip([f"link add name {bridge} type bridge", f"link set {bridge} up"])
+    machines = [Machine(index, bridge, folder) for index in range(size)]
+    try:
+        yield machines
+    finally:
+        for machine in machines:
+            crash(machine.processes())
+            if machine.holder:
+                machine.holder.communicate()

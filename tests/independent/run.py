@@ -1,0 +1,104 @@
+#!/usr/bin/env python3
+"""Checks lockclock against its documents, from outside. Build it first with `cargo build --release`."""
+
+import argparse
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+
+import faults
+from faults import DISK_STATES, KINDS, Scenario
+from machines import RELEASE, ROOT, Violation, ip
+
+HERE = Path(__file__).resolve().parent
+ISOLATE = ["unshare", "--user", "--map-root-user", "--net"]
+LIGHT = {"machines": 4, "workers": 8, "timeout_s": 2}
+SHORT = [
+    Scenario("short-ranks", 1, ("kill-worker", "mute", "kill"), **LIGHT),
+    Scenario("short-threads", 2, ("hiccup", "pause"), threads=True, **LIGHT),
+    Scenario("short-disks", 3, blackouts=("old", "empty"), **LIGHT),
+]
+FULL = [
+    *(Scenario(f"ranks-{at}", 10 + at, KINDS[at:] + KINDS[:at]) for at in range(0, len(KINDS), 2)),
+    *(Scenario(f"threads-{at}", 30 + at, KINDS[at:] + KINDS[:at], threads=True) for at in (1, 4, 7)),
+    Scenario("two-per-host", 50, KINDS[::-1], workers=24, options=("--nodes-per-host", 2)),
+    Scenario("three-copies", 51, KINDS[::-1], options=("--copies", 3)),
+    Scenario("release", 52, KINDS, options=("--consistency", "release")),
+    Scenario("small-cache", 53, KINDS, options=("--consistency", "entry", "--cache", "8M")),
+    Scenario("disks", 60, blackouts=DISK_STATES * 3),
+    Scenario("disks-killed", 61, ("kill", "pause"), blackouts=DISK_STATES),
+    Scenario("disks-cut", 62, ("deafen", "cut-link"), blackouts=DISK_STATES[::-1]),
+]
+
+
+def compile_clients(build):
+    ranks = [f"-I{ROOT / 'include'}", f"-L{RELEASE}", "-llockclock"]
+    clients = {
+        "ledger": ["ledger.c", *ranks],
+        "ledger_threads": ["ledger.c", "-DTHREADS"],
+    }
+    for name, arguments in clients.items():
+        subprocess.run(["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o", build / name, *arguments], cwd=HERE, check=True)
+
+
+def isolate():
+    """Starts this program again in a network of its own, and returns whether it is in one."""
+    if os.environ.get("CHECK_ISOLATED"):
+        ip(["link set lo up"])
+        return True
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+    probe = " ".join([*ISOLATE, "ip link add name a type veth peer name b"])
+    if subprocess.run(probe, shell=True, capture_output=True, check=False).returncode == 0:
+        os.execvpe(ISOLATE[0], [*ISOLATE, sys.executable, *sys.argv], {**os.environ, "CHECK_ISOLATED": "1"})
+    print("no network namespaces here: machines will not be cut off")
+    return False
+
+
+def attempt(scratch, name, check):
+    """Returns the check's figures, or None if it failed. Only a failure leaves its folder."""
+    folder, began = scratch / name, time.monotonic()
+    folder.mkdir()
+    try:
+        figures = check(folder) or Counter()
+    except Violation as violation:
+        print(f"FAILED {name} (see {folder}): {violation}", flush=True)
+        return None
+    shutil.rmtree(folder)
+    print(f"ok {name} {time.monotonic() - began:.0f} s", dict(figures) or "", flush=True)
+    return figures
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--full", action="store_true", help="every fault, in every kind of job")
+    parser.add_argument("--at-once", type=int, default=4, help="checks to run side by side")
+    parser.add_argument("only", nargs="*", help="run the checks whose names start so")
+    arguments = parser.parse_args()
+    isolated = isolate()
+    scratch = Path(tempfile.mkdtemp(prefix="lockclock-independent-"))
+    build = scratch / "build"
+    build.mkdir()
+    compile_clients(build)
+    scenarios = FULL if arguments.full else SHORT
+    checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
+    names = [name for name in checks if name.startswith(tuple(arguments.only) or "")]
+    with ThreadPoolExecutor(arguments.at_once) as pool:
+        results = list(pool.map(lambda name: attempt(scratch, name, checks[name]), names))
+    print("in all:", dict(sum(filter(None, results), Counter())))
+    print(f"{len(results)} checks, {results.count(None)} failed")
+    if None in results or not results:
+        sys.exit(1)
+    shutil.rmtree(scratch)
+
+
+if __name__ == "__main__":
+    main()
