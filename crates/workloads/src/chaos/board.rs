@@ -1,7 +1,8 @@
 //! Where the workload's cells, notes and locks lie in shared memory.
 //!
 //! Each seat has 128 bytes: two small cells that meet in the middle of a word, and a note that no lock guards. So
-//! one page is written under 64 locks and by 32 unlocked writers. The large cells follow, end to end.
+//! one page is written under 64 locks and by 32 unlocked writers. The large cells follow, end to end, and then
+//! the loners, each with a page and a lock to itself.
 
 use super::record::CellId;
 use lockclock::{Condvar, RawMutex};
@@ -14,6 +15,9 @@ const NOTE: Range<usize> = 120..128;
 const FEWEST_SEATS: u32 = 8;
 /// Some that fit a datagram, some that span pages, and one that is granted lazily and sent in bulk.
 const LARGE_CELLS: [usize; 6] = [321, 1001, 3001, 9001, 20_001, 70_001];
+const LONERS: CellId = 3;
+const LONER_BYTES: usize = 320;
+const PAGE_BYTES: usize = 4096;
 
 /// The cell that holds the queue.
 pub const QUEUE: CellId = 0;
@@ -41,6 +45,11 @@ impl Board {
             places.push(end..end + size);
             end += size;
         }
+        for _ in 0..LONERS {
+            let start = end.next_multiple_of(PAGE_BYTES);
+            end = start + LONER_BYTES;
+            places.push(start..end);
+        }
         Ok(Self {
             seats,
             bytes: lockclock::shared_slice("chaos cells", end)?,
@@ -55,14 +64,19 @@ impl Board {
         0..self.places.len() as CellId
     }
 
-    /// The cells that hold nothing but a balance and noise.
+    /// The cells that transfers are made between.
     pub fn accounts(&self) -> Range<CellId> {
-        CONTROL + 1..self.cells().end
+        CONTROL + 1..self.loners().start
     }
 
     /// The accounts that are larger than a seat.
     pub fn large_accounts(&self) -> Range<CellId> {
-        self.seats * SMALL_CELLS.len() as CellId..self.cells().end
+        self.seats * SMALL_CELLS.len() as CellId..self.accounts().end
+    }
+
+    /// The cells whose page is written under no other lock, which lockclock treats differently.
+    pub fn loners(&self) -> Range<CellId> {
+        self.cells().end - LONERS..self.cells().end
     }
 
     /// A cell's lock.

@@ -118,7 +118,8 @@ impl Player<'_> {
     }
 
     fn update(&mut self) -> Step {
-        let cell = self.pick_account();
+        let is_loner = self.rng.u32(0..4) == 0;
+        let cell = if is_loner { self.rng.u32(self.witness.board.loners()) } else { self.pick_account() };
         let old = self.witness.lock(cell)?;
         self.rewrite_and_unlock(cell, old)
     }
@@ -190,6 +191,7 @@ impl Player<'_> {
 
     /// Reads cells and notes without locks. True if some worker has called for the finish.
     fn look_around(&mut self) -> Step<bool> {
+        self.witness.peek(self.rng.u32(self.witness.board.loners()))?;
         for _ in 0..PEEKS {
             self.witness.peek(self.rng.u32(self.witness.board.cells()))?;
             let seat = self.rng.u32(0..lockclock::ranks());
