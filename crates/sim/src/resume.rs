@@ -65,6 +65,7 @@ impl Saga {
             world = self.start(fuse);
             assert_eq!(self::refusal(&world), None, "the job was not resumed when its disks were put back");
         }
+        assert!(self.is_spoiled || world.tally().damaged_disks == 0, "a torn write was taken for damage");
         let has_begun = world.workers().next().is_some();
         let trial = self.dice.pick(&[Trial::Noise, Trial::Faults]);
         let verdict = play(&mut world, &self.program, trial, self.dice.fork());

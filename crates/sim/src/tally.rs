@@ -48,6 +48,8 @@ tally! {
     resumes,
     /// Jobs that would not, for want of good disks.
     refusals,
+    /// Disks that were found damaged, and restored.
+    damaged_disks,
     /// Packets sent.
     packets,
     /// A hash of every packet and its time: equal for equal runs.

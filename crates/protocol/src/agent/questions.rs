@@ -135,6 +135,9 @@ impl Agent {
                     )));
                 }
             }
+            Fact::Scratch(region) => {
+                cx.scribe.iter_mut().for_each(|scribe| scribe.fleeting.add(region.clone()))
+            }
             Fact::Ended(ending) => self.end(ending, cx),
         }
     }

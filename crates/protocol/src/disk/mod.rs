@@ -1,4 +1,4 @@
-//! Saved writes on disk: `--data` and `--resume`. docs/DISK.md tells the whole story.
+//! Saved writes on disk: `--data` and `--resume`. docs/DISKS.md tells the whole story.
 //!
 //! Each node keeps one [`Log`] of `record`s, in checksummed `frame`s. While the job runs, its `scribe` gathers
 //! records into batches. When a job starts, each log is replayed into an `image`, a `census` of them all
@@ -7,6 +7,7 @@
 //! A node does no I/O for this. It hands its driver one [`Chore`] at a time, for [`Log::perform`].
 
 mod census;
+mod fleeting;
 mod frame;
 mod gauge;
 mod image;

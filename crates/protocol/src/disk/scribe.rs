@@ -1,5 +1,6 @@
 //! Group commit: what a node logs while its disk is busy goes in the next batch, with one sync for all shards.
 
+use super::fleeting::Fleeting;
 use super::image::Image;
 use super::record::{Entry, Label, Record, Run, Standing, shards_of};
 use super::{Chore, Room, Work};
@@ -11,6 +12,8 @@ use std::collections::BTreeMap;
 
 /// Ticks between a busy node's words to its witnesses.
 const WITNESS_TICKS: u32 = 5;
+/// Places of fleeting changes that are kept back, until something else is to be written.
+const MOST_PLACES: usize = 256;
 
 /// What is done once all that was written before it is synced. It is dropped with its epoch.
 pub enum Sequel {
@@ -40,7 +43,10 @@ struct Checkpoint {
 pub struct Scribe {
     /// What the log says, with the records that are still to be synced.
     standing: Standing,
+    pub fleeting: Fleeting,
     records: Vec<Record>,
+    /// How many of those only keep the place of a fleeting change.
+    places: usize,
     sequels: Sequels,
     /// Those of the batch that the disk has.
     writing: Option<Sequels>,
@@ -72,9 +78,18 @@ impl Scribe {
         self.records.push(record);
     }
 
-    pub fn append(&mut self, shard: ShardId, seq: Seq, op: Op, unconfirmed: usize) {
-        self.records.push(Record::Copy(shard, Entry::Append { seq, op, unconfirmed }));
-        self.sequels.logged.insert(shard, seq);
+    /// Logs a change, and tells whether it must be synced before it is confirmed.
+    pub fn append(&mut self, shard: ShardId, seq: Seq, op: &Op, unconfirmed: usize) -> bool {
+        let lasts = !self.fleeting.covers(op);
+        let entry = if lasts {
+            self.sequels.logged.insert(shard, seq);
+            Entry::Append { seq, op: op.clone(), unconfirmed }
+        } else {
+            self.places += 1;
+            Entry::Append { seq, op: Op::Mark, unconfirmed: unconfirmed + 2 * MOST_PLACES }
+        };
+        self.records.push(Record::Copy(shard, entry));
+        lasts
     }
 
     /// Writes pieces for a copy that is being filled.
@@ -137,9 +152,10 @@ impl Scribe {
 
     /// The next batch, if there is anything to write. The disk must not be busy.
     pub fn take_batch(&mut self) -> Option<Chore> {
-        if self.records.is_empty() {
+        if self.records.len() == self.places && self.places < MOST_PLACES {
             return None;
         }
+        self.places = 0;
         if !self.sequels.logged.is_empty() {
             self.write(Record::Progress(self.standing.progress + 1));
         }

@@ -151,15 +151,13 @@ impl Chains {
     /// Logs a change, and sends it down the chain.
     pub fn append(&mut self, shard: ShardId, op: Op, then: Option<Then>, cx: &mut Context) {
         let seq = Seq(self.replica(shard).received().0 + 1);
-        if let Some(scribe) = &mut cx.scribe {
-            scribe.append(shard, seq, op.clone(), self.replica(shard).log.len() + 1);
-        }
         if let Some(next) = place(shard, cx).and_then(|place| place.after) {
             cx.send(next.node, Message::Copy(shard, ToCopy::Append(seq, op.clone())));
         } else if cx.scribe.is_none() && has_enough_copies(shard, cx) {
             self.confirm(shard, seq, &op, cx);
         }
         self.replica_mut(shard).log.push_back((op, then));
+        self.record_change(shard, cx);
     }
 
     /// At the last copy. A releaser hears at once; the primary can usually wait.

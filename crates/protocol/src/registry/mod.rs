@@ -49,6 +49,8 @@ pub enum Fact {
     Died(WorkerId),
     /// A mutex publishes from now on.
     Publishing(LockId),
+    /// A scratch region has been made.
+    Scratch(Range<Address>),
     /// The job is over.
     Ended(Ending),
 }
@@ -236,6 +238,8 @@ impl Registry {
             return if size == bytes { Ok(Answer::Address(address)) } else { Err(Refusal::WrongSize) };
         }
         let address = self.deal(bytes, job)?;
+        self.facts
+            .extend((name.0 == Term::Scratch).then_some(Fact::Scratch(address..Address(address.0 + bytes))));
         self.regions.insert(name, (address, bytes));
         Ok(Answer::Address(address))
     }

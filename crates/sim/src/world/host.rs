@@ -115,7 +115,7 @@ impl World {
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),
             node::Event::Start { worker, .. } => self.spawn(worker, slot),
-            node::Event::Warning(_) => {}
+            node::Event::Warning(text) => self.tally.damaged_disks += u64::from(text.contains("damaged")),
             node::Event::NewView { epoch, lost, .. } => {
                 self.tally.views += u64::from(epoch > self.epoch);
                 self.epoch = self.epoch.max(epoch);

@@ -15,7 +15,10 @@ use std::collections::BTreeMap;
 /// How far a shard's log is known in this epoch to be on disk.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Synced {
-    here: Seq,
+    /// At this copy, once the epoch's view is.
+    here: Option<Seq>,
+    /// The last change that has to be. Those after it are fleeting.
+    owed: Seq,
     /// At all copies before this one.
     before: Seq,
     /// At both, as last passed on.
@@ -37,15 +40,27 @@ impl Chains {
         scribe.enter(&cx.view);
         for (shard, replica) in cx.view.shards().zip(&mut self.replicas) {
             let Some(replica) = replica else { continue };
-            replica.synced = Synced::default();
+            replica.synced = Synced { owed: replica.received(), ..Synced::default() };
             scribe.then(Sequel::Synced(shard, replica.received()));
+        }
+    }
+
+    /// Logs the change that was just appended.
+    pub(super) fn record_change(&mut self, shard: ShardId, cx: &mut Context) {
+        let Some(scribe) = &mut cx.scribe else { return };
+        let replica = self.replica_mut(shard);
+        let (op, _) = replica.log.back().expect("a change was just appended");
+        if scribe.append(shard, replica.received(), op, replica.log.len()) {
+            replica.synced.owed = replica.received();
+        } else {
+            self.pass_synced(shard, cx);
         }
     }
 
     pub fn handle_sequel(&mut self, sequel: Sequel, cx: &mut Context) {
         match sequel {
             Sequel::Synced(shard, seq) => {
-                self.replica_mut(shard).synced.here = seq;
+                self.replica_mut(shard).synced.here = Some(seq);
                 self.pass_synced(shard, cx);
             }
             Sequel::Absorbed { shard, last } => super::acknowledge_pieces(shard, last, cx),
@@ -60,11 +75,16 @@ impl Chains {
 
     fn pass_synced(&mut self, shard: ShardId, cx: &mut Context) {
         let place = place(shard, cx).expect("this node keeps the shard");
+        let received = self.replica(shard).received();
         let Replica { synced, applied, confirmed, .. } = self.replica_mut(shard);
-        let through = if place.before.is_some() { synced.here.min(synced.before) } else { synced.here };
-        if through <= std::mem::replace(&mut synced.passed, through) {
+        let Some(here) = synced.here.map(|here| if here < synced.owed { here } else { received }) else {
+            return;
+        };
+        let through = if place.before.is_some() { here.min(synced.before) } else { here };
+        if through <= synced.passed {
             return;
         }
+        synced.passed = through;
         if let Some(next) = place.after {
             cx.send(next.node, Message::Copy(shard, ToCopy::Synced(through)));
         } else if super::has_enough_copies(shard, cx) {

@@ -1,0 +1,43 @@
+//! Changes that a resumed job would discard anyway, and so that nobody waits for a disk to have.
+//!
+//! Why it is safe. A resumed registry keeps nothing of barriers, and a region is known here to be scratch only
+//! once that is confirmed. Each copy judges for itself; one that has not heard of the region merely waits.
+
+use crate::call::Question;
+use crate::message::{Op, Source};
+use crate::registry::Ask;
+use lockclock_memory::{Address, Page, PageSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// The scratch regions that a node has heard of.
+#[derive(Default)]
+pub struct Fleeting {
+    ends: BTreeMap<Address, Address>,
+}
+
+impl Fleeting {
+    pub fn add(&mut self, region: Range<Address>) {
+        self.ends.insert(region.start, region.end);
+    }
+
+    fn has(&self, page: Page) -> bool {
+        self.ends.range(..=page.start()).next_back().is_some_and(|(_, &end)| page.start() < end)
+    }
+
+    pub fn covers(&self, op: &Op) -> bool {
+        match op {
+            Op::Register(asks) => {
+                asks.iter().all(|ask| matches!(ask, Ask::Question(_, _, Question::Barrier(_))))
+            }
+            // A surrender may change nothing but the owner of its pages.
+            Op::Write(write) => {
+                let surrendered =
+                    if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
+                write.changes.pages().chain(write.block.pages(surrendered)).all(|page| self.has(page))
+            }
+            Op::Own(block, pages, _) => block.pages(*pages).all(|page| self.has(page)),
+            Op::Save(..) | Op::Forget(_) | Op::Mark => false,
+        }
+    }
+}
