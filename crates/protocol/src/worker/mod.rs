@@ -19,7 +19,7 @@ use crate::{LockId, WorkerId};
 use frames::{Closing, Frames};
 use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
 use plan::Step;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use writes::Writes;
 
@@ -40,6 +40,8 @@ pub struct Worker {
     frames: Frames,
     writes: Writes,
     used: Used,
+    /// The mutexes that it has found to publish, under `auto`.
+    publishing: BTreeSet<LockId>,
     /// A mutex that does not publish, if unlocking it was the last thing done.
     just_unlocked: Option<LockId>,
     /// What is left of the call in progress, and how it has gone so far.
@@ -63,6 +65,7 @@ impl Worker {
             frames: Frames::default(),
             writes: Writes::default(),
             used: Used::None,
+            publishing: BTreeSet::new(),
             just_unlocked: None,
             steps: VecDeque::new(),
             outcome: None,
@@ -202,6 +205,8 @@ impl Worker {
         }
         if let (Step::Acquire { lock, .. }, Ok(_)) = (&step, done.outcome) {
             self.writes.enter(*lock, done.publishing);
+            self.publishing
+                .extend((done.publishing && self.consistency == Consistency::Auto).then_some(*lock));
             self.note_use(*lock);
         }
         if done.outcome != Ok(Answer::Done) {

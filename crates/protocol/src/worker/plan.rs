@@ -52,7 +52,7 @@ impl Worker {
             }
             Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
-            Call::Lock(lock) => self.then(Step::Acquire { lock, wait: true, timed: true }),
+            Call::Lock(lock) => self.plan_lock(lock),
             Call::TryLock(lock) => self.then(Step::Acquire { lock, wait: false, timed: true }),
             Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
@@ -70,6 +70,16 @@ impl Worker {
 
     fn then(&mut self, step: Step) {
         self.steps.push_back(step);
+    }
+
+    /// What the unlock of a publishing mutex will pass on can go now, while others still have their turns.
+    fn plan_lock(&mut self, lock: LockId) {
+        let publishes = self.consistency == Consistency::Release || self.publishing.contains(&lock);
+        if publishes && self.writes.sections.is_empty() {
+            self.then(Step::Close(Closing::NotStanding));
+            self.then(Step::Publish(Some(lock)));
+        }
+        self.then(Step::Acquire { lock, wait: true, timed: true });
     }
 
     fn plan_unlock(&mut self, lock: LockId, publishing: bool) {
