@@ -21,9 +21,22 @@ use std::process::ExitCode;
 /// The exit status when lockclock itself cannot do what it was asked.
 const FAILED: u8 = 1;
 
+const EXAMPLES: &str = "\
+Examples:
+  lockclock run --nodes 4 -- ./solver              four nodes on this machine
+  lockclock run --hosts n01,n02,n03 -- ./solver    over ssh
+  srun --no-kill -N 4 lockclock run -- ./solver    under Slurm
+  lockclock top                                    watch it
+
+LOCKCLOCK_SSH names another remote shell, with its options.";
+
 /// Shared memory for a cluster, which survives the loss of a machine.
+///
+/// Runs an unmodified POSIX threads program with its threads on many machines, or a program of ranks that
+/// share named regions. Writes made under a mutex travel with it, and are on two machines before the unlock
+/// returns. Nothing needs root.
 #[derive(Parser)]
-#[command(name = "lockclock", version, max_term_width = 110)]
+#[command(name = "lockclock", version, max_term_width = 110, after_long_help = EXAMPLES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
