@@ -94,7 +94,7 @@ impl Request {
         match self {
             Self::Fetch { page, own } => own_fits(*page, own),
             Self::Acquire { standing, .. } => standing.iter().all(|(page, own)| own_fits(*page, own)),
-            Self::Release { changes, .. } | Self::Publish { changes, .. } => {
+            Self::Release { changes, .. } | Self::Publish { changes, .. } | Self::Arrive { changes, .. } => {
                 changes.iter().all(|(page, patch)| fits(page, patch))
             }
             Self::Surrender(surrender) => surrender.block <= LAST_PAGE.block(),

@@ -21,6 +21,17 @@ use std::collections::{BTreeMap, VecDeque};
 /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
 const LEAST_BLOCKS: usize = 4;
 
+/// A worker's wish for a page.
+pub(super) struct Fault {
+    pub page: Page,
+    /// The worker's unsent bytes on it.
+    pub own: Option<Patch>,
+    /// The rounds that had begun when it was made.
+    pub round: u64,
+    /// The barriers that the worker has passed, unless it holds a lock.
+    pub barriers: Option<u64>,
+}
+
 #[derive(Default)]
 struct Frame {
     bytes: Patch,
@@ -97,8 +108,13 @@ impl Shelf {
         behind
     }
 
+    /// The pages that are valid and have no gaps.
+    fn whole(&self) -> PageSet {
+        self.gaps.iter().fold(self.valid, |whole, gap| whole & !gap.pages)
+    }
+
     fn ready(&self) -> PageSet {
-        self.gaps.iter().fold(self.valid & !self.loans.doubtful(), |ready, gap| ready & !gap.pages)
+        self.whole() & !self.loans.doubtful()
     }
 
     /// Puts every worker but `except` behind on these pages.
@@ -260,10 +276,12 @@ impl Cache {
         self.vouched.extend((!was_listed && shelf.loans.is_sure_of_any()).then_some(page.block()));
     }
 
-    /// A lender has answered: in time, or else after another round began.
-    pub fn handle_checked(&mut self, page: Page, in_time: Option<LockId>) {
-        self.shelves.entry(page.block()).or_default().loans.handle_checked(page);
-        in_time.into_iter().for_each(|lock| self.vouch(page, lock));
+    /// A lender has answered what was asked of it after `round` began.
+    pub fn handle_checked(&mut self, page: Page, lock: LockId, round: u64, cx: &Context) {
+        self.shelves.entry(page.block()).or_default().loans.handle_checked(page, lock, round);
+        if round == cx.counters.rounds {
+            self.vouch(page, lock);
+        }
     }
 
     pub fn doubt_loans(&mut self) {
@@ -300,22 +318,20 @@ impl Cache {
     }
 
     /// Shows a worker the page that it faulted on, and those that it seems about to; or else asks for
-    /// them, and has the worker wait. `barriers` are those that it has passed, unless it holds a lock.
+    /// them, and has the worker wait.
     pub fn fault(
         &mut self,
         worker: WorkerId,
-        page: Page,
-        own: Option<&Patch>,
-        barriers: Option<u64>,
+        fault: &Fault,
         cx: &mut Context,
     ) -> Option<Vec<(Page, Contents)>> {
-        let block = page.block();
+        let (page, block) = (fault.page, fault.page.block());
         let before = self.shelves.get(&Block(block.0.wrapping_sub(1)));
         let stream =
             before.and_then(|shelf| shelf.readers.iter().find(|reader| reader.worker == worker)).copied();
         let shelf = self.shelves.entry(block).or_default();
         let plan = shelf.reader(worker).read_ahead(page, stream);
-        let ready = shelf.ready();
+        let ready = shelf.whole() & !shelf.loans.doubtful_for(fault.round);
         if !ready.contains(page) {
             shelf.request(block, PageSet::of(page), plan.fetch, cx);
             if !shelf.waiters.contains(&worker) {
@@ -323,8 +339,9 @@ impl Cache {
             }
             return None;
         }
-        let pages = shelf.reader(worker).faulted(page, plan, ready, barriers);
-        let shown = shelf.show(worker, block, pages, own.map(|own| (page, own)));
+        let pages = shelf.reader(worker).faulted(page, plan, ready, fault.barriers);
+        let shown = shelf.show(worker, block, pages, fault.own.as_ref().map(|own| (page, own)));
+        shelf.outdate(block, pages & shelf.loans.doubtful(), None, &mut self.arrears);
         self.recharge(block, cx);
         Some(shown)
     }

@@ -1,5 +1,6 @@
 //! What an agent keeps for each of its workers.
 
+use super::cache::Fault;
 use crate::call::{Barrier, Outcome, Question};
 use crate::job::Exit;
 use crate::request::{Part, Request};
@@ -12,10 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) enum Task {
     #[default]
     Idle,
-    Fault {
-        page: Page,
-        own: Option<Patch>,
-    },
+    Fault(Fault),
     Acquire(LockId),
     /// For what it was shown under its other locks to be saved, before its release may be made.
     Release {

@@ -1,7 +1,8 @@
 //! One block's pages that are lent to a lock, and so are not folded at barriers (see `home::loans`).
 //!
 //! Each round makes them doubtful. A doubt ends when the node has the lock's token, which costs nothing, or
-//! when it has asked the lock's home.
+//! when it has asked the lock's home. A fault needs only the rounds that began before it did, so an answer
+//! serves it however many rounds have begun since.
 
 use crate::LockId;
 use crate::engine::Context;
@@ -16,11 +17,19 @@ pub(super) struct Loans {
     /// Those of them that have all that their lender had saved when the last round began.
     current: PageSet,
     checking: PageSet,
+    /// For pages whose lender has been asked: the rounds that had begun when it was.
+    checked: SmallVec<[(Page, u64); 1]>,
 }
 
 impl Loans {
     pub fn doubtful(&self) -> PageSet {
         self.lent & !self.current
+    }
+
+    /// The doubtful pages that may lack what was saved before this round began.
+    pub fn doubtful_for(&self, round: u64) -> PageSet {
+        let checked = self.checked.iter().filter(|&&(_, checked)| checked >= round);
+        self.doubtful() & !checked.map(|&(page, _)| page).collect::<PageSet>()
     }
 
     /// Takes the home's word on the lenders of the pages `given`.
@@ -31,6 +40,7 @@ impl Loans {
         self.lenders.extend_from_slice(lenders);
         self.lent = self.lenders.iter().map(|&(page, _)| page).collect();
         self.current &= !given | same;
+        self.checked.retain(|(page, _)| (!given | same).contains(*page));
     }
 
     /// The node has all that `lock` had saved when the last round began.
@@ -52,8 +62,13 @@ impl Loans {
         }
     }
 
-    pub fn handle_checked(&mut self, page: Page) {
+    /// The node has all that `lock` had saved when `round` began.
+    pub fn handle_checked(&mut self, page: Page, lock: LockId, round: u64) {
         self.checking &= !PageSet::of(page);
+        if self.lenders.contains(&(page, lock)) {
+            self.checked.retain(|(checked, _)| *checked != page);
+            self.checked.push((page, round));
+        }
     }
 
     pub fn forget_checks(&mut self) {

@@ -22,7 +22,7 @@ use crate::message::{Message, Ticket, ToCondHome, ToPageHome, ToSteward};
 use crate::registry::{Ask, Stir};
 use crate::request::{Done, Part, Reply, Request};
 use crate::{Epoch, LockId, WorkerId};
-use cache::Cache;
+use cache::{Cache, Fault};
 use client::{Client, Queued, Task};
 use errands::Errands;
 use lockclock_memory::Block;
@@ -89,7 +89,8 @@ impl Agent {
         match request {
             Request::Fetch { page, own } => {
                 cx.counters.faults += 1;
-                client.task = Task::Fault { page, own };
+                let barriers = client.held.is_empty().then_some(client.barriers);
+                client.task = Task::Fault(Fault { page, own, round: cx.counters.rounds, barriers });
             }
             Request::Acquire { lock, wait, standing } => {
                 client.standing = standing;
@@ -254,12 +255,10 @@ impl Agent {
     fn step(&mut self, worker: WorkerId, task: Task, cx: &mut Context) -> ControlFlow<Task, Task> {
         let Client { errands, publishing, queued, alarmed, exit, exit_sent, .. } = *self.client(worker);
         let done = match task {
-            Task::Fault { page, ref own } => {
-                self.clients[&worker].held.iter().for_each(|held| self.cache.vouch(page, held.lock));
+            Task::Fault(ref fault) => {
+                self.clients[&worker].held.iter().for_each(|held| self.cache.vouch(fault.page, held.lock));
                 let stale = self.cache.take_arrears(worker, false);
-                let client = self.client(worker);
-                let barriers = client.held.is_empty().then_some(client.barriers);
-                match self.cache.fault(worker, page, own.as_ref(), barriers, cx) {
+                match self.cache.fault(worker, fault, cx) {
                     Some(shown) => Done { stale, shown, ..Done::default() },
                     None if stale.is_empty() => return Break(task),
                     // The worker frees memory now, and faults again.

@@ -68,7 +68,7 @@ impl Agent {
             ToLockUser::Checked(page, round, changes) => {
                 cx.counters.received_bytes += changes.len() as u64;
                 self.cache.merge(&changes, Some(lock), None, cx);
-                self.cache.handle_checked(page, (round == cx.counters.rounds).then_some(lock));
+                self.cache.handle_checked(page, lock, round, cx);
                 return self.retry_faults(page.block(), cx);
             }
             ToLockUser::Bytes { block, pages, changes, others, covers } => {

@@ -42,7 +42,7 @@ pub enum ToLockHome {
     Check {
         /// The page.
         page: Page,
-        /// Rounds that I have heard of. The answer holds until the next.
+        /// Rounds that I have heard of, and that the answer is good for.
         round: u64,
         /// Zero. The home puts the clock here that its answer has to wait for.
         through: Clock,

@@ -3,5 +3,6 @@
 mod failures;
 mod found;
 mod golden;
+mod loans;
 mod races;
 mod story;

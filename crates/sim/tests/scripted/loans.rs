@@ -1,0 +1,97 @@
+//! Pages that are lent to a lock, and so are not folded at barriers.
+
+use crate::story::{Story, after, write};
+use lockclock_memory::Address;
+use lockclock_protocol::{LockId, WorkerId};
+
+/// More rounds than a loan's term.
+const TERM: u64 = 70;
+
+fn folded_bytes(story: &Story) -> u64 {
+    story.world.nodes().filter_map(|(_, node)| node.engine()).map(|it| it.counters().folded_bytes).sum()
+}
+
+/// Five machines, and a page on machine 4 that is lent to a lock on machine 3. Its first word is 4.
+fn lent() -> (Story, LockId, Address) {
+    let mut story = Story::new(5, 5);
+    let x = story.page_at(&[4, 0]);
+    let lock = story.lock_at(&[3, 1], x);
+    let mut before = 0;
+    for value in 1..=4 {
+        before = folded_bytes(&story);
+        story.writes(1, lock, x, value);
+        story.meet(&[1]);
+    }
+    assert_eq!(folded_bytes(&story), before, "the last barrier folded nothing");
+    (story, lock, x)
+}
+
+/// Worker 2 passes a barrier, and loads without a lock.
+fn looks(story: &mut Story, at: Address) -> u64 {
+    story.meet(&[2]);
+    story.does(2, async move |t| t.get(at).await)
+}
+
+#[test]
+fn a_barrier_shows_a_lent_page_whichever_machine_dies() {
+    for machine in [0, 1, 3, 4] {
+        let (mut story, lock, x) = lent();
+        assert_eq!(looks(&mut story, x), 4);
+        story.writes(1, lock, x, 5);
+        story.crash(machine);
+        assert_eq!(looks(&mut story, x), 5);
+    }
+}
+
+#[test]
+fn a_nested_release_on_a_lent_page_is_seen_through_the_outer_lock() {
+    for whole_machine in [false, true] {
+        let (mut story, inner, x) = lent();
+        let outer = story.lock_at(&[0], after(x, 4096));
+        assert_eq!(looks(&mut story, x), 4);
+        story.does(1, async move |t| {
+            t.lock(outer).await;
+            write(&t, inner, x, 5).await;
+        });
+        if whole_machine {
+            story.crash(1)
+        } else {
+            story.world.kill(WorkerId(1))
+        }
+        assert_eq!(story.reads(2, outer, x), 5);
+    }
+}
+
+#[test]
+fn a_loan_ends_with_its_bytes_in_the_page_however_old_they_are() {
+    let (mut story, lock, x) = lent();
+    story.writes(1, lock, x, 5);
+    for round in 1..=2 * TERM {
+        story.does(0, async move |t| t.set(after(x, 8 * round), round).await);
+        story.meet(&[0, 1, 2, 3, 4]);
+        story.meet(&[0]);
+    }
+    assert_eq!(looks(&mut story, x), 5);
+
+    story.meet(&[2]);
+    story.cut(2, 3);
+    let reader = story.starts(2, async move |t| t.get(x).await);
+    story.settle();
+    assert!(story.is_done(&reader), "nobody asks the lock's home any more");
+}
+
+#[test]
+fn other_workers_barriers_do_not_starve_a_reader_of_a_lent_page() {
+    let (mut story, lock, x) = lent();
+    story.cut(3, 2);
+    let reader = story.blocks(2, async move |t| t.get(x).await);
+    story.writes(1, lock, x, 5);
+    story.meet(&[1]);
+    story.world.mend();
+    story.cut(2, 3);
+    story.world.run_for(crate::story::TIMEOUT / 2);
+    assert!(story.is_done(&reader), "the answer is late for the new round, but the fault is older than that");
+
+    story.world.mend();
+    assert_eq!(looks(&mut story, x), 5);
+}
