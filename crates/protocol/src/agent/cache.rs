@@ -76,6 +76,14 @@ struct Arrears {
     blocks: Vec<Block>,
     /// Some were evicted, so they should go without waiting for an acquire.
     pressing: bool,
+    /// Those that it has discarded since its last barrier. It may have unsent bytes on them.
+    discarded: FxHashMap<Block, PageSet>,
+}
+
+impl Arrears {
+    fn note_discarded(&mut self, block: Block, pages: PageSet) {
+        *self.discarded.entry(block).or_default() |= pages;
+    }
 }
 
 #[derive(Default)]
@@ -303,7 +311,8 @@ impl Cache {
     }
 
     /// Requests of the last epoch are void, and a new primary does not know who caches its pages.
-    pub fn enter(&mut self, previous: Epoch, cx: &Context) {
+    pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
+        let mut moved = Vec::new();
         for (&block, shelf) in &mut self.shelves {
             shelf.fetching = PageSet::NONE;
             shelf.waiters.clear();
@@ -313,6 +322,13 @@ impl Cache {
                 shelf.valid = PageSet::NONE;
                 shelf.frames.values_mut().for_each(|frame| frame.version = Clock::ZERO);
                 shelf.outdate(block, PageSet::ALL, None, &mut self.arrears);
+                moved.push(block);
+            }
+        }
+        for block in moved {
+            let pages = self.in_use(block);
+            if !pages.is_empty() {
+                cx.tell_page_home(block, ToPageHome::Using(pages));
             }
         }
     }
@@ -375,13 +391,15 @@ impl Cache {
         shown
     }
 
-    /// Shows a worker what is at hand of its halos, among the pages that it is about to discard.
-    pub fn renew_halos(
+    /// A worker passes a barrier, so it has no unsent bytes. Shows it what is at hand of its halos, among the
+    /// pages that it is about to discard.
+    pub fn pass_barrier(
         &mut self,
         worker: WorkerId,
         stale: &[(Block, PageSet)],
         cx: &Context,
     ) -> Vec<(Page, Contents)> {
+        self.arrears.entry(worker).or_default().discarded.clear();
         let mut shown = Vec::new();
         for &(block, pages) in stale {
             let shelf = self.shelves.entry(block).or_default();
@@ -403,13 +421,19 @@ impl Cache {
         };
         arrears.pressing = false;
         let behind = |block| Some((block, self.shelves.get_mut(&block)?.take_behind(worker)));
-        arrears.blocks.drain(..).filter_map(behind).collect()
+        let stale: Vec<_> = arrears.blocks.drain(..).filter_map(behind).collect();
+        stale.iter().for_each(|&(block, pages)| arrears.note_discarded(block, pages));
+        stale
     }
 
     /// The worker has no pages but its exclusive ones.
     pub fn handle_shed(&mut self, worker: WorkerId) {
-        let readers = self.shelves.values_mut().flat_map(|shelf| &mut shelf.readers);
-        readers.filter(|reader| reader.worker == worker).for_each(Reader::shed);
+        let arrears = self.arrears.entry(worker).or_default();
+        for (&block, shelf) in &mut self.shelves {
+            if let Some(reader) = shelf.readers.iter_mut().find(|reader| reader.worker == worker) {
+                arrears.note_discarded(block, reader.shed());
+            }
+        }
     }
 
     /// Forgets a worker that has gone, except for the pages that went with it.
@@ -434,14 +458,32 @@ impl Cache {
         self.shelves.entry(block).or_default().publishing -= 1;
     }
 
+    /// The pages that this node's workers could write, or may have written, without their home hearing first.
+    pub fn in_use(&self, block: Block) -> PageSet {
+        let at_hand = self.shelves.get(&block).map_or(PageSet::NONE, |shelf| shelf.valid | shelf.fetching);
+        at_hand | self.used_by_workers(block, None)
+    }
+
+    /// The pages that any worker but `except` has a copy of, however old, or may have unsent bytes on.
+    fn used_by_workers(&self, block: Block, except: Option<WorkerId>) -> PageSet {
+        let readers = self.shelves.get(&block).into_iter().flat_map(|shelf| &shelf.readers);
+        let copies = readers.map(|reader| (reader.worker, (reader.held | reader.behind) & !reader.exclusive));
+        let discarded =
+            self.arrears.iter().filter_map(|(&worker, it)| Some((worker, *it.discarded.get(&block)?)));
+        let others = copies.chain(discarded).filter(|&(worker, _)| Some(worker) != except);
+        others.fold(PageSet::NONE, |all, (_, pages)| all | pages)
+    }
+
     /// Chooses pages to claim for a worker: offered at two barriers running, with nobody shown them between,
     /// and the same in the worker as at their home. From now on other workers must ask the home for them.
-    pub fn claim(&mut self, worker: WorkerId, block: Block, offer: PageSet) -> PageSet {
+    pub fn claim(&mut self, worker: WorkerId, block: Block, offer: PageSet, cx: &Context) -> PageSet {
+        let used =
+            if cx.outlives_workers() { self.used_by_workers(block, Some(worker)) } else { PageSet::NONE };
         let shelf = self.shelves.entry(block).or_default();
         let unlocked = |page: &Page| shelf.frames.get(page).is_some_and(|frame| frame.locks.is_empty());
         let offer = block.pages(offer & shelf.ready()).filter(unlocked).collect::<PageSet>();
         let reader = shelf.reader(worker);
-        let pages = offer & reader.offered & reader.held;
+        let pages = offer & reader.offered & reader.held & !used;
         reader.offered |= offer;
         shelf.valid &= !pages;
         pages

@@ -35,6 +35,7 @@ impl Agent {
                 *client.offers.entry(block).or_default() |= offer;
                 self.errand_done(errand.worker, cx);
             }
+            ToPageUser::Inquiry => cx.tell_page_home(block, ToPageHome::Using(self.cache.in_use(block))),
             ToPageUser::Claimed(ticket, pages) => {
                 let worker = self.errands.finish(ticket).worker;
                 self.client(worker).claimed.push((block, pages));
@@ -87,7 +88,7 @@ impl Agent {
 
     pub(super) fn claim(&mut self, worker: WorkerId, cx: &mut Context) {
         for (block, offer) in std::mem::take(&mut self.client(worker).offers) {
-            let pages = self.cache.claim(worker, block, offer);
+            let pages = self.cache.claim(worker, block, offer, cx);
             if !pages.is_empty() {
                 self.send_errand(
                     worker,

@@ -107,7 +107,7 @@ impl Agent {
             client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
             let exclusive = self.take_claimed(worker, cx);
             let stale = self.cache.take_arrears(worker, true);
-            let shown = if at_barrier { self.cache.renew_halos(worker, &stale, cx) } else { Vec::new() };
+            let shown = if at_barrier { self.cache.pass_barrier(worker, &stale, cx) } else { Vec::new() };
             self.reply(worker, Done { exclusive, stale, shown, ..outcome.into() }, cx);
         }
     }

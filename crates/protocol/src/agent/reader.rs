@@ -80,8 +80,11 @@ impl Reader {
         self.seen |= pages;
     }
 
-    pub fn shed(&mut self) {
+    /// Gives the pages that it had, but for the exclusive ones, which it keeps.
+    pub fn shed(&mut self) -> PageSet {
+        let pages = self.held & !self.exclusive;
         self.held &= self.exclusive;
+        pages
     }
 
     /// Pages that it keeps which are stored elsewhere.

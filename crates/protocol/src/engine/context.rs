@@ -2,7 +2,7 @@
 
 use super::Output;
 use crate::disk::Scribe;
-use crate::job::Job;
+use crate::job::{Job, OnFailure};
 use crate::message::{Message, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward};
 use crate::view::View;
 use crate::{LockId, NodeId, ShardId};
@@ -118,6 +118,11 @@ impl Context {
 
     pub fn scribe(&mut self) -> &mut Scribe {
         self.scribe.as_mut().expect("the job has --data")
+    }
+
+    /// Whether the job's data is still wanted after a worker's death: by the others, or by a later job.
+    pub fn outlives_workers(&self) -> bool {
+        self.job.on_failure == OnFailure::Continue || self.scribe.is_some()
     }
 
     pub fn is_founder(&self) -> bool {

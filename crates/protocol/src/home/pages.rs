@@ -23,6 +23,9 @@ use std::sync::Arc;
 #[derive(Default)]
 struct Listing {
     cachers: SmallVec<[(NodeId, PageSet); 1]>,
+    /// The pages that each node has fetched and not yet said that it has done with. A notice does not end
+    /// that: a worker keeps its old copy until it synchronises, and may write it.
+    users: SmallVec<[(NodeId, PageSet); 1]>,
     /// Pages published once, and twice, since any node last fetched them or had them.
     once: PageSet,
     twice: PageSet,
@@ -62,8 +65,10 @@ pub(super) struct Pages {
 impl Pages {
     pub fn enter(&mut self, cx: &mut Context) {
         self.listings.retain(|&block, listing| {
-            listing.cachers.retain(|(node, _)| cx.view.has(*node));
-            *listing = Listing { cachers: std::mem::take(&mut listing.cachers), ..Listing::default() };
+            let Listing { mut cachers, mut users, .. } = std::mem::take(listing);
+            cachers.retain(|(node, _)| cx.view.has(*node));
+            users.retain(|(node, _)| cx.view.has(*node));
+            *listing = Listing { cachers, users, ..Listing::default() };
             cx.is_primary(cx.view.shard_of_block(block))
         });
         self.waves.retain(|&shard, waves| {
@@ -97,6 +102,7 @@ impl Pages {
             ToPageHome::Noticed { wave } => {
                 self.handle_noticed(cx.view.shard_of_block(block), wave, from, cx)
             }
+            ToPageHome::Using(pages) => self.listing(block).handle_using(from, pages),
             ToPageHome::Fetch { need, ahead, .. }
                 if let Some(coming) = self.last_coming(block, need | ahead) =>
             {
@@ -157,7 +163,7 @@ impl Pages {
             }
             ToPageHome::Claim(ticket, worker, pages) => {
                 let writing = |op: &Op| matches!(op, Op::Write(write) if write.block == block);
-                let pages = pages & listing.claimable(from) & !sheaf.saved() & !away;
+                let pages = pages & listing.claimable(from, cx) & !sheaf.saved() & !away;
                 let pages = if chains.unconfirmed(shard).any(writing) { PageSet::NONE } else { pages };
                 listing.reserved |= pages;
                 let claimed = Message::PageUser(block, ToPageUser::Claimed(ticket, pages));
@@ -172,7 +178,7 @@ impl Pages {
                 let lost = listing.give_up(pages, sheaf);
                 return block.pages(lost).take(1).for_each(|page| stop_for_loss(page, worker, cx));
             }
-            ToPageHome::Noticed { .. } => return,
+            ToPageHome::Noticed { .. } | ToPageHome::Using(_) => return,
         };
         chains.append(shard, op, Some(then), cx);
     }
@@ -195,6 +201,7 @@ impl Pages {
                 let came = listing.coming.pop_front().expect("it was logged in this epoch");
                 let offer = listing.count_publication(changed, shared | came.shared)
                     & !chains.store(shard).sheaf(block).saved();
+                let offer = listing.inquire(block, offer, node, cx);
                 for (from, fetch) in came.fetches {
                     self.serve(from, block, fetch, chains, cx);
                 }
@@ -270,10 +277,33 @@ impl Listing {
     fn list(&mut self, node: NodeId, pages: PageSet) {
         self.once &= !pages;
         self.twice &= !pages;
-        match self.cachers.iter_mut().find(|(cacher, _)| *cacher == node) {
-            Some((_, cached)) => *cached |= pages,
-            None => self.cachers.push((node, pages)),
+        for list in [&mut self.cachers, &mut self.users] {
+            match list.iter_mut().find(|(listed, _)| *listed == node) {
+                Some((_, had)) => *had |= pages,
+                None => list.push((node, pages)),
+            }
         }
+    }
+
+    fn handle_using(&mut self, node: NodeId, pages: PageSet) {
+        self.users.retain(|(user, _)| *user != node);
+        self.users.extend((!pages.is_empty()).then_some((node, pages)));
+    }
+
+    /// The nodes besides `node` that may yet write some pages. That matters only if those could be lost.
+    fn other_users(&self, node: NodeId, cx: &Context) -> impl Iterator<Item = (NodeId, PageSet)> + use<'_> {
+        let matters = cx.outlives_workers();
+        self.users.iter().copied().filter(move |&(user, _)| matters && user != node)
+    }
+
+    /// Gives those of these pages that only `node` uses, and asks the users of the rest whether they still do.
+    fn inquire(&self, block: Block, pages: PageSet, node: NodeId, cx: &mut Context) -> PageSet {
+        let mut free = pages;
+        for (user, used) in self.other_users(node, cx).filter(|&(_, used)| !(used & pages).is_empty()) {
+            cx.tell_page_user(user, block, ToPageUser::Inquiry);
+            free &= !used;
+        }
+        free
     }
 
     /// Tells every cacher but the writer, and gives those told and the pages that they had.
@@ -307,12 +337,13 @@ impl Listing {
     }
 
     /// The pages that `node` alone has, and has up to date.
-    fn claimable(&self, node: NodeId) -> PageSet {
+    fn claimable(&self, node: NodeId, cx: &Context) -> PageSet {
         let cached = |mine: bool| {
             let cachers = self.cachers.iter().filter(|(cacher, _)| (*cacher == node) == mine);
             cachers.fold(PageSet::NONE, |all, &(_, pages)| all | pages)
         };
-        self.twice & cached(true) & !cached(false)
+        let used = self.other_users(node, cx).fold(cached(false), |all, (_, pages)| all | pages);
+        self.twice & cached(true) & !used
     }
 
     /// Recalled pages will not come. Gives those that are needed: the rest were only read ahead, and harm nobody

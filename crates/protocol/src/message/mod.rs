@@ -124,11 +124,12 @@ pub enum Bulletin {
 }
 
 impl Message {
-    /// Whether this holds in any epoch. Discarding a cached page is always safe.
+    /// Whether this holds in any epoch. Discarding a cached page is always safe, and pages stay in use.
     pub(crate) fn is_timeless(&self) -> bool {
         matches!(
             self,
-            Self::PageUser(_, ToPageUser::Notice { .. }) | Self::PageHome(_, ToPageHome::Noticed { .. })
+            Self::PageUser(_, ToPageUser::Notice { .. })
+                | Self::PageHome(_, ToPageHome::Noticed { .. } | ToPageHome::Using(_))
         )
     }
 

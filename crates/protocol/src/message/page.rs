@@ -30,6 +30,9 @@ pub enum ToPageHome {
     Surrender(Ticket, WorkerId, Arc<Surrender>),
     /// The worker whose pages were recalled is dead.
     Lost(WorkerId, PageSet),
+    /// These are all the pages that my workers may still read or write without asking you, or have unsent
+    /// bytes on. It answers [`ToPageUser::Inquiry`], and goes unasked to a new primary.
+    Using(PageSet),
     /// I have had a notice.
     Noticed {
         /// Which.
@@ -69,6 +72,8 @@ pub enum ToPageUser {
     },
     /// The same for a fold, with the loans granted.
     Folded(Vec<(Page, LockId)>),
+    /// Pages that you once fetched could become exclusive. Answered by [`ToPageHome::Using`].
+    Inquiry,
     /// The pages granted to a claim.
     Claimed(Ticket, PageSet),
     /// Have this worker surrender these pages.

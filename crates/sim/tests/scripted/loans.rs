@@ -1,6 +1,6 @@
 //! Pages that are lent to a lock, and so are not folded at barriers.
 
-use crate::story::{Story, after, write};
+use crate::story::{Story, TIMEOUT, after, write};
 use lockclock_memory::Address;
 use lockclock_protocol::{LockId, WorkerId};
 
@@ -89,7 +89,7 @@ fn other_workers_barriers_do_not_starve_a_reader_of_a_lent_page() {
     story.meet(&[1]);
     story.world.mend();
     story.cut(2, 3);
-    story.world.run_for(crate::story::TIMEOUT / 2);
+    story.world.run_for(TIMEOUT / 2);
     assert!(story.is_done(&reader), "the answer is late for the new round, but the fault is older than that");
 
     story.world.mend();

@@ -1,0 +1,66 @@
+//! A page must not become exclusive while anyone else may still write it, or its owner's death would take a
+//! saved write with it.
+
+use crate::story::{Story, after};
+use lockclock_memory::Address;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::{Epoch, WorkerId};
+
+/// Worker 1 rewrites a page at barriers of its own, often enough to claim it. Tells whether it has.
+fn rewrite_alone(story: &mut Story, page: Address) -> bool {
+    for _ in 0..8 {
+        story.does(1, async move |t| t.set(page, t.get(page).await + 1).await);
+        story.meet(&[1]);
+    }
+    let engines = story.world.nodes().filter_map(|(_, node)| node.engine());
+    engines.map(|engine| engine.counters().pages_claimed).sum::<u64>() > 0
+}
+
+#[test]
+fn a_long_section_keeps_a_page_from_becoming_exclusive() {
+    // Worker 5 is on the same node as the page's rewriter.
+    for (other, home_dies) in [(2, false), (5, false), (2, true)] {
+        let mut story = Story::new(4, 6);
+        let page = story.page_at(&[3, 0]);
+        let (lock, beside) = (story.lock_at(&[0], page), after(page, 8));
+        story.does(other, async move |t| {
+            t.lock(lock).await;
+            t.set(beside, 7).await;
+        });
+        if home_dies {
+            story.crash(3);
+            story.until("it is repaired", |world| world.epoch() > Epoch::FIRST && world.is_healthy());
+        }
+        rewrite_alone(&mut story, page);
+        story.does(other, async move |t| t.unlock(lock).await);
+        story.world.kill(WorkerId(1));
+
+        assert_eq!(story.reads(0, lock, beside), 7);
+    }
+}
+
+#[test]
+fn so_do_unpublished_writes_to_a_copy_that_has_been_discarded() {
+    let mut story = Story::new(4, 4);
+    let page = story.page_at(&[3, 0]);
+    let (lock, beside) = (story.lock_at(&[0], after(page, 4096)), after(page, 8));
+    story.does(2, async move |t| t.set(beside, 7).await);
+    story.does(1, async move |t| t.set(page, 1).await);
+    story.meet(&[1]);
+    story.reads(2, lock, lock.0);
+    rewrite_alone(&mut story, page);
+    story.crash(1);
+
+    story.does(2, async |t| t.just(Call::Publish).await);
+    assert_eq!(story.reads(0, lock, beside), 7);
+}
+
+#[test]
+fn a_page_becomes_exclusive_once_its_other_user_has_passed_a_barrier() {
+    let mut story = Story::new(4, 4);
+    let page = story.page_at(&[3, 0]);
+    story.does(2, async move |t| t.set(after(page, 8), 7).await);
+    assert!(!rewrite_alone(&mut story, page));
+    story.meet(&[2]);
+    assert!(rewrite_alone(&mut story, page));
+}
