@@ -24,6 +24,7 @@ use daemon::Daemon;
 use disk::{DataFolder, Disk};
 use launcher::Launcher;
 use lockclock_protocol::Slot;
+use lockclock_sys::process::{adopt_orphans, end_descendants};
 use mio::{Poll, Waker};
 use net::Network;
 use program::Program;
@@ -37,6 +38,8 @@ use workers::Workers;
 ///
 /// Its workers run `command`, and nothing that arrives later can change that.
 pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Result<()> {
+    // So that what a worker starts can be found and killed, even if that worker and the launcher are gone.
+    adopt_orphans();
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), source::Source::Helper.into())?);
     let launcher = Launcher::new(connection, waker.clone())?;
@@ -47,6 +50,7 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let outcome = daemon.run(poll);
     // Freeing a store of many gigabytes piece by piece would only delay the exit.
     std::mem::forget(daemon);
+    end_descendants(&[]);
     launcher.close();
     outcome
 }

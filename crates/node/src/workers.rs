@@ -10,7 +10,7 @@ use lockclock_protocol::job::{Exit, Welcome};
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, Switchboard};
-use lockclock_sys::process::Process;
+use lockclock_sys::process::{Process, reap_orphans};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::FxHashMap;
@@ -202,6 +202,10 @@ impl Workers {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_GAP;
             self.switchboard.sweep();
+            // A worker that is being started could be any child.
+            let may_be =
+                |pid, worker: &Worker| worker.process.as_ref().is_none_or(|process| process.pid == pid);
+            reap_orphans(|child| self.workers.values().any(|worker| may_be(child, worker)));
         }
     }
 

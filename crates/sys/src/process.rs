@@ -5,7 +5,10 @@
 //! it calls `execve`, and only the calling thread waits.
 
 use rustix::io::{Errno, FdFlags, fcntl_setfd};
-use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, set_parent_process_death_signal, waitpid};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, getppid, set_parent_process_death_signal,
+    waitid, waitpid,
+};
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
 use std::io;
 use std::mem::MaybeUninit;
@@ -139,6 +142,16 @@ impl Birth<'_> {
 /// Makes this process the parent of any of its descendants that lose theirs.
 pub fn adopt_orphans() {
     let _ = rustix::process::set_child_subreaper(Some(getpid()));
+}
+
+/// Reaps the children that have ended, but for those whose end somebody waits for.
+pub fn reap_orphans(is_awaited: impl Fn(Pid) -> bool) {
+    let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    if let Ok(Some(_)) = waitid(WaitId::All, peek) {
+        for orphan in children().into_iter().filter(|&child| !is_awaited(child)) {
+            let _ = waitpid(Some(orphan), WaitOptions::NOHANG);
+        }
+    }
 }
 
 /// Kills and reaps every descendant of this process, however deep, but the `spared` children and theirs.

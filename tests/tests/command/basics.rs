@@ -96,6 +96,17 @@ fn however_the_launcher_ends_nothing_is_left() {
 }
 
 #[test]
+fn the_child_of_a_worker_that_has_exited_goes_with_a_killed_launcher() {
+    let sandbox = Sandbox::new();
+    let script = "if mkdir first; then sleep 1000 & else exec sleep 1000; fi 2>/dev/null";
+    let mut command = sandbox.lockclock(&format!("run --name {} --ranks 2 -- sh -c", sandbox.job_name()));
+    let job = Running::start(command.arg(script));
+    await_workers(&sandbox, 1);
+    signal(job.pid(), Signal::KILL);
+    assert_nothing_left(&sandbox);
+}
+
+#[test]
 fn the_first_nodes_death_is_only_its_machines() {
     let sandbox = furnished();
     let job = sandbox.start(&format!(

@@ -8,9 +8,9 @@ use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Exit;
-use lockclock_sys::process::{adopt_orphans, children, end_descendants};
+use lockclock_sys::process::{adopt_orphans, children, end_descendants, reap_orphans};
 use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::{self, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions};
+use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use signal_hook::consts::SIGKILL;
 use std::ffi::OsString;
 use std::ops::Range;
@@ -163,12 +163,7 @@ impl Nodes for Local {
     }
 
     fn tidy(&mut self) {
-        let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        if let Ok(Some(_)) = process::waitid(WaitId::All, peek) {
-            for orphan in children().into_iter().filter(|child| !self.pids.contains(child)) {
-                let _ = process::waitpid(Some(orphan), WaitOptions::NOHANG);
-            }
-        }
+        reap_orphans(|child| self.pids.contains(&child));
     }
 }
 
