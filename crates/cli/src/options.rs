@@ -85,8 +85,8 @@ pub struct RunOptions {
     /// The largest IP packet to send by UDP [default: what the routes allow, up to 9000]
     #[arg(long, value_name = "BYTES", value_parser = value_parser!(u16).range(1280..=9000))]
     pub mtu: Option<u16>,
-    /// Keep each node and its workers to their own share of a machine's cores [default: if there are at
-    /// least two ranks for each core]
+    /// Keep each node and its workers to their own share of a machine's cores [default: if there is one
+    /// core for each node, and more ranks than nodes]
     #[arg(long, value_name = "true|false", hide_possible_values = true)]
     pub bind: Option<bool>,
 }

@@ -5,15 +5,13 @@ use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// Ranks for each core from which every core is about equally busy, however they are scheduled.
-const CROWDED: usize = 2;
-
 /// The cores that fall to one node and its workers.
 #[derive(Clone, Copy)]
 pub struct Room(usize);
 
 impl Room {
-    /// Takes this node's share of the cores, and keeps to it if the plan says so or the machine is crowded.
+    /// Takes this node's share of the cores, and keeps to it if the plan says so, or if there is a core for
+    /// each node and more ranks than that, so that all cores are about equally busy anyway.
     ///
     /// A worker and its node wake each other twice in every section. Left to the scheduler, each wake-up goes
     /// to whichever core is idle, which costs an interrupt and a cold cache.
@@ -24,8 +22,7 @@ impl Room {
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let share = cores.len() / nodes;
-        let crowded =
-            cores.len().is_multiple_of(nodes) && ranks / usize::from(plan.job.slots()) >= CROWDED * share;
+        let crowded = cores.len() == nodes && ranks > usize::from(plan.job.slots());
         if share > 0 && plan.bind.unwrap_or(crowded) {
             let mut mine = CpuSet::new();
             cores

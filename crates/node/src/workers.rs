@@ -66,7 +66,10 @@ pub struct Workers {
 
 impl Workers {
     pub fn new(program: Program, room: Room, registry: &Registry, waker: Arc<Waker>) -> io::Result<Self> {
-        let switchboard = Switchboard::new()?;
+        let mut switchboard = Switchboard::new()?;
+        if room.fits(3) {
+            switchboard.hire_porter()?;
+        }
         let bell = switchboard.as_fd().as_raw_fd();
         registry.register(&mut SourceFd(&bell), Source::Bell.into(), Interest::READABLE)?;
         let (to_start, requests) = mpsc::channel::<(WorkerId, Plug)>();

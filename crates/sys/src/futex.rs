@@ -70,11 +70,16 @@ impl Event {
         Ticket { word: &self.0, seen: self.0.fetch_or(Self::SLEEPING, SeqCst) | Self::SLEEPING }
     }
 
-    /// Wakes all who hold a ticket. Only one thread may be the waker.
+    /// Whether [`Event::wake`] would need a system call.
+    pub fn has_sleeper(&self) -> bool {
+        self.0.load(SeqCst) & Self::SLEEPING != 0
+    }
+
+    /// Wakes all who hold a ticket. Of two wakers at once, one does it for both.
     pub fn wake(&self) {
         let seen = self.0.load(SeqCst);
-        if seen & Self::SLEEPING != 0 {
-            self.0.store(seen.wrapping_add(1), SeqCst);
+        let advance = || self.0.compare_exchange(seen, seen.wrapping_add(1), SeqCst, SeqCst).is_ok();
+        if seen & Self::SLEEPING != 0 && advance() {
             futex::wake(&self.0, futex::Flags::empty(), i32::MAX as u32).expect("the word is mapped");
         }
     }

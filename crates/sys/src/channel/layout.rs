@@ -54,6 +54,8 @@ pub(super) struct Mapped<T: Plain>(NonNull<T>);
 
 // SAFETY: it gives out only `&T`, and `T` is `Sync`.
 unsafe impl<T: Plain> Send for Mapped<T> {}
+// SAFETY: as above.
+unsafe impl<T: Plain> Sync for Mapped<T> {}
 
 impl<T: Plain> Mapped<T> {
     /// A zeroed `T`, and the descriptor by which another process maps it.

@@ -10,6 +10,7 @@
 mod frames;
 mod layout;
 mod line;
+mod porter;
 mod ring;
 mod switchboard;
 

@@ -2,6 +2,7 @@
 
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
+use super::porter::Porter;
 use super::{Garbled, Hints, LINE_VARIABLE};
 use rustix::event::{EventfdFlags, eventfd};
 use serde::Serialize;
@@ -33,6 +34,7 @@ pub struct Switchboard {
     unflushed: Vec<LineId>,
     /// Lines whose receivers have yet to be woken.
     posted: Vec<LineId>,
+    porter: Option<Porter>,
 }
 
 /// The descriptors that every worker gets.
@@ -62,7 +64,7 @@ impl Plug {
 }
 
 struct End {
-    wires: Mapped<Wires>,
+    wires: Arc<Mapped<Wires>>,
     inbox: Inbox,
     outbox: Outbox,
     /// Whether the outbox holds something urgent.
@@ -83,7 +85,14 @@ impl Switchboard {
             scanned: false,
             unflushed: Vec::new(),
             posted: Vec::new(),
+            porter: None,
         })
+    }
+
+    /// Leaves the waking of workers to another thread whenever there is much of it. That takes a core.
+    pub fn hire_porter(&mut self) -> io::Result<()> {
+        self.porter = Some(Porter::hire()?);
+        Ok(())
     }
 
     /// Makes a line for a process that is about to be started, with `welcome` as its first message.
@@ -95,7 +104,8 @@ impl Switchboard {
         let (wires, file) = Mapped::create()?;
         self.lines.resize_with(self.lines.len().max(index + 1), || None);
         let (inbox, outbox) = Default::default();
-        self.lines[index] = Some(End { wires, inbox, outbox, urgent: false, garbled: false });
+        self.lines[index] =
+            Some(End { wires: Arc::new(wires), inbox, outbox, urgent: false, garbled: false });
         self.send(LineId(index), welcome, false);
         self.flush();
         Ok((LineId(index), Plug { index, wires: file, inherited: Arc::clone(&self.inherited) }))
@@ -181,7 +191,11 @@ impl Switchboard {
     pub fn flush(&mut self) {
         self.post();
         for line in self.posted.drain(..) {
-            self.lines[line.0].iter().for_each(|end| end.wires.news.wake());
+            match (&self.lines[line.0], &mut self.porter) {
+                (Some(end), Some(porter)) => porter.wake(&end.wires),
+                (Some(end), None) => end.wires.news.wake(),
+                (None, _) => {}
+            }
         }
     }
 
