@@ -13,7 +13,8 @@ even with `SIGKILL`, must leave no process and no file.
 - `status` uses an abstract socket, which leaves no file. So it must be run in the job's network namespace.
 - Other machines' figures come over the job's own sealed transport, in a lane beside the protocol. Answering costs a
   node 0.17 ms of processor time (measured over 534 and 444 queries, with 8 and with 64 nodes), and the launcher 0.8 and
-  5.3 ms. `top` asks once a second, so it takes about 0.02% of each node's core.
+  5.3 ms. `top` asks once a second, so it takes about 0.02% of each node's core. Comparing rates showed nothing on a
+  machine at a load average near 100: 18,000 to 56,000 sections/s without `top`, 14,000 to 49,000 with it, in 5 runs each.
 
 **Wrong guesses.**
 
