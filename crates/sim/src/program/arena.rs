@@ -73,6 +73,11 @@ impl Arena {
         self.take(8, 8).start
     }
 
+    /// A fresh page.
+    pub fn page(&mut self) -> Address {
+        self.take(PAGE, PAGE).start
+    }
+
     fn take(&mut self, length: u64, alignment: u64) -> Range<Address> {
         let start = self.next.next_multiple_of(alignment);
         self.next = start + length;

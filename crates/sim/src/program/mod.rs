@@ -2,6 +2,7 @@
 
 mod arena;
 mod mix;
+mod pot;
 mod random;
 mod thread;
 

@@ -2,6 +2,7 @@
 
 use super::arena::Arena;
 use super::mix::{Habits, Mix};
+use super::pot::Pot;
 use super::{Patience, Task, Thread};
 use crate::Dice;
 use lockclock_memory::Address;
@@ -37,6 +38,7 @@ enum Stage {
     Queue(Queue),
     /// Each worker rewrites its slab, barrier after barrier, and in the rounds marked reads from another's.
     Stencil(Vec<bool>),
+    Pot(Pot),
 }
 
 /// Items that are only a count, with as many producers as consumers.
@@ -61,7 +63,7 @@ impl RandomProgram {
         let team = (ids[..members as usize].to_vec(), counted(members));
 
         let mut stages = vec![Stage::TeamBarrier];
-        let kinds: Vec<u8> = (0..4).filter(|_| dice.chance(50)).collect();
+        let kinds: Vec<u8> = (0..5).filter(|_| dice.chance(50)).collect();
         let (most_stages, longest) = dice.pick(&[(6, [5, 20, 60]), (6, [5, 20, 60]), (20, [1, 4, 10])]);
         for _ in 0..dice.roll(1..=most_stages) {
             let most = dice.pick(&longest);
@@ -70,6 +72,7 @@ impl RandomProgram {
                 0 => Stage::Barrier,
                 1 => Stage::TeamBarrier,
                 2 => Stage::Queue(Queue::draw(&mut arena, &mut ids, dice)),
+                3 => Stage::Pot(Pot::draw(&mut arena, dice)),
                 _ => Stage::Stencil((0..dice.roll(2..=12)).map(|_| dice.chance(25)).collect()),
             }));
         }
@@ -149,6 +152,12 @@ impl RandomProgram {
                 Stage::Queue(queue) if queue.consumers.contains(&mix.thread.id) => queue.consume(mix).await,
                 Stage::Queue(_) => {}
                 Stage::Stencil(rounds) => self.stencil(mix, rounds).await,
+                Stage::Pot(pot) => {
+                    for &chance in &pot.steps {
+                        pot.step(mix, chance).await;
+                        self.meet(mix, self.everyone).await;
+                    }
+                }
             }
         }
         for &lock in &self.arena.locks {
