@@ -6,10 +6,8 @@
 mod cache;
 mod client;
 mod errands;
-mod loans;
 mod publication;
 mod questions;
-mod reader;
 mod sections;
 mod token;
 

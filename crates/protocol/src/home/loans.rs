@@ -2,7 +2,7 @@
 //!
 //! Why it is safe. A lock skips a fold only once the page's home has confirmed the loan and every node that
 //! cached the page has had a notice. So whoever has the page knows its lender, and after each round shows it
-//! only when it has had the lock's token or asked the lock's home (`agent::loans`). Only the lender ends a
+//! only when it has had the lock's token or asked the lock's home (`agent::cache`). Only the lender ends a
 //! loan, and it folds as it does. A lender that forgets a loan merely folds again.
 
 use super::ledger::Ledger;

@@ -39,7 +39,7 @@ pub(super) struct Reader {
 
 /// The pages to go with a fault.
 #[derive(Clone, Copy)]
-pub(super) struct Plan {
+pub(super) struct ReadAhead {
     /// To bring to the node.
     pub fetch: PageSet,
     /// To show to the worker.
@@ -93,7 +93,7 @@ impl Reader {
     }
 
     /// `before` is the same worker in the block before, from which a sequential read carries on.
-    pub fn read_ahead(&self, page: Page, before: Option<Self>) -> Plan {
+    pub fn read_ahead(&self, page: Page, before: Option<Self>) -> ReadAhead {
         let index = (page.0 % BLOCK_PAGES) as u8;
         let known = self.demanded.contains(page);
         let window = match before {
@@ -105,7 +105,7 @@ impl Reader {
         let window = if window < 2 { window + 1 } else { window.saturating_mul(4).min(FULL_WINDOW) };
         let absent = PageSet::run(page, window.into()) & !self.held & !self.behind;
         let show = run_within(page, absent & (self.demanded | !self.seen));
-        Plan { fetch: if known { show } else { absent }, show, window }
+        ReadAhead { fetch: if known { show } else { absent }, show, window }
     }
 
     /// Those of these pages that are its halo, which it is about to be brought unasked.
@@ -119,7 +119,7 @@ impl Reader {
     }
 
     /// Gives the pages to show for a fault, of those that are `ready`.
-    pub fn faulted(&mut self, page: Page, plan: Plan, ready: PageSet, barriers: Option<u64>) -> PageSet {
+    pub fn faulted(&mut self, page: Page, plan: ReadAhead, ready: PageSet, barriers: Option<u64>) -> PageSet {
         let pages = run_within(page, plan.show & ready);
         if let Some(barriers @ 1..) = barriers.filter(|_| self.demanded.contains(page)) {
             if self.refaulted.is_some_and(|last| barriers - last <= HALO_BARRIERS) {

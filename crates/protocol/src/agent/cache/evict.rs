@@ -1,0 +1,62 @@
+//! Staying within `--cache`, a block at a time.
+
+use super::Cache;
+use crate::engine::Context;
+use lockclock_memory::{Block, Clock, PAGE_SIZE, PageSet};
+
+/// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
+const LEAST_BLOCKS: usize = 4;
+
+impl Cache {
+    /// Counts again what a block costs.
+    pub(super) fn recharge(&mut self, block: Block, cx: &Context) {
+        let Some(shelf) = cx.job.cache.and(self.shelves.get_mut(&block)) else { return };
+        let charge =
+            1 + shelf.frames.len() + shelf.readers.iter().map(|reader| reader.borrowed()).sum::<usize>();
+        if shelf.charge == 0 {
+            self.charged.push_back(block);
+            shelf.evicted = false;
+        }
+        self.charge = self.charge + charge - std::mem::replace(&mut shelf.charge, charge);
+    }
+
+    /// Evicts blocks until the node and its workers are within `--cache`. A used one gets a second chance.
+    pub fn trim(&mut self, cx: &mut Context) {
+        let Some(limit) = cx.job.cache else { return };
+        for _ in 0..2 * self.charged.len() {
+            if (self.charge * PAGE_SIZE) as u64 <= limit || self.charged.len() <= LEAST_BLOCKS {
+                return;
+            }
+            let Some(block) = self.charged.pop_front() else { return };
+            let shelf = self.shelves.get_mut(&block).expect("a charged block has a shelf");
+            let busy = shelf.publishing > 0 || !shelf.waiters.is_empty() || !shelf.fetching.is_empty();
+            if std::mem::take(&mut shelf.used) || busy || shelf.gaps.iter().any(|gap| !gap.reading.is_empty())
+            {
+                self.charged.push_back(block);
+            } else {
+                self.evict(block);
+                cx.counters.blocks_evicted += 1;
+            }
+        }
+    }
+
+    /// What locks showed must stay readable, so their bytes leave gaps.
+    fn evict(&mut self, block: Block) {
+        let shelf = self.shelves.get_mut(&block).expect("a charged block has a shelf");
+        self.charge -= std::mem::take(&mut shelf.charge);
+        (shelf.valid, shelf.evicted, shelf.waiters) = (PageSet::NONE, true, Vec::new());
+        for (page, frame) in std::mem::take(&mut shelf.frames) {
+            for (lock, clock) in frame.locks {
+                shelf.widen_gap(lock, PageSet::of(page), Clock::ZERO, clock);
+            }
+        }
+        // A gap's reader had the lock's earlier bytes only in the frames.
+        shelf.gaps.iter_mut().for_each(|gap| gap.since = Clock::ZERO);
+        for reader in &mut shelf.readers {
+            if reader.outdate(!reader.exclusive) {
+                self.arrears.add(reader.worker, block);
+            }
+            self.arrears.press(reader.worker);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Which pages a worker may claim, and which it has.
+//!
+//! An exclusive page dies with its owner, so it must hold nobody else's write. A worker can write its copy of a
+//! page, however old, without its node knowing. So it counts as *using* the page until it has discarded the copy
+//! and then passed a barrier, which leaves it no unsent bytes.
+
+use super::Cache;
+use crate::WorkerId;
+use crate::engine::Context;
+use lockclock_memory::{Block, Page, PageSet};
+
+impl Cache {
+    /// The pages that this node's workers could write, or may have written, without their home hearing first.
+    pub fn in_use(&self, block: Block) -> PageSet {
+        let at_hand = self.shelves.get(&block).map_or(PageSet::NONE, |shelf| shelf.valid | shelf.fetching);
+        at_hand | self.used_by_workers(block, None)
+    }
+
+    /// The pages that any worker but `except` has a copy of, however old, or may have unsent bytes on.
+    fn used_by_workers(&self, block: Block, except: Option<WorkerId>) -> PageSet {
+        let readers = self.shelves.get(&block).into_iter().flat_map(|shelf| &shelf.readers);
+        let copies = readers.map(|reader| (reader.worker, (reader.held | reader.behind) & !reader.exclusive));
+        let others =
+            copies.chain(self.arrears.discarded(block)).filter(|&(worker, _)| Some(worker) != except);
+        others.fold(PageSet::NONE, |all, (_, pages)| all | pages)
+    }
+
+    /// Chooses pages to claim for a worker: offered at two barriers running, with nobody shown them between,
+    /// and the same in the worker as at their home. From now on other workers must ask the home for them.
+    pub fn claim(&mut self, worker: WorkerId, block: Block, offer: PageSet, cx: &Context) -> PageSet {
+        let used =
+            if cx.outlives_workers() { self.used_by_workers(block, Some(worker)) } else { PageSet::NONE };
+        let shelf = self.shelves.entry(block).or_default();
+        let unlocked = |page: &Page| shelf.frames.get(page).is_some_and(|frame| frame.locks.is_empty());
+        let offer = block.pages(offer & shelf.ready()).filter(unlocked).collect::<PageSet>();
+        let reader = shelf.reader(worker);
+        let pages = offer & reader.offered & reader.held & !used;
+        reader.offered |= offer;
+        shelf.valid &= !pages;
+        pages
+    }
+
+    /// A claim was granted for these pages, so the node's own copies are of no more use.
+    ///
+    /// The rest may have been granted too, in an earlier epoch or until a recall. Then the home no longer lists
+    /// this node for them, and no notice would ever come, so the worker must not keep them.
+    pub fn own(&mut self, worker: WorkerId, block: Block, pages: PageSet, cx: &Context) {
+        let shelf = self.shelves.entry(block).or_default();
+        shelf.reader(worker).exclusive |= pages;
+        shelf.valid &= !pages;
+        let unlisted = !shelf.valid & !shelf.reader(worker).exclusive;
+        if shelf.reader(worker).outdate(unlisted) {
+            self.arrears.add(worker, block);
+        }
+        if shelf.publishing == 0 && shelf.fetching.is_empty() {
+            shelf.frames.retain(|&page, frame| !pages.contains(page) || !frame.locks.is_empty());
+        }
+        self.recharge(block, cx);
+    }
+
+    pub fn exclusive(&mut self, worker: WorkerId, block: Block) -> PageSet {
+        self.shelves.entry(block).or_default().reader(worker).exclusive
+    }
+
+    /// Notes that a worker has given up pages, and gives those that had been exclusive.
+    pub fn disown(&mut self, worker: WorkerId, block: Block, pages: PageSet) -> PageSet {
+        let reader = self.shelves.entry(block).or_default().reader(worker);
+        let owned = reader.exclusive & pages;
+        reader.exclusive &= !owned;
+        reader.held &= !owned;
+        owned
+    }
+}

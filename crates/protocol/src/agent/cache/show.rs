@@ -1,0 +1,123 @@
+//! Showing pages to workers, asked or unasked, and telling them which to discard.
+
+use super::Cache;
+use crate::WorkerId;
+use crate::engine::Context;
+use crate::request::Contents;
+use lockclock_memory::{Block, Page, PageSet, Patch};
+
+/// A worker's wish for a page.
+pub struct Fault {
+    pub page: Page,
+    /// The worker's unsent bytes on it.
+    pub own: Option<Patch>,
+    /// The rounds that had begun when it was made.
+    pub round: u64,
+    /// The barriers that the worker has passed, unless it holds a lock.
+    pub barriers: Option<u64>,
+}
+
+impl Cache {
+    /// Shows a worker the page that it faulted on, and those that it seems about to; or else asks for
+    /// them, and has the worker wait.
+    pub fn fault(
+        &mut self,
+        worker: WorkerId,
+        fault: &Fault,
+        cx: &mut Context,
+    ) -> Option<Vec<(Page, Contents)>> {
+        let (page, block) = (fault.page, fault.page.block());
+        let before = self.shelves.get(&Block(block.0.wrapping_sub(1)));
+        let stream =
+            before.and_then(|shelf| shelf.readers.iter().find(|reader| reader.worker == worker)).copied();
+        let shelf = self.shelves.entry(block).or_default();
+        let plan = shelf.reader(worker).read_ahead(page, stream);
+        let ready = shelf.whole() & !shelf.loans.doubtful_for(fault.round);
+        if !ready.contains(page) {
+            shelf.request(block, PageSet::of(page), plan.fetch, cx);
+            if !shelf.waiters.contains(&worker) {
+                shelf.waiters.push(worker);
+            }
+            return None;
+        }
+        let pages = shelf.reader(worker).faulted(page, plan, ready, fault.barriers);
+        let shown = shelf.show(worker, block, pages, fault.own.as_ref().map(|own| (page, own)));
+        shelf.outdate(block, pages & shelf.loans.doubtful(), None, &mut self.arrears);
+        self.recharge(block, cx);
+        Some(shown)
+    }
+
+    pub fn take_waiters(&mut self, block: Block) -> Vec<WorkerId> {
+        self.shelves.get_mut(&block).map(|shelf| std::mem::take(&mut shelf.waiters)).unwrap_or_default()
+    }
+
+    /// Starts to fetch a page that a worker will probably want.
+    pub fn prefetch(&mut self, page: Page, cx: &mut Context) {
+        self.shelves.entry(page.block()).or_default().request(
+            page.block(),
+            PageSet::NONE,
+            PageSet::of(page),
+            cx,
+        );
+    }
+
+    /// Shows a worker a page unasked, if it lacks it and it is at hand. Its arrears must have been taken.
+    pub fn offer(
+        &mut self,
+        worker: WorkerId,
+        page: Page,
+        own: Option<&Patch>,
+        cx: &mut Context,
+    ) -> Vec<(Page, Contents)> {
+        let shelf = self.shelves.entry(page.block()).or_default();
+        let pages = PageSet::of(page) & shelf.ready() & !shelf.reader(worker).held;
+        let shown = shelf.show(worker, page.block(), pages, own.map(|own| (page, own)));
+        self.recharge(page.block(), cx);
+        shown
+    }
+
+    /// A worker passes a barrier, so it has no unsent bytes. Shows it what is at hand of its halos, among the
+    /// pages that it is about to discard.
+    pub fn pass_barrier(
+        &mut self,
+        worker: WorkerId,
+        stale: &[(Block, PageSet)],
+        cx: &Context,
+    ) -> Vec<(Page, Contents)> {
+        self.arrears.pass_barrier(worker);
+        let mut shown = Vec::new();
+        for &(block, pages) in stale {
+            let shelf = self.shelves.entry(block).or_default();
+            let ready = pages & shelf.ready();
+            let halo = shelf.reader(worker).draw_halo(ready);
+            if !halo.is_empty() {
+                shown.extend(shelf.show(worker, block, halo, None));
+                self.recharge(block, cx);
+            }
+        }
+        shown
+    }
+
+    /// The pages that a worker is behind on. Unless it is synchronising, only if memory is short.
+    pub fn take_arrears(&mut self, worker: WorkerId, synchronising: bool) -> Vec<(Block, PageSet)> {
+        self.arrears
+            .take(worker, synchronising, |block| Some(self.shelves.get_mut(&block)?.take_behind(worker)))
+    }
+
+    /// The worker has no pages but its exclusive ones.
+    pub fn handle_shed(&mut self, worker: WorkerId) {
+        for (&block, shelf) in &mut self.shelves {
+            if let Some(reader) = shelf.readers.iter_mut().find(|reader| reader.worker == worker) {
+                self.arrears.note_discarded(worker, block, reader.shed());
+            }
+        }
+    }
+
+    /// Forgets a worker that has gone, except for the pages that went with it.
+    pub fn remove_worker(&mut self, worker: WorkerId) {
+        self.arrears.remove(worker);
+        for shelf in self.shelves.values_mut() {
+            shelf.readers.retain(|reader| reader.worker != worker || !reader.exclusive.is_empty());
+        }
+    }
+}
