@@ -199,7 +199,7 @@ impl Home {
                 break;
             }
         }
-        if matches!(self.stage, Stage::Noticing(wave) if self.pages.has_noticed(wave)) {
+        if matches!(self.stage, Stage::Noticing(wave) if self.pages.waves.have_ended(wave)) {
             self.stage = Stage::Serving;
             cx.tell_steward(ToSteward::Recovered);
         }
@@ -209,7 +209,7 @@ impl Home {
         match client {
             Client::Publisher(node, ticket, _) => cx.send(node, Message::Done(ticket)),
             Client::Round => self.round_finished = true,
-            Client::Recovery => self.stage = Stage::Noticing(self.pages.last_wave()),
+            Client::Recovery => self.stage = Stage::Noticing(self.pages.waves.last()),
         }
     }
 

@@ -1,0 +1,117 @@
+//! A block's pages on their way to a worker and back, and the requests that wait for them.
+
+use crate::engine::Context;
+use crate::home::sheaf::{BYGONE, Sheaf};
+use crate::message::{Owner, ToPageHome, ToPageUser, ToSteward};
+use crate::registry::Ask;
+use crate::request::Surrender;
+use crate::{NodeId, WorkerId};
+use lockclock_memory::{Block, Changes, Page, PageSet};
+
+#[derive(Default)]
+pub(super) struct Recalls {
+    /// Pages on their way to being exclusive, asked back, and on their way back.
+    pub reserved: PageSet,
+    recalled: PageSet,
+    surrendered: PageSet,
+    /// Requests that wait for exclusive pages.
+    pub parked: Vec<(NodeId, ToPageHome)>,
+}
+
+impl Recalls {
+    /// Asks for the needed pages back, and for what their owners have of those read ahead.
+    pub fn recall(&mut self, block: Block, need: PageSet, ahead: PageSet, sheaf: &Sheaf, cx: &mut Context) {
+        for page in block.pages(need) {
+            let Some(owner) = sheaf.owner(page) else { continue };
+            let wanted = (need | ahead) & !self.recalled & !self.surrendered;
+            if !wanted.contains(page) {
+                continue;
+            }
+            if owner.node == BYGONE {
+                return stop_for_bygone(page, owner.worker, cx);
+            }
+            if !cx.view.has(owner.node) {
+                return stop_for_loss(page, owner.worker, cx);
+            }
+            let pages = block.pages(wanted).filter(|&page| sheaf.owner(page) == Some(owner)).collect();
+            self.recalled |= pages;
+            cx.tell_page_user(owner.node, block, ToPageUser::Recall(owner.worker, pages));
+        }
+    }
+
+    /// Gives the surrendered pages that are still that owner's, and what it wrote on them.
+    pub fn handle_surrender(
+        &mut self,
+        surrender: &Surrender,
+        owner: Owner,
+        sheaf: &Sheaf,
+    ) -> (PageSet, Changes) {
+        let owned = |page: &Page| sheaf.owner(*page) == Some(owner);
+        let pages = surrender.block.pages(surrender.pages).filter(owned).collect();
+        self.surrendered |= pages;
+        let contents = surrender.contents.iter().filter(|(page, _)| owned(page));
+        let diffs = contents
+            .filter_map(|(page, bytes)| Some((*page, sheaf.diff(*page, bytes.first_chunk()?, owner))));
+        (pages, diffs.collect())
+    }
+
+    /// It is confirmed that these pages are back.
+    pub fn handle_returned(&mut self, pages: PageSet) {
+        self.recalled &= !pages;
+        self.surrendered &= !pages;
+    }
+
+    /// Recalled pages will not come. That stops the job if any is needed. The rest were only read ahead, and
+    /// harm nobody until they are recalled again.
+    pub fn handle_lost(
+        &mut self,
+        block: Block,
+        pages: PageSet,
+        worker: WorkerId,
+        sheaf: &Sheaf,
+        cx: &mut Context,
+    ) {
+        let lost = pages & self.recalled & !self.surrendered;
+        let needed =
+            self.parked.iter().fold(PageSet::NONE, |all, (_, message)| all | wants(message, sheaf).0);
+        self.recalled &= !lost | needed;
+        if let Some(page) = block.pages(lost & needed).next() {
+            stop_for_loss(page, worker, cx);
+        }
+    }
+}
+
+/// The pages that a request cannot do without, and those that it reads ahead.
+pub(super) fn wants(message: &ToPageHome, sheaf: &Sheaf) -> (PageSet, PageSet) {
+    match message {
+        ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
+        // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
+        ToPageHome::Fold(changes, _) if !sheaf.owned().is_empty() => {
+            (changes.pages().collect::<PageSet>() & !sheaf.bygone(), PageSet::NONE)
+        }
+        ToPageHome::Publish(_, changes) | ToPageHome::Fold(changes, _) => {
+            (changes.pages().collect(), PageSet::NONE)
+        }
+        _ => Default::default(),
+    }
+}
+
+fn stop_for_bygone(page: Page, worker: WorkerId, cx: &mut Context) {
+    let reason = format!(
+        "data was lost: the page at {:#x} was used, but {} of an earlier job kept its only copy; a page that one \
+         worker rewrites barrier after barrier is not saved, so take such memory from lockclock_scratch",
+        page.start().0,
+        cx.job.name_of(worker),
+    );
+    cx.tell_steward(ToSteward::Asks(vec![Ask::Stop(reason)]));
+}
+
+fn stop_for_loss(page: Page, worker: WorkerId, cx: &mut Context) {
+    let reason = format!(
+        "data was lost: the page at {:#x} was used, but {} kept its only copy and has died; a page that one \
+         worker rewrites barrier after barrier stays with that worker, so use fresh memory after its death",
+        page.start().0,
+        cx.job.name_of(worker),
+    );
+    cx.tell_steward(ToSteward::Asks(vec![Ask::Stop(reason)]));
+}
