@@ -6,6 +6,7 @@
 
 mod agent;
 pub mod call;
+mod context;
 pub mod decoders;
 pub mod disk;
 pub mod engine;
@@ -17,6 +18,7 @@ pub mod message;
 pub mod node;
 pub mod registry;
 pub mod request;
+mod store;
 pub mod view;
 pub mod worker;
 

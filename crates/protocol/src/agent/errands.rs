@@ -2,7 +2,7 @@
 //!
 //! Each is safe to repeat, and a new epoch sends them all again, in their first order.
 
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::{Message, Ticket, ToPageHome};
 use crate::{LockId, WorkerId};
 use lockclock_memory::PageSet;

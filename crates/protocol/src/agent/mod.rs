@@ -14,7 +14,7 @@ mod token;
 pub use sections::LockStatus;
 
 use crate::call::{Answer, Question, Refusal};
-use crate::engine::{Context, Output};
+use crate::context::{Context, Output};
 use crate::job::Exit;
 use crate::message::{Message, Ticket, ToCondHome, ToPageHome, ToSteward};
 use crate::registry::{Ask, Stir};

@@ -6,7 +6,7 @@
 //! to be carried from one worker to the next, however long the chain of them.
 
 use super::Agent;
-use crate::engine::{Context, Output};
+use crate::context::{Context, Output};
 use crate::message::{Message, ToPageHome, ToPageUser};
 use crate::request::{Reply, Surrender};
 use crate::{LockId, NodeId, ShardId, WorkerId};

@@ -4,7 +4,7 @@ use super::Agent;
 use super::client::{Client, Task};
 use crate::WorkerId;
 use crate::call::{Answer, Barrier, Outcome, Question};
-use crate::engine::{Context, Output};
+use crate::context::{Context, Output};
 use crate::job::Ending;
 use crate::message::ToSteward;
 use crate::registry::{Ask, Fact};

@@ -7,7 +7,7 @@
 use super::Agent;
 use super::client::{Held, Task};
 use crate::call::Refusal;
-use crate::engine::{Context, Output};
+use crate::context::{Context, Output};
 use crate::job::Consistency;
 use crate::message::{ToLockUser, ToSteward};
 use crate::request::{Done, Reply};

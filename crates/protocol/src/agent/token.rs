@@ -5,7 +5,7 @@
 //! epoch. So the next holder can start before a release is saved: if the releaser dies, it is saved anyway.
 
 use super::cache::Cache;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::{Bid, Follower, News, Span, ToLockHome, ToLockUser, Visit};
 use crate::{LockId, NodeId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page};

@@ -7,8 +7,8 @@
 
 use super::record::{Entry, Label, Lineage, Record, Standing, shards_of};
 use crate::ShardId;
-use crate::home::Store;
 use crate::message::{Op, Seq};
+use crate::store::Store;
 use std::collections::{BTreeMap, VecDeque};
 
 /// One copy of a shard.

@@ -5,19 +5,17 @@
 //! not seen saved. A home serves nothing until every member has reported. So within an epoch each lock has
 //! one token, and nothing that a dropped node sends later, or sent and is still on its way, has any effect.
 
-mod context;
 mod disk;
-
-pub(crate) use context::Context;
-pub use context::Counters;
 
 use crate::agent::Agent;
 pub use crate::agent::LockStatus;
+use crate::context::Context;
+pub use crate::context::{Counters, Output};
 use crate::disk::Opening;
 use crate::home::Home;
 use crate::job::{Ending, Exit, Job};
 use crate::message::{Bulletin, Message, ToPageUser, ToSteward};
-use crate::request::{Reply, Request};
+use crate::request::Request;
 use crate::view::View;
 use crate::{Epoch, NodeId, ShardId, WorkerId};
 use rustc_hash::FxHashMap;
@@ -25,47 +23,6 @@ use std::time::Duration;
 
 /// How long a shard's last copy may wait before it tells the others what is confirmed.
 pub const TICK: Duration = Duration::from_millis(20);
-
-/// What an engine asks of its driver.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Output {
-    /// Send this over the link to another member.
-    Send {
-        /// The member.
-        to: NodeId,
-        /// The message.
-        message: Message,
-    },
-    /// Give this to a worker.
-    Reply {
-        /// The worker.
-        worker: WorkerId,
-        /// The reply.
-        reply: Reply,
-    },
-    /// Start a worker.
-    Start {
-        /// Its name.
-        worker: WorkerId,
-        /// What its creator handed to it. Empty for a rank, and for `main`.
-        start: Vec<u8>,
-    },
-    /// This node's copy of a shard is now whole.
-    Filled {
-        /// The shard.
-        shard: ShardId,
-        /// The epoch in which it was filled.
-        epoch: Epoch,
-    },
-    /// Tell the user.
-    Warning(String),
-    /// The job is over: stop the workers, but go on serving other nodes.
-    Ended(Ending),
-    /// No node needs this one any more.
-    Dismissed,
-    /// This node cannot go on, for this reason, though the job may.
-    GaveUp(String),
-}
 
 /// Everything that a node does for locks, pages and barriers.
 pub struct Engine {

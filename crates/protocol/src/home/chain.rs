@@ -8,11 +8,11 @@
 mod durable;
 
 use super::Then;
-use super::store::{Effect, Key, Store};
+use crate::context::{Context, Output};
 use crate::disk::{Entry, Record};
-use crate::engine::{Context, Output};
 use crate::message::{Message, Op, Seq, ToCopy, ToLockUser};
 use crate::registry::Registry;
+use crate::store::{Effect, Key, Store};
 use crate::{NodeId, ShardId};
 use std::collections::{BTreeSet, VecDeque};
 

@@ -4,7 +4,7 @@
 //! returns, so no wake-up is lost and none is late. Queues are not replicated: after a failure each
 //! agent wakes its own waiters.
 
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::{Message, ToCondHome};
 use crate::{CondId, NodeId, WorkerId};
 use std::collections::{BTreeMap, VecDeque};

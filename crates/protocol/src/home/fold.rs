@@ -8,7 +8,7 @@
 use super::Then;
 use super::chain::Chains;
 use super::loans::Borrowers;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::{Op, Ticket, ToPageHome};
 use crate::{LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Changes, Clock, Page};
@@ -18,19 +18,19 @@ use std::sync::Arc;
 /// Bytes that are sent before their acknowledgements are awaited.
 const WINDOW_BYTES: usize = 4 << 20;
 
-/// Who wants a fold, and so of which locks.
+/// Why a fold is wanted, and so of which locks.
 #[derive(PartialEq)]
-pub(super) enum Client {
+pub(super) enum Occasion {
     /// A worker's publication: the locks that it names.
     Publisher(NodeId, Ticket, Vec<LockId>),
-    /// A barrier's round: every lock.
+    /// A barrier's round: every lock, but for those whose pages are all lent to them.
     Round,
     /// Recovery from a death: locks with nested releases.
     Recovery,
 }
 
 struct Batch {
-    clients: Vec<Client>,
+    occasions: Vec<Occasion>,
     /// Marks or writes that are yet to be acknowledged.
     outstanding: usize,
     /// The locks not yet sent, once the marks are confirmed.
@@ -41,13 +41,13 @@ struct Batch {
 #[derive(Default)]
 pub(super) struct Folder {
     batch: Option<Batch>,
-    next: Vec<Client>,
+    next: Vec<Occasion>,
     borrowers: Borrowers,
 }
 
 impl Folder {
-    pub fn ask(&mut self, client: Client) {
-        self.next.push(client);
+    pub fn ask(&mut self, occasion: Occasion) {
+        self.next.push(occasion);
     }
 
     pub fn handle_acknowledged(&mut self, lent: &[(Page, LockId)]) {
@@ -55,8 +55,8 @@ impl Folder {
         self.batch.as_mut().expect("only a batch is acknowledged").outstanding -= 1;
     }
 
-    /// Does what can be done, and gives the clients of a batch that is complete.
-    pub fn advance(&mut self, chains: &mut Chains, cx: &mut Context) -> Option<Vec<Client>> {
+    /// Does what can be done, and gives the occasions of a batch that is complete.
+    pub fn advance(&mut self, chains: &mut Chains, cx: &mut Context) -> Option<Vec<Occasion>> {
         if self.batch.is_none() && !self.next.is_empty() {
             self.batch = Some(Batch::begin(std::mem::take(&mut self.next), chains, cx));
         }
@@ -65,11 +65,11 @@ impl Folder {
             batch.forget_sent(chains, cx);
             batch.send_window(&mut self.borrowers, chains, cx);
         }
-        self.batch.take_if(|batch| batch.outstanding == 0).map(|batch| batch.clients)
+        self.batch.take_if(|batch| batch.outstanding == 0).map(|batch| batch.occasions)
     }
 }
 
-impl Client {
+impl Occasion {
     fn shards(&self, cx: &Context) -> Vec<ShardId> {
         match self {
             Self::Publisher(.., locks) => locks.iter().map(|&lock| cx.view.shard_of_lock(lock)).collect(),
@@ -93,19 +93,20 @@ impl Client {
 }
 
 impl Batch {
-    fn begin(clients: Vec<Client>, chains: &mut Chains, cx: &mut Context) -> Self {
-        let mut shards: BTreeSet<ShardId> = clients.iter().flat_map(|client| client.shards(cx)).collect();
+    fn begin(occasions: Vec<Occasion>, chains: &mut Chains, cx: &mut Context) -> Self {
+        let mut shards: BTreeSet<ShardId> =
+            occasions.iter().flat_map(|occasion| occasion.shards(cx)).collect();
         shards.retain(|&shard| chains.unconfirmed(shard).any(|op| matches!(op, Op::Save(..))));
         for &shard in &shards {
             chains.append(shard, Op::Mark, Some(Then::Fold), cx);
         }
-        Self { clients, outstanding: shards.len(), todo: None, sent: Vec::new() }
+        Self { occasions, outstanding: shards.len(), todo: None, sent: Vec::new() }
     }
 
     fn send_window(&mut self, borrowers: &mut Borrowers, chains: &Chains, cx: &mut Context) {
         let todo = self.todo.get_or_insert_with(|| {
             let locks: BTreeSet<LockId> =
-                self.clients.iter().flat_map(|client| client.locks(borrowers, chains, cx)).collect();
+                self.occasions.iter().flat_map(|occasion| occasion.locks(borrowers, chains, cx)).collect();
             locks.into_iter().collect()
         });
         let (mut blocks, mut bytes) = (BTreeMap::<Block, (Changes, Vec<_>)>::new(), 0);
@@ -117,7 +118,7 @@ impl Batch {
                 blocks.entry(page.block()).or_default().0.add(page, patch);
                 bytes += patch.len();
             }
-            if self.clients.contains(&Client::Round) {
+            if self.occasions.contains(&Occasion::Round) {
                 for (page, wanted) in borrowers.renew(lock, ledger) {
                     blocks.entry(page.block()).or_default().1.push((page, lock, wanted));
                 }

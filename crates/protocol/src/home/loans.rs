@@ -5,10 +5,10 @@
 //! only when it has had the lock's token or asked the lock's home (`agent::cache`). Only the lender ends a
 //! loan, and it folds as it does. A lender that forgets a loan merely folds again.
 
-use super::ledger::Ledger;
-use super::sheaf::Sheaf;
 use crate::LockId;
 use crate::message::Op;
+use crate::store::Ledger;
+use crate::store::Sheaf;
 use lockclock_memory::{Clock, Page};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;

@@ -5,7 +5,7 @@
 //! bytes, and whatever is not yet confirmed whole, so that its receiver can have it saved after a crash.
 
 use super::chain::Chains;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::{Bid, Follower, Op, Span, ToLockHome, ToLockUser, Visit};
 use crate::{LockId, NodeId, ShardId};
 use lockclock_memory::Clock;

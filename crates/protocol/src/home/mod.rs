@@ -1,36 +1,29 @@
 //! The home: a node as keeper of some shards' locks, pages and condition variables.
 //!
-//! What must outlive a crash is in each shard's [`store`], and changes only through the log in [`chain`].
+//! What must outlive a crash is in each shard's [`store`](crate::store), and changes only through the log in [`chain`].
 //! All else ([`locks`], [`pages`], [`conds`], [`fold`]) is the primary's alone, and is rebuilt in each epoch.
 
 mod chain;
 mod conds;
 mod fold;
-mod ledger;
 mod loans;
 mod locks;
 mod pages;
-mod sheaf;
-mod store;
 
-pub(crate) use sheaf::STAMPS_PER_PAGE;
-pub use store::Piece;
-pub(crate) use store::{Key, Store};
-
+use crate::context::Context;
 use crate::disk::{Kept, Scribe, Sequel};
-use crate::engine::Context;
 use crate::message::{Message, Op, Ticket, ToCondHome, ToCopy, ToLockHome, ToPageHome, ToSteward};
 use crate::registry::Steward;
+use crate::store::Effect;
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use chain::{Applied, Chains};
 use conds::Conds;
-use fold::{Client, Folder};
+use fold::{Folder, Occasion};
 use lockclock_memory::{Block, Page};
 use locks::Locks;
 use pages::Pages;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use store::Effect;
 
 /// What the primary does when a change is confirmed. It is dropped with its epoch.
 enum Then {
@@ -109,7 +102,7 @@ impl Home {
     fn confirming(&mut self, shards: usize) {
         self.stage = if shards > 0 { Stage::Confirming(shards) } else { Stage::Serving };
         if shards == 0 {
-            self.folder.ask(Client::Recovery);
+            self.folder.ask(Occasion::Recovery);
         }
     }
 
@@ -138,7 +131,7 @@ impl Home {
     }
 
     pub fn handle_fold(&mut self, from: NodeId, ticket: Ticket, locks: Vec<LockId>) {
-        self.folder.ask(Client::Publisher(from, ticket, locks));
+        self.folder.ask(Occasion::Publisher(from, ticket, locks));
     }
 
     pub fn handle_folded(&mut self, lent: &[(Page, LockId)]) {
@@ -146,7 +139,7 @@ impl Home {
     }
 
     pub fn begin_round(&mut self) {
-        self.folder.ask(Client::Round);
+        self.folder.ask(Occasion::Round);
     }
 
     pub fn take_finished_round(&mut self) -> bool {
@@ -191,8 +184,8 @@ impl Home {
             if let Some(asks) = self.steward.poll_asks() {
                 self.chains.append(ShardId::REGISTRY, Op::Register(Arc::new(asks)), None, cx);
             }
-            if let Some(clients) = self.folder.advance(&mut self.chains, cx) {
-                clients.into_iter().for_each(|client| self.finish_fold(client, cx));
+            if let Some(occasions) = self.folder.advance(&mut self.chains, cx) {
+                occasions.into_iter().for_each(|occasion| self.finish_fold(occasion, cx));
             } else if let Some(applied) = self.chains.poll_applied(cx) {
                 self.act(applied, cx);
             } else {
@@ -205,11 +198,11 @@ impl Home {
         }
     }
 
-    fn finish_fold(&mut self, client: Client, cx: &mut Context) {
-        match client {
-            Client::Publisher(node, ticket, _) => cx.send(node, Message::Done(ticket)),
-            Client::Round => self.round_finished = true,
-            Client::Recovery => self.stage = Stage::Noticing(self.pages.waves.last()),
+    fn finish_fold(&mut self, occasion: Occasion, cx: &mut Context) {
+        match occasion {
+            Occasion::Publisher(node, ticket, _) => cx.send(node, Message::Done(ticket)),
+            Occasion::Round => self.round_finished = true,
+            Occasion::Recovery => self.stage = Stage::Noticing(self.pages.waves.last()),
         }
     }
 

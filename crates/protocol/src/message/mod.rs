@@ -108,7 +108,7 @@ pub enum Bulletin {
     },
     /// Answers to the receiver's workers, each with the number of its question.
     Answers(Vec<(WorkerId, u64, Outcome)>),
-    /// Fold every lock, and say when that is done.
+    /// Fold every lock, doubt every lent page, and say when that is done.
     Round {
         /// The latest time of any node in the round before.
         time: Stamp,

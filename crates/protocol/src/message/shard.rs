@@ -7,7 +7,7 @@ use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-pub use crate::home::Piece;
+pub use crate::store::Piece;
 
 /// A place in a shard's log. The first change is number 1, and the count runs on through all epochs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,15 +1,15 @@
 //! The steward: the registry's primary, which runs rounds and gives out facts and answers.
 //!
 //! Why it is safe. A barrier's waiters are answered only after a round that began after the last of them
-//! arrived, and in a round every lock folds what it has saved; or else in a [lull](super::lull). A death is
-//! logged only after a round too. The steward keeps nothing that matters: a new epoch has a new one, and
-//! agents ask again.
+//! arrived, and in a round every lock folds what it has saved, or has its lent pages doubted; or else
+//! in a [lull](super::lull). A death is logged only after a round too. The steward keeps nothing that
+//! matters: a new epoch has a new one, and agents ask again.
 
 use super::arrivals::{Arrivals, RoundNumber};
 use super::lull::Lull;
 use super::{Ask, Fact, Life, Registry};
 use crate::call::{Answer, Barrier, Outcome, Question};
-use crate::engine::Context;
+use crate::context::Context;
 use crate::job::Exit;
 use crate::message::{Bulletin, Message, ToSteward};
 use crate::{NodeId, WorkerId};

@@ -1,7 +1,7 @@
 //! Staying within `--cache`, a block at a time.
 
 use super::Cache;
-use crate::engine::Context;
+use crate::context::Context;
 use lockclock_memory::{Block, Clock, PAGE_SIZE, PageSet};
 
 /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.

@@ -6,7 +6,7 @@
 
 use super::Cache;
 use crate::WorkerId;
-use crate::engine::Context;
+use crate::context::Context;
 use lockclock_memory::{Block, Page, PageSet};
 
 impl Cache {

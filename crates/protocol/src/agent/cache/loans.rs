@@ -5,7 +5,7 @@
 //! serves it however many rounds have begun since.
 
 use crate::LockId;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::ToLockHome;
 use lockclock_memory::{Clock, Page, PageSet};
 use smallvec::SmallVec;

@@ -16,9 +16,9 @@ mod show;
 
 pub(super) use show::Fault;
 
-use crate::engine::Context;
-use crate::home::STAMPS_PER_PAGE;
+use crate::context::Context;
 use crate::message::{Extent, ToPageHome};
+use crate::store::STAMPS_PER_PAGE;
 use crate::{Epoch, LockId, WorkerId};
 use arrears::Arrears;
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet};

@@ -3,7 +3,7 @@
 use super::arrears::Arrears;
 use super::loans::Loans;
 use super::reader::Reader;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::{ToLockHome, ToPageHome};
 use crate::request::Contents;
 use crate::{LockId, WorkerId};

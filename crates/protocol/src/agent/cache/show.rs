@@ -2,7 +2,7 @@
 
 use super::Cache;
 use crate::WorkerId;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::request::Contents;
 use lockclock_memory::{Block, Page, PageSet, Patch};
 

@@ -7,8 +7,8 @@
 
 use super::{Chains, Replica, place};
 use crate::ShardId;
+use crate::context::Context;
 use crate::disk::{Entry, Kept, Scribe, Sequel};
-use crate::engine::Context;
 use crate::message::{Message, Seq, ToCopy};
 use std::collections::BTreeMap;
 

@@ -1,10 +1,10 @@
 //! A block's pages on their way to a worker and back, and the requests that wait for them.
 
-use crate::engine::Context;
-use crate::home::sheaf::{BYGONE, Sheaf};
+use crate::context::Context;
 use crate::message::{Owner, ToPageHome, ToPageUser, ToSteward};
 use crate::registry::Ask;
 use crate::request::Surrender;
+use crate::store::{BYGONE, Sheaf};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, Changes, Page, PageSet};
 

@@ -1,7 +1,7 @@
 //! Which nodes have a block's pages, and so which pages one of them may claim.
 
 use crate::NodeId;
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::ToPageUser;
 use lockclock_memory::{Block, PageSet};
 use smallvec::SmallVec;

@@ -3,7 +3,7 @@
 //! A shard's waves end in order. A write that finds no cacher listed may owe that to an earlier notice, which
 //! has yet to arrive.
 
-use crate::engine::Context;
+use crate::context::Context;
 use crate::message::Message;
 use crate::{NodeId, ShardId};
 use std::collections::{BTreeMap, VecDeque};

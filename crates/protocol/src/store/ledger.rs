@@ -25,16 +25,16 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub(super) fn clock(&self) -> Clock {
+    pub(crate) fn clock(&self) -> Clock {
         self.clock
     }
 
-    pub(super) fn changes(&self) -> &Changes {
+    pub(crate) fn changes(&self) -> &Changes {
         &self.changes
     }
 
     /// Whether it has bytes that are bound to another lock too, and not yet in their pages.
-    pub(super) fn is_marked(&self) -> bool {
+    pub(crate) fn is_marked(&self) -> bool {
         self.nested > self.folded
     }
 
@@ -43,7 +43,7 @@ impl Ledger {
     }
 
     /// Whether it is small, and a section rewrites nearly all of it.
-    pub(super) fn is_record(&self) -> bool {
+    pub(crate) fn is_record(&self) -> bool {
         self.changes.page_count() <= 2
             && self.changes.len() <= RECORD_BYTES.min(self.section + self.section / 8)
     }
@@ -83,7 +83,7 @@ impl Ledger {
     }
 
     /// What changed after `since`: the bytes if they are few, else only where they are.
-    pub(super) fn news(&self, since: Clock) -> News {
+    pub(crate) fn news(&self, since: Clock) -> News {
         let mut news = News { since, saved: self.clock, clock: self.clock, ..News::default() };
         let changed = || self.recent.range((since.next(), Page(0))..);
         let patch = |page| self.changes.get(page).expect("recent pages have bytes");
@@ -100,7 +100,7 @@ impl Ledger {
     }
 
     /// What changed after `since` on some of a block's pages, and which of its other pages changed.
-    pub(super) fn read(&self, block: Block, pages: PageSet, since: Clock) -> (Changes, PageSet) {
+    pub(crate) fn read(&self, block: Block, pages: PageSet, since: Clock) -> (Changes, PageSet) {
         let changed = |page| self.changes.get(page).filter(|patch| patch.clock() > since);
         let bytes = block.pages(pages).filter_map(|page| Some((page, changed(page)?.since(since)))).collect();
         (bytes, block.pages(!pages).filter(|&page| changed(page).is_some()).collect())

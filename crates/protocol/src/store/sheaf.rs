@@ -11,7 +11,7 @@ use std::ops::Range;
 pub(crate) const STAMPS_PER_PAGE: usize = 8;
 
 /// Stands for any node of a job that has been resumed. It is in no view.
-pub(super) const BYGONE: NodeId = NodeId(u32::MAX);
+pub(crate) const BYGONE: NodeId = NodeId(u32::MAX);
 
 /// One block's pages.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,23 +29,23 @@ pub struct Sheaf {
 }
 
 impl Sheaf {
-    pub(super) fn version(&self) -> Clock {
+    pub(crate) fn version(&self) -> Clock {
         self.version
     }
 
-    pub(super) fn saved(&self) -> PageSet {
+    pub(crate) fn saved(&self) -> PageSet {
         self.saved
     }
 
-    pub(super) fn owned(&self) -> PageSet {
+    pub(crate) fn owned(&self) -> PageSet {
         self.owned
     }
 
-    pub(super) fn owner(&self, page: Page) -> Option<Owner> {
+    pub(crate) fn owner(&self, page: Page) -> Option<Owner> {
         self.owners.get(&page)?.1
     }
 
-    pub(super) fn lender(&self, page: Page) -> Option<LockId> {
+    pub(crate) fn lender(&self, page: Page) -> Option<LockId> {
         self.lenders.get(&page)?.1
     }
 
@@ -54,7 +54,7 @@ impl Sheaf {
     }
 
     /// What a node with these versions lacks.
-    pub(super) fn read(&self, block: Block, pages: PageSet, have: &[(Page, Clock)]) -> Changes {
+    pub(crate) fn read(&self, block: Block, pages: PageSet, have: &[(Page, Clock)]) -> Changes {
         let version =
             |page| have.iter().find(|(had, _)| *had == page).map_or(Clock::ZERO, |&(_, version)| version);
         block
@@ -64,7 +64,7 @@ impl Sheaf {
     }
 
     /// What a page's owner wrote while it was exclusive.
-    pub(super) fn diff(&self, page: Page, contents: &PageBytes, owner: Owner) -> Patch {
+    pub(crate) fn diff(&self, page: Page, contents: &PageBytes, owner: Owner) -> Patch {
         let (mut twin, mut latest) = ([0; PAGE_SIZE], Stamp::ZERO);
         if let Some(patch) = self.pages.get(&page) {
             patch.write_to(&mut twin);
@@ -120,7 +120,7 @@ impl Sheaf {
     }
 
     /// The pages that went with a worker of a job that has been resumed.
-    pub(super) fn bygone(&self) -> PageSet {
+    pub(crate) fn bygone(&self) -> PageSet {
         let is_bygone = |owner: &Option<Owner>| owner.is_some_and(|owner| owner.node == BYGONE);
         self.owners.iter().filter(|(_, (_, owner))| is_bygone(owner)).map(|(&page, _)| page).collect()
     }

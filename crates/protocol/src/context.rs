@@ -1,14 +1,55 @@
 //! What the agent and the home both know, and the outbox that both write to.
 
-use super::Output;
 use crate::disk::Scribe;
-use crate::job::{Job, OnFailure};
+use crate::job::{Ending, Job, OnFailure};
 use crate::message::{Message, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward};
+use crate::request::Reply;
 use crate::view::View;
-use crate::{LockId, NodeId, ShardId};
+use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+
+/// What an engine asks of its driver.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Send this over the link to another member.
+    Send {
+        /// The member.
+        to: NodeId,
+        /// The message.
+        message: Message,
+    },
+    /// Give this to a worker.
+    Reply {
+        /// The worker.
+        worker: WorkerId,
+        /// The reply.
+        reply: Reply,
+    },
+    /// Start a worker.
+    Start {
+        /// Its name.
+        worker: WorkerId,
+        /// What its creator handed to it. Empty for a rank, and for `main`.
+        start: Vec<u8>,
+    },
+    /// This node's copy of a shard is now whole.
+    Filled {
+        /// The shard.
+        shard: ShardId,
+        /// The epoch in which it was filled.
+        epoch: Epoch,
+    },
+    /// Tell the user.
+    Warning(String),
+    /// The job is over: stop the workers, but go on serving other nodes.
+    Ended(Ending),
+    /// No node needs this one any more.
+    Dismissed,
+    /// This node cannot go on, for this reason, though the job may.
+    GaveUp(String),
+}
 
 /// What one node has done so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,13 +95,13 @@ pub(crate) struct Context {
     pub counters: Counters,
     /// With `--data`.
     pub scribe: Option<Box<Scribe>>,
-    pub(super) outputs: VecDeque<Output>,
+    pub outputs: VecDeque<Output>,
     /// Messages from this node to itself.
-    pub(super) loopback: VecDeque<Message>,
+    pub loopback: VecDeque<Message>,
 }
 
 impl Context {
-    pub(super) fn new(me: NodeId, job: Job, view: View) -> Self {
+    pub fn new(me: NodeId, job: Job, view: View) -> Self {
         Self {
             me,
             job,

@@ -2,8 +2,12 @@
 //!
 //! Locks and blocks merge in any order, so a new copy can take pieces while the log goes on.
 
-use super::ledger::Ledger;
-use super::sheaf::Sheaf;
+mod ledger;
+mod sheaf;
+
+pub(crate) use ledger::Ledger;
+pub(crate) use sheaf::{BYGONE, STAMPS_PER_PAGE, Sheaf};
+
 use crate::job::Job;
 use crate::message::{Op, Seq};
 use crate::registry::Registry;
