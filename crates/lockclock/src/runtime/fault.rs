@@ -34,7 +34,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         EXPLAIN.get().filter(|_| !was_sent).inspect(|explain| explain(address.addr()));
         return signals::pass_on_fault(signal, info, context);
     };
-    if super::DRIVING.get() {
+    if !super::may_fault() {
         fatal(format_args!("the runtime itself touched shared memory, at {address:p}; this is a bug"));
     }
     let page = Address(address.addr() as u64).page();

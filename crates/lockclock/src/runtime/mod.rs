@@ -51,6 +51,11 @@ thread_local! {
     static DRIVING: Cell<bool> = const { Cell::new(false) };
 }
 
+/// Whether this thread could serve a fault now. If not, it is running code that uses no shared memory.
+pub fn may_fault() -> bool {
+    !DRIVING.get()
+}
+
 /// Makes a call, and sleeps until it is done. Keeps `errno`.
 pub fn call(call: Call) -> Outcome {
     call_until(call, None)

@@ -137,7 +137,10 @@ unsafe fn consider(call: SystemCall) -> Emulated {
                 return Some(result);
             }
         }
-        pointers::fetch_for(call);
+        // The runtime's own calls through libc can have one of the program's pointers left in a spare register.
+        if runtime::may_fault() {
+            pointers::fetch_for(call);
+        }
     }
     None
 }
