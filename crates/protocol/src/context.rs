@@ -9,6 +9,10 @@ use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::time::Duration;
+
+/// How long a shard's last copy may wait before it tells the others what is confirmed.
+pub const TICK: Duration = Duration::from_millis(20);
 
 /// What an engine asks of its driver.
 #[derive(Clone, Debug, PartialEq)]

@@ -10,6 +10,7 @@ mod disk;
 use crate::agent::Agent;
 pub use crate::agent::LockStatus;
 use crate::context::Context;
+pub use crate::context::TICK;
 pub use crate::context::{Counters, Output};
 use crate::disk::Opening;
 use crate::home::Home;
@@ -19,10 +20,6 @@ use crate::request::Request;
 use crate::view::View;
 use crate::{Epoch, NodeId, ShardId, WorkerId};
 use rustc_hash::FxHashMap;
-use std::time::Duration;
-
-/// How long a shard's last copy may wait before it tells the others what is confirmed.
-pub const TICK: Duration = Duration::from_millis(20);
 
 /// Everything that a node does for locks, pages and barriers.
 pub struct Engine {
@@ -103,6 +100,7 @@ impl Engine {
         if !self.halted {
             self.home.handle_tick(&mut self.cx);
             self.cx.tell_witnesses();
+            self.run();
         }
     }
 

@@ -171,11 +171,12 @@ impl Home {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.chains.wants_tick()
+        self.chains.wants_tick() || self.steward.wants_tick()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.chains.handle_tick(cx);
+        self.steward.handle_tick();
     }
 
     /// Acts on all that has been confirmed or acknowledged.

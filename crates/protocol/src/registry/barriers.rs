@@ -1,7 +1,8 @@
 //! When a barrier is complete, deaths included.
 //!
 //! A barrier that a death has broken still gathers the survivors that can be expected, so that they all
-//! see each other's writes, and all get `EOWNERDEAD` in the same phase.
+//! see each other's writes, and all get `EOWNERDEAD` in the same phase. But a survivor may never come, so
+//! the steward's patience is limited, and once it has run out that barrier holds nobody any more.
 
 use super::Registry;
 use crate::WorkerId;
@@ -88,6 +89,21 @@ impl Registry {
             broken = busy;
         }
         broken.into_iter().for_each(|barrier| self.complete(barrier, true));
+    }
+
+    /// The barriers whose waiters are sure to get `EOWNERDEAD`.
+    pub(super) fn doomed_barriers(&self) -> impl Iterator<Item = Barrier> {
+        let doomed =
+            |barrier: &Barrier| self.barriers.some[barrier].dead > 0 || self.living < count(*barrier);
+        (self.deaths > 0).then_some(&self.barriers.busy).into_iter().flatten().copied().filter(doomed)
+    }
+
+    /// Stops waiting for survivors, now and from now on.
+    pub(super) fn give_up_on(&mut self, barrier: Barrier) {
+        if self.doomed_barriers().any(|doomed| doomed == barrier) {
+            self.barriers.some.get_mut(&barrier).expect("it has waiters").dead = count(barrier);
+            self.complete(barrier, true);
+        }
     }
 
     fn complete(&mut self, barrier: Barrier, broken: bool) {

@@ -12,7 +12,7 @@ mod steward;
 pub(crate) use lull::Stir;
 pub(crate) use steward::Steward;
 
-use crate::call::{Answer, Outcome, Question, Refusal};
+use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::job::{Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
 use crate::{LockId, NodeId, WorkerId};
 use barriers::Barriers;
@@ -36,6 +36,8 @@ pub enum Ask {
     Exit(WorkerId, Exit),
     /// The job cannot go on.
     Stop(String),
+    /// A barrier that a death has broken has waited long enough for the survivors.
+    GiveUp(Barrier),
 }
 
 /// Something that every node is told, once and in order.
@@ -161,6 +163,7 @@ impl Registry {
                     self.answer(*worker, Ok(Answer::Spawned(thread)), false);
                 }
             }
+            Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending { status: Ending::FAILED, reason: Some(reason.clone()) }),
         }

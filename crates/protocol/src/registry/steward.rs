@@ -9,13 +9,17 @@ use super::arrivals::{Arrivals, RoundNumber};
 use super::lull::Lull;
 use super::{Ask, Fact, Life, Registry};
 use crate::call::{Answer, Barrier, Outcome, Question};
-use crate::context::Context;
+use crate::context::{Context, TICK};
 use crate::job::Exit;
 use crate::message::{Bulletin, Message, ToSteward};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::Stamp;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Ticks for which a broken barrier waits for its survivors: five seconds.
+const PATIENCE_TICKS: u128 = Duration::from_secs(5).as_micros() / TICK.as_micros();
 
 /// An answer, with the node to send it to and the number of its question.
 type Reply = (NodeId, (WorkerId, u64, Outcome));
@@ -61,6 +65,8 @@ pub(crate) struct Steward {
     /// Inputs that are ready for the log.
     asks: Vec<Ask>,
     spawned: usize,
+    /// Broken barriers that have waiters, and the ticks for which they have had them.
+    doomed: BTreeMap<Barrier, u128>,
 }
 
 impl Steward {
@@ -133,6 +139,16 @@ impl Steward {
         self.lull.holds() && waiters + registry.joining.len() >= registry.living
     }
 
+    pub fn wants_tick(&self) -> bool {
+        !self.doomed.is_empty()
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.doomed.values_mut().for_each(|ticks| *ticks += 1);
+        let expired = self.doomed.extract_if(.., |_, ticks| *ticks >= PATIENCE_TICKS);
+        self.asks.extend(expired.map(|(barrier, _)| Ask::GiveUp(barrier)));
+    }
+
     /// Inputs for the registry's log.
     pub fn poll_asks(&mut self) -> Option<Vec<Ask>> {
         (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))
@@ -192,6 +208,8 @@ impl Steward {
     }
 
     fn advance(&mut self, registry: &Registry, cx: &mut Context) {
+        let waited = |barrier| (barrier, self.doomed.get(&barrier).copied().unwrap_or(0));
+        self.doomed = registry.doomed_barriers().map(waited).collect();
         let members = cx.view.members.len();
         if registry.ended && self.farewells.is_none() {
             // A round may be waiting for a page that is lost, so the end does not wait for it.
