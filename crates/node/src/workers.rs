@@ -161,7 +161,7 @@ impl Workers {
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply) {
         let Some(worker) = self.workers.get_mut(&id) else { return };
-        if matches!(reply, Reply::Next) && !self.room.fits(2) {
+        if matches!(reply, Reply::Next) && !self.room.fits(2) && !*lockclock_protocol::rivals::DECK {
             return;
         }
         if let Reply::Done(done) = reply {

@@ -17,6 +17,7 @@ pub mod message;
 pub mod node;
 pub mod registry;
 pub mod request;
+pub mod rivals;
 pub mod view;
 pub mod worker;
 

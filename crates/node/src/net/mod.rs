@@ -256,7 +256,8 @@ impl Network {
             }
             peer.held.push((lane, text.to_vec()));
             self.greet(to, now);
-        } else if text.len() <= self.packet_limit {
+        } else if text.len() <= self.packet_limit && !(*lockclock_protocol::rivals::TCP && lane == Lane::Link)
+        {
             self.udp.queue(to.0.into(), |out| self.sealer.seal(to, lane, Carrier::Datagram, text, out));
         } else {
             if !self.tcp.is_connected(to) && self.tcp.connect(to, peer.address).is_ok() {

@@ -59,6 +59,7 @@ impl Agent {
             ToLockUser::Token { news, keep } => token.handle_token(lock, news, keep, &mut self.cache, cx),
             ToLockUser::CatchUp(news) => token.handle_catch_up(lock, news, &mut self.cache, cx),
             ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
+            ToLockUser::Kept(clock) => token.handle_kept(lock, clock, cx),
             ToLockUser::Follow(visit, follower) => token.handle_follow(visit, follower),
             ToLockUser::Probe(visit, node, bid) => token.handle_probe(lock, visit, node, bid, cx),
             ToLockUser::Busy => {
@@ -173,6 +174,9 @@ impl Agent {
     /// Whether a clock is saved. If not, the worker's task is looked at again when it may be.
     pub(super) fn watch(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
         let token = self.token(lock);
+        if clock <= token.kept {
+            return true;
+        }
         if !token.is_saved(clock) && !token.watchers.contains(&worker) {
             token.await_saved(lock, cx);
             token.watchers.push(worker);

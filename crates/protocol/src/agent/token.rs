@@ -45,6 +45,7 @@ pub(super) struct Token {
     news: News,
     /// The home will tell this node when this clock is saved.
     awaited: Clock,
+    pub kept: Clock,
     /// Releases made here and not yet submitted. While the token stays and one submission is on its way,
     /// they gather here, to be saved as one.
     gathered: Option<Span>,
@@ -70,7 +71,12 @@ impl Token {
     }
 
     pub fn saved(&self) -> Clock {
-        self.news.saved
+        self.news.saved.max(self.kept)
+    }
+
+    pub fn handle_kept(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
+        self.kept = self.kept.max(clock);
+        self.handle_saved(lock, Clock::ZERO, cx);
     }
 
     pub fn is_saved(&self, clock: Clock) -> bool {
@@ -85,7 +91,9 @@ impl Token {
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
         if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
-            if (self.keep && self.follower.is_none()) || self.turns < TURNS_PER_VISIT {
+            if (self.keep && self.follower.is_none())
+                || self.turns < crate::rivals::TURNS.map_or(TURNS_PER_VISIT, |turns| turns as u32)
+            {
                 self.holder = self.triers.pop().or_else(|| self.waiters.pop_front());
             }
             if self.holder.is_some() {
@@ -123,7 +131,7 @@ impl Token {
         self.submit(lock, cx);
         self.await_saved(lock, cx);
         if self.news.changes.len_since(self.news.saved) > UNSAVED_BYTES {
-            self.turns = TURNS_PER_VISIT;
+            self.turns = u32::MAX;
             return;
         }
         let mut news = self.news.clone();
@@ -194,7 +202,7 @@ impl Token {
             }
             None => self.gathered = Some(Span { after, through, changes, nested }),
         }
-        if self.is_saved(self.awaited) || self.waiters.is_empty() {
+        if self.awaited <= self.saved() || self.waiters.is_empty() {
             self.submit(lock, cx);
         }
         through
@@ -265,7 +273,7 @@ impl Token {
 
     pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
         self.note_saved(clock);
-        if self.is_saved(self.awaited) {
+        if self.awaited <= self.saved() {
             self.submit(lock, cx);
         }
     }

@@ -52,6 +52,7 @@ pub(crate) struct Context {
     /// Every write earlier than this is at its page's home, and every cache of it has had a notice.
     pub horizon: Stamp,
     pub counters: Counters,
+    pub later: std::collections::BTreeMap<NodeId, (u32, Vec<Message>)>,
     /// With `--data`.
     pub scribe: Option<Box<Scribe>>,
     pub(super) outputs: VecDeque<Output>,
@@ -68,6 +69,7 @@ impl Context {
             time: Stamp::ZERO,
             horizon: Stamp::ZERO,
             counters: Counters::default(),
+            later: Default::default(),
             scribe: None,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -82,8 +84,32 @@ impl Context {
         if to == self.me {
             self.loopback.push_back(message);
         } else if self.view.has(to) {
+            for message in self.later.remove(&to).map(|(_, messages)| messages).unwrap_or_default() {
+                self.emit(Output::Send { to, message });
+            }
             self.emit(Output::Send { to, message });
         }
+    }
+
+    /// Sends with the next message to that node, or after so many ticks.
+    pub fn send_later(&mut self, to: NodeId, message: Message, ticks: u32) {
+        if !*crate::rivals::SECOND || to == self.me || ticks == 0 {
+            return self.send(to, message);
+        }
+        let (due, messages) = self.later.entry(to).or_insert((ticks, Vec::new()));
+        *due = ticks.min(*due);
+        messages.push(message);
+    }
+
+    pub fn send_due(&mut self) {
+        self.later.values_mut().for_each(|(due, _)| *due -= 1);
+        for (to, (_, messages)) in self.later.extract_if(.., |_, (due, _)| *due == 0).collect::<Vec<_>>() {
+            messages.into_iter().for_each(|message| self.send(to, message));
+        }
+    }
+
+    pub fn is_apart(&self, a: NodeId, b: NodeId) -> bool {
+        self.job.machine_of(self.job.slot_of(a)) != self.job.machine_of(self.job.slot_of(b))
     }
 
     pub fn broadcast(&mut self, message: &Message) {

@@ -138,13 +138,17 @@ impl Engine {
 
     /// Whether [`Self::handle_tick`] should be called within [`TICK`].
     pub fn wants_tick(&self) -> bool {
-        !self.halted && (self.home.wants_tick() || self.cx.scribe.as_ref().is_some_and(|it| it.wants_tick()))
+        !self.halted
+            && (!self.cx.later.is_empty()
+                || self.home.wants_tick()
+                || self.cx.scribe.as_ref().is_some_and(|it| it.wants_tick()))
     }
 
     /// Sends what was held back in the hope of company.
     pub fn handle_tick(&mut self) {
         if !self.halted {
             self.home.handle_tick(&mut self.cx);
+            self.cx.send_due();
             self.cx.tell_witnesses();
         }
     }

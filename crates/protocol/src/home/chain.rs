@@ -155,7 +155,11 @@ impl Chains {
             scribe.append(shard, seq, op.clone(), self.replica(shard).log.len() + 1);
         }
         if let Some(next) = place(shard, cx).and_then(|place| place.after) {
-            cx.send(next.node, Message::Copy(shard, ToCopy::Append(seq, op.clone())));
+            let kept = matches!(op, Op::Save(_, _, releaser) if cx.is_apart(releaser, cx.me));
+            cx.send_later(next.node, Message::Copy(shard, ToCopy::Append(seq, op.clone())), kept.into());
+            if let (true, Op::Save(lock, span, releaser)) = (kept && *crate::rivals::SECOND, &op) {
+                cx.tell_lock_user(*releaser, *lock, ToLockUser::Kept(span.through));
+            }
         } else if cx.scribe.is_none() && has_enough_copies(shard, cx) {
             self.confirm(shard, seq, &op, cx);
         }
@@ -167,7 +171,8 @@ impl Chains {
         self.replica_mut(shard).confirmed = seq;
         self.ripe.push(shard);
         if let Op::Save(lock, span, releaser) = op {
-            cx.tell_lock_user(*releaser, *lock, ToLockUser::Saved(span.through));
+            let ticks = if cx.is_apart(*releaser, cx.view.primary(shard)) { 20 } else { 0 };
+            cx.send_later(*releaser, Message::LockUser(*lock, ToLockUser::Saved(span.through)), ticks);
         }
         if op.is_urgent() {
             self.untold.remove(&shard);

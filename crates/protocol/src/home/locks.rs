@@ -182,7 +182,7 @@ impl Line {
             let last = machines().next_back();
             let hops = machines().zip(machines().skip(1)).filter(|(from, to)| from != to).count();
             let beside = self.pool.iter().position(|&(node, _)| Some(machine(node)) == last);
-            let next = beside.or((hops + 1 < MACHINES_AHEAD).then_some(0));
+            let next = beside.or((hops + 1 < crate::rivals::AHEAD.unwrap_or(MACHINES_AHEAD)).then_some(0));
             let Some((node, bid)) = next.and_then(|index| self.pool.remove(index)) else { return };
             self.join(lock, node, bid, chains, cx);
         }

@@ -72,6 +72,8 @@ pub enum ToLockUser {
     Busy,
     /// Every release through this clock is on all copies.
     Saved(Clock),
+    /// The home has this release, and so does its releaser, on another machine.
+    Kept(Clock),
     /// The answer to [`ToLockHome::Read`].
     Bytes {
         /// The block.
@@ -181,7 +183,7 @@ impl News {
     /// The most saved bytes that are pushed to an acquirer, for a lock whose sections change `section`.
     /// It will probably want about as many as a section changes, and a fault for them costs a round trip.
     pub(crate) fn push_limit(section: usize) -> usize {
-        1024 + 2 * section
+        crate::rivals::PUSH.unwrap_or(1024 + 2 * section)
     }
 
     /// The releases that may be unsaved.
