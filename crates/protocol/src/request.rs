@@ -113,8 +113,6 @@ pub enum Part {
         /// The publishing mutex being unlocked, which carries its own bytes.
         except: Option<LockId>,
     },
-    /// The last before a barrier, whose round folds every lock. Pages may become exclusive.
-    BeforeBarrier,
 }
 
 /// Exclusive pages on their way back to their home.

@@ -1,7 +1,7 @@
 //! What an agent keeps for each of its workers.
 
 use super::cache::Fault;
-use crate::call::{Barrier, Outcome, Question};
+use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::job::Exit;
 use crate::request::{Part, Request};
 use crate::{CondId, LockId};
@@ -24,12 +24,14 @@ pub(super) enum Task {
     Save(LockId, Clock),
     /// For the same, before its unlocked writes may be sent.
     Publish(Changes, Part),
+    /// The same for the last of them before a barrier, whose round folds its locks.
+    Arrive(Changes),
     /// For room to send more of them.
     Room,
     /// For them to be acknowledged, before it claims pages.
     Claim,
-    /// For its errands, after which it has this answer.
-    Errands(Outcome),
+    /// For its errands, after which it is answered, or goes on to its barrier.
+    Errands,
     Sleep,
     /// For its errands, one of which takes it out of a condition variable's queue.
     Dequeue,
@@ -105,6 +107,12 @@ pub(super) struct Client {
 }
 
 impl Client {
+    /// How its wait ended, now that it is in no queue.
+    pub fn end_wait(&mut self) -> Outcome {
+        let (queued, alarmed) = (std::mem::take(&mut self.queued), std::mem::take(&mut self.alarmed));
+        if queued == Queued::Woken || alarmed { Ok(Answer::Done) } else { Err(Refusal::TimedOut) }
+    }
+
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
     pub fn may_send(&self, request: &Request) -> bool {
         let holds = |lock: &LockId| self.held.iter().any(|held| held.lock == *lock);

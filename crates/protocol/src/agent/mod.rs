@@ -18,8 +18,8 @@ use crate::context::{Context, Output};
 use crate::job::Exit;
 use crate::message::{Message, Ticket, ToCondHome, ToPageHome, ToSteward};
 use crate::registry::{Ask, Stir};
-use crate::request::{Done, Part, Reply, Request};
-use crate::{Epoch, LockId, WorkerId};
+use crate::request::{Done, Reply, Request};
+use crate::{CondId, Epoch, LockId, WorkerId};
 use cache::{Cache, Fault};
 use client::{Client, Queued, Task};
 use errands::Errands;
@@ -30,6 +30,8 @@ use token::Token;
 
 /// Pages that one worker may have on their way to their homes. Beyond it the worker waits.
 const PUBLISHING_PAGES: usize = 1024;
+/// The signal that a worker counts as killed by, if it breaks the protocol.
+const SIGSYS: i32 = 31;
 
 #[derive(Default)]
 pub(crate) struct Agent {
@@ -65,19 +67,18 @@ impl Agent {
         self.clients.get_mut(&worker).expect("the worker is this node's")
     }
 
+    /// Nothing, once the worker or the job has ended.
+    fn living_client(&mut self, worker: WorkerId) -> Option<&mut Client> {
+        self.clients.get_mut(&worker).filter(|client| client.exit.is_none() && !self.ended)
+    }
+
     fn token(&mut self, lock: LockId) -> &mut Token {
         self.tokens.entry(lock).or_default()
     }
 
     pub fn handle_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
-        let Some(client) = self.clients.get_mut(&worker).filter(|client| client.exit.is_none()) else {
-            return;
-        };
-        if self.ended {
-            return;
-        }
+        let Some(client) = self.living_client(worker) else { return };
         if !client.may_send(&request) {
-            const SIGSYS: i32 = 31;
             cx.emit(Output::Warning(format!(
                 "{} broke the protocol, and counts as dead",
                 cx.job.name_of(worker)
@@ -99,26 +100,18 @@ impl Agent {
                 self.release(worker, lock, changes, keep, cx);
             }
             Request::Enqueue(cond) => {
-                (client.queued, client.task) = (Queued::Joining(cond), Task::Errands(Ok(Answer::Done)));
-                self.send_errand(
-                    worker,
-                    |ticket| Message::Cond(cond, ticket, ToCondHome::Enqueue(worker)),
-                    cx,
-                );
+                (client.queued, client.task) = (Queued::Joining(cond), Task::Errands);
+                self.tell_cond_home(worker, cond, ToCondHome::Enqueue(worker), cx);
             }
             Request::Sleep => client.task = Task::Sleep,
             Request::Signal { cond, all } => {
-                client.task = Task::Errands(Ok(Answer::Done));
-                self.send_errand(
-                    worker,
-                    |ticket| Message::Cond(cond, ticket, ToCondHome::Signal { all }),
-                    cx,
-                );
+                client.task = Task::Errands;
+                self.tell_cond_home(worker, cond, ToCondHome::Signal { all }, cx);
             }
             Request::Publish { changes, part } => client.task = Task::Publish(changes, part),
             Request::Arrive { changes, barrier, oldest } => {
                 (client.oldest, client.bound_for) = (oldest, Some(barrier));
-                client.task = Task::Publish(changes, Part::BeforeBarrier);
+                client.task = Task::Arrive(changes);
             }
             Request::Ask { question, oldest } => {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
@@ -146,29 +139,30 @@ impl Agent {
         }
     }
 
+    fn tell_cond_home(&mut self, worker: WorkerId, cond: CondId, message: ToCondHome, cx: &mut Context) {
+        self.send_errand(worker, |ticket| Message::Cond(cond, ticket, message), cx);
+    }
+
     /// Takes a worker out of its condition variable's queue, if it is still in it.
     fn dequeue(&mut self, worker: WorkerId, cx: &mut Context) -> Task {
         if let Queued::In(cond) | Queued::Joining(cond) = self.client(worker).queued {
-            self.send_errand(worker, |ticket| Message::Cond(cond, ticket, ToCondHome::Dequeue(worker)), cx);
+            self.tell_cond_home(worker, cond, ToCondHome::Dequeue(worker), cx);
         }
         Task::Dequeue
     }
 
     /// What a dead worker had begun to save or publish is finished. All else that it wanted is dropped.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit, cx: &mut Context) {
-        let Some(client) = self.clients.get_mut(&worker).filter(|client| client.exit.is_none()) else {
-            return;
-        };
-        if self.ended {
-            return;
-        }
+        let Some(client) = self.living_client(worker) else { return };
         client.exit = Some(exit);
         for (block, pages) in std::mem::take(&mut client.recalled) {
             cx.tell_page_home(block, ToPageHome::Lost(worker, pages));
         }
         match std::mem::take(&mut client.task) {
             Task::Acquire(lock) => self.withdraw(worker, lock),
-            task @ (Task::Release { .. } | Task::Save(..) | Task::Publish(..)) => client.task = task,
+            task @ (Task::Release { .. } | Task::Save(..) | Task::Publish(..) | Task::Arrive(_)) => {
+                client.task = task
+            }
             _ => {}
         }
         self.dequeue(worker, cx);
@@ -253,16 +247,10 @@ impl Agent {
     fn step(&mut self, worker: WorkerId, task: Task, cx: &mut Context) -> ControlFlow<Task, Task> {
         let Client { errands, publishing, queued, alarmed, exit, exit_sent, .. } = *self.client(worker);
         let done = match task {
-            Task::Fault(ref fault) => {
-                self.clients[&worker].held.iter().for_each(|held| self.cache.vouch(fault.page, held.lock));
-                let stale = self.cache.take_arrears(worker, false);
-                match self.cache.fault(worker, fault, cx) {
-                    Some(shown) => Done { stale, shown, ..Done::default() },
-                    None if stale.is_empty() => return Break(task),
-                    // The worker frees memory now, and faults again.
-                    None => Done { stale, ..Done::default() },
-                }
-            }
+            Task::Fault(ref fault) => match self.fault(worker, fault, cx) {
+                Some(done) => done,
+                None => return Break(task),
+            },
             Task::Release { lock, changes, keep }
                 if errands == 0 && self.shown_is_saved(worker, Some(lock), cx) =>
             {
@@ -270,40 +258,27 @@ impl Agent {
             }
             Task::Save(lock, clock) if self.watch(worker, lock, clock, cx) => Done::default(),
             Task::Publish(changes, part) if self.shown_is_saved(worker, None, cx) => {
+                return Continue(self.publish(worker, changes, part, cx));
+            }
+            Task::Arrive(changes) if self.shown_is_saved(worker, None, cx) => {
                 self.send_writes(worker, changes, cx);
-                return Continue(match part {
-                    Part::More => Task::Room,
-                    Part::BeforeBarrier => Task::Claim,
-                    Part::Last { except } => {
-                        self.fold_used(worker, except, cx);
-                        Task::Errands(Ok(Answer::Done))
-                    }
-                });
+                return Continue(Task::Claim);
             }
             Task::Room if publishing < PUBLISHING_PAGES => Done::default(),
-            Task::Claim if errands == 0 => {
-                if exit.is_none() {
-                    self.claim(worker, cx);
-                }
-                return Continue(Task::Errands(Ok(Answer::Done)));
+            Task::Claim if errands == 0 && exit.is_none() => {
+                self.claim(worker, cx);
+                return Continue(Task::Errands);
             }
-            Task::Errands(outcome) if errands == 0 => {
+            Task::Claim if errands == 0 => return Continue(Task::Errands),
+            Task::Errands if errands == 0 => {
                 self.client(worker).offers.clear();
                 match self.client(worker).bound_for.take().filter(|_| exit.is_none()) {
                     Some(barrier) => return Continue(Task::Question(Question::Barrier(barrier))),
-                    None => outcome.into(),
+                    None => Done::default(),
                 }
             }
             Task::Sleep if queued == Queued::Woken || alarmed => return Continue(self.dequeue(worker, cx)),
-            Task::Dequeue if errands == 0 => {
-                let client = self.client(worker);
-                (client.queued, client.alarmed) = (Queued::No, false);
-                if queued == Queued::Woken || alarmed {
-                    Done::default()
-                } else {
-                    Err(Refusal::TimedOut).into()
-                }
-            }
+            Task::Dequeue if errands == 0 => self.client(worker).end_wait().into(),
             Task::Question(question) if errands == 0 => {
                 if matches!(question, Question::Leave { .. }) {
                     self.abandon(worker, cx);
@@ -311,20 +286,38 @@ impl Agent {
                 return Break(self.ask(worker, question, cx));
             }
             Task::Idle if exit.is_some() && !exit_sent => {
-                self.abandon(worker, cx);
-                if let (Some(exit), 0) = (exit, errands) {
-                    let client = self.client(worker);
-                    client.exit_sent = true;
-                    if !client.retired {
-                        cx.tell_steward(ToSteward::Asks(vec![Ask::Exit(worker, exit)]));
-                    }
-                }
+                self.bury(worker, cx);
                 return Break(task);
             }
             _ => return Break(task),
         };
         self.reply(worker, done, cx);
         Continue(Task::Idle)
+    }
+
+    /// The answer to a fault, unless it must wait. If memory is short it may only make the worker free some,
+    /// and fault again.
+    fn fault(&mut self, worker: WorkerId, fault: &Fault, cx: &mut Context) -> Option<Done> {
+        self.clients[&worker].held.iter().for_each(|held| self.cache.vouch(fault.page, held.lock));
+        let stale = self.cache.take_arrears(worker, false);
+        let shown = self.cache.fault(worker, fault, cx);
+        (shown.is_some() || !stale.is_empty()).then(|| Done {
+            stale,
+            shown: shown.unwrap_or_default(),
+            ..Done::default()
+        })
+    }
+
+    /// Frees a dead worker's locks, and tells the registry once its errands are done.
+    fn bury(&mut self, worker: WorkerId, cx: &mut Context) {
+        self.abandon(worker, cx);
+        let client = self.client(worker);
+        if let (Some(exit), 0) = (client.exit, client.errands) {
+            client.exit_sent = true;
+            if !client.retired {
+                cx.tell_steward(ToSteward::Asks(vec![Ask::Exit(worker, exit)]));
+            }
+        }
     }
 
     fn reply(&mut self, worker: WorkerId, done: Done, cx: &mut Context) {

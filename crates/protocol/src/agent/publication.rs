@@ -6,9 +6,10 @@
 //! to be carried from one worker to the next, however long the chain of them.
 
 use super::Agent;
+use super::client::Task;
 use crate::context::{Context, Output};
 use crate::message::{Message, ToPageHome, ToPageUser};
-use crate::request::{Reply, Surrender};
+use crate::request::{Part, Reply, Surrender};
 use crate::{LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Changes, PageSet};
 use std::collections::BTreeMap;
@@ -46,6 +47,20 @@ impl Agent {
         }
     }
 
+    /// Sends one part of a publication, and gives what the worker then waits for.
+    pub(super) fn publish(
+        &mut self,
+        worker: WorkerId,
+        changes: Changes,
+        part: Part,
+        cx: &mut Context,
+    ) -> Task {
+        self.send_writes(worker, changes, cx);
+        let Part::Last { except } = part else { return Task::Room };
+        self.fold_used(worker, except, cx);
+        Task::Errands
+    }
+
     pub(super) fn send_writes(&mut self, worker: WorkerId, changes: Changes, cx: &mut Context) {
         cx.counters.published_bytes += changes.len() as u64;
         self.cache.merge(&changes, None, Some(worker), cx);
@@ -62,7 +77,7 @@ impl Agent {
     }
 
     /// Folds the locks that a worker has used, but for a publishing mutex that carries its own bytes.
-    pub(super) fn fold_used(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) {
+    fn fold_used(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) {
         let client = self.client(worker);
         let locks = client.used.extract_if(.., |&lock| Some(lock) != except).collect();
         client
