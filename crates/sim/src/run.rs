@@ -82,7 +82,7 @@ fn judge_ending(world: &World, excuses: Excuses) -> Tally {
         oracle.is_dead(id) && (job.on_failure == OnFailure::Stop || (job.mode == Mode::Threads && id.0 == 0))
     };
     let excused = excuses.may_lose_data
-        || world.wanted_lost_page()
+        || ending.reason.as_ref().is_some_and(|reason| world.wanted_lost_page(reason))
         || oracle.workers().any(fatal)
         || oracle.workers().all(|id| oracle.is_dead(id))
         || (job.on_failure == OnFailure::Stop && job.mode == Mode::Threads && world.has_suspects());

@@ -39,6 +39,7 @@ pub struct Oracle {
     regions: BTreeMap<String, Address>,
     /// Whether any worker or machine has failed.
     troubled: bool,
+    lost_a_node: bool,
     /// Jobs before this one on the same disks.
     pub(crate) earlier_runs: u64,
     pub(crate) tally: Tally,
@@ -103,6 +104,7 @@ impl Oracle {
             wakeups: BTreeMap::new(),
             regions: BTreeMap::new(),
             troubled: false,
+            lost_a_node: false,
             earlier_runs: 0,
             tally: Tally::default(),
         }
@@ -125,7 +127,7 @@ impl Oracle {
     /// Whether it is dead, or is a thread that has not started and may have been dealt to a node that failed.
     pub fn may_be_dead(&self, id: WorkerId) -> bool {
         self.is_dead(id)
-            || (self.troubled && self.workers.get(id.0 as usize).is_some_and(|worker| !worker.started))
+            || (self.lost_a_node && self.workers.get(id.0 as usize).is_some_and(|worker| !worker.started))
     }
 
     /// Every worker that the job has had, or been asked for.
@@ -366,7 +368,7 @@ impl Oracle {
 
     /// A machine failed, whether or not it had workers.
     pub fn trouble(&mut self) {
-        self.troubled = true;
+        (self.troubled, self.lost_a_node) = (true, true);
     }
 
     /// A worker was killed, or its node was dropped.

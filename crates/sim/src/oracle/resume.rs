@@ -15,7 +15,7 @@ impl Oracle {
         self.locks.values_mut().for_each(|lock| lock.publishing = false);
         self.published.learn(&self.saved);
         self.workers.fill_with(|| Worker { known: self.published.clone(), ..Worker::default() });
-        (self.barriers, self.wakeups, self.troubled, self.tally) = Default::default();
+        (self.barriers, self.wakeups, self.troubled, self.lost_a_node, self.tally) = Default::default();
         self.earlier_runs += 1;
     }
 }

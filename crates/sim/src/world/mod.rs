@@ -210,9 +210,10 @@ impl World {
         self.ending.as_ref()
     }
 
-    /// Whether the job ended while a worker waited for a page that may have died with its owner.
-    pub fn wanted_lost_page(&self) -> bool {
-        self.wanted_at_end.iter().any(|&page| self.oracle().may_be_lost(page))
+    /// Whether `reason` names a page that a worker waited for, and that may have died with its owner.
+    pub fn wanted_lost_page(&self, reason: &str) -> bool {
+        let is_named = |page: Page| reason.contains(&format!("the page at {:#x} ", page.start().0));
+        self.wanted_at_end.iter().any(|&page| is_named(page) && self.oracle().may_be_lost(page))
     }
 
     /// How long it is since any call returned.

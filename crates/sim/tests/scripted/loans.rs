@@ -1,8 +1,9 @@
 //! Pages that are lent to a lock, and so are not folded at barriers.
 
-use crate::story::{Story, TIMEOUT, after, write};
+use crate::story::{Story, TIMEOUT, after, barrier_of, write};
 use lockclock_memory::Address;
-use lockclock_protocol::{LockId, WorkerId};
+use lockclock_protocol::call::Question;
+use lockclock_protocol::{Epoch, LockId, WorkerId};
 
 /// More rounds than a loan's term.
 const TERM: u64 = 70;
@@ -13,7 +14,7 @@ fn folded_bytes(story: &Story) -> u64 {
 
 /// Five machines, and a page on machine 4 that is lent to a lock on machine 3. Its first word is 4.
 fn lent() -> (Story, LockId, Address) {
-    let mut story = Story::new(5, 5);
+    let mut story = Story::new(5, 8);
     let x = story.page_at(&[4, 0]);
     let lock = story.lock_at(&[3, 1], x);
     let mut before = 0;
@@ -94,4 +95,33 @@ fn other_workers_barriers_do_not_starve_a_reader_of_a_lent_page() {
 
     story.world.mend();
     assert_eq!(looks(&mut story, x), 5);
+}
+
+#[test]
+fn a_lent_page_outlives_both_of_its_copies_in_turn() {
+    let (mut story, lock, x) = lent();
+    story.crash(0);
+    story.until("it is repaired", |world| world.epoch() > Epoch::FIRST && world.is_healthy());
+    story.crash(4);
+    story.until("it is repaired again", |world| world.nodes().count() == 3 && world.is_healthy());
+    assert_eq!(looks(&mut story, x), 4);
+    for value in 5..=9 {
+        story.writes(1, lock, x, value);
+        assert_eq!(looks(&mut story, x), value);
+    }
+}
+
+#[test]
+fn a_lender_answers_for_a_release_that_only_its_backup_knows_to_be_saved() {
+    let (mut story, lock, x) = lent();
+    story.cut(1, 3);
+    story.writes(0, lock, x, 5);
+    let waiter = story.blocks(2, async move |t| {
+        _ = t.ask(Question::Barrier(barrier_of(&[2]))).await;
+        t.get(x).await
+    });
+    story.starts(7, async move |t| t.get(x).await);
+    story.settle();
+    story.world.mend();
+    assert_eq!(story.finishes(waiter), 5, "what its neighbour was told during the round must do for it too");
 }

@@ -197,3 +197,26 @@ fn a_team_sees_an_outsider_s_write_though_the_steward_still_believes_in_a_lull()
 
     assert_eq!(story.finishes(team), 5);
 }
+
+#[test]
+fn releases_that_are_saved_as_one_are_nested_if_any_of_them_is() {
+    let mut story = Story::new(5, 12);
+    let (x, y) = (story.page_at(&[0]), after(story.page_at(&[0]), 8));
+    let (outer, inner) = (story.lock_at(&[2], x), story.lock_at(&[3, 4], x));
+    story.does(1, async move |t| t.lock(inner).await);
+    story.blocks(6, async move |t| write(&t, inner, y, 2).await);
+    let last = story.blocks(11, async move |t| {
+        t.lock(outer).await;
+        write(&t, inner, x, 3).await;
+    });
+    story.cut(4, 1);
+    story.blocks(1, async move |t| {
+        t.set(y, 1).await;
+        t.unlock(inner).await;
+    });
+    story.world.mend();
+    story.finishes(last);
+    story.crash(1);
+
+    assert_eq!(story.reads(2, outer, x), 3);
+}
