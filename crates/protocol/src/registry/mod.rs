@@ -13,7 +13,7 @@ pub(crate) use lull::Stir;
 pub(crate) use steward::Steward;
 
 use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
-use crate::job::{Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
+use crate::job::{Consistency, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
 use crate::{LockId, NodeId, WorkerId};
 use barriers::Barriers;
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
@@ -24,6 +24,7 @@ use std::ops::Range;
 /// Regions start on blocks, so that small ones have different homes; large ones start on huge pages.
 const BLOCK_BYTES: u64 = BLOCK_PAGES * PAGE_SIZE as u64;
 const HUGE_PAGE_BYTES: u64 = 2 << 20;
+const SIGSEGV: i32 = 11;
 
 /// One input to the registry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -324,6 +325,9 @@ fn death(worker: WorkerId, node: NodeId, exit: Exit, job: &Job) -> Ending {
     if exit == Exit::MachineLost && job.on_failure == OnFailure::Stop {
         reason.push_str("; a program that can go on without it may be run with --on-failure continue");
     }
+    if exit == Exit::Signal(SIGSEGV) && job.mode == Mode::Threads && job.consistency != Consistency::Release {
+        reason.push_str("; if the program runs well on one machine, try --consistency release");
+    }
     Ending { status, reason: Some(reason) }
 }
 
@@ -334,7 +338,7 @@ fn signal_name(signal: i32) -> &'static str {
         7 => " (SIGBUS, bus error)",
         8 => " (SIGFPE, arithmetic error)",
         9 => " (SIGKILL)",
-        11 => " (SIGSEGV, segmentation fault)",
+        SIGSEGV => " (SIGSEGV, segmentation fault)",
         13 => " (SIGPIPE, broken pipe)",
         15 => " (SIGTERM)",
         _ => "",

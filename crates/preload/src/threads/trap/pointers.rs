@@ -23,13 +23,17 @@ pub unsafe fn vectors(list: usize, count: usize) -> impl Iterator<Item = iovec> 
 /// The call's pointers must be good.
 pub unsafe fn fetch_for(call: SystemCall) {
     use libc::*;
-    let [first, second, third, ..] = call.arguments;
+    let [first, second, third, fourth, ..] = call.arguments;
     // SAFETY: the caller's promise.
     let pieces = || unsafe { vectors(second, third) }.map(|piece| (piece.iov_base.addr(), piece.iov_len));
     for _ in 0..PASSES {
         #[allow(non_upper_case_globals)]
         match call.number {
             SYS_rt_sigreturn | SYS_mmap | SYS_munmap | SYS_brk | SYS_close | SYS_lseek | SYS_sched_yield => {}
+            SYS_getpid | SYS_gettid | SYS_mprotect | SYS_madvise | SYS_exit | SYS_exit_group => {}
+            SYS_clock_nanosleep => {
+                [third, fourth].into_iter().for_each(|time| store(time, size_of::<timespec>()))
+            }
             SYS_write | SYS_pwrite64 => load(second, third),
             SYS_writev | SYS_pwritev => pieces().for_each(|(start, length)| load(start, length)),
             SYS_read | SYS_pread64 | SYS_getdents64 => store(second, third),
