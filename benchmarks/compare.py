@@ -44,6 +44,17 @@ def result_of(command):
     return json.loads(output_of(command).splitlines()[-1])
 
 
+def busy_cores():
+    """How many cores other work is using just now. The load average would count our own last run."""
+
+    def idle_s():
+        return float(pathlib.Path("/proc/uptime").read_text().split()[1])
+
+    before, glance_s = idle_s(), 0.25
+    time.sleep(glance_s)
+    return max(0, round(os.cpu_count() - (idle_s() - before) / glance_s))
+
+
 def await_port(port):
     for _ in range(200):
         with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", port)):
@@ -126,7 +137,7 @@ def etcd(traffic, seconds):
 
 def stencil(workers, seconds, sections_per_s=0):
     rate = f"--rate {sections_per_s * workers}" if sections_per_s else ""
-    return bench(ROOT, f"stencil --workers {workers} --seconds {seconds} {rate}")
+    return bench(ROOT, f"stencil --workers {workers} --warmup 2 --seconds {seconds} {rate}")
 
 
 def native_stencil(workers, seconds):
@@ -175,10 +186,10 @@ def run_case(case, arguments):
     figures, answers = collections.defaultdict(list), set()
     for _ in range(arguments.runs):
         for name, run in chosen.items():
-            load = round(os.getloadavg()[0], 1)
+            load = busy_cores()
             result = run(given, arguments.seconds)
             print(
-                json.dumps({"case": case, "system": name, "figure": figure, "load": load, **result}),
+                json.dumps({"case": case, "system": name, "figure": figure, "busy_cores": load, **result}),
                 flush=True,
             )
             answers.add(result.get("answer"))
