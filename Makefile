@@ -29,6 +29,7 @@ uninstall:
 
 test: all
 	$(CARGO) test --release --workspace
+	tests/independent/run.py
 
 fuzz:
 	fuzz/run.sh

@@ -1,5 +1,6 @@
-"""Runs the ledger client while machines fail, one at a time, and hands its records to the checker."""
+"""Runs the ledger client while machines fail, and hands its records to the checker."""
 
+import contextlib
 import os
 import random
 import shutil
@@ -7,14 +8,30 @@ import signal
 import time
 from collections import Counter
 from dataclasses import dataclass
+from pathlib import Path
 
 from history import History, load
 from machines import Violation, cluster, crash, send, status, wait_until
 
-CUTS = ("blink", "cut", "mute", "deafen", "cut-link", "cut-link-one-way")
+CUTS = ("blink", "cut", "mute", "deafen", "cut-link", "cut-link-one-way", "split")
 KINDS = ("kill", "kill-node", "kill-worker", "hiccup", "pause", *CUTS)
+CUTS += ("cut-two",)  # not among KINDS, since it takes three copies to survive
 DISK_STATES = ("good", "empty", "old", "damaged")
 RECORDED_PER_S, ROUND_MS, FOREVER_S = 300, 150, 3600
+AIMED, AIM_S = 0.7, 0.5  # the share of faults that wait for a worker to be in a section, and for how long
+
+
+def open_records(pids):
+    for pid in pids:
+        with contextlib.suppress(OSError):
+            files = [link.readlink() for link in Path(f"/proc/{pid}/fd").iterdir()]
+            yield from ((pid, path) for path in files if path.suffix == ".record")
+
+
+def last_line(path):
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - 200))
+        return file.read().rstrip().rpartition(b"\n")[2]
 
 
 @dataclass
@@ -28,6 +45,7 @@ class Scenario:
     workers: int = 18
     timeout_s: int = 1
     options: tuple = ()
+    detection: str = None
 
 
 class Job:
@@ -51,11 +69,11 @@ class Job:
         options += ["--resume"] if self.first_worker else []
         program = self.build / ("ledger_threads" if scenario.threads else "ledger")
         arguments = [self.folder, FOREVER_S, RECORDED_PER_S, ROUND_MS, self.first_worker, scenario.workers]
-        machine.start(options, [program, *arguments])
+        machine.start(options, [program, *arguments], scenario.detection)
 
     def expect_running(self):
         if not all(machine.running() for machine in self.spared):
-            raise Violation("the job ended, though one machine at a time had failed")
+            raise Violation("the job ended, though it had enough copies for the faults")
 
     def nodes(self):
         """All nodes, if the job can afford to lose a machine."""
@@ -92,35 +110,60 @@ class Job:
         victim, partner = self.random.sample(exposed, 2)
         brief = kind in ("hiccup", "blink")
         lasts = self.scenario.timeout_s * (0.3 if brief else self.random.uniform(0.9, 3.2))
+        voters = [node["host"] for node in wait_until("the job is whole", self.nodes) if node["voter"]]
         with (self.folder / "faults.log").open("a") as log:
-            print(f"{time.monotonic():.4f} {kind} {victim.index} ({partner.index}) {lasts:.2f} s", file=log)
+            print(f"{time.monotonic():.4f} {kind} {victim.index} ({partner.index}) {lasts:.2f} s {voters}", file=log)
+        holder = self.catch_holder(victim) if self.random.random() < AIMED else []
         if kind in CUTS:
-            self.cut(kind, victim, partner, lasts)
+            self.cut(kind, victim, partner, lasts, holder)
         elif kind in ("hiccup", "pause"):
             pids = victim.processes()
             send(pids, signal.SIGSTOP)
             time.sleep(lasts)
             send(pids, signal.SIGCONT)
-        elif not self.kill(kind, victim):
+        elif not self.kill(kind, victim, holder):
             return
         self.tally[kind] += 1
         time.sleep(0.3 if brief or kind == "kill-worker" else self.scenario.timeout_s / 2)
         self.recover()
 
-    def kill(self, kind, victim):
+    def catch_holder(self, victim):
+        """Stops one of the victim's workers in a recorded section or its unlock, and returns its process id."""
+        records = list(open_records(victim.processes()))
+        deadline = time.monotonic() + AIM_S
+        wanted = self.random.choice((b"A", b"U"))
+        while records and time.monotonic() < deadline:
+            for pid, path in records:
+                if last_line(path).startswith(wanted):
+                    send([pid], signal.SIGSTOP)
+                    if last_line(path).startswith(wanted):
+                        return [pid]
+                    send([pid], signal.SIGCONT)
+            time.sleep(0.001)
+        return []
+
+    def kill(self, kind, victim, holder):
         nodes = [node for node in wait_until("the job is whole", self.nodes) if node["host"] == victim.address]
-        workers = [pid for node in nodes for pid in node["workers"]]
+        workers = holder + [pid for node in nodes for pid in node["workers"]]
         pids = {"kill": victim.processes(), "kill-node": [nodes[-1]["pid"]], "kill-worker": workers[:1]}[kind]
         crash(pids)
         return pids
 
-    def cut(self, kind, victim, partner, lasts):
-        others = [partner] if kind.startswith("cut-link") else [each for each in self.machines if each is not victim]
-        if kind != "deafen":
-            victim.silence_towards(others)
-        if kind not in ("mute", "cut-link-one-way"):
-            for other in others:
-                other.silence_towards([victim])
+    def cut(self, kind, victim, partner, lasts, holder):
+        sides = (len(self.machines) + 1) // 2  # of two machines at most, so that none has three of five voters
+        lost = {
+            "mute": lambda sender, receiver: sender is victim,
+            "deafen": lambda sender, receiver: receiver is victim,
+            "blink": lambda *ends: victim in ends,
+            "cut": lambda *ends: victim in ends,
+            "cut-link": lambda *ends: victim in ends and partner in ends,
+            "cut-link-one-way": lambda *ends: ends == (victim, partner),
+            "cut-two": lambda sender, receiver: (sender in (victim, partner)) != (receiver in (victim, partner)),
+            "split": lambda sender, receiver: sender.index % sides != receiver.index % sides,
+        }[kind]
+        for sender in self.machines:
+            sender.silence_towards([each for each in self.machines if each is not sender and lost(sender, each)])
+        send(holder, signal.SIGCONT)
         time.sleep(lasts)
         for machine in self.machines:
             machine.reconnect()

@@ -30,6 +30,7 @@ enum { RANKS = 1 };
 #endif
 
 enum { TICKS_PER_S = 10000, LINE = 32768, QUIET_EVERY = 4, GLANCES = 4, LINGER_US = 3000 };
+enum { HOT_EVERY = 4, HOT = 3 }; /* in some rounds, all crowd round a few locks */
 
 /* Notes are written under any lock and posts under none. Rounds alternate, so reading them is no race. */
 struct board {
@@ -104,6 +105,7 @@ static void change(struct worker *me, int account, int amount, int linger) {
 /* One section: a look (amount 0), a rewrite of one account, or a transfer under nested locks. */
 static void section(struct worker *me, int recorded) {
     int from = recorded ? 0 : RECORDED, span = recorded ? RECORDED : ACCOUNTS - RECORDED;
+    if (me->round % HOT_EVERY == HOT_EVERY - 1) span = HOT;
     int kind = draw(me, 8), one = from + draw(me, span), other = from + draw(me, span);
     int held = kind > 5 && one != other ? 2 : 1, amount = kind ? 1 + draw(me, 9) : 0;
     int accounts[2] = {held == 2 && other < one ? other : one, other < one ? one : other};

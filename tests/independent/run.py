@@ -15,7 +15,10 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
+import command
 import faults
+import scenes
+import selftest
 from faults import DISK_STATES, KINDS, Scenario
 from machines import RELEASE, ROOT, Violation, ip
 
@@ -32,8 +35,12 @@ FULL = [
     *(Scenario(f"threads-{at}", 30 + at, KINDS[at:] + KINDS[:at], threads=True) for at in (1, 4, 7)),
     Scenario("two-per-host", 50, KINDS[::-1], workers=24, options=("--nodes-per-host", 2)),
     Scenario("three-copies", 51, KINDS[::-1], options=("--copies", 3)),
+    Scenario("two-at-once", 57, ("cut-two",) * 6, options=("--copies", 3)),
     Scenario("release", 52, KINDS, options=("--consistency", "release")),
     Scenario("small-cache", 53, KINDS, options=("--consistency", "entry", "--cache", "8M")),
+    Scenario("mprotect", 54, KINDS, detection="mprotect"),
+    Scenario("mprotect-threads", 55, KINDS[::-1], threads=True, detection="mprotect"),
+    Scenario("crowded", 56, KINDS, machines=9, workers=72),
     Scenario("disks", 60, blackouts=DISK_STATES * 3),
     Scenario("disks-killed", 61, ("kill", "pause"), blackouts=DISK_STATES),
     Scenario("disks-cut", 62, ("deafen", "cut-link"), blackouts=DISK_STATES[::-1]),
@@ -45,9 +52,15 @@ def compile_clients(build):
     clients = {
         "ledger": ["ledger.c", *ranks],
         "ledger_threads": ["ledger.c", "-DTHREADS"],
+        "ledger_no_locks": ["ledger.c", "no_locks.c", "-DTHREADS"],
+        "scenes_ranks": ["scenes.c", *ranks],
+        "scenes_threads": ["scenes.c", "-DTHREADS"],
+        "echo": ["echo.c"],
     }
     for name, arguments in clients.items():
-        subprocess.run(["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o", build / name, *arguments], cwd=HERE, check=True)
+        subprocess.run(
+            ["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o", build / name, *arguments], cwd=HERE, check=True
+        )
 
 
 def isolate():
@@ -73,14 +86,16 @@ def attempt(scratch, name, check):
         print(f"FAILED {name} (see {folder}): {violation}", flush=True)
         return None
     shutil.rmtree(folder)
-    print(f"ok {name} {time.monotonic() - began:.0f} s", dict(figures) or "", flush=True)
+    print(f"ok {name} {time.monotonic() - began:.0f} s {dict(figures) or str()}\n", end="", flush=True)
     return figures
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--full", action="store_true", help="every fault, in every kind of job")
-    parser.add_argument("--at-once", type=int, default=4, help="checks to run side by side")
+    parser.add_argument(
+        "--at-once", type=int, default=max(4, len(os.sched_getaffinity(0)) // 4), help="checks to run side by side"
+    )
     parser.add_argument("only", nargs="*", help="run the checks whose names start so")
     arguments = parser.parse_args()
     isolated = isolate()
@@ -90,6 +105,8 @@ def main():
     compile_clients(build)
     scenarios = FULL if arguments.full else SHORT
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
+    for module in selftest, command, scenes:
+        checks.update(module.checks(build, arguments.full))
     names = [name for name in checks if name.startswith(tuple(arguments.only) or "")]
     with ThreadPoolExecutor(arguments.at_once) as pool:
         results = list(pool.map(lambda name: attempt(scratch, name, checks[name]), names))

@@ -1,0 +1,120 @@
+"""Runs each scene of scenes.c in every kind of job that its rule covers, and injures the machines that it names."""
+
+import os
+import re
+import signal
+import subprocess
+from collections import Counter
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from machines import LOCKCLOCK, Violation, crash, family, send, status, wait_until
+
+CONSISTENCIES = ("auto", "entry", "release")
+STOPPED, NOT_ZERO = 70, -1
+
+
+@dataclass
+class Rule:
+    consistencies: tuple = CONSISTENCIES
+    options: tuple = ()
+    ends: int = None  # the status with which the job must end, instead of finishing the scene
+    finishes_with: int = 0
+    may_stop: bool = False
+    says: str = ""
+    slow: bool = False
+
+
+GO_ON = ("--on-failure", "continue", "--failure-timeout", "2s")
+RULES = {
+    "hand_made_queue": Rule(("auto", "release")),
+    "first_signal_after_unlock": Rule(("auto", "release")),
+    "release_is_transitive": Rule(("release",)),
+    "publication_leaves_out_held_writes": Rule(("release",), GO_ON),
+    "exclusive_page_dies": Rule(options=GO_ON, may_stop=True, says="lost"),
+    "a_death_stops_the_job": Rule(ends=NOT_ZERO, says=r"(rank|thread) \d.*(KILL|signal 9)"),
+    "deadlock": Rule(ends=STOPPED, says="deadlock", slow=True),
+    "death_is_told_once": Rule(options=GO_ON, finishes_with=9),
+    "writers_machine_dies": Rule(options=GO_ON),
+    "first_machine_dies_too": Rule(options=GO_ON),
+    "two_machines_die": Rule(options=(*GO_ON, "--nodes", "5"), may_stop=True, says="lost"),
+    "two_machines_die+copies": Rule(options=(*GO_ON, "--nodes", "5", "--copies", "3")),
+    "paused_holder_is_fenced": Rule(options=GO_ON),
+    "free_in_a_dead_section": Rule(options=GO_ON),
+    "mains_machine_dies": Rule(options=GO_ON, ends=NOT_ZERO, says="main"),
+    "thread_calls_exit": Rule(ends=42, says="last words"),
+}
+FILES = {"sharing": ("ranks", "threads"), "deaths": ("ranks", "threads"), "ranks": ("ranks",), "threads": ("threads",)}
+
+
+def injure(folder, name, nodes):
+    """Does what the files kill-N, pause-N and wake-N ask. A pause stops the nodes and not their workers."""
+    for cue in os.listdir(folder):
+        action, *victims = cue.split("-")
+        if action in ("kill", "pause", "wake") and not (folder / f"did-{cue}").exists():
+            nodes[:] = nodes or wait_until("status answers", lambda: status(name))["nodes"]
+            pids = [nodes[int(victim)]["pid"] for victim in victims]
+            if action == "kill":
+                crash([member for pid in pids for member in family(pid)])
+            else:
+                send(pids, signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+            (folder / f"did-{cue}").touch()
+
+
+def play(build, scene, style, options, rule, folder):
+    name, nodes = f"{os.getpid()}-{folder.name}", []
+    ranks = ["--ranks", "3"] if style == "ranks" else []
+    command = [
+        LOCKCLOCK,
+        "run",
+        "--name",
+        name,
+        *ranks,
+        *options,
+        *rule.options,
+        "--",
+        build / f"scenes_{style}",
+        scene,
+    ]
+    with (folder / "log").open("w") as log:
+        job = subprocess.Popen(command, cwd=folder, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def over():
+        injure(folder, name, nodes)
+        return job.poll() is not None or (folder / "failed").exists()
+
+    try:
+        wait_until("the scene ends", over)
+    finally:
+        if job.poll() is None:
+            crash(family(job.pid))
+    judge(rule, job.wait(), folder)
+    return Counter(scenes=1)
+
+
+def judge(rule, code, folder):
+    said = (folder / "log").read_text()
+    if (folder / "failed").exists():
+        raise Violation((folder / "failed").read_text())
+    if rule.ends is None and not (rule.may_stop and code == STOPPED):
+        good = code == rule.finishes_with and (folder / "done").exists()
+    else:
+        good = code != 0 and rule.ends in (None, NOT_ZERO, code) and re.search(rule.says, said)
+    if not good:
+        raise Violation(f"the job ended with {code}, and said: {said}")
+
+
+def checks(build, full):
+    """The short round plays each scene once or twice; the full one in each consistency."""
+    for file, styles in FILES.items():
+        source = (Path(__file__).parent / f"scenes_{file}.h").read_text()
+        for scene in re.findall(r"^SCENE\((\w+)\)", source, re.MULTILINE):
+            default = Rule(options=GO_ON if file == "deaths" else ())
+            variants = {label: rule for label, rule in RULES.items() if label.split("+")[0] == scene}
+            for label, rule in (variants or {scene: default}).items():
+                consistencies = rule.consistencies if full and not rule.slow else rule.consistencies[:1]
+                for style in styles if full or not rule.slow else ():
+                    for consistency in consistencies:
+                        check = partial(play, build, scene, style, ("--consistency", consistency), rule)
+                        yield f"scene-{label}-{style}-{consistency}", check

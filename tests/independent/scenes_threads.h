@@ -1,0 +1,98 @@
+/* What only threads have: creation, joining, once, semaphores, the heap and main's stack. */
+#include <semaphore.h>
+#include <sys/mman.h>
+
+static void *increment(void *counter) { return ++*(long *)counter, counter; }
+
+static void *increment_by_child(void *counter) {
+    pthread_t child;
+    void *result;
+    EXPECT(pthread_create(&child, NULL, increment, counter), 0), EXPECT(pthread_join(child, &result), 0);
+    return result;
+}
+
+SCENE(create_and_join_publish) {
+    static long global;
+    long on_stack;
+    if (role) return;
+    long *mapped = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    long *places[] = {&global, &on_stack, malloc(sizeof(long)), mapped};
+    for (int turn = 0; turn < 12; turn++) {
+        pthread_t child;
+        long *place = places[turn % 4];
+        void *result;
+        if (turn % 3 == 0) lock(A);
+        *place = 100 * turn;
+        pthread_create(&child, NULL, increment_by_child, place), pthread_join(child, &result);
+        EXPECT(result, place), EXPECT(*place, 100 * turn + 1);
+        if (turn % 3 == 0) unlock(A);
+    }
+}
+
+static void initialise(void) { s->word[0]++, memset(s->bulk, 7, 2 * PAGE); }
+
+SCENE(once_and_semaphores_publish) {
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    static sem_t turns[ROLES];
+    sem_init(&turns[role], 0, role == 0);
+    meet();
+    pthread_once(&once, initialise);
+    EXPECT(s->word[0], 1), expect_bulk(s->bulk, 2 * PAGE, 7);
+    for (int turn = role; turn < 60; turn += ROLES) {
+        sem_wait(&turns[role]);
+        if (turn % 2) lock(role);
+        EXPECT(s->word[1]++, turn);
+        sem_post(&turns[(role + 1) % ROLES]);
+        if (turn % 2) unlock(role);
+    }
+}
+
+/* Blocks are freed by other threads and come back under other locks, often with the values that they had. */
+SCENE(heap_changes_lock) {
+    enum { BLOCK = 200 };
+    unsigned random = role;
+    for (int turn = 0; turn < 1500; turn++) {
+        int which = rand_r(&random) % 4, value = rand_r(&random) % 3;
+        lock(which);
+        uint8_t *old = (uint8_t *)s->word[which], *fresh = value ? malloc(BLOCK) : calloc(1, BLOCK);
+        if (old) expect_bulk(old, BLOCK, s->word[4 + which]);
+        if (value) memset(fresh, value, BLOCK);
+        s->word[which] = (uintptr_t)fresh, s->word[4 + which] = value;
+        if (turn % 2) free(old);
+        unlock(which);
+        if (turn % 2 == 0) free(old);
+    }
+}
+
+/* B is saved but A never is, so the block is still A's, and its owner must not be dealt it again. */
+SCENE(free_in_a_dead_section) {
+    enum { BLOCK = 64 };
+    if (role == 0) UNDER(A, s->pointer = memset(malloc(BLOCK), 7, BLOCK), s->word[0] = 1);
+    poll_under(A, &s->word[0], 1);
+    if (role == 1) {
+        hear("ready0"), hear("ready2"), lock(A);
+        void *block = s->pointer;
+        s->pointer = NULL;
+        UNDER(B, free(block), s->word[1] = 1);
+        for (int i = 0; i < 100; i++) UNDER(B, s->word[2] = (uintptr_t)memset(malloc(BLOCK), 8, BLOCK));
+        die();
+    }
+    tell(role ? "ready2" : "ready0");
+    if (role == 2) return;
+    await_death(1);
+    lock(A);
+    EXPECT(s->pointer != NULL, 1);
+    for (int i = 0; i < 20000; i++) EXPECT(malloc(BLOCK) == s->pointer, 0);
+    expect_bulk(s->pointer, BLOCK, 7);
+    unlock(A);
+}
+
+SCENE(mains_machine_dies) {
+    if (role == 1) tell("kill-0");
+    hear("never");
+}
+
+SCENE(thread_calls_exit) {
+    if (role == 1) printf("last words\n"), exit(42);
+    hear("never");
+}
