@@ -1,5 +1,6 @@
 """Runs each scene of scenes.c in every kind of job that its rule covers, and injures the machines that it names."""
 
+import itertools
 import os
 import re
 import signal
@@ -12,6 +13,11 @@ from pathlib import Path
 from machines import LOCKCLOCK, Violation, crash, family, send, status, wait_until
 
 CONSISTENCIES = ("auto", "entry", "release")
+LAYOUTS = {
+    "one-node": ("--nodes", "1", "--copies", "1"),
+    "two-nodes": ("--nodes", "2"),
+    "small-cache": ("--cache", "2M"),
+}
 STOPPED, NOT_ZERO = 70, -1
 
 
@@ -23,6 +29,7 @@ class Rule:
     finishes_with: int = 0
     may_stop: bool = False
     says: str = ""
+    warns: str = ""
     slow: bool = False
 
 
@@ -37,11 +44,14 @@ RULES = {
     "deadlock": Rule(ends=STOPPED, says="deadlock", slow=True),
     "death_is_told_once": Rule(options=GO_ON, finishes_with=9),
     "writers_machine_dies": Rule(options=GO_ON),
+    "writers_machine_dies+stop": Rule(options=("--failure-timeout", "2s"), ends=NOT_ZERO, says="rank 1|node 1"),
+    "late_first_wait_warns": Rule(("auto",), warns="consistency"),
     "first_machine_dies_too": Rule(options=GO_ON),
     "two_machines_die": Rule(options=(*GO_ON, "--nodes", "5"), may_stop=True, says="lost"),
     "two_machines_die+copies": Rule(options=(*GO_ON, "--nodes", "5", "--copies", "3")),
     "paused_holder_is_fenced": Rule(options=GO_ON),
     "free_in_a_dead_section": Rule(options=GO_ON),
+    "create_saves_the_section_so_far": Rule(options=GO_ON),
     "mains_machine_dies": Rule(options=GO_ON, ends=NOT_ZERO, says="main"),
     "thread_calls_exit": Rule(ends=42, says="last words"),
 }
@@ -98,23 +108,27 @@ def judge(rule, code, folder):
     if (folder / "failed").exists():
         raise Violation((folder / "failed").read_text())
     if rule.ends is None and not (rule.may_stop and code == STOPPED):
-        good = code == rule.finishes_with and (folder / "done").exists()
+        good = code == rule.finishes_with and (folder / "done").exists() and rule.warns in said
     else:
         good = code != 0 and rule.ends in (None, NOT_ZERO, code) and re.search(rule.says, said)
     if not good:
         raise Violation(f"the job ended with {code}, and said: {said}")
 
 
+def settings(file, rule, full):
+    """The short round plays a scene one way. The full one tries each consistency, and roles that share a node."""
+    consistencies = rule.consistencies if full and not rule.slow else rule.consistencies[:1]
+    yield from ((consistency, ("--consistency", consistency)) for consistency in consistencies)
+    if full and file in ("sharing", "deaths") and not rule.slow:
+        yield from ((name, ("--consistency", consistencies[0], *options)) for name, options in LAYOUTS.items())
+
+
 def checks(build, full):
-    """The short round plays each scene once or twice; the full one in each consistency."""
     for file, styles in FILES.items():
         source = (Path(__file__).parent / f"scenes_{file}.h").read_text()
         for scene in re.findall(r"^SCENE\((\w+)\)", source, re.MULTILINE):
-            default = Rule(options=GO_ON if file == "deaths" else ())
             variants = {label: rule for label, rule in RULES.items() if label.split("+")[0] == scene}
-            for label, rule in (variants or {scene: default}).items():
-                consistencies = rule.consistencies if full and not rule.slow else rule.consistencies[:1]
-                for style in styles if full or not rule.slow else ():
-                    for consistency in consistencies:
-                        check = partial(play, build, scene, style, ("--consistency", consistency), rule)
-                        yield f"scene-{label}-{style}-{consistency}", check
+            variants = variants or {scene: Rule(options=GO_ON if file == "deaths" else ())}
+            for (label, rule), style in itertools.product(variants.items(), styles):
+                for name, options in settings(file, rule, full) if full or not rule.slow else ():
+                    yield f"scene-{label}-{style}-{name}", partial(play, build, scene, style, options, rule)

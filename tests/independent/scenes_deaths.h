@@ -72,7 +72,7 @@ SCENE(barrier_saves_the_section_so_far) {
     UNDER(A, EXPECT(s->word[0], 1), EXPECT(s->word[1], 0));
 }
 
-static void die_in_ms(int ms) { setitimer(ITIMER_REAL, &(struct itimerval){.it_value = {ms / 1000, ms % 1000 * 1000}}, NULL); }
+static void die_in_ms(int ms) { setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = ms * 1000}, NULL); }
 
 /* Nearly all its time goes in unlocks of large sections, so that is where the timer finds it. */
 SCENE(dies_inside_unlock) {

@@ -74,7 +74,7 @@ static void gather(void) {
 
 SCENE(writers_machine_dies) {
     spread(role);
-    if (role == 0) tell("kill-1"), hear("did-kill-1"), gather();
+    if (role == 0) tell("kill-1"), hear("did-kill-1"), await_death(1), gather();
     if (role == 1) hear("never");
 }
 

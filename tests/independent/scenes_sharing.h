@@ -245,3 +245,18 @@ SCENE(random_nests) {
     }
     EXPECT(s->word[0] + s->word[1] + s->word[2] + s->word[3], s->word[4] + s->word[5] + s->word[6]);
 }
+
+/* An unlocked write passed through the mutex before it first met a condition variable. */
+SCENE(late_first_wait_warns) {
+    if (role == 1) s->word[1] = 5;
+    if (role == 1) UNDER(A, s->word[0] = 1);
+    if (role == 1) UNDER(B, s->word[2] = 1);
+    if (role == 0) {
+        poll_under(A, &s->word[0], 1);
+        struct timespec soon = in_ms(5);
+        UNDER(A, pthread_cond_timedwait(&s->changed, &s->locks[A], &soon));
+        tell("waited");
+    }
+    hear("waited");
+    meet();
+}

@@ -96,3 +96,46 @@ SCENE(thread_calls_exit) {
     if (role == 1) printf("last words\n"), exit(42);
     hear("never");
 }
+
+/* A freed mutex comes back at the same address, and must not bring its old writes along. */
+SCENE(mutex_in_a_reused_block) {
+    struct box { pthread_mutex_t lock; long count; } *box;
+    for (int turn = 0; turn < 100; turn++) {
+        if (role == turn % ROLES) s->pointer = calloc(1, sizeof *box);
+        meet();
+        box = s->pointer;
+        pthread_mutex_lock(&box->lock), box->count++, pthread_mutex_unlock(&box->lock);
+        meet();
+        if (role != turn / ROLES % ROLES) continue;
+        EXPECT(box->count, ROLES), EXPECT(pthread_mutex_destroy(&box->lock), 0);
+        free(box);
+    }
+}
+
+/* Large blocks and mappings come back zeroed, though others wrote them under a lock and kept copies. */
+SCENE(large_blocks_come_back_zeroed) {
+    enum { LARGE = 300 * PAGE };
+    for (int turn = 0; turn < 12; turn++) {
+        int mapped = turn / ROLES % 2, flags = MAP_PRIVATE | MAP_ANONYMOUS;
+        if (role == 0) s->pointer = mapped ? mmap(NULL, LARGE, PROT_READ | PROT_WRITE, flags, -1, 0) : calloc(1, LARGE);
+        meet();
+        uint8_t *block = s->pointer;
+        UNDER(A, expect_bulk(block, LARGE, s->word[turn]), memset(block, ++s->word[turn], LARGE));
+        meet();
+        if (role == turn % ROLES) mapped ? (void)munmap(block, LARGE) : free(block);
+    }
+}
+
+/* The child outlives the section in which it was made, so what it was shown there must have been saved. */
+SCENE(create_saves_the_section_so_far) {
+    pthread_t child;
+    if (role == 1) {
+        hear("ready0"), hear("ready2"), lock(A), s->word[0] = 1;
+        pthread_create(&child, NULL, increment, &s->word[2]);
+        s->word[1] = 1;
+        die();
+    }
+    tell(role ? "ready2" : "ready0");
+    if (role == 0) await_death(1);
+    if (role == 0) UNDER(A, EXPECT(s->word[0], 1), EXPECT(s->word[1], 0));
+}
