@@ -23,7 +23,8 @@ but it writes all the data again at each resume; so a copy that is only a few ch
   then lose their disks. The first one's view was the newest left, and it had every shard. Now the good disks must
   outnumber the bad, if two or more are bad. Thinking about that showed a narrower case, so a change is now confirmed
   only once every member has the view on disk.
-- A needless refusal, in 2 seeds of 8,000: two machines that were just rejoining were counted as bad.
+- A needless refusal, in 2 seeds of 8,000: two machines that were just rejoining were counted as bad. The first
+  fix missed those that had just emptied their folders, which 1 seed in 20,000 showed.
 
 **Does it find anything?** Nine faults were put into the code, one at a time, and up to 3,000 seeds run.
 

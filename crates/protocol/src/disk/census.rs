@@ -10,7 +10,7 @@ use super::image::Image;
 use super::record::{Label, Lineage, Run, Standing};
 use crate::job::{Job, Mode};
 use crate::message::Seq;
-use crate::view::Copy;
+use crate::view::{Chain, Copy};
 use crate::{Epoch, NodeId, ShardId, Slot};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
@@ -199,7 +199,7 @@ impl Census<'_> {
     fn judge(&self, disk: &Inventory, node: NodeId, last: &Label) -> Result<Epoch, String> {
         let of_run =
             |standing: &&Standing| standing.label.as_ref().is_some_and(|label| label.run == last.run);
-        let filled = Copy { node, filled: true };
+        let is_entrusted = |chain: &Chain| chain.copies.contains(&Copy { node, filled: true });
         let (epoch, progress) = match (&disk.damage, &disk.standing.label) {
             (Some(damage), _) => return Err(format!("damaged ({damage})")),
             (_, Some(label)) if (label.run, label.node) == (last.run, node) => {
@@ -208,11 +208,9 @@ impl Census<'_> {
             _ if disk.standing.ready_for.contains(&last.run) && last.job.generation_of(node) == 0 => {
                 (UNBEGUN, 0)
             }
-            (_, None) => return Err("missing or empty".to_owned()),
             // It was just coming back, and nothing had been entrusted to it.
-            (_, Some(_)) if last.view.chains.iter().all(|chain| !chain.copies.contains(&filled)) => {
-                (UNBEGUN, 0)
-            }
+            _ if disk.lineage.is_some() && !last.view.chains.iter().any(is_entrusted) => (UNBEGUN, 0),
+            (_, None) => return Err("missing or empty".to_owned()),
             (_, Some(_)) => return Err("an old one".to_owned()),
         };
         let witnesses = self.disks.iter().map(|disk| &disk.standing).filter(of_run);
