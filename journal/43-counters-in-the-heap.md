@@ -31,7 +31,17 @@ the noise (79.9, 94.7 and 78.1 µs against 79.9, 79.4 and 122.1, on one core), s
 
 ## Where it stands
 
-RECORDSTABLE
+At a5133b6, on one otherwise idle machine of 32 cores: 8 nodes, 64 workers, no skew, each mutex beside its record;
+medians and ranges of three 8-second runs, taken in turn. Bytes are the whole job's, its start and end included.
+
+| | Sections a second | Of the ranks version | Bytes on the wire a section | Of the ranks version |
+|---|---|---|---|---|
+| `lockclock bench records` | 160,000 (101,000 to 177,000) | | 1,227 | |
+| Threads, counting on their stacks | 172,000 (152,000 to 184,000) | 1.07 | 1,213 | 0.99 |
+| Counting in the heap, between sections | 163,000 (160,000 to 190,000) | 1.02 | 1,214 | 0.99 |
+| Counting in the heap, inside sections too | 100,000 (87,000 to 103,000) | **0.63** | 1,436 | **1.17** |
+
+The aim was 0.9 of the rate and 1.1 of the bytes. The last row misses both.
 
 A count that changes inside sections is part of every lock's state, by the rules. It has to be saved and granted like the
 record itself, and merged into a page with hundreds of stamps. That is what is left.
