@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// How long a shard's last copy may wait before it tells the others what is confirmed.
+/// The engine's one unit of time: the longest that a shard's last copy waits to tell the others what is confirmed.
 pub const TICK: Duration = Duration::from_millis(20);
 
 /// What an engine asks of its driver.
@@ -94,7 +94,7 @@ pub(crate) struct Context {
     pub view: View,
     /// Past every stamp that this node has shown to a worker.
     pub time: Stamp,
-    /// Every write earlier than this is at its page's home, and every cache of it has had a notice.
+    /// Every write earlier than this is at its page's home, unless the page is lent, and every cache of it has had a notice.
     pub horizon: Stamp,
     pub counters: Counters,
     /// With `--data`.

@@ -100,8 +100,7 @@ impl Locks {
         let shard = cx.view.shard_of_lock(lock);
         let suspect = self.is_suspect(lock, cx);
         let line = self.lines.entry(lock).or_default();
-        let ledger = chains.store(shard).ledger(lock);
-        let saved = ledger.clock();
+        let saved = chains.store(shard).ledger(lock).clock();
         match message {
             ToLockHome::Acquire(bid) => {
                 line.forget_through(from);
@@ -125,26 +124,8 @@ impl Locks {
                 line.early.push((span, from));
                 line.log(lock, chains, cx);
             }
-            ToLockHome::Await(clock) if clock <= saved => {
-                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved))
-            }
-            ToLockHome::Read { block, pages, since, through } if through <= saved => {
-                let (changes, others) = ledger.read(block, pages, since);
-                let covers = (since, saved);
-                cx.tell_lock_user(from, lock, ToLockUser::Bytes { block, pages, changes, others, covers });
-            }
-            ToLockHome::Check { page, round, through: Clock::ZERO } if !line.unsaved.is_empty() => {
-                line.awaiting.push((from, ToLockHome::Check { page, round, through: line.logged(saved) }));
-                chains.hurry(shard, cx);
-            }
-            ToLockHome::Check { page, round, through } if through <= saved => {
-                let changes =
-                    ledger.changes().get(page).map(|patch| (page, patch.clone())).into_iter().collect();
-                cx.tell_lock_user(from, lock, ToLockUser::Checked(page, round, changes));
-            }
             ToLockHome::Await(_) | ToLockHome::Read { .. } | ToLockHome::Check { .. } => {
-                line.awaiting.push((from, message));
-                chains.hurry(shard, cx);
+                line.answer_once_saved(from, lock, message, chains, cx)
             }
         }
         line.extend(lock, chains, cx);
@@ -166,6 +147,43 @@ impl Locks {
 impl Line {
     fn logged(&self, saved: Clock) -> Clock {
         self.unsaved.back().map_or(saved, |span| span.through)
+    }
+
+    /// Answers from the ledger, or waits until that has come far enough.
+    fn answer_once_saved(
+        &mut self,
+        from: NodeId,
+        lock: LockId,
+        message: ToLockHome,
+        chains: &mut Chains,
+        cx: &mut Context,
+    ) {
+        let shard = cx.view.shard_of_lock(lock);
+        let ledger = chains.store(shard).ledger(lock);
+        let saved = ledger.clock();
+        match message {
+            ToLockHome::Await(clock) if clock <= saved => {
+                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved))
+            }
+            ToLockHome::Read { block, pages, since, through } if through <= saved => {
+                let (changes, others) = ledger.read(block, pages, since);
+                let covers = (since, saved);
+                cx.tell_lock_user(from, lock, ToLockUser::Bytes { block, pages, changes, others, covers });
+            }
+            ToLockHome::Check { page, round, through: Clock::ZERO } if !self.unsaved.is_empty() => {
+                self.awaiting.push((from, ToLockHome::Check { page, round, through: self.logged(saved) }));
+                chains.hurry(shard, cx);
+            }
+            ToLockHome::Check { page, round, through } if through <= saved => {
+                let changes =
+                    ledger.changes().get(page).map(|patch| (page, patch.clone())).into_iter().collect();
+                cx.tell_lock_user(from, lock, ToLockUser::Checked(page, round, changes));
+            }
+            _ => {
+                self.awaiting.push((from, message));
+                chains.hurry(shard, cx);
+            }
+        }
     }
 
     /// A node that asks again has passed the token on, and so have all before it.

@@ -112,7 +112,7 @@ pub enum Bulletin {
     Round {
         /// The latest time of any node in the round before.
         time: Stamp,
-        /// Every write earlier than this is at its page's home.
+        /// Every write earlier than this is at its page's home, unless the page is lent.
         horizon: Stamp,
     },
     /// Every node has recovered, so locks that dead nodes held may be granted again.

@@ -14,7 +14,7 @@ pub enum ToPageHome {
     Fetch {
         /// The pages that a worker waits for. They are recalled if they are exclusive.
         need: PageSet,
-        /// Pages read ahead. They are left out if they are exclusive.
+        /// Pages read ahead. Exclusive ones are left out, unless they are recalled with a needed one.
         ahead: PageSet,
         /// The versions that I have of some of them.
         have: Vec<(Page, Clock)>,

@@ -48,7 +48,7 @@ impl Writes {
         self.sections.retain(|section| section.lock != lock);
     }
 
-    /// Binds a closed page's changes to every lock held, or to none.
+    /// Binds a compared page's changes to every lock held, or to none.
     ///
     /// A twin cannot see a store of the value that was already there. If the worker put that value there
     /// itself, unlocked, nobody else has it; so a section takes along the page's unpublished bytes.
