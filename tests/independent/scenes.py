@@ -52,6 +52,11 @@ RULES = {
     "paused_holder_is_fenced": Rule(options=GO_ON),
     "free_in_a_dead_section": Rule(options=GO_ON),
     "create_saves_the_section_so_far": Rule(options=GO_ON),
+    "writer_of_a_rwlock_dies": Rule(options=GO_ON),
+    "once_is_run_again": Rule(options=GO_ON),
+    "cancel_is_refused": Rule(ends=NOT_ZERO, says="pthread_cancel"),
+    "fork_is_refused": Rule(ends=NOT_ZERO, says="fork"),
+    "foreign_descriptor_is_refused": Rule(ends=NOT_ZERO, says="descriptor"),
     "mains_machine_dies": Rule(options=GO_ON, ends=NOT_ZERO, says="main"),
     "thread_calls_exit": Rule(ends=42, says="last words"),
 }

@@ -72,18 +72,25 @@ SCENE(barrier_saves_the_section_so_far) {
     UNDER(A, EXPECT(s->word[0], 1), EXPECT(s->word[1], 0));
 }
 
-static void die_in_ms(int ms) { setitimer(ITIMER_REAL, &(struct itimerval){.it_value.tv_usec = ms * 1000}, NULL); }
+static void die_if_told(int number) { if (number == SIGALRM && heard("die")) die(); }
+
+/* The role dies wherever it is, soon after another tells it to. */
+static void die_on_cue(void) {
+    struct timeval often = {.tv_usec = 50000};
+    signal(SIGALRM, die_if_told);
+    setitimer(ITIMER_REAL, &(struct itimerval){often, often}, NULL);
+}
 
 /* Nearly all its time goes in unlocks of large sections, so that is where the timer finds it. */
 SCENE(dies_inside_unlock) {
-    if (role == 1) die_in_ms(400);
+    if (role == 1) die_on_cue();
     for (int turn = 1; role == 1; turn++) {
         lock(A), lock(B);
         memset(s->bulk, turn, BULK);
         unlock(turn % 2), unlock(!(turn % 2));
     }
     if (role == 2) return;
-    await_death(1);
+    usleep(400000), tell("die"), await_death(1);
     lock(B);
     uint8_t kept = s->bulk[0];
     expect_bulk(s->bulk, BULK, kept);
@@ -95,14 +102,14 @@ SCENE(dies_inside_unlock) {
 /* The wait saved its section, and its place in the queue swallows no signal. */
 SCENE(waiter_dies) {
     if (role == 1) {
-        lock(A), s->word[0] = 1, die_in_ms(700);
+        lock(A), s->word[0] = 1, die_on_cue();
         for (;;) wait_under(A);
     }
     poll_under(A, &s->word[0], 1);
     if (role == 2) UNDER(A, s->word[1] = 1; while (!s->word[2]) wait_under(A));
     if (role == 2) return tell("woken");
     poll_under(A, &s->word[1], 1);
-    await_death(1);
+    tell("die"), await_death(1);
     UNDER(A, s->word[2] = 1, pthread_cond_signal(&s->changed));
     hear("woken");
 }
@@ -215,9 +222,10 @@ SCENE(published_outlives_its_writer) {
 /* Waiting on B while A is held saves what was written under both, and nothing else. */
 SCENE(dies_in_a_nested_wait) {
     if (role == 1) {
-        lock(A), s->word[0] = 1, lock(B), s->word[1] = 1, die_in_ms(700);
+        lock(A), s->word[0] = 1, lock(B), s->word[1] = 1, die_on_cue();
         for (;;) wait_under(B);
     }
     poll_under(B, &s->word[1], 1);
+    tell("die");
     UNDER(A, EXPECT(s->word[0], 0), EXPECT(s->word[1], 1));
 }

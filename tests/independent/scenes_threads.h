@@ -139,3 +139,59 @@ SCENE(create_saves_the_section_so_far) {
     if (role == 0) await_death(1);
     if (role == 0) UNDER(A, EXPECT(s->word[0], 1), EXPECT(s->word[1], 0));
 }
+
+SCENE(read_write_and_spin_locks) {
+    static pthread_rwlock_t pair = PTHREAD_RWLOCK_INITIALIZER;
+    static pthread_spinlock_t spin;
+    if (role == 0) pthread_spin_init(&spin, 0);
+    meet();
+    for (uint64_t turn = 1; turn <= 100; turn++) {
+        pthread_rwlock_wrlock(&pair), s->word[0]++, s->bulk[0]++, pthread_rwlock_unlock(&pair);
+        pthread_rwlock_rdlock(&pair);
+        EXPECT(s->bulk[0], (uint8_t)s->word[0]), EXPECT(s->word[0] >= turn, 1);
+        pthread_rwlock_unlock(&pair);
+        pthread_spin_lock(&spin), s->word[1]++, pthread_spin_unlock(&spin);
+    }
+    meet();
+    pthread_rwlock_rdlock(&pair), meet(), pthread_rwlock_unlock(&pair); /* all three readers at once */
+    EXPECT(s->word[0], 100 * ROLES), EXPECT(s->word[1], 100 * ROLES);
+}
+
+SCENE(writer_of_a_rwlock_dies) {
+    static pthread_rwlock_t guard = PTHREAD_RWLOCK_INITIALIZER;
+    if (role == 1) hear("ready0"), hear("ready2"), pthread_rwlock_wrlock(&guard), s->word[0] = 1, tell("held"), die();
+    tell(role ? "ready2" : "ready0"), hear("held");
+    EXPECT(role ? pthread_rwlock_wrlock(&guard) : pthread_rwlock_rdlock(&guard), 0);
+    EXPECT(s->word[0], 0);
+    pthread_rwlock_unlock(&guard);
+}
+
+static void initialise_or_die(void) {
+    initialise();
+    if (!heard("tried")) tell("tried"), die();
+}
+
+SCENE(once_is_run_again) {
+    static pthread_once_t once = PTHREAD_ONCE_INIT;
+    if (role == 1) hear("ready0"), hear("ready2");
+    else tell(role ? "ready2" : "ready0"), hear("tried");
+    pthread_once(&once, initialise_or_die);
+    EXPECT(s->word[0], 1);
+}
+
+SCENE(cancel_is_refused) {
+    if (role == 0) pthread_cancel(threads[1]);
+    hear("never");
+}
+
+SCENE(fork_is_refused) {
+    if (role == 1 && fork() == 0) s->word[0] = 1, exit(0);
+    hear("never");
+}
+
+SCENE(foreign_descriptor_is_refused) {
+    if (role == 0) s->word[0] = open("/dev/null", O_WRONLY);
+    meet();
+    if (role == 1) EXPECT(write(s->word[0], "x", 1), 1), EXPECT(heard("stopped"), 1);
+    hear("never");
+}

@@ -1,0 +1,89 @@
+# The independent check
+
+Tests written beside the code share its blind spots. So [tests/independent](../tests/independent) was written from the
+contract, the README, the user's documents, the header and `--help`, without sight of the source, the other tests or
+their checker.
+
+## The last run
+
+RESULT
+
+## How it checks
+
+**The ledger** is one C client, built as ranks and as plain threads. Workers rewrite accounts, look at them, and move
+money under nested locks, with a barrier every 150 ms and all crowding round three locks in every fourth round. Each
+section checks its account byte for byte, and its own tally of saved writes. On 64 of the 4,096 locks it also records what
+it saw, that its unlock began, and that it returned. The checker requires all that was confirmed to fit one line of
+versions ending at the final audit. That needs no common clock, and tolerates lost records.
+
+**Faults** hit machines in network namespaces: kills of a machine, a node or a worker; short and long pauses; cuts that are
+brief, both ways, outwards, inwards, of one link, of one link one way, of two machines, and that leave no majority. Dropped
+machines rejoin. Blackouts kill all, and one disk is then good, empty, old or damaged. Most faults wait until a worker of
+the victim is in a section or its unlock: in a first run without that, 9 holders died in mid-section.
+
+**Scenes** are scripts for three workers, who take turns through files, which publish nothing. They run as ranks and as
+threads, in each consistency, on one, two and three nodes, and with a small cache.
+
+**The checker can fail.** It names the right promise for 18 forged histories and accepts 4 legal ones. The ledger passes on
+libc's mutexes and fails on mutexes that exclude nobody. A scene that needs `release` fails under `entry`.
+
+## The promises
+
+"Ledger" means all its jobs, sections and faults in the last run, above. The other names are scenes, each played in
+every setting that applies.
+
+| Promise | How it was tested | Verdict |
+|---|---|---|
+| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; `writers_machine_dies`, `first_machine_dies_too` | held |
+| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; `hand_over_hand` | held |
+| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; `holder_dies_beside_a_neighbour` | held |
+| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; `barrier_shows_outsiders_writes` | held, after bug 2 |
+| 5. Never stale | ledger: an acquire shows all saved before it began; `alone_is_not_stale` | held |
+| Neighbours | ledger's packed 15-byte heads; `neighbours`, `word_rule_spares_neighbours` | held |
+| Nested locks, and the word rule | ledger's transfers; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | held |
+| Condition wait | `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | held |
+| Writes outside any lock | ledger's posts; `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | held |
+| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | held |
+| After unlock | `readable_after_unlock` | held |
+| Changing lock | `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | held |
+| `free` in a section | `free_in_a_dead_section` | held |
+| Safety of unlocked writes | `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | held |
+| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | held |
+| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | held |
+| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | held |
+| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | held, after bug 1 |
+| The header; kinds of mutex | `regions`, with bad names and sizes; `mutex_kinds`; `read_into_a_section` | held |
+| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | held, after bug 2 |
+| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | held |
+| `--data`, `--resume` | ledger's blackouts: all saved writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | held |
+| The command | statuses and signals, streams, `--tag-output`, 20 bad options, `--report`, `status --json`, deadlock, nothing left after Ctrl-C or `kill -9`, `bench`'s fields | held |
+| `mprotect`, `--cache`, `--nodes-per-host` | ledger jobs with each, under every kind of fault | held |
+
+## Bugs found
+
+1. **A broken barrier could hang** (`broken_barrier_publishes`; fixed in f4881e9). After a death it waited for all its
+   living users, so its waiters never got `EOWNERDEAD` if one of those was waiting for *them*. It now gives the others five
+   seconds. It shows only if a survivor neither arrives, nor ends, nor joins.
+2. **Threads programs were stopped at a barrier, with no fault at all** (16 runs of 286 checks; fixed in 2bf0fc7). The
+   runtime's own system call was trapped, and the barrier's address, left in an unused register, was touched as if it were
+   an argument. It needs a global barrier on a page that other threads write, and then came only now and again. These
+   scenes are its regression test.
+
+## Where the check itself was wrong
+
+- A three-way split was meant to leave no majority, but of nine machines one side had three of the five voters. It dropped
+  the other six and stopped for lost data, as [FAILURES.md](../docs/FAILURES.md) says. Sides now have two machines at most,
+  with the same seed, timing and load. Note the price: a split of 1.35 s ended a job all of whose machines were alive.
+- It expected status 0 under `continue` after a rank's `exit(9)`. The job exits with 9, and with 0 if the rank was killed.
+- It expected `--nodes 1` to start. That needs `--copies 1`.
+- Three scenes killed their worker after a fixed time, which a slow machine could outrun. They now do so on a cue.
+
+## Not tested
+
+- Real power cuts: a killed process's unsynced writes survive here. Full or slow disks. A blackout during repair or resume.
+- Lost, late, repeated or reordered packets, other than by whole cuts. Clocks that run at different rates.
+- Losing most voters for good. The times in FAILURES.md: only a wait of two minutes counts as a hang.
+- ssh, Slurm, `doctor`, `top`, `metrics`, the Rust crate, C++, and everything in SECURITY.md.
+- That `--cache` bounds memory, that `bench` runs the workloads described, and any figure of speed.
+- In THREADS.md: files that are mapped, keys, random numbers, child programs, the warnings, and most refusals.
+- Condition waits and the heap while *machines* fail. A threads job's barriers after its first death.
