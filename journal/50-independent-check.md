@@ -76,7 +76,8 @@ every setting that applies.
   with the same seed, timing and load. Note the price: a split of 1.35 s ended a job all of whose machines were alive.
 - It expected status 0 under `continue` after a rank's `exit(9)`. The job exits with 9, and with 0 if the rank was killed.
 - It expected `--nodes 1` to start. That needs `--copies 1`.
-- Three scenes killed their worker after a fixed time, which a slow machine could outrun. They now do so on a cue.
+- Three scenes killed their worker by a timer, which a slow machine could outrun. Dying in a signal handler instead left
+  two threads scenes deadlocked, probably by the limit on handlers in THREADS.md. Now another role kills it.
 
 ## Not tested
 

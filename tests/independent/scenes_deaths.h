@@ -72,25 +72,26 @@ SCENE(barrier_saves_the_section_so_far) {
     UNDER(A, EXPECT(s->word[0], 1), EXPECT(s->word[1], 0));
 }
 
-static void die_if_told(int number) { if (number == SIGALRM && heard("die")) die(); }
+/* Role 1 leaves its process id under D, so that role 0 can kill it wherever it is. */
+static void offer_life(void) { UNDER(D, s->word[WORDS - 1] = getpid()); }
 
-/* The role dies wherever it is, soon after another tells it to. */
-static void die_on_cue(void) {
-    struct timeval often = {.tv_usec = 50000};
-    signal(SIGALRM, die_if_told);
-    setitimer(ITIMER_REAL, &(struct itimerval){often, often}, NULL);
+static void take_life(void) {
+    pid_t victim = 0;
+    while (!victim) UNDER(D, victim = s->word[WORDS - 1]);
+    EXPECT(kill(victim, SIGKILL), 0);
+    await_death(1);
 }
 
-/* Nearly all its time goes in unlocks of large sections, so that is where the timer finds it. */
+/* Nearly all its time goes in unlocks of large sections, so that is where death finds it. */
 SCENE(dies_inside_unlock) {
-    if (role == 1) die_on_cue();
+    if (role == 1) offer_life();
     for (int turn = 1; role == 1; turn++) {
         lock(A), lock(B);
         memset(s->bulk, turn, BULK);
         unlock(turn % 2), unlock(!(turn % 2));
     }
     if (role == 2) return;
-    usleep(400000), tell("die"), await_death(1);
+    usleep(400000), take_life();
     lock(B);
     uint8_t kept = s->bulk[0];
     expect_bulk(s->bulk, BULK, kept);
@@ -102,14 +103,14 @@ SCENE(dies_inside_unlock) {
 /* The wait saved its section, and its place in the queue swallows no signal. */
 SCENE(waiter_dies) {
     if (role == 1) {
-        lock(A), s->word[0] = 1, die_on_cue();
+        offer_life(), lock(A), s->word[0] = 1;
         for (;;) wait_under(A);
     }
     poll_under(A, &s->word[0], 1);
     if (role == 2) UNDER(A, s->word[1] = 1; while (!s->word[2]) wait_under(A));
     if (role == 2) return tell("woken");
     poll_under(A, &s->word[1], 1);
-    tell("die"), await_death(1);
+    take_life();
     UNDER(A, s->word[2] = 1, pthread_cond_signal(&s->changed));
     hear("woken");
 }
@@ -222,10 +223,10 @@ SCENE(published_outlives_its_writer) {
 /* Waiting on B while A is held saves what was written under both, and nothing else. */
 SCENE(dies_in_a_nested_wait) {
     if (role == 1) {
-        lock(A), s->word[0] = 1, lock(B), s->word[1] = 1, die_on_cue();
+        offer_life(), lock(A), s->word[0] = 1, lock(B), s->word[1] = 1;
         for (;;) wait_under(B);
     }
     poll_under(B, &s->word[1], 1);
-    tell("die");
+    if (role == 0) take_life();
     UNDER(A, EXPECT(s->word[0], 0), EXPECT(s->word[1], 1));
 }
