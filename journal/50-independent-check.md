@@ -6,7 +6,17 @@ their checker.
 
 ## The last run
 
-RESULT
+`tests/independent/run.py --full --at-once 14`, on one shared machine of 32 cores, in 83 s.
+
+| | |
+|---|---|
+| Commit checked | b2d7712 |
+| Verdict | 593 checks, none failed: 20 ledger jobs, 559 plays of scenes, 11 checks of the command, 3 self-tests |
+| Sections | 496,930 checked on the spot; 196,395 recorded, with 45,334 transfers; 1,653 barriers |
+| Faults | 209 (44 kills, 37 pauses, 128 cuts), 132 rejoins, and 20 blackouts, five for each state of disk |
+| Caught in the act | 21 holders died in mid-section; 62 unlocks were in doubt, and 31 of those were kept |
+| The short round | 121 checks, none failed, in 31 s on two cores as an ordinary user |
+| Real machines | not part of this run |
 
 ## How it checks
 
