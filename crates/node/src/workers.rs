@@ -67,7 +67,8 @@ pub struct Workers {
 impl Workers {
     pub fn new(program: Program, room: Room, registry: &Registry, waker: Arc<Waker>) -> io::Result<Self> {
         let mut switchboard = Switchboard::new()?;
-        if room.fits(3) {
+        let has_porter = room.fits(3);
+        if has_porter {
             switchboard.hire_porter()?;
         }
         let bell = switchboard.as_fd().as_raw_fd();
@@ -75,6 +76,10 @@ impl Workers {
         let (to_start, requests) = mpsc::channel::<(WorkerId, Plug)>();
         let (results, started) = mpsc::channel();
         thread::Builder::new().name("starter".into()).spawn(move || {
+            if has_porter {
+                // A worker that took the core of the node or its porter would hold up all the others.
+                lockclock_sys::process::never_preempt();
+            }
             for (worker, plug) in requests {
                 let _ = results.send((worker, program.start(worker, &plug)));
                 let _ = waker.wake();

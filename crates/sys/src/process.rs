@@ -103,6 +103,13 @@ impl Recipe<'_> {
     }
 }
 
+/// From now on the calling thread, and every process that it starts, waits for a core when it wakes instead
+/// of taking one from a running task. Where that is not allowed, nothing changes.
+pub fn never_preempt() {
+    // SAFETY: the parameter is all integers, for which zeroes are valid, and it outlives the call.
+    unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) };
+}
+
 extern "C" fn child(birth: *mut c_void) -> c_int {
     // SAFETY: `start` passed its `Birth`, and does not touch it until this process has gone.
     let birth = unsafe { &mut *birth.cast::<Birth>() };
