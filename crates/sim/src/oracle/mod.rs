@@ -146,7 +146,7 @@ impl Oracle {
     }
 
     /// Whether `page` could have been kept by a dead worker alone: it wrote there unlocked, and the page holds no
-    /// saved write.
+    /// saved write. Freeing a page, or beginning to reuse it, does not bring it back from that worker.
     pub fn may_be_lost(&self, page: Page) -> bool {
         let bytes = || addresses(page.start()..Address(page.start().0 + PAGE_SIZE as u64));
         let latest = || bytes().filter_map(|at| self.history.writes(at).next());
@@ -154,7 +154,9 @@ impl Oracle {
             let batch = &self.history.batches[batch];
             batch.locks.is_empty() && self.is_dead(batch.writer)
         };
-        latest().any(|write| by_the_dead(write.batch)) && !latest().any(|write| self.saved.has(write.batch))
+        let stored = || bytes().filter_map(|at| self.history.writes(at).find(|write| write.value.is_some()));
+        let writes = || latest().chain(stored());
+        writes().any(|write| by_the_dead(write.batch)) && !writes().any(|write| self.saved.has(write.batch))
     }
 
     /// Checks what a worker loaded.
