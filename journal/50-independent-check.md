@@ -6,17 +6,43 @@ their checker.
 
 ## The last run
 
-`tests/independent/run.py --full --at-once 14`, on one shared machine of 32 cores, in 83 s.
+`tests/independent/run.py --full --at-once 14`, on one shared machine of 32 cores, in 80 s.
 
 | | |
 |---|---|
-| Commit checked | b2d7712 |
-| Verdict | 593 checks, none failed: 20 ledger jobs, 559 plays of scenes, 11 checks of the command, 3 self-tests |
-| Sections | 496,930 checked on the spot; 196,395 recorded, with 45,334 transfers; 1,653 barriers |
-| Faults | 209 (44 kills, 37 pauses, 128 cuts), 132 rejoins, and 20 blackouts, five for each state of disk |
-| Caught in the act | 21 holders died in mid-section; 62 unlocks were in doubt, and 31 of those were kept |
-| The short round | 121 checks, none failed, in 31 s on two cores as an ordinary user |
+| Commit checked | 3d25339; the system's code has not changed since |
+| Verdict | 593 checks, none failed |
+| Sections | 1,101,830 checked on the spot; 326,902 recorded, with 76,105 transfers; 1,827 barriers |
+| Faults | 209 (44 kills, 37 pauses, 128 cuts), 131 rejoins, and 20 blackouts |
+| Caught in the act | 31 holders died in mid-section; 59 unlocks were in doubt, and 40 of those were kept |
+| The short round | at the earlier b2d7712: 121 checks, none failed, in 31 s on two cores as an ordinary user |
 | Real machines | not part of this run |
+
+## The simulator at that commit
+
+| Seeds | Result |
+|---|---|
+| 10,000 without faults, from 7000000 | passed |
+| 3,000 with `--disks`, from 7100000 | passed |
+| `--faults`, from 7200000 | **seed 7263254 failed**, after 63,269 had passed |
+| 100,000 with `--faults`, from 7200000, with the oracle of 76e8067 | all passed: 78,726 finished, and 19,786 stopped and 1,488 blocked with an excuse; 297,970 faults, 22,058,987 sections |
+
+**The failure.** A page was exclusive to rank 0, and its block was freed. Rank 0's machine died, rank 7 reused the block,
+and the job stopped for a lost page. The oracle called that needless: it looked only at each byte's latest write, and
+freeing and reuse had hidden rank 0's. 76e8067 makes `may_be_lost` look at the last values stored too.
+
+**The stop is allowed**, in the judgement of someone who wrote neither the oracle nor the change. In the trace, rank 0
+rewrote the page barrier after barrier, nobody else had fetched it, and it held no saved write. The memory model says that
+touching such a page stops the job, and makes no exception for `free`. It is still a trap, since a program cannot choose
+what `malloc` deals it: see [LIMITS.md](../docs/LIMITS.md).
+
+**The changed oracle is not as strict as the memory model, and nor was the old one.** The change only carries the old
+excuse across `free` and reuse. The stop must still name a page that a worker waited for, and a saved write on that page
+still forbids it, now even after `free`. But neither version asks that the page was rewritten barrier after barrier, or
+that nobody else used it: one unlocked write by a dead worker is enough. So seeds would not notice a needless stop for a
+page that a dead worker had published only once, or had shared, and that gap now takes in freed pages too. This comes from
+reading the code; no such stop was seen. The scene `published_outlives_its_writer` and the stories in
+`crates/sim/tests/scripted/exclusive.rs` test particular cases of those two conditions.
 
 ## How it checks
 
@@ -73,11 +99,13 @@ every setting that applies.
 
 1. **A broken barrier could hang** (`broken_barrier_publishes`; fixed in f4881e9). After a death it waited for all its
    living users, so its waiters never got `EOWNERDEAD` if one of those was waiting for *them*. It now gives the others five
-   seconds. It shows only if a survivor neither arrives, nor ends, nor joins.
+   seconds. It shows only if a survivor neither arrives, nor ends, nor joins. Earlier tests missed it because, in
+   `tests/tests` and in the simulator's programs, every surviving user of a barrier goes on to reach it.
 2. **Threads programs were stopped at a barrier, with no fault at all** (16 runs of 286 checks; fixed in 2bf0fc7). The
    runtime's own system call was trapped, and the barrier's address, left in an unused register, was touched as if it were
    an argument. It needs a global barrier on a page that other threads write, and then came only now and again. These
-   scenes are its regression test.
+   scenes are its regression test. Earlier tests missed it because it was intermittent, and because the simulator does not
+   run the system-call trap.
 
 ## Where the check itself was wrong
 
@@ -88,6 +116,20 @@ every setting that applies.
 - It expected `--nodes 1` to start. That needs `--copies 1`.
 - Three scenes killed their worker by a timer, which a slow machine could outrun. Dying in a signal handler instead left
   two threads scenes deadlocked, probably by the limit on handlers in THREADS.md. Now another role kills it.
+
+## Fault tests that were changed
+
+Each was judged by someone who had not written the change.
+
+| Change | Verdict |
+|---|---|
+| The three scenes of e39dd92 | as strict |
+| The disk harness | matches [DISKS.md](../docs/DISKS.md); no diff exists to compare |
+| The wider stencil stage | as strict |
+| Corrections to the fault driver and the scripted tests | as strict |
+| The smaller split | as strict for its purpose |
+| Two of the simulator's excuses | loosened, and [since restored](52-reading-the-fast-paths.md#excuses-that-had-grown) |
+| `may_be_lost`, in 76e8067 | right for its seed, but [looser than the model](#the-simulator-at-that-commit), as it was before |
 
 ## Not tested
 
