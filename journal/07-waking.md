@@ -45,3 +45,15 @@ one more hand-off. It was kept for the first.
 `hot` on one machine takes 150 to 200 µs a section however its workers are woken, even on one core. With 120 workers on
 a smaller machine it took 70. Each of 500 processes runs once in 100 ms, with cold caches and a cold TLB under nested
 paging, and the profile is flat. A server that keeps one lock in one warm process does not pay that.
+
+## Later
+
+On another machine one wait in a hundred took a whole time slice. A worker that wakes may take the core of a spinning node or
+porter, which then stands behind it. Workers now run as `SCHED_BATCH` wherever there is a porter (3d25339). Three short runs each
+on that machine, idle: `records` 127,000, 134,000 and 164,000 before, and 184,000, 182,000 and 168,000 after; Zipf 0.99 122,000,
+121,000 and 119,000 before, and 136,000, 141,000 and 137,000 after. `hot` stayed at 16,000 to 18,000, which is three times
+what the first machine gives: so its cost there is more that machine's than the explanation above allows, and 64 workers are
+no faster on it than 500.
+
+Two more tries gave nothing, each in three runs against the commit before: thin link-time optimisation (median 89,700 against
+100,200, on a contended host), and letting the next three waiters spin for a whole millisecond (`hot` 3,050 against 3,300).

@@ -28,3 +28,15 @@ Not in the table:
   faults. Their finished jobs had passed, and the last job of each was not checked.
 
 The driver neither loses nor reorders single packets, since this kernel has no `netem`. The simulator does.
+
+## On the final code, and on separate machines
+
+At 3d25339, seeds 61 to 64 passed with 50 faults each, and no machine was dropped without cause. (A first start of the same
+four was interrupted from outside after 35 to 38 faults each, with no verdict.)
+
+At d95a5a9, on 8 machines with an MTU of 1500, checked with `lockclock chaos check`:
+
+| Job | Faults | Unlocks | Verdict |
+|---|---|---|---|
+| 4 nodes on each, 64 ranks | 12 s of 5% loss with 10% reordering; power loss and rejoin; a pause and rejoin; a one-way partition; destruction and replacement | 333,764 | every promise kept |
+| 2 nodes on each, 64 ranks, `--data` | all lose power at once, ten times; one resume with a wiped disk, one with an old disk | 243,127 | every promise kept, with `--complete` |

@@ -16,7 +16,7 @@ their checker.
 | Faults | 209 (44 kills, 37 pauses, 128 cuts), 131 rejoins, and 20 blackouts |
 | Caught in the act | 31 holders died in mid-section; 59 unlocks were in doubt, and 40 of those were kept |
 | The short round | at the earlier b2d7712: 121 checks, none failed, in 31 s on two cores as an ordinary user |
-| Real machines | not part of this run |
+| Real machines | two ledger jobs on 64 machines as 256 nodes, at the same commit: no violation (see below) |
 
 ## The simulator at that commit
 
@@ -43,6 +43,17 @@ that nobody else used it: one unlocked write by a dead worker is enough. So seed
 page that a dead worker had published only once, or had shared, and that gap now takes in freed pages too. This comes from
 reading the code; no such stop was seen. The scene `published_outlives_its_writer` and the stories in
 `crates/sim/tests/scripted/exclusive.rs` test particular cases of those two conditions.
+
+### On 64 machines
+
+| Ranks | Faults, one machine at a time | Sections; recorded | Violations |
+|---|---|---|---|
+| 512 | the first machine killed and restarted; a pause; cuts both ways, one way, and of one link | 168,518; 45,229 | 0 |
+| 1,024, with `--data` | two kills, restarted with an old and an empty disk; a pause; the same three cuts | 249,172; 42,693 | 0 |
+
+The ledger itself falls far short of peak traffic. So the second ran beside another job on the same machines, `bench records`
+paced at 300,000 a second, which suffered the same faults, averaged 205,900 and had every answer right. That ledger job took 83 s
+for its 40. No record was kept of a single job at 300,000 a second.
 
 ## How it checks
 
