@@ -36,6 +36,7 @@ const PUBLISHING_PAGES: usize = 1024;
 pub(crate) struct Agent {
     clients: FxHashMap<WorkerId, Client>,
     tokens: FxHashMap<LockId, Token>,
+    beside: sections::Beside,
     cache: Cache,
     errands: Errands,
     /// How many of the registry's facts have come, and what they said.

@@ -26,6 +26,21 @@ pub struct LockStatus {
     pub waiters: Vec<WorkerId>,
 }
 
+/// Whether sections have lately been writing the page that their mutex lies on. If so, that page is
+/// fetched while the token of a lock never met before is on its way.
+#[derive(Default)]
+pub(super) struct Beside(u8);
+
+impl Beside {
+    fn note(&mut self, written: bool) {
+        self.0 = self.0 << 1 | u8::from(written);
+    }
+
+    fn is_likely(&self) -> bool {
+        self.0.count_ones() > u8::BITS / 2
+    }
+}
+
 impl Agent {
     pub fn locks(&self) -> Vec<LockStatus> {
         let busy =
@@ -71,6 +86,9 @@ impl Agent {
             return self.reply(worker, Err(Refusal::Busy).into(), cx);
         } else {
             token.triers.push(worker);
+        }
+        if token.clock() == Clock::ZERO && token.predicted.is_empty() && self.beside.is_likely() {
+            token.predicted.push(lock.0.page());
         }
         for &page in &token.predicted {
             self.cache.prefetch(page, cx);
@@ -119,6 +137,7 @@ impl Agent {
     ) {
         cx.counters.sections += u64::from(!keep);
         cx.counters.changed_bytes += changes.len() as u64;
+        self.beside.note(changes.get(lock.0.page()).is_some());
         // Data may change lock across a publishing mutex, whose own bytes are not folded when it is unlocked.
         // A diff names only the bytes that differ from them, so the next holder needs them in the page.
         let client = &self.clients[&worker];

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// Sections that a token serves in one visit while another node waits for it.
+/// Sections that a token serves in one visit, unless it is to be kept and no other node has asked.
 const TURNS_PER_VISIT: u32 = 32;
 /// Unsaved bytes that a token may carry on. With more it waits until they are saved.
 const UNSAVED_BYTES: usize = 16 << 10;
@@ -80,11 +80,11 @@ impl Token {
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
         if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
-            if self.follower.is_none() || self.turns < TURNS_PER_VISIT {
+            if (self.keep && self.follower.is_none()) || self.turns < TURNS_PER_VISIT {
                 self.holder = self.triers.pop().or_else(|| self.waiters.pop_front());
             }
             if self.holder.is_some() {
-                self.turns += 1;
+                self.turns = self.turns.saturating_add(1);
                 return self.holder;
             }
             match self.follower {

@@ -15,6 +15,9 @@ use std::sync::Arc;
 
 /// Grants in a row to one node after which it keeps the token.
 const GRANTS_TO_KEEP: u8 = 3;
+/// Machines that are lined up from where the token was last heard of. That is enough to hide the round
+/// trip that extends the line; all others wait in the pool, where one machine's nodes find each other.
+const MACHINES_AHEAD: usize = 5;
 
 /// A node that has the token, or will have.
 #[derive(Clone, Copy)]
@@ -29,7 +32,9 @@ struct Place {
 struct Line {
     /// Each has been told who follows it. The first few may already have passed the token on.
     places: VecDeque<Place>,
-    /// The token is with one of them.
+    /// Nodes that have asked and have no place yet, in order of asking.
+    pool: VecDeque<(NodeId, Bid)>,
+    /// The token is with a node that has a place.
     out: bool,
     /// The clock at which it came back.
     due: Clock,
@@ -95,7 +100,10 @@ impl Locks {
         let ledger = chains.store(shard).ledger(lock);
         let saved = ledger.clock();
         match message {
-            ToLockHome::Acquire(bid) => line.join(lock, from, bid, chains, cx),
+            ToLockHome::Acquire(bid) => {
+                line.forget_through(from);
+                line.pool.push_back((from, bid));
+            }
             ToLockHome::Try(node, bid) => line.try_join(lock, node, bid, chains, cx),
             ToLockHome::Return(visit, clock) => {
                 let returner =
@@ -109,6 +117,7 @@ impl Locks {
                 line.out = true;
             }
             ToLockHome::Submit(span) => {
+                line.forget_before(from);
                 line.early.push((span, from));
                 line.log(lock, chains, cx);
             }
@@ -125,6 +134,7 @@ impl Locks {
                 chains.hurry(shard, cx);
             }
         }
+        line.extend(lock, chains, cx);
         if !suspect {
             line.grant(lock, chains, cx);
         }
@@ -152,8 +162,29 @@ impl Line {
         }
     }
 
+    /// A node that releases has the token.
+    fn forget_before(&mut self, node: NodeId) {
+        if let Some(index) = self.places.iter().position(|place| place.node == node) {
+            self.places.drain(..index);
+        }
+    }
+
+    /// Gives places to nodes in the pool: first to those on the last place's machine, since a hop inside a
+    /// machine costs far less than one between machines.
+    fn extend(&mut self, lock: LockId, chains: &Chains, cx: &mut Context) {
+        while !self.pool.is_empty() {
+            let machine = |node| cx.job.machine_of(cx.job.slot_of(node));
+            let machines = || self.places.iter().map(|place| machine(place.node));
+            let last = machines().next_back();
+            let hops = machines().zip(machines().skip(1)).filter(|(from, to)| from != to).count();
+            let beside = self.pool.iter().position(|&(node, _)| Some(machine(node)) == last);
+            let next = beside.or((hops + 1 < MACHINES_AHEAD).then_some(0));
+            let Some((node, bid)) = next.and_then(|index| self.pool.remove(index)) else { return };
+            self.join(lock, node, bid, chains, cx);
+        }
+    }
+
     fn join(&mut self, lock: LockId, node: NodeId, bid: Bid, chains: &Chains, cx: &mut Context) {
-        self.forget_through(node);
         let ledger = chains.store(cx.view.shard_of_lock(lock)).ledger(lock);
         let saved = ledger.clock();
         let last = self.places.back().copied();
