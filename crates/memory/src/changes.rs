@@ -5,60 +5,98 @@ use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::collections::{BTreeMap, btree_map};
-use std::fmt;
+use std::iter::Chain;
+use std::{fmt, option};
 
 /// A patch for each of some pages, in page order. None of them is empty.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct Changes(BTreeMap<Page, Patch>);
+pub struct Changes {
+    /// The lowest page. Most changes have no other, and so need no map.
+    first: Option<(Page, Patch)>,
+    rest: BTreeMap<Page, Patch>,
+}
 
 impl Changes {
     /// Whether no byte has a value.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.first.is_none()
     }
 
     /// How many bytes have a value.
     pub fn len(&self) -> usize {
-        self.0.values().map(Patch::len).sum()
+        self.patches().map(Patch::len).sum()
     }
 
     /// How many pages have a patch.
     pub fn page_count(&self) -> usize {
-        self.0.len()
+        usize::from(self.first.is_some()) + self.rest.len()
     }
 
     /// One page's patch.
     pub fn get(&self, page: Page) -> Option<&Patch> {
-        self.0.get(&page)
+        match &self.first {
+            Some((first, patch)) if *first == page => Some(patch),
+            _ => self.rest.get(&page),
+        }
+    }
+
+    fn get_mut(&mut self, page: Page) -> Option<&mut Patch> {
+        match &mut self.first {
+            Some((first, patch)) if *first == page => Some(patch),
+            _ => self.rest.get_mut(&page),
+        }
     }
 
     /// Each page with its patch.
     pub fn iter(&self) -> impl Iterator<Item = (Page, &Patch)> {
-        self.0.iter().map(|(&page, patch)| (page, patch))
+        let first = self.first.iter().map(|(page, patch)| (*page, patch));
+        first.chain(self.rest.iter().map(|(&page, patch)| (page, patch)))
     }
 
     /// The pages that have a patch.
     pub fn pages(&self) -> impl Iterator<Item = Page> {
-        self.0.keys().copied()
+        self.iter().map(|(page, _)| page)
+    }
+
+    fn patches(&self) -> impl Iterator<Item = &Patch> {
+        self.iter().map(|(_, patch)| patch)
+    }
+
+    fn patches_mut(&mut self) -> impl Iterator<Item = &mut Patch> {
+        self.first.iter_mut().map(|(_, patch)| patch).chain(self.rest.values_mut())
     }
 
     /// Takes one page's patch out.
     pub fn remove(&mut self, page: Page) -> Option<Patch> {
-        self.0.remove(&page)
+        let Some((_, patch)) = self.first.take_if(|(first, _)| *first == page) else {
+            return self.rest.remove(&page);
+        };
+        self.first = self.rest.pop_first();
+        Some(patch)
     }
 
     /// Merges `patch` into the page's.
     pub fn add(&mut self, page: Page, patch: &Patch) {
-        if !patch.is_empty() {
-            self.0.entry(page).and_modify(|own| _ = own.merge(patch)).or_insert_with(|| patch.clone());
+        match self.get_mut(page) {
+            Some(own) => _ = own.merge(patch),
+            None => self.insert(page, patch.clone()),
         }
     }
 
     /// As [`Self::add`], without a copy if the page has no patch yet.
     pub fn absorb(&mut self, page: Page, patch: Patch) {
-        if !patch.is_empty() {
-            self.0.entry(page).and_modify(|own| _ = own.merge(&patch)).or_insert(patch);
+        match self.get_mut(page) {
+            Some(own) => _ = own.merge(&patch),
+            None => self.insert(page, patch),
         }
+    }
+
+    fn insert(&mut self, page: Page, patch: Patch) {
+        if patch.is_empty() {
+            return;
+        }
+        let is_lowest = self.first.as_ref().is_none_or(|(first, _)| page < *first);
+        self.rest.extend(if is_lowest { self.first.replace((page, patch)) } else { Some((page, patch)) });
     }
 
     /// Merges page by page, as [`Patch::merge`] does.
@@ -68,7 +106,7 @@ impl Changes {
 
     /// Gives every byte this clock.
     pub fn set_clock(&mut self, clock: Clock) {
-        self.0.values_mut().for_each(|patch| patch.set_clock(clock));
+        self.patches_mut().for_each(|patch| patch.set_clock(clock));
     }
 
     /// The bytes whose clock is greater than `clock`.
@@ -80,34 +118,33 @@ impl Changes {
 
     /// The length of [`Self::since`].
     pub fn len_since(&self, clock: Clock) -> usize {
-        self.0.values().map(|patch| patch.len_since(clock)).sum()
+        self.patches().map(|patch| patch.len_since(clock)).sum()
     }
 
     /// Drops the bytes whose clock is `clock` or less.
     pub fn forget_through(&mut self, clock: Clock) {
-        self.0.retain(|_, patch| {
-            patch.forget_through(clock);
-            !patch.is_empty()
-        });
+        self.patches_mut().for_each(|patch| patch.forget_through(clock));
+        self.rest.retain(|_, patch| !patch.is_empty());
+        self.first = self.first.take().filter(|(_, patch)| !patch.is_empty()).or_else(|| self.rest.pop_first());
     }
 
     /// The greatest stamp, or zero.
     pub fn latest(&self) -> Stamp {
-        self.0.values().map(Patch::latest).fold(Stamp::ZERO, Stamp::max)
+        self.patches().map(Patch::latest).fold(Stamp::ZERO, Stamp::max)
     }
 
     /// The least stamp.
     pub fn oldest(&self) -> Option<Stamp> {
-        self.0.values().filter_map(Patch::oldest).min()
+        self.patches().filter_map(Patch::oldest).min()
     }
 }
 
 impl IntoIterator for Changes {
     type Item = (Page, Patch);
-    type IntoIter = btree_map::IntoIter<Page, Patch>;
+    type IntoIter = Chain<option::IntoIter<(Page, Patch)>, btree_map::IntoIter<Page, Patch>>;
 
     fn into_iter(self) -> Self::IntoIter {
-        self.0.into_iter()
+        self.first.into_iter().chain(self.rest)
     }
 }
 

@@ -13,6 +13,9 @@ struct OwnCacheLine<T>(T);
 #[repr(C)]
 pub(super) struct Ring {
     written: OwnCacheLine<AtomicU64>,
+    /// The position that lies at the start of `bytes`. The writer moves it whenever the ring is empty, so
+    /// that small messages keep to the same few cache lines.
+    origin: OwnCacheLine<AtomicU64>,
     read: OwnCacheLine<AtomicU64>,
     /// Not zero when the writer has more, and wants to hear of room.
     starved: OwnCacheLine<AtomicU32>,
@@ -30,7 +33,11 @@ impl Ring {
         if room()? < bytes.len() {
             self.starved.0.store(1, SeqCst);
         }
-        let count = room()?.min(bytes.len());
+        let room = room()?;
+        if room == RING_BYTES {
+            self.origin.0.store(*position, SeqCst);
+        }
+        let count = room.min(bytes.len());
         let mut from = bytes.as_ptr();
         for (piece, length) in self.pieces(*position, count) {
             // SAFETY: the pieces lie in the ring, and together are `count` long, which `bytes` has.
@@ -71,7 +78,7 @@ impl Ring {
     /// `count` bytes, at most a ring's worth, before and after the wrap.
     fn pieces(&self, position: u64, count: usize) -> [(*mut u8, usize); 2] {
         let start = self.bytes.get().cast::<u8>();
-        let offset = position as usize % RING_BYTES;
+        let offset = position.wrapping_sub(self.origin.0.load(SeqCst)) as usize % RING_BYTES;
         let first = count.min(RING_BYTES - offset);
         [(start.wrapping_add(offset), first), (start, count - first)]
     }
