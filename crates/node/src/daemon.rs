@@ -69,14 +69,18 @@ impl<'a> Daemon<'a> {
     /// Serves until the job is over, or goes on without this node.
     pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
+        let spin = Duration::from_micros(lockclock_sys::futex::knob("NS"));
+        let (mut active, mut idle) = (now(), false);
         loop {
             self.transmit();
+            let spinning = now() - active < spin;
+            if spinning && idle { std::thread::yield_now(); }
             if self.is_done() {
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
                 return Ok(());
             }
             // After a stop, the wait is interrupted. What has arrived must be seen before any timeout.
-            while let Err(error) = poll.poll(&mut events, self.sleep()) {
+            while let Err(error) = poll.poll(&mut events, if spinning { Some(Duration::ZERO) } else { self.sleep() }) {
                 if error.kind() != io::ErrorKind::Interrupted {
                     return Err(error);
                 }
@@ -90,8 +94,9 @@ impl<'a> Daemon<'a> {
                 }
             }
             self.receive_packets();
-            self.receive_requests();
+            idle = !self.receive_requests() && events.is_empty();
             let now = now();
+            if !idle { active = now; }
             if self.node.poll_timeout().is_some_and(|due| due <= now) {
                 self.node.handle_timeout(now);
             }
@@ -128,13 +133,16 @@ impl<'a> Daemon<'a> {
         }
     }
 
-    fn receive_requests(&mut self) {
+    fn receive_requests(&mut self) -> bool {
+        let mut any = false;
         while let Some((worker, request)) = self.workers.receive() {
+            any = true;
             match request {
                 Ok(request) => self.node.handle_request(worker, request, now()),
                 Err(garbled) => self.warn(format!("worker {} is stopped: {garbled}", worker.0)),
             }
         }
+        any
     }
 
     fn transmit(&mut self) {

@@ -102,6 +102,8 @@ pub struct Surrender {
 pub enum Reply {
     /// The answer to the outstanding request.
     Done(Done),
+    /// The lock that the worker waits for is on its node, and it is next in line: worth staying awake for.
+    Next,
     /// Somebody needs these exclusive pages. This can come at any time.
     Recall {
         /// Their block.

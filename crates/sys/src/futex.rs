@@ -75,6 +75,8 @@ impl Event {
     }
 }
 
+/// temporary
+pub fn knob(name: &str) -> u64 { std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(0) }
 impl Ticket<'_> {
     /// Sleeps until a wake, a signal or the deadline, and does not tell which.
     pub fn wait(self, deadline: Option<Deadline>) {

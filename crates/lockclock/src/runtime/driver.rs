@@ -81,12 +81,24 @@ impl Driver {
                 _ => {}
             }
             match ticket {
+                None if flushed && self.linger() => {}
                 None => ticket = Some(self.line.news().ticket()),
                 Some(ticket) => {
                     return Progress::Sleep(ticket, self.current.as_ref().and_then(|c| c.deadline));
                 }
             }
         }
+    }
+
+    fn linger(&mut self) -> bool {
+        static K: std::sync::LazyLock<(u64, u64)> = std::sync::LazyLock::new(|| (lockclock_sys::futex::knob("WS"), lockclock_sys::futex::knob("DS")));
+        let us = if self.worker.is_next() { K.1 } else { K.0 };
+        if us == 0 { return false; }
+        let until = std::time::Instant::now() + std::time::Duration::from_micros(us);
+        while !self.line.has_news() && std::time::Instant::now() < until {
+            std::thread::yield_now();
+        }
+        self.line.has_news()
     }
 
     fn begin(&mut self, turn: &mut Turn) {

@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 /// Sections that a token serves in one visit, unless it is to be kept and no other node has asked.
 const TURNS_PER_VISIT: u32 = 32;
+static TURNS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TURNS").ok().and_then(|v| v.parse().ok()).unwrap_or(TURNS_PER_VISIT));
 /// Unsaved bytes that a token may carry on. With more it waits until they are saved.
 const UNSAVED_BYTES: usize = 16 << 10;
 /// The most pages that a section is predicted to write.
@@ -34,7 +35,7 @@ pub(super) struct Token {
     whereabouts: Whereabouts,
     visit: Visit,
     keep: bool,
-    turns: u32,
+    pub turns: u32,
     follower: Option<Follower>,
     /// A token that overtook the bytes which the home sent ahead of it.
     early: Option<Box<News>>,
@@ -80,7 +81,7 @@ impl Token {
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
         if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
-            if (self.keep && self.follower.is_none()) || self.turns < TURNS_PER_VISIT {
+            if (self.keep && self.follower.is_none()) || self.turns < *TURNS {
                 self.holder = self.triers.pop().or_else(|| self.waiters.pop_front());
             }
             if self.holder.is_some() {
@@ -111,7 +112,7 @@ impl Token {
         self.handle_saved(follower.saved);
         self.await_saved(lock, cx);
         if self.news.changes.len_since(self.news.saved) > UNSAVED_BYTES {
-            self.turns = TURNS_PER_VISIT;
+            self.turns = *TURNS;
             return;
         }
         let mut news = self.news.clone();

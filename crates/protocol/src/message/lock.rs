@@ -181,7 +181,8 @@ impl News {
     /// The most saved bytes that are pushed to an acquirer, for a lock whose sections change `section`.
     /// It will probably want about as many as a section changes, and a fault for them costs a round trip.
     pub(crate) fn push_limit(section: usize) -> usize {
-        1024 + 2 * section
+        static K: std::sync::LazyLock<Option<usize>> = std::sync::LazyLock::new(|| std::env::var("PUSH").ok().and_then(|v| v.parse().ok()));
+        K.unwrap_or(1024 + 2 * section)
     }
 
     /// The releases that may be unsaved.

@@ -46,6 +46,7 @@ pub struct Worker {
     /// The step whose request is outstanding.
     awaited: Option<Step>,
     deadline_passed: bool,
+    next: bool,
     requests: VecDeque<Request>,
 }
 
@@ -65,6 +66,7 @@ impl Worker {
             outcome: None,
             awaited: None,
             deadline_passed: false,
+            next: false,
             requests: VecDeque::new(),
         }
     }
@@ -81,7 +83,9 @@ impl Worker {
     pub fn handle_reply(&mut self, reply: Reply, memory: &mut impl Memory) {
         match reply {
             Reply::Recall { block, pages } => self.surrender(block, pages, memory),
+            Reply::Next => self.next = true,
             Reply::Done(done) => {
+                self.next = false;
                 let step = self.awaited.take().expect("the node answers only what was asked");
                 self.finish(step, done, memory);
                 self.advance(memory);
@@ -110,6 +114,11 @@ impl Worker {
     /// once a lock call or a publication has closed them.
     pub fn time(&self) -> Stamp {
         self.time
+    }
+
+    /// Whether the worker is next in line for a lock that is on its node.
+    pub fn is_next(&self) -> bool {
+        self.next
     }
 
     /// Whether the worker holds `lock`.

@@ -56,6 +56,11 @@ impl Line {
         &self.wires.alarm
     }
 
+    /// Whether a message has come.
+    pub fn has_news(&self) -> bool {
+        self.inbox.can_fill(&self.wires.to_worker)
+    }
+
     /// Describes the call that is beginning.
     pub fn show(&self, hints: Hints) {
         self.wires.has_deadline.store(hints.has_deadline.into(), Relaxed);
