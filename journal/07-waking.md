@@ -8,7 +8,7 @@ the interrupt that wakes another core, under `futex` and `sendmmsg`.
 
 ## Tried
 
-One run each, of 2 s, in thousands of sections a second. The host was contended, and the floor was 198.
+Commit 6b71103 has these as switches. One run each, of 2 s, in thousands of sections a second. The host was contended, and the floor was 198.
 
 | | `records` | Zipf 0.99 | `hot` |
 |---|---|---|---|
