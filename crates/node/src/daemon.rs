@@ -257,7 +257,8 @@ impl<'a> Daemon<'a> {
     }
 
     fn bury(&mut self, worker: WorkerId) {
-        let Some(remains) = self.workers.reap(worker) else { return };
+        // A worker that dies because its whole machine is going must not be reported as dying by itself.
+        let Some(remains) = self.workers.reap(worker).filter(|_| !self.launcher.is_gone()) else { return };
         for request in remains.requests {
             self.node.handle_request(worker, request, now());
         }

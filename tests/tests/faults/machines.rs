@@ -11,6 +11,14 @@ fn by_default_a_lost_machine_ends_the_job() {
 }
 
 #[test]
+fn ranks_that_go_with_their_launcher_are_lost_with_their_machine() {
+    let (mut stage, _puppets) = Stage::new::<3>("--failure-timeout 2s");
+    stage.cluster.kill_launcher(1);
+    let complaint = stage.await_failure(0);
+    assert!(complaint.contains("rank 1 on node 1 was lost with its machine"), "{complaint}");
+}
+
+#[test]
 fn thirteen_of_sixteen_machines_die_in_turn_and_nothing_saved_is_lost() {
     let (mut stage, puppets) = Stage::new::<16>(CONTINUE);
     for (machine, balance) in (0..13).zip(1..) {

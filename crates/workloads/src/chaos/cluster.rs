@@ -151,6 +151,12 @@ impl Cluster {
         self.launchers[machine].wait().expect("it is our child");
     }
 
+    /// Kills only a machine's command, and leaves its nodes to notice.
+    pub fn kill_launcher(&mut self, machine: usize) {
+        signal(self.launchers[machine].id(), Signal::KILL);
+        self.launchers[machine].wait().expect("it is our child");
+    }
+
     /// Runs a machine's command again, killing the machine first if it still runs.
     pub fn restart(&mut self, machine: usize) -> io::Result<()> {
         self.kill(machine);
