@@ -44,6 +44,14 @@ page that a dead worker had published only once, or had shared, and that gap now
 reading the code; no such stop was seen. The scene `published_outlives_its_writer` and the stories in
 `crates/sim/tests/scripted/exclusive.rs` test particular cases of those two conditions.
 
+### One fix later
+
+A scripted fault test then failed once, under load: a lost machine's rank was reported as killed by a signal. A node whose launcher
+dies kills its workers, and could report one of those deaths before it exited. Killing only the launcher showed that in 15 jobs of
+16, and in none of 16 after the fix, **6ecb273**, which is the last change to the system's code. Earlier tests missed it because they
+freeze a machine before they kill it. At that commit `--full --at-once 12` passed again: 593 checks, none failed, 983,096 sections.
+The runs on separate machines, the long chaos runs and the benchmarks were not repeated.
+
 ### On 64 machines
 
 | Ranks | Faults, one machine at a time | Sections; recorded | Violations |
