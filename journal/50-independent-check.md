@@ -10,7 +10,7 @@ their checker.
 
 | | |
 |---|---|
-| Commit checked | 3d25339; the system's code has not changed since |
+| Commit checked | 3d25339, and again at 6ecb273 (see below) |
 | Verdict | 593 checks, none failed |
 | Sections | 1,101,830 checked on the spot; 326,902 recorded, with 76,105 transfers; 1,827 barriers |
 | Faults | 209 (44 kills, 37 pauses, 128 cuts), 131 rejoins, and 20 blackouts |
