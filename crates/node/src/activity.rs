@@ -1,6 +1,7 @@
 //! What the workers do, as seen from their requests and the answers to them.
 
-use crate::snapshot::{Figures, LockUse, Stopwatch, Wait, WorkerState};
+use crate::figures::{Figures, Stopwatch};
+use crate::snapshot::{LockUse, Wait, WorkerState};
 use lockclock_protocol::call::{Outcome, Question};
 use lockclock_protocol::request::Request;
 use lockclock_protocol::{CondId, LockId, Time, WorkerId};

@@ -4,48 +4,16 @@
 //! [`Order::Go`]. When the connection closes, the node kills its workers and exits.
 
 use crate::net::frames;
-use crate::seal::JobKey;
+use crate::plan::Plan;
 use crate::snapshot::Snapshot;
-use lockclock_protocol::job::{Ending, Exit, Job};
+use lockclock_protocol::job::{Ending, Exit};
 use lockclock_protocol::{Slot, WorkerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufReader, Read, Write};
-use std::net::SocketAddr;
-use std::path::PathBuf;
 
 /// The longest control message. A longer one means that the stream is something else.
 const MAX_MESSAGE: usize = 64 << 20;
-
-/// All that a node must know of its job, except the program, which is on its command line.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Plan {
-    /// The job's settings.
-    pub job: Job,
-    /// The job's secret.
-    pub key: JobKey,
-    /// A hash of what tells this job from another with the same key.
-    pub identity: [u8; 32],
-    /// Where each slot listens.
-    pub addresses: Vec<SocketAddr>,
-    /// The largest IP packet to send by UDP, if the routes are not to be trusted.
-    pub mtu: Option<usize>,
-    /// Whether each node and its workers keep to their share of the cores, if the user has said.
-    pub bind: Option<bool>,
-    /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
-    pub apart: bool,
-    /// With `--data`.
-    pub data: Option<Data>,
-}
-
-/// Where a job keeps what it saves.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Data {
-    /// The directory, which has one folder for each node.
-    pub path: PathBuf,
-    /// Whether to go on from what is there.
-    pub resume: bool,
-}
 
 /// From a launcher to a node.
 #[derive(Clone, Debug, Serialize, Deserialize)]

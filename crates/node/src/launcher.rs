@@ -33,7 +33,7 @@ impl Launcher {
                 let _ = waker.wake();
             }
             going.store(true, SeqCst);
-            lockclock_sys::process::end_descendants(&[]);
+            lockclock_sys::descendants::end_descendants(&[]);
             process::exit(1);
         })?;
         let writer = thread::Builder::new().name("notices".into()).spawn(move || {

@@ -1,7 +1,7 @@
 //! The daemon: drives the protocol with sockets and worker processes.
 //!
 //! A node is one event loop (`daemon`), which owns the sealed network ([`net`], [`seal`]) and its workers'
-//! lines. Its launcher tells it the plan and hears what happens ([`control`]).
+//! lines. Its launcher tells it the [`plan`] and hears what happens ([`control`]).
 
 mod activity;
 pub mod aside;
@@ -9,8 +9,10 @@ mod clock;
 pub mod control;
 mod daemon;
 mod disk;
+pub mod figures;
 mod launcher;
 pub mod net;
+pub mod plan;
 pub mod program;
 mod pulse;
 mod room;
@@ -19,14 +21,15 @@ pub mod snapshot;
 mod source;
 mod workers;
 
-use control::{Notice, Order, Plan};
+use control::{Notice, Order};
 use daemon::Daemon;
 use disk::{DataFolder, Disk};
 use launcher::Launcher;
 use lockclock_protocol::Slot;
-use lockclock_sys::process::{adopt_orphans, end_descendants};
+use lockclock_sys::descendants::{adopt_orphans, end_descendants};
 use mio::{Poll, Waker};
 use net::Network;
+use plan::Plan;
 use program::Program;
 use std::ffi::OsString;
 use std::io::{self, ErrorKind};
@@ -41,7 +44,7 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     // So that what a worker starts can be found and killed, even if that worker and the launcher are gone.
     adopt_orphans();
     let poll = Poll::new()?;
-    let waker = Arc::new(Waker::new(poll.registry(), source::Source::Helper.into())?);
+    let waker = Arc::new(Waker::new(poll.registry(), source::Source::Thread.into())?);
     let launcher = Launcher::new(connection, waker.clone())?;
     let (plan, network, program, folder) = prepare(slot, command, &launcher, &poll)?;
     let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;

@@ -1,6 +1,6 @@
 //! How a machine's cores are shared among its nodes, and whether any are spare for waiting without sleeping.
 
-use crate::control::Plan;
+use crate::plan::Plan;
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};

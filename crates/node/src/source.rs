@@ -9,7 +9,7 @@ pub enum Source {
     /// A worker has left something to read.
     Bell,
     /// One of the node's other threads has.
-    Helper,
+    Thread,
     Datagrams,
     Listener,
     Incoming(u32),
@@ -27,7 +27,7 @@ impl From<Source> for Token {
             Source::Incoming(id) => (3, id),
             Source::Outgoing(slot) => (4, slot.0.into()),
             Source::Exit(worker) => (5, worker.0),
-            Source::Helper => (6, 0),
+            Source::Thread => (6, 0),
         };
         Self(kind << u32::BITS | index as usize)
     }
@@ -43,7 +43,7 @@ impl From<Token> for Source {
             3 => Self::Incoming(index),
             4 => Self::Outgoing(Slot(index as u16)),
             5 => Self::Exit(WorkerId(index)),
-            _ => Self::Helper,
+            _ => Self::Thread,
         }
     }
 }

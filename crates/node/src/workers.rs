@@ -2,15 +2,17 @@
 
 use crate::activity::{Activity, Tally};
 use crate::clock;
+use crate::figures::Figures;
 use crate::program::Program;
 use crate::room::Room;
-use crate::snapshot::{Figures, LockUse, WorkerState};
+use crate::snapshot::{LockUse, WorkerState};
 use crate::source::Source;
 use lockclock_protocol::job::{Exit, Welcome};
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, Switchboard};
-use lockclock_sys::process::{Process, reap_orphans};
+use lockclock_sys::descendants::reap_orphans;
+use lockclock_sys::process::Process;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::FxHashMap;

@@ -4,6 +4,7 @@
 //! `liblockclock.so` replaces and whose `errno` belongs to the program.
 
 pub mod channel;
+pub mod descendants;
 pub mod descriptor;
 pub mod futex;
 pub mod pages;

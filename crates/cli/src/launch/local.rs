@@ -8,7 +8,7 @@ use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Exit;
-use lockclock_sys::process::{adopt_orphans, children, end_descendants, reap_orphans};
+use lockclock_sys::descendants::{adopt_orphans, children, end_descendants, reap_orphans};
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
 use signal_hook::consts::SIGKILL;

@@ -3,7 +3,7 @@
 use super::cluster::{Cluster, Role};
 use crate::options::RunOptions;
 use anyhow::{Context, ensure};
-use lockclock_node::control::{Data, Plan};
+use lockclock_node::plan::{Data, Plan};
 use lockclock_node::seal::{JobKey, fingerprint, random};
 use lockclock_protocol::job::{Job, Mode};
 use lockclock_protocol::{Slot, WorkerId};

@@ -1,7 +1,8 @@
 //! What a launcher knows of each node, and the rounds of questions by which it finds out.
 
 use lockclock_node::control::Order;
-use lockclock_node::snapshot::{Figures, Snapshot};
+use lockclock_node::figures::Figures;
+use lockclock_node::snapshot::Snapshot;
 use lockclock_protocol::{Slot, WorkerId};
 use std::collections::BTreeSet;
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! A whole job at one moment, as `status --json` and `--report` write it. Scripts rely on these names.
 
-use lockclock_node::snapshot::{Figures, Waits};
+use lockclock_node::figures::{Figures, Waits};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 

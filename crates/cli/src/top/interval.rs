@@ -1,7 +1,7 @@
 //! What a job did between two pictures.
 
 use crate::status::picture::{NodePicture, Picture, WaitPicture};
-use lockclock_node::snapshot::Waits;
+use lockclock_node::figures::Waits;
 
 /// The latest picture, and the one before unless the interval is the job's whole life.
 pub struct Interval {

@@ -11,7 +11,7 @@ pub use sidedoor::Sidedoor;
 pub use tcp::MAX_PACKET;
 pub use udp::{MAX_MTU, header_bytes};
 
-use crate::control::Plan;
+use crate::plan::Plan;
 use crate::seal::{self, Carrier, Lane, Refusal, Sealer};
 use crate::source::Source;
 use lockclock_protocol::{Slot, Time};
@@ -175,7 +175,7 @@ impl Network {
                 self.peers[to.index()].dialling = None;
                 self.tcp.handle_writable(to);
             }
-            Source::Bell | Source::Helper | Source::Exit(_) => {}
+            Source::Bell | Source::Thread | Source::Exit(_) => {}
         }
     }
 

@@ -1,25 +1,25 @@
 //! The event loop: one turn takes all the input that is ready, and only then sends, so that messages batch.
 
+mod oversight;
+
 use crate::aside::{Aside, Farewell};
-use crate::clock::{self, now};
-use crate::control::{Notice, Order, Plan};
+use crate::clock::now;
+use crate::control::{Notice, Order};
 use crate::disk::Disk;
 use crate::launcher::Launcher;
-use crate::net::{Contact, MAX_PACKET, Network};
+use crate::net::Network;
+use crate::plan::Plan;
 use crate::pulse::Pulse;
 use crate::seal::{Lane, random};
-use crate::snapshot::Snapshot;
 use crate::source::Source;
 use crate::workers::Workers;
 use lockclock_protocol::call::Refusal;
-use lockclock_protocol::job::{Ending, Exit, Mode, Welcome};
+use lockclock_protocol::job::{Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::request::{Done, Reply};
-use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
+use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::spin::Spinner;
 use mio::{Events, Poll};
-use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
@@ -103,7 +103,7 @@ impl<'a> Daemon<'a> {
             for event in &events {
                 match event.token().into() {
                     Source::Exit(worker) => self.bury(worker),
-                    Source::Helper => self.attend_helpers(),
+                    Source::Thread => self.attend_threads(),
                     _ => self.network.handle_event(event),
                 }
             }
@@ -266,7 +266,7 @@ impl<'a> Daemon<'a> {
         self.launcher.tell(Notice::Exited { worker, exit: remains.exit, died: remains.died });
     }
 
-    fn attend_helpers(&mut self) {
+    fn attend_threads(&mut self) {
         while let Some((worker, started)) = self.workers.poll_started() {
             match started {
                 Ok(pid) => self.launcher.tell(Notice::Started { worker, pid }),
@@ -281,102 +281,4 @@ impl<'a> Daemon<'a> {
             }
         }
     }
-
-    /// Ends the job here, and tells every other node, each of which does the same.
-    fn stop(&mut self, ending: Ending) {
-        if self.phase == Phase::Running {
-            let (me, aside) = (self.slot, Aside::Stop(self.node.status().id, ending.clone()));
-            for other in (0..self.plan.job.slots()).map(Slot).filter(|&other| other != me) {
-                self.send_aside(other, &aside);
-            }
-            self.handle_event(Event::Ended(ending));
-            self.handle_event(Event::Finished);
-        }
-    }
-
-    fn survey(&mut self, round: u64, others: &[Slot]) {
-        let snapshot = self.snapshot(Some(round));
-        // A node that is still outside the job tries every machine, so that the next survey can say why.
-        for (slot, &contact) in (0..).map(Slot).zip(&snapshot.contacts) {
-            if contact != Contact::Made && slot != self.slot && slot.0 % self.plan.job.nodes_per_host == 0 {
-                self.network.greet(slot, now());
-            }
-        }
-        if let Some(address) = self.network.tcp_blocked() {
-            self.complain(format!("large transfers are stuck: UDP reaches {address} and TCP does not; open that port for TCP too"));
-        }
-        self.launcher.tell(Notice::Snapshot(snapshot));
-        others.iter().for_each(|&other| self.send_aside(other, &Aside::Ask(round)));
-    }
-
-    fn handle_aside(&mut self, from: Slot, aside: Aside) {
-        match aside {
-            Aside::Ask(round) => self.send_aside(from, &Aside::Tell(self.snapshot(Some(round)))),
-            Aside::Tell(snapshot) if snapshot.slot == from => {
-                if snapshot.round.is_none() {
-                    self.farewell.handle_answer(from);
-                    self.send_aside(from, &Aside::Thanks);
-                }
-                self.launcher.tell(Notice::Snapshot(snapshot));
-            }
-            Aside::Tell(_) => {}
-            // A node that has been dropped, or cannot get back in, has no say over a running job.
-            Aside::Stop(sender, ending) => {
-                if self.node.view().is_none_or(|view| sender.is_some_and(|sender| view.has(sender))) {
-                    self.stop(ending);
-                }
-            }
-            Aside::Thanks => self.farewell.handle_answer(from),
-        }
-    }
-
-    fn send_aside(&mut self, to: Slot, aside: &Aside) {
-        let bytes = postcard::to_stdvec(aside).expect("an aside can be encoded");
-        if bytes.len() <= MAX_PACKET {
-            self.network.send(to, Lane::Aside, &bytes, now());
-        }
-    }
-
-    fn snapshot(&self, round: Option<u64>) -> Box<Snapshot> {
-        let (status, traffic) = (self.node.status(), self.node.traffic());
-        let mut figures = self.workers.figures();
-        figures.wire = self.network.wire();
-        figures.bytes_by_purpose = traffic.by_purpose().map(|(name, bytes)| (name.into(), bytes)).collect();
-        figures.counters = self.node.engine().map(|engine| by_name(engine.counters())).unwrap_or_default();
-        figures.counters.insert("resent_packets".into(), traffic.resent_packets);
-        figures.counters.insert("bare_acks".into(), traffic.bare_acks);
-        let mut shards = FxHashMap::<NodeId, usize>::default();
-        for copy in self.node.view().iter().flat_map(|view| &view.chains).flat_map(|chain| &chain.copies) {
-            *shards.entry(copy.node).or_default() += 1;
-        }
-        let workers = self.workers.states();
-        Box::new(Snapshot {
-            slot: self.slot,
-            round,
-            pid: std::process::id(),
-            contacts: if status.id.is_none() { self.network.contacts() } else { Vec::new() },
-            shards: status.nodes.iter().map(|node| shards.get(&node.id).copied().unwrap_or(0)).collect(),
-            status,
-            writing: self.disk.as_ref().is_some_and(Disk::is_writing),
-            starting: self.workers.count() - workers.len(),
-            workers,
-            busiest: self.workers.busiest(),
-            figures,
-            resident_bytes: resident_bytes().unwrap_or(0),
-            processor_time: clock::processor_time(),
-        })
-    }
-}
-
-/// The numeric fields of a struct, so that a new counter reaches the report without being listed here.
-fn by_name(counters: &impl serde::Serialize) -> BTreeMap<String, u64> {
-    let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(counters) else {
-        return BTreeMap::new();
-    };
-    fields.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?))).collect()
-}
-
-fn resident_bytes() -> Option<u64> {
-    let pages: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * lockclock_memory::PAGE_SIZE as u64)
 }

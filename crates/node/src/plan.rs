@@ -1,0 +1,37 @@
+//! What a node is told of its job before it listens.
+
+use crate::seal::JobKey;
+use lockclock_protocol::job::Job;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+/// All that a node must know of its job, except the program, which is on its command line.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// The job's settings.
+    pub job: Job,
+    /// The job's secret.
+    pub key: JobKey,
+    /// A hash of what tells this job from another with the same key.
+    pub identity: [u8; 32],
+    /// Where each slot listens.
+    pub addresses: Vec<SocketAddr>,
+    /// The largest IP packet to send by UDP, if the routes are not to be trusted.
+    pub mtu: Option<usize>,
+    /// Whether each node and its workers keep to their share of the cores, if the user has said.
+    pub bind: Option<bool>,
+    /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
+    pub apart: bool,
+    /// With `--data`.
+    pub data: Option<Data>,
+}
+
+/// Where a job keeps what it saves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Data {
+    /// The directory, which has one folder for each node.
+    pub path: PathBuf,
+    /// Whether to go on from what is there.
+    pub resume: bool,
+}

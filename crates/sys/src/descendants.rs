@@ -1,0 +1,57 @@
+//! Finds, reaps and ends whatever this process has started, however indirectly.
+
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, waitid, waitpid};
+
+/// Makes this process the parent of any of its descendants that lose theirs.
+pub fn adopt_orphans() {
+    let _ = rustix::process::set_child_subreaper(Some(getpid()));
+}
+
+/// Reaps the children that have ended, but for those whose end somebody waits for.
+pub fn reap_orphans(is_awaited: impl Fn(Pid) -> bool) {
+    let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    if let Ok(Some(_)) = waitid(WaitId::All, peek) {
+        for orphan in children().into_iter().filter(|&child| !is_awaited(child)) {
+            let _ = waitpid(Some(orphan), WaitOptions::NOHANG);
+        }
+    }
+}
+
+/// Kills and reaps every descendant of this process, however deep, but the `spared` children and theirs.
+pub fn end_descendants(spared: &[Pid]) {
+    adopt_orphans();
+    loop {
+        let mut children = children();
+        children.retain(|child| !spared.contains(child));
+        if children.is_empty() {
+            return;
+        }
+        for &child in &children {
+            let _ = rustix::process::kill_process(child, Signal::KILL);
+        }
+        for child in children {
+            let _ = waitpid(Some(child), WaitOptions::empty());
+        }
+    }
+}
+
+/// The children of this process, living or not yet reaped.
+pub fn children() -> Vec<Pid> {
+    let read = |path: String| std::fs::read_to_string(path).ok();
+    let numbered = |directory: &str| {
+        let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok())
+    };
+    let pids: Vec<i32> = if std::fs::exists("/proc/thread-self/children").unwrap_or(false) {
+        let lists =
+            numbered("/proc/self/task").filter_map(|task| read(format!("/proc/self/task/{task}/children")));
+        lists.collect::<String>().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
+    } else {
+        // Not every kernel is built with those lists.
+        let line = format!("\nPPid:\t{}\n", getpid());
+        let is_child =
+            |pid: &i32| read(format!("/proc/{pid}/status")).is_some_and(|text| text.contains(&line));
+        numbered("/proc").filter(is_child).collect()
+    };
+    pids.into_iter().filter_map(Pid::from_raw).collect()
+}
