@@ -3,7 +3,8 @@
 use super::{Stage, Use, fail};
 use crate::next;
 use crate::runtime::joined;
-use crate::runtime::signals::{FAULTS, PROGRAMS_STACK, real_sigmask, replace_action};
+use crate::runtime::mask::{FAULTS, real_sigmask};
+use crate::runtime::signals::{PROGRAMS_STACK, replace_action};
 use libc::{c_int, sighandler_t, sigset_t, stack_t};
 
 #[unsafe(no_mangle)]

@@ -1,7 +1,7 @@
 //! A worker's end. A rank that exits with status 0 leaves the job in good order; any other end is a death.
 
 use super::join::runtime;
-use super::{call, joined, on_private_stack, with_driver};
+use super::{at_once, call, joined, on_private_stack, with_driver};
 use libc::{c_int, c_void};
 use lockclock_protocol::call::{Call, Question};
 use std::sync::OnceLock;
@@ -61,14 +61,6 @@ fn part(status: c_int) {
         Some(farewell) => farewell(status & 0xFF),
         None if status & 0xFF == 0 => leave(0),
         None => {}
-    }
-}
-
-/// Ends the process, and tells nobody.
-pub fn at_once(status: c_int) -> ! {
-    loop {
-        // SAFETY: it takes no pointer.
-        unsafe { libc::syscall(libc::SYS_exit_group, status) };
     }
 }
 

@@ -1,11 +1,14 @@
-//! Whether this thread is running the runtime's code or the program's.
+//! Whether this thread is running the runtime's code or the program's, and the signals that wait meanwhile.
 
-use super::signals;
+use super::mask::{SIGNALS, change_mask};
+use libc::{c_int, c_void, siginfo_t};
 use std::cell::Cell;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 
 thread_local! {
     static INSIDE: Cell<bool> = const { Cell::new(false) };
+    /// A bit for each signal that came while inside the runtime, and is blocked until it is left.
+    static DEFERRED: Cell<u64> = const { Cell::new(0) };
 }
 
 /// Whether this thread is inside the runtime. If so, what it asks of libc must go to libc's own functions.
@@ -26,7 +29,7 @@ pub fn privately<T>(work: impl FnOnce() -> T) -> T {
     set_inside(true);
     let result = work();
     set_inside(false);
-    signals::deliver_deferred();
+    deliver_deferred();
     errno.set(kept);
     result
 }
@@ -35,4 +38,26 @@ fn set_inside(inside: bool) {
     compiler_fence(SeqCst);
     INSIDE.set(inside);
     compiler_fence(SeqCst);
+}
+
+/// Makes the signal pending again, and has it stay blocked when the relay returns.
+pub(super) fn defer(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    change_mask(libc::SIG_BLOCK, [signal]);
+    DEFERRED.set(DEFERRED.get() | 1 << (signal - 1));
+    // SAFETY: both pointers are the kernel's, for this delivery.
+    unsafe {
+        libc::sigaddset(&mut (*context.cast::<libc::ucontext_t>()).uc_sigmask, signal);
+        libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), libc::gettid(), signal, info);
+    }
+}
+
+fn deliver_deferred() {
+    let deferred = DEFERRED.get();
+    if deferred != 0 {
+        DEFERRED.set(0);
+        change_mask(
+            libc::SIG_UNBLOCK,
+            (1..SIGNALS as c_int).filter(|signal| deferred >> (signal - 1) & 1 == 1),
+        );
+    }
 }

@@ -8,17 +8,20 @@
 
 mod driver;
 mod exit;
+mod fatal;
 mod fault;
 mod holes;
 mod inside;
 mod join;
+pub(crate) mod mask;
 mod memory;
 mod service;
 pub(crate) mod signals;
 mod site;
 mod space;
 
-pub use exit::{at_exit, at_once, leave};
+pub use exit::{at_exit, leave};
+pub use fatal::{at_once, fatal, warn};
 pub use fault::explain_faults;
 pub use inside::{inside, privately};
 pub use join::{joined, welcome};
@@ -35,14 +38,10 @@ use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::worker::Worker;
 use lockclock_sys::stack;
 use std::cell::Cell;
-use std::fmt::Arguments;
 use std::hint::black_box;
-use std::io::Write;
 use std::ops::Range;
 use std::time::Duration;
 
-/// The exit status of a worker that the runtime ends.
-const FATAL_STATUS: i32 = 70;
 /// The least time that a timed lock allows for learning whether its mutex is free.
 const REACH_TIME: Duration = Duration::from_secs(1);
 
@@ -138,19 +137,6 @@ pub fn on_private_stack<T>(work: impl FnOnce() -> T) -> T {
     // Panics abort wherever stacks are shared.
     // The two black boxes keep the compiler from using the closure and its result where they lie.
     unsafe { runtime().stack.run(|| black_box(black_box(work)())) }
-}
-
-/// Ends this worker with one line on standard error. What it has not saved is discarded.
-pub fn fatal(reason: Arguments) -> ! {
-    warn(reason);
-    exit::at_once(FATAL_STATUS)
-}
-
-/// Writes one line on standard error, without the locks and buffers of libc.
-pub fn warn(message: Arguments) {
-    let mut line = privately(|| Vec::with_capacity(PAGE_SIZE));
-    let _ = writeln!(line, "lockclock: {message}");
-    let _ = rustix::io::write(std::io::stderr(), &line);
 }
 
 /// The address of something that must lie in shared memory, since that is its name in the job.

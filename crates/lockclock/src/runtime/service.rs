@@ -1,7 +1,7 @@
 //! The thread that gives up exclusive pages while the program computes. It sleeps at all other times,
 //! and a worker without such pages never has one.
 
-use super::{fatal, privately, signals, with_driver};
+use super::{fatal, mask, privately, with_driver};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use std::ptr::{null, null_mut};
 
@@ -11,7 +11,7 @@ pub(super) fn start() {
         crate::next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Main, *mut c_void) -> c_int);
     let mut thread = 0;
     // SAFETY: `serve` takes no argument, and lives as long as the process.
-    let error = signals::with_all_blocked(|| unsafe { create(&mut thread, null(), serve, null_mut()) });
+    let error = mask::with_all_blocked(|| unsafe { create(&mut thread, null(), serve, null_mut()) });
     if error != 0 {
         fatal(format_args!("cannot start a thread: {}", std::io::Error::from_raw_os_error(error)));
     }

@@ -4,21 +4,19 @@
 //! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
 //! and never while the thread is inside the runtime. The program sees the dispositions that it set.
 
-use super::{fault, inside, privately};
+use super::fault;
+use super::inside::{defer, inside, privately};
+use super::mask::{FAULTS, SIGNALS, change_mask};
 use crate::next;
-use libc::{SIG_DFL, SIG_IGN, SIGBUS, SIGSEGV, c_int, c_void, sigaction, siginfo_t, sigset_t, stack_t};
+use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::Stack;
 use std::cell::Cell;
 use std::io;
 use std::mem::{transmute, zeroed};
-use std::ptr::{null, null_mut};
+use std::ptr::null;
 use std::sync::Mutex;
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
-
-/// One more than the highest signal.
-const SIGNALS: usize = 65;
-pub(crate) const FAULTS: [c_int; 2] = [SIGSEGV, SIGBUS];
 
 // SAFETY: all zeroes is the default disposition.
 const DEFAULT: sigaction = unsafe { zeroed() };
@@ -26,8 +24,6 @@ const DEFAULT: sigaction = unsafe { zeroed() };
 static ACTIONS: Mutex<[sigaction; SIGNALS]> = Mutex::new([DEFAULT; SIGNALS]);
 
 thread_local! {
-    /// A bit for each signal that came while inside the runtime, and is blocked until it is left.
-    static DEFERRED: Cell<u64> = const { Cell::new(0) };
     /// The alternate stack that the program believes this thread has, if it really has the runtime's.
     pub(crate) static PROGRAMS_STACK: Cell<Option<stack_t>> = const { Cell::new(None) };
 }
@@ -114,28 +110,6 @@ extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     run_handler(signal, info, context);
 }
 
-/// Makes the signal pending again, and has it stay blocked when the relay returns.
-fn defer(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
-    change_mask(libc::SIG_BLOCK, [signal]);
-    DEFERRED.set(DEFERRED.get() | 1 << (signal - 1));
-    // SAFETY: both pointers are the kernel's, for this delivery.
-    unsafe {
-        libc::sigaddset(&mut (*context.cast::<libc::ucontext_t>()).uc_sigmask, signal);
-        libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), libc::gettid(), signal, info);
-    }
-}
-
-pub(super) fn deliver_deferred() {
-    let deferred = DEFERRED.get();
-    if deferred != 0 {
-        DEFERRED.set(0);
-        change_mask(
-            libc::SIG_UNBLOCK,
-            (1..SIGNALS as c_int).filter(|signal| deferred >> (signal - 1) & 1 == 1),
-        );
-    }
-}
-
 /// Calls the program's handler. False if it has none.
 fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> bool {
     let action = action_of(signal);
@@ -165,27 +139,4 @@ pub(super) fn pass_on_fault(signal: c_int, info: &mut siginfo_t, context: *mut c
         // SAFETY: it takes no pointer.
         unsafe { libc::raise(signal) };
     }
-}
-
-/// Runs `work` with every signal blocked, as a thread that it starts will have them.
-pub(super) fn with_all_blocked<T>(work: impl FnOnce() -> T) -> T {
-    let before = change_mask(libc::SIG_BLOCK, 1..SIGNALS as c_int);
-    let result = work();
-    // SAFETY: `before` is a whole set.
-    unsafe { real_sigmask()(libc::SIG_SETMASK, &before, null_mut()) };
-    result
-}
-
-fn change_mask(how: c_int, signals: impl IntoIterator<Item = c_int>) -> sigset_t {
-    let (mut set, mut before) = (DEFAULT.sa_mask, DEFAULT.sa_mask);
-    // SAFETY: both are whole sets.
-    unsafe {
-        signals.into_iter().for_each(|signal| _ = libc::sigaddset(&mut set, signal));
-        real_sigmask()(how, &set, &mut before);
-    }
-    before
-}
-
-pub(crate) fn real_sigmask() -> unsafe extern "C" fn(c_int, *const sigset_t, *mut sigset_t) -> c_int {
-    next!(fn pthread_sigmask(c_int, *const sigset_t, *mut sigset_t) -> c_int)
 }
