@@ -43,6 +43,6 @@ impl ChaosCommand {
                 verdict.passed()
             }
         };
-        Ok(if passed { 0 } else { crate::FAILED })
+        Ok(if passed { 0 } else { crate::terminal::FAILED })
     }
 }

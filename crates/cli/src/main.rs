@@ -5,11 +5,10 @@ mod chaos;
 mod doctor;
 mod launch;
 mod manual;
-mod memory;
 mod options;
-mod preflight;
-mod report;
+mod shortage;
 mod status;
+mod terminal;
 mod top;
 mod units;
 
@@ -17,9 +16,6 @@ use clap::{CommandFactory, Parser, Subcommand};
 use options::RunOptions;
 use std::ffi::OsString;
 use std::process::ExitCode;
-
-/// The exit status when lockclock itself cannot do what it was asked.
-const FAILED: u8 = 1;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -65,7 +61,7 @@ enum Command {
     #[command(hide = true)]
     Manual { share: std::path::PathBuf },
     #[command(hide = true)]
-    Node(launch::local::NodeOptions),
+    Node(launch::nodes::local::NodeOptions),
     #[command(hide = true)]
     Relay {
         #[arg(last = true, required = true)]
@@ -100,7 +96,7 @@ impl Command {
             Self::Examine => doctor::serve(),
             Self::Manual { share } => manual::write(Cli::command(), &share),
             Self::Node(options) => options.serve(),
-            Self::Relay { program } => launch::relay::serve(&program),
+            Self::Relay { program } => launch::nodes::relay::serve(&program),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),
@@ -110,7 +106,7 @@ impl Command {
 
 fn main() -> ExitCode {
     ExitCode::from(Cli::parse().command.execute().unwrap_or_else(|error| {
-        launch::say(format_args!("{error:#}"));
-        FAILED
+        terminal::say(format_args!("{error:#}"));
+        terminal::FAILED
     }))
 }

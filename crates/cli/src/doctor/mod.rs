@@ -7,9 +7,9 @@ mod machine;
 mod path;
 
 use crate::launch::cluster::{Cluster, Role};
-use crate::launch::relay::GREETING;
+use crate::launch::nodes::relay::GREETING;
+use crate::launch::nodes::ssh;
 use crate::launch::setting::FIRST_PORTS;
-use crate::launch::ssh;
 use lockclock_node::control;
 use lockclock_node::seal::random;
 use serde::{Deserialize, Serialize};
@@ -183,8 +183,8 @@ fn conclude(machines: &[(String, Vec<Finding>)]) -> u8 {
     }
     let worst = machines.iter().flat_map(|(_, findings)| findings).map(|finding| finding.grade).max();
     let fatal = worst == Some(Grade::Fatal);
-    crate::status::print(
+    crate::terminal::print(
         &(text + if fatal { "Jobs will not run until the faults are mended.\n" } else { "Jobs will run.\n" }),
     );
-    if fatal { crate::FAILED } else { 0 }
+    if fatal { crate::terminal::FAILED } else { 0 }
 }

@@ -22,3 +22,15 @@ pub enum News {
     /// Its process has ended, or cannot be reached any more. The text says how, after the node's name.
     Gone(String),
 }
+
+/// The job was ended by this signal to the launcher.
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted by signal {0}")]
+pub struct Interrupted(pub i32);
+
+impl Interrupted {
+    /// The exit status by which a shell reports that signal.
+    pub fn status(&self) -> i32 {
+        128 + self.0
+    }
+}

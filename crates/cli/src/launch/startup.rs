@@ -1,9 +1,9 @@
 //! Gets every node of this launcher listening, before any of them forms the job.
 
 use super::cluster::Role;
-use super::event::{Event, News};
+use super::event::{Event, Interrupted, News};
+use super::nodes::{Nodes, ssh};
 use super::setting::Setting;
-use super::{Interrupted, Nodes, ssh};
 use anyhow::bail;
 use indicatif::{ProgressBar, ProgressStyle};
 use lockclock_node::control::{Notice, Order};

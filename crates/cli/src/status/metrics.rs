@@ -24,7 +24,7 @@ impl MetricsOptions {
     pub fn serve(&self) -> anyhow::Result<u8> {
         let Some(address) = self.listen else { return Ok(super::print(&render(&self.choice.picture()?))) };
         let server = Server::http(address).map_err(|error| anyhow!("cannot listen at {address}: {error}"))?;
-        crate::launch::say(format_args!("serving http://{}/metrics", server.server_addr()));
+        crate::terminal::say(format_args!("serving http://{}/metrics", server.server_addr()));
         let format = Header::from_bytes("Content-Type", "text/plain; version=0.0.4").expect("it is ASCII");
         for request in server.incoming_requests() {
             let _ = request.respond(match self.choice.picture() {

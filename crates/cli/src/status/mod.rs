@@ -1,16 +1,14 @@
 //! `lockclock status`: a running job's nodes, and who holds and who waits for what.
 
 pub mod metrics;
-mod names;
-pub mod painter;
 pub mod picture;
 pub mod socket;
 mod text;
 
+use crate::terminal::print;
 use anyhow::bail;
 use picture::{Picture, State};
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
@@ -84,13 +82,5 @@ impl StatusOptions {
     pub fn show(&self) -> anyhow::Result<u8> {
         let picture = self.choice.picture()?;
         Ok(print(&if self.json { serde_json::to_string(&picture)? + "\n" } else { picture.to_string() }))
-    }
-}
-
-/// Prints, and gives the exit status. A reader such as `head` that has had enough is no failure.
-pub fn print(text: &str) -> u8 {
-    match std::io::stdout().write_all(text.as_bytes()) {
-        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => crate::FAILED,
-        _ => 0,
     }
 }

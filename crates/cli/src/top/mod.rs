@@ -26,7 +26,7 @@ pub fn watch(choice: &Choice) -> anyhow::Result<u8> {
     let ended = show(&mut ratatui::try_init()?, &choice, Interval::from_start(first));
     ratatui::restore();
     if ended? {
-        crate::launch::say("the job has ended");
+        crate::terminal::say("the job has ended");
     }
     Ok(0)
 }

@@ -1,9 +1,9 @@
 //! Makes one picture of a job out of its nodes' snapshots.
 
 use super::names::Names;
-use super::picture::{self, Failure, LockPicture, NodePicture, Picture, State, WorkerPicture};
+use super::survey::{Known, Survey};
 use crate::launch::setting::Setting;
-use crate::launch::survey::{Known, Survey};
+use crate::status::picture::{self, Failure, LockPicture, NodePicture, Picture, State, WorkerPicture};
 use lockclock_node::snapshot::{LockUse, Snapshot, Wait};
 use lockclock_protocol::node::{NodeState, Status};
 use lockclock_protocol::{LockId, Slot, WorkerId};

@@ -1,9 +1,9 @@
 //! Why a job does not form, in words that name the machine and the remedy.
 
-use super::cluster::Role;
 use super::diagnosis::{hosts, listens};
-use super::setting::Setting;
 use super::survey::Survey;
+use crate::launch::cluster::Role;
+use crate::launch::setting::Setting;
 use lockclock_node::net::Contact;
 use lockclock_protocol::Slot;
 use std::net::SocketAddr;

@@ -9,7 +9,7 @@ pub const EXHAUSTED: i32 = 71;
 pub const REMEDY: &str = "use more machines, set --cache, or raise the memory limit";
 
 /// How many processes the kernel has killed on this machine for want of memory.
-pub fn kills_for_shortage() -> u64 {
+pub fn kills() -> u64 {
     let counters = std::fs::read_to_string("/proc/vmstat").unwrap_or_default();
     counters.lines().find_map(|line| line.strip_prefix("oom_kill ")?.parse().ok()).unwrap_or(0)
 }

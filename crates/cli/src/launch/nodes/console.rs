@@ -1,17 +1,13 @@
 //! The launcher's own standard output and error, where the workers' lines end up.
 
-use super::event::Event;
 use super::output::Stream;
+use crate::launch::event::Event;
+use crate::terminal::say;
 use signal_hook::consts::SIGPIPE;
 use std::io::{self, ErrorKind, Write};
 use std::sync::Mutex;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
-
-/// Tells the user something, in one write so that it is never torn.
-pub fn say(message: impl std::fmt::Display) {
-    let _ = io::stderr().write_all(format!("lockclock: {message}\n").as_bytes());
-}
 
 /// Whether standard output and standard error are one terminal, pipe or file.
 pub fn is_one_place() -> bool {

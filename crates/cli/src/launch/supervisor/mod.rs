@@ -1,23 +1,31 @@
 //! Stays with a running job: hears its nodes, answers `status`, and decides when the launcher is done.
 
+mod diagnosis;
+mod forming;
+mod names;
+mod painter;
+mod stuck;
+mod survey;
+
 use super::cluster::Role;
-use super::console::say;
-use super::event::{Event, News};
-use super::forming::{Forming, Obstacle};
+use super::event::{Event, Interrupted, News};
+use super::nodes::Nodes;
 use super::setting::Setting;
-use super::stuck::Stillness;
-use super::survey::Survey;
-use super::{Interrupted, Nodes, diagnosis};
 use crate::status::picture::{Failure, Picture};
-use crate::status::{painter::Painter, socket};
+use crate::status::socket;
+use crate::terminal::say;
+use forming::{Forming, Obstacle};
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::job::{Ending, Exit, Mode, OnFailure};
 use lockclock_protocol::{Slot, WorkerId};
+use painter::Painter;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
+use stuck::Stillness;
+use survey::Survey;
 
 /// The longest that the loop sleeps.
 const TICK: Duration = Duration::from_millis(50);

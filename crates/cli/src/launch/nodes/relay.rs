@@ -3,9 +3,9 @@
 //! The plan, with the key in it, arrives on standard input. When that closes, everything here is killed.
 
 use super::Nodes;
-use super::event::News;
 use super::local::{Audience, Local};
 use super::output::{Stream, Style};
+use crate::launch::event::News;
 use anyhow::{Context, bail};
 use lockclock_node::control::{self, Order};
 use lockclock_protocol::Slot;

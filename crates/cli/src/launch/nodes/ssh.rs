@@ -2,11 +2,11 @@
 
 use super::Nodes;
 use super::console::Console;
-use super::event::{Event, News};
 use super::local::raise_descriptor_limit;
 use super::output::Style;
 use super::relay::{Down, GREETING, Up};
-use super::setting::Setting;
+use crate::launch::event::{Event, News};
+use crate::launch::setting::Setting;
 use anyhow::Context;
 use lockclock_node::control::{self, Order};
 use lockclock_protocol::Slot;

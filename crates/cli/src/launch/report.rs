@@ -1,10 +1,10 @@
 //! What is left of a job: the JSON of `--report`, and a few lines on where time and bytes went.
 
-use crate::launch::cluster::Role;
-use crate::launch::say;
-use crate::launch::setting::Setting;
+use super::cluster::Role;
+use super::setting::Setting;
 use crate::options::RunOptions;
 use crate::status::picture::Picture;
+use crate::terminal::say;
 use crate::units::{show_count, show_size, show_time};
 use anyhow::Context;
 use lockclock_protocol::job::Ending;

@@ -1,9 +1,9 @@
 //! Node processes on this machine.
 
 use super::Nodes;
-use super::event::News;
 use super::output::{self, Stream, Style, Tags};
-use crate::memory;
+use crate::launch::event::News;
+use crate::shortage;
 use anyhow::Context;
 use lockclock_node::control::{self, Notice, Order};
 use lockclock_protocol::Slot;
@@ -122,14 +122,14 @@ fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std
 }
 
 fn listen(slot: Slot, mut node: Child, connection: &UnixStream, tags: &Tags, audience: &dyn Audience) {
-    let shortages = memory::kills_for_shortage();
-    let was_short = || memory::kills_for_shortage() > shortages;
+    let shortages = shortage::kills();
+    let was_short = || shortage::kills() > shortages;
     tags.add(node.id(), None);
     for notice in control::messages(connection) {
         match notice {
             Notice::Started { worker, pid } => tags.add(pid, Some(worker)),
             Notice::Exited { exit: Exit::Signal(SIGKILL), died: true, .. } if was_short() => {
-                let trouble = format!("the machine ran out of memory ({})", memory::REMEDY);
+                let trouble = format!("the machine ran out of memory ({})", shortage::REMEDY);
                 audience.hear(slot, News::Notice(Notice::Trouble(trouble)));
             }
             _ => {}
@@ -143,8 +143,8 @@ fn listen(slot: Slot, mut node: Child, connection: &UnixStream, tags: &Tags, aud
 
 fn describe(status: ExitStatus, short_of_memory: bool) -> String {
     let killed = status.signal() == Some(SIGKILL);
-    if status.code() == Some(memory::EXHAUSTED) || (killed && short_of_memory) {
-        format!("ran out of memory ({})", memory::REMEDY)
+    if status.code() == Some(shortage::EXHAUSTED) || (killed && short_of_memory) {
+        format!("ran out of memory ({})", shortage::REMEDY)
     } else if let Some(signal) = status.signal() {
         format!("was killed by {}", signal_hook::low_level::signal_name(signal).unwrap_or("a signal"))
     } else {

@@ -1,7 +1,7 @@
 //! What a launcher can tell of machines that are lost, and how it names them.
 
-use super::setting::Setting;
 use super::survey::Survey;
+use crate::launch::setting::Setting;
 use lockclock_protocol::Slot;
 use std::collections::BTreeSet;
 use std::net::{SocketAddr, TcpStream};

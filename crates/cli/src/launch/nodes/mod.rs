@@ -1,0 +1,85 @@
+//! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
+
+mod console;
+pub mod local;
+mod output;
+pub mod relay;
+pub mod ssh;
+
+use super::cluster::Role;
+use super::event::{Event, News};
+use super::setting::Setting;
+use crate::options::RunOptions;
+use crate::status::socket;
+use console::Console;
+use local::{Audience, Local};
+use lockclock_node::control::Order;
+use lockclock_protocol::Slot;
+use lockclock_protocol::job::Mode;
+use lockclock_sys::process::MACHINES_VARIABLE;
+use output::{Stream, Style};
+use std::env;
+use std::io::{self, IsTerminal};
+use std::process::Stdio;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+
+/// Tells workers, whose output is a socket, that it ends on a terminal and should come line by line.
+const TERMINAL_VARIABLE: &str = "LOCKCLOCK_TERMINAL";
+
+/// The nodes that a launcher has started. Dropping this kills them, and waits for their last output.
+pub trait Nodes {
+    /// Sends an order without waiting. A node that is gone, or has long been stopped, misses it.
+    fn order(&mut self, slot: Slot, order: &Order);
+    /// Reaps processes that have ended.
+    fn tidy(&mut self);
+}
+
+/// Starts this launcher's nodes. `socket` is where it answers `status`.
+pub fn start(
+    options: &RunOptions,
+    setting: &Setting,
+    socket: &str,
+    events: Sender<Event>,
+) -> anyhow::Result<Box<dyn Nodes>> {
+    let style = Style {
+        whole_lines: matches!(setting.job.mode, Mode::Ranks(2..)),
+        tagged: options.tag_output,
+        merged: console::is_one_place(),
+    };
+    let console = Arc::new(Console::new(events.clone()));
+    let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
+    let added = [(socket::VARIABLE, socket.to_owned()), (MACHINES_VARIABLE, machines.to_string())];
+    let mut environment: Vec<_> =
+        env::vars_os().chain(added.map(|(name, value)| (name.into(), value.into()))).collect();
+    environment.extend(io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into())));
+    Ok(if setting.cluster.role == Role::Head {
+        Box::new(ssh::Remote::start(setting, &environment, style, &events, console)?)
+    } else {
+        let audience = Arc::new(Here { events, console });
+        Box::new(Local::start(
+            setting.own_slots(),
+            &setting.program,
+            environment,
+            style,
+            Stdio::inherit(),
+            audience,
+        )?)
+    })
+}
+
+/// The audience of nodes that are this launcher's own children.
+struct Here {
+    events: Sender<Event>,
+    console: Arc<Console>,
+}
+
+impl Audience for Here {
+    fn hear(&self, slot: Slot, news: News) {
+        let _ = self.events.send(Event::News(slot, news));
+    }
+
+    fn show(&self, stream: Stream, bytes: &[u8]) {
+        self.console.write(stream, bytes);
+    }
+}
