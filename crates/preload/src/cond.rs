@@ -1,7 +1,8 @@
 //! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock.
 
 use crate::mutex::{pthread_mutex_lock, pthread_mutex_unlock};
-use crate::{deadline, settle, shared, shared_or_libc, status, synchronise, synchronise_until};
+use crate::patience::deadline;
+use crate::{settle, shared, shared_or_libc, status, synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};

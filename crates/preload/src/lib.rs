@@ -8,6 +8,7 @@ mod api;
 mod barrier;
 mod cond;
 mod mutex;
+mod patience;
 mod rwlock;
 mod semaphore;
 mod spin;
@@ -29,12 +30,11 @@ mod threads {
     pub use is_stalled as revive;
 }
 
-use libc::{c_int, clockid_t, timespec};
+use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::{Address, Stamp};
 use lockclock_protocol::call::{Call, Outcome, Refusal};
 use std::ops::Range;
-use std::time::Duration;
 
 /// The object's name in the job, if it lies in shared memory.
 fn shared<T>(object: *const T) -> Option<Address> {
@@ -52,29 +52,6 @@ macro_rules! shared_or_libc {
     };
 }
 use shared_or_libc;
-
-/// Defines the four functions that wait for an object (without end, not at all, until a time, and until a
-/// time by a given clock) by one that takes its [`Address`] and a [`mutex::Patience`].
-macro_rules! waits {
-    ($($type:ty => $wait:ident, [$($endless:ident)?], $trying:ident, $timed:ident, $clocked:ident;)*) => {$(
-        $($crate::waits!(@one $type, $wait, $endless(), Patience::Endless);)?
-        $crate::waits!(@one $type, $wait, $trying(), Patience::None);
-        $crate::waits!(@one $type, $wait, $timed(moment: *const libc::timespec), Patience::until(libc::CLOCK_REALTIME, moment));
-        $crate::waits!(
-            @one $type, $wait, $clocked(clock: libc::clockid_t, moment: *const libc::timespec), Patience::until(clock, moment)
-        );
-    )*};
-    (@one $type:ty, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
-        #[unsafe(no_mangle)]
-        pub(crate) unsafe extern "C" fn $name(object: *mut $type, $($parameter: $kind),*) -> libc::c_int {
-            let address = $crate::shared_or_libc!(object, $name(object: *mut $type $(, $parameter: $kind)*));
-            #[allow(unused_unsafe)]
-            // SAFETY: the caller's pointer to a time is good.
-            $wait(address, unsafe { $patience })
-        }
-    };
-}
-use waits;
 
 /// Makes a call by which the program synchronises.
 fn synchronise(call: Call) -> Outcome {
@@ -112,17 +89,6 @@ fn errno(refusal: Refusal) -> c_int {
 /// What a `pthread_` function returns for an outcome.
 fn status<T>(outcome: Result<T, Refusal>) -> c_int {
     outcome.map_or_else(errno, |_| 0)
-}
-
-/// `None` is `EINVAL`.
-fn deadline(clock: clockid_t, moment: timespec) -> Option<Deadline> {
-    let nanoseconds = u32::try_from(moment.tv_nsec).ok().filter(|&count| count < 1_000_000_000)?;
-    let moment = Duration::new(moment.tv_sec.max(0) as u64, nanoseconds);
-    match clock {
-        libc::CLOCK_MONOTONIC => Some(Deadline::Monotonic(moment)),
-        libc::CLOCK_REALTIME => Some(Deadline::Realtime(moment)),
-        _ => None,
-    }
 }
 
 /// Stores `value` unless it is there already, so that setting up zeroed objects makes no page dirty.

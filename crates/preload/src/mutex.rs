@@ -3,8 +3,9 @@
 //! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
 //! when it matters: when its holder locks it again.
 
-use crate::{deadline, settle, shared_or_libc, status, synchronise, synchronise_until, threads, waits};
-use libc::{c_int, clockid_t, pthread_mutex_t, pthread_mutexattr_t, timespec};
+use crate::patience::{Patience, waits};
+use crate::{settle, shared_or_libc, status, synchronise, synchronise_until, threads};
+use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
@@ -22,25 +23,6 @@ const EXPLICITLY_NORMAL: c_int = 512;
 
 /// How many more times than once this worker holds each recursive mutex.
 static DEPTHS: Mutex<BTreeMap<LockId, u32>> = Mutex::new(BTreeMap::new());
-
-/// How long a caller will wait.
-#[derive(Clone, Copy)]
-pub(crate) enum Patience {
-    Endless,
-    None,
-    Until(Deadline),
-    /// It gave a bad time, which is an error only if it would have to wait.
-    Invalid,
-}
-
-impl Patience {
-    /// # Safety
-    /// `moment` must be good for reads.
-    pub(crate) unsafe fn until(clock: clockid_t, moment: *const timespec) -> Self {
-        // SAFETY: the caller's promise.
-        deadline(clock, unsafe { *moment }).map_or(Self::Invalid, Self::Until)
-    }
-}
 
 /// Takes a lock that this worker does not hold. A free one is taken whatever the time.
 pub(crate) fn acquire(lock: LockId, patience: Patience) -> c_int {

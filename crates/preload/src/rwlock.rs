@@ -5,8 +5,9 @@
 //! and it has seen what readers wrote. Since all of these are ordinary locks, a dead worker's are re-granted,
 //! and its writes discarded. The lock's own bytes hold only the number of seats.
 
-use crate::mutex::{Patience, acquire};
-use crate::{shared_or_libc, status, synchronise, waits};
+use crate::mutex::acquire;
+use crate::patience::{Patience, waits};
+use crate::{shared_or_libc, status, synchronise};
 use libc::{c_int, pthread_rwlock_t, pthread_rwlockattr_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;

@@ -1,7 +1,7 @@
 //! Unnamed semaphores in shared memory: a count, under a lock and a condition variable at its own address.
 
-use crate::mutex::Patience;
-use crate::{rewrite, shared_or_libc, synchronise, synchronise_until, waits};
+use crate::patience::{Patience, waits};
+use crate::{rewrite, shared_or_libc, synchronise, synchronise_until};
 use libc::{c_int, c_uint, sem_t};
 use lockclock::interpose::fail;
 use lockclock_memory::Address;

@@ -1,6 +1,7 @@
 //! `pthread_spinlock_t` in shared memory. It is a mutex like any other: there is nothing to spin on.
 
-use crate::mutex::{Patience, acquire};
+use crate::mutex::acquire;
+use crate::patience::Patience;
 use crate::{shared_or_libc, status, synchronise};
 use libc::{c_int, pthread_spinlock_t};
 use lockclock_protocol::LockId;

@@ -4,9 +4,9 @@
 //! its way to `exec`, and the child can touch no other shared memory. The worker then waits to hear whether
 //! the child did call `exec`.
 
-use super::start::{environ, program, strings};
-use super::trap::{Emulated, SystemCall};
-use super::{ACTIVE, heap, in_program, layout, output, program_or_libc, stack, stop, trap};
+use super::program::program;
+use super::trap::child::{fetch_strings, refuse_fork};
+use super::{ACTIVE, heap, in_program, layout, output, program_or_libc, stack, trap};
 use libc::{FILE, c_char, c_int, c_void, pid_t};
 use lockclock::{next, runtime, staged};
 use lockclock_sys::descriptor::out_of_the_way;
@@ -14,9 +14,8 @@ use rustix::io::retry_on_intr;
 use rustix::mm::{MprotectFlags, mprotect};
 use rustix::pipe::{PipeFlags, pipe_with};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// How much of the globals, and of each size class of the heap, a child can use before `exec`.
 const GLOBAL_BYTES: usize = 16 << 20;
@@ -24,63 +23,9 @@ const CLASS_BYTES: usize = 1 << 20;
 /// The stack that a child can use beyond its parent's frames.
 const STACK_BYTES: usize = 256 << 10;
 
-/// In a child: where it tells its parent that it has come to `exec`.
-static TO_PARENT: OnceLock<OwnedFd> = OnceLock::new();
-static TRIED_EXEC: AtomicBool = AtomicBool::new(false);
-
-/// Whether this process is a worker's child.
-pub fn is_child() -> bool {
-    TO_PARENT.get().is_some()
-}
-
-/// Sees each system call of a child. One that waits has work of its own, unless `exec` has failed.
-pub fn watch(call: SystemCall) -> Emulated {
-    use libc::*;
-    let to_parent = TO_PARENT.get().filter(|_| !TRIED_EXEC.load(Relaxed))?;
-    #[allow(non_upper_case_globals)]
-    match call.number {
-        SYS_close if call.arguments[0] as c_int == to_parent.as_raw_fd() => return Some(Ok(0)),
-        // Closing all descriptors ends this conversation, and is done only on the way to `exec`.
-        SYS_execve | SYS_execveat | SYS_close_range => {
-            TRIED_EXEC.store(true, Relaxed);
-            let _ = rustix::io::write(to_parent, b"!");
-        }
-        SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend | SYS_wait4
-        | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex | SYS_sched_yield => {
-            runtime::at_once(EXIT_FAILURE)
-        }
-        _ => {}
-    }
-    None
-}
-
-/// Stops the job for a `fork` that is not followed by `exec`.
-pub fn refuse_fork() -> ! {
-    stop(format_args!(
-        "called fork without exec, or its child used much shared memory first. A child process cannot share the \
-         program's memory; use a thread, or posix_spawn"
-    ))
-}
-
 fn shared_areas() -> impl Iterator<Item = Range<usize>> {
     let globals = program().executable.globals().into_iter().map(|globals| globals.pages);
     globals.chain([layout::COMMONS, layout::CLASSES, layout::VAST, layout::stack_area(super::MAIN)])
-}
-
-/// Makes a list of strings present, for a child that will read it.
-///
-/// # Safety
-/// As for [`strings`].
-unsafe fn fetch_strings(list: *const *const c_char) {
-    // SAFETY: the caller's promise.
-    unsafe { strings(list) }.for_each(|text| _ = std::hint::black_box(text));
-}
-
-/// Prepares for a child that runs in this process's memory until it calls `exec`.
-pub fn before_spawn() {
-    output::flush_own();
-    // SAFETY: it is such a list.
-    unsafe { fetch_strings(environ.cast()) };
 }
 
 #[unsafe(no_mangle)]
@@ -119,7 +64,7 @@ extern "C" fn fork() -> pid_t {
 
 fn become_child(to_parent: OwnedFd, areas: &[Range<usize>], given: &[Range<usize>]) {
     ACTIVE.store(false, Relaxed);
-    TO_PARENT.get_or_init(|| to_parent);
+    trap::child::begin(to_parent);
     let allow = |range: &Range<usize>, access| {
         // SAFETY: the ranges are shared memory, of which the child has a copy of its own.
         let _ = unsafe { mprotect(range.start as *mut c_void, range.len(), access) };

@@ -4,7 +4,7 @@
 
 use super::commons::{List, Place, Record};
 use super::layout::{self, Plot};
-use super::start::program;
+use super::program::program;
 use super::{in_program, output, stop};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};

@@ -123,15 +123,3 @@ unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
         _ => refuse(&|| 0, "pthread_kill"),
     }
 }
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cancel(thread: pthread_t) -> c_int {
-    program_or_libc!(pthread_cancel(thread: pthread_t) -> c_int);
-    if worker(thread).is_some_and(|worker| !super::lifecycle::is_running(worker)) {
-        return 0;
-    }
-    stop(format_args!(
-        "called pthread_cancel, but cancellation does not work across machines; have the thread check a flag \
-         under a mutex, and return"
-    ))
-}

@@ -1,34 +1,29 @@
-//! A thread's life: `pthread_create`, its run in a worker of its own, its end, and `pthread_join`.
+//! A thread's life: `pthread_create`, its run in a worker of its own, and its end.
 
-use super::commons::{Place, Record};
 use super::image::Identity;
-use super::start::{adopt_thread, program};
-use super::surroundings::{Signals, Surroundings};
+use super::program::program;
+use super::signals::Signals;
+use super::surroundings::Surroundings;
 use super::{
-    MAIN, Solo, THREADED, exit, handles, heap, layout, me, output, program_or_libc, stack, stalled, stop,
-    trap,
+    IS_PROGRAMS, MAIN, THREADED, exit, handles, heap, join, layout, me, output, program_or_libc, stack,
+    stalled, stop, trap,
 };
-use crate::mutex::Patience;
-use crate::{errno, synchronise};
-use libc::{c_int, c_void, clockid_t, pthread_attr_t, pthread_t, timespec};
+use crate::synchronise;
+use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::next;
-use lockclock::runtime::{self, Deadline};
+use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question, Refusal};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use std::arch::naked_asm;
-use std::collections::BTreeSet;
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 /// Added to every stack, for the thread-local data and the frames that are not the program's.
 const STACK_EXTRA: usize = 1 << 20;
-/// How often a join with a deadline looks whether the thread has ended.
-const JOIN_POLL: Duration = Duration::from_millis(1);
 
 type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 
@@ -50,19 +45,6 @@ pub struct Launch {
     /// The stacks of others that it can reach.
     pub lenders: Vec<Range<usize>>,
 }
-
-/// What `main` gave to `pthread_exit`. Its worker stays, to end the job, so the registry cannot tell that.
-#[derive(Clone, Copy)]
-struct MainsResult {
-    has_ended: bool,
-    value: u64,
-}
-
-// SAFETY: zeroes mean that it has not ended.
-static MAINS_RESULT: Record<MainsResult> = unsafe { Record::at(Place::MainsResult) };
-/// The threads that this one knows to be detached, and those that it has joined.
-static DETACHED: Solo<BTreeSet<WorkerId>> = Solo::new(BTreeSet::new());
-static JOINED: Solo<BTreeSet<WorkerId>> = Solo::new(BTreeSet::new());
 
 impl Launch {
     fn new(routine: Routine, argument: *mut c_void, stack_bytes: usize) -> Self {
@@ -154,6 +136,16 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     });
 }
 
+/// Makes the calling thread the program's.
+fn adopt_thread() {
+    IS_PROGRAMS.set(true);
+    if let Err(error) = runtime::adopt_thread().and_then(|()| trap::start()) {
+        stop(format_args!(
+            "cannot watch its system calls ({error}); threads programs need Linux 5.11 or later, but ranks do not"
+        ));
+    }
+}
+
 fn leave(value: u64) -> ! {
     output::flush_all();
     stalled::note_held();
@@ -166,11 +158,10 @@ fn leave(value: u64) -> ! {
 fn outlive_threads(value: u64) -> ! {
     adopt_thread();
     synchronise(Call::Publish).expect("a publication is never refused");
-    MAINS_RESULT.with(|result| *result = MainsResult { has_ended: true, value });
-    MAINS_RESULT.announce();
+    join::announce_mains_end(value);
     // Threads are numbered as they are created, so when all before a number have ended, none can take it.
-    let join = |thread| synchronise(Call::Ask(Question::Join(WorkerId(thread))));
-    (1..).find(|&thread| join(thread) == Err(Refusal::NoSuchWorker));
+    let wait = |thread| synchronise(Call::Ask(Question::Join(WorkerId(thread))));
+    (1..).find(|&thread| wait(thread) == Err(Refusal::NoSuchWorker));
     // SAFETY: it takes no pointer.
     unsafe { libc::exit(0) }
 }
@@ -217,105 +208,5 @@ unsafe extern "C" fn pthread_create(
         return libc::EAGAIN;
     };
     handles::add_child(worker);
-    if detached { pthread_detach(handle) } else { 0 }
-}
-
-/// The thread, unless it is known that it can be neither joined nor detached.
-fn joinable(thread: pthread_t) -> Result<WorkerId, c_int> {
-    let worker = handles::worker(thread).filter(|worker| !JOINED.with(|joined| joined.contains(worker)));
-    let worker = worker.ok_or(libc::ESRCH)?;
-    if DETACHED.with(|detached| detached.contains(&worker)) { Err(libc::EINVAL) } else { Ok(worker) }
-}
-
-/// Whether a thread has yet to end.
-pub fn is_running(worker: WorkerId) -> bool {
-    if worker == MAIN {
-        return !MAINS_RESULT.with(|result| result.has_ended);
-    }
-    runtime::call(Call::Alive(worker)) == Ok(Answer::Alive(true))
-}
-
-fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
-    // The thread may be waiting for what was just written. A publication would save open sections early.
-    if runtime::inspect(|worker| worker.held().next().is_none()) {
-        synchronise(Call::Publish).expect("a publication is never refused");
-    }
-    while worker != me() && !matches!(patience, Patience::Endless) && is_running(worker) {
-        match patience {
-            Patience::Until(deadline) if deadline.has_passed() => return Err(libc::ETIMEDOUT),
-            Patience::Until(_) => Deadline::after(JOIN_POLL).sleep(),
-            Patience::Invalid => return Err(libc::EINVAL),
-            _ => return Err(libc::EBUSY),
-        }
-    }
-    if worker == MAIN && me() != MAIN {
-        return Ok(MAINS_RESULT.wait_for(|result| result.has_ended.then_some(result.value)));
-    }
-    match synchronise(Call::Ask(Question::Join(worker))).map_err(errno)? {
-        Answer::Joined(value) => Ok(value),
-        other => unreachable!("a join was answered with {other:?}"),
-    }
-}
-
-unsafe fn join(thread: pthread_t, result: *mut *mut c_void, patience: Patience) -> c_int {
-    let joined = joinable(thread).and_then(|worker| {
-        let value = await_end(worker, patience)?;
-        JOINED.with(|joined| joined.insert(worker));
-        // SAFETY: the caller's pointer is null or good.
-        if let Some(result) = unsafe { result.as_mut() } {
-            *result = value as _;
-        }
-        Ok(())
-    });
-    joined.err().unwrap_or(0)
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn pthread_detach(thread: pthread_t) -> c_int {
-    program_or_libc!(pthread_detach(thread: pthread_t) -> c_int);
-    joinable(thread).map(|worker| DETACHED.with(|detached| detached.insert(worker))).err().unwrap_or(0)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_join(thread: pthread_t, result: *mut *mut c_void) -> c_int {
-    program_or_libc!(pthread_join(thread: pthread_t, result: *mut *mut c_void) -> c_int);
-    // SAFETY: the caller's pointer is null or good.
-    unsafe { join(thread, result, Patience::Endless) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_tryjoin_np(thread: pthread_t, result: *mut *mut c_void) -> c_int {
-    program_or_libc!(pthread_tryjoin_np(thread: pthread_t, result: *mut *mut c_void) -> c_int);
-    // SAFETY: the caller's pointer is null or good.
-    unsafe { join(thread, result, Patience::None) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_timedjoin_np(
-    thread: pthread_t,
-    result: *mut *mut c_void,
-    moment: *const timespec,
-) -> c_int {
-    // SAFETY: it asks the same of its caller.
-    unsafe { pthread_clockjoin_np(thread, result, libc::CLOCK_REALTIME, moment) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_clockjoin_np(
-    thread: pthread_t,
-    result: *mut *mut c_void,
-    clock: clockid_t,
-    moment: *const timespec,
-) -> c_int {
-    program_or_libc!(pthread_clockjoin_np(
-        thread: pthread_t, result: *mut *mut c_void, clock: clockid_t, moment: *const timespec
-    ) -> c_int);
-    // SAFETY: the caller's pointers are null or good.
-    unsafe {
-        join(
-            thread,
-            result,
-            if moment.is_null() { Patience::Endless } else { Patience::until(clock, moment) },
-        )
-    }
+    if detached { join::pthread_detach(handle) } else { 0 }
 }

@@ -1,63 +1,19 @@
 //! How a process becomes `main`, or a thread.
 
-use super::image::{self, Constructor, Identity, Object};
+use super::image::{Constructor, Identity};
 use super::lifecycle::{self, Launch};
-use super::{ACTIVE, IS_PROGRAMS, MAIN, THREADED, exit, heap, layout, me, output, stack, stop, trap};
+use super::program::{Main, Program, Strings, environ, program, strings};
+use super::{ACTIVE, MAIN, THREADED, exit, heap, layout, me, output, stack, stop};
 use libc::{c_char, c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_sys::channel::LINE_VARIABLE;
-use lockclock_sys::process::{MACHINES_VARIABLE, THREADS_VARIABLE};
-use std::ffi::{CStr, OsStr};
+use lockclock_sys::process::THREADS_VARIABLE;
+use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::sync::OnceLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{env, ptr};
 
 const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
-const OWN_LIBRARY: &str = "/liblockclock.so";
-const SYSTEM_FOLDERS: [&str; 2] = ["/lib", "/usr/lib"];
-
-type Strings = *mut *mut c_char;
-type Main = unsafe extern "C" fn(c_int, Strings, Strings) -> c_int;
-
-unsafe extern "C" {
-    pub static mut environ: Strings;
-}
-
-/// What is known of the program from its start.
-pub struct Program {
-    main: Main,
-    constructors: Vec<Constructor>,
-    pub executable: Object,
-    /// The files loaded at the start.
-    pub files: Vec<Identity>,
-    /// How many real machines the job has.
-    pub machines: u16,
-}
-
-impl Program {
-    /// A library's globals are not shared. The system's are used to that, but the program's own may rely on it.
-    pub fn warn_of_own_libraries(&self) {
-        let is_own = |name: &&str| {
-            !name.is_empty()
-                && !name.ends_with(OWN_LIBRARY)
-                && !SYSTEM_FOLDERS.iter().any(|it| name.starts_with(it))
-        };
-        for name in self.files.iter().map(|file| file.name.as_str()).filter(is_own) {
-            runtime::warn(format_args!(
-                "each thread has its own copy of the globals of {name}; if threads are to share them, link that \
-                 code into the program"
-            ));
-        }
-    }
-}
-
-static PROGRAM: OnceLock<Program> = OnceLock::new();
-
-pub fn program() -> &'static Program {
-    PROGRAM.get().expect("it is set before the program runs")
-}
-
 /// Every program starts here, once its libraries' constructors have run, and before its own.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn __libc_start_main(
@@ -71,12 +27,7 @@ unsafe extern "C" fn __libc_start_main(
 ) -> c_int {
     unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
     if env::var_os(THREADS_VARIABLE).is_some() {
-        let machines = env::var(MACHINES_VARIABLE).ok().and_then(|value| value.parse().ok()).unwrap_or(1);
-        let objects = image::objects();
-        let files = objects.iter().filter_map(Object::identity).collect();
-        let executable = objects.into_iter().next().expect("the executable is loaded");
-        let constructors = construct.map_or_else(|| executable.constructors(), |all| vec![all]);
-        PROGRAM.get_or_init(|| Program { main, constructors, executable, files, machines });
+        Program::record(main, construct);
         main = become_worker;
         construct = Some(nothing);
     }
@@ -106,16 +57,6 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     stack::share_lenders(&launch.lenders);
     ACTIVE.store(true, Relaxed);
     lifecycle::run(launch)
-}
-
-/// Makes the calling thread the program's.
-pub fn adopt_thread() {
-    IS_PROGRAMS.set(true);
-    if let Err(error) = runtime::adopt_thread().and_then(|()| trap::start()) {
-        stop(format_args!(
-            "cannot watch its system calls ({error}); threads programs need Linux 5.11 or later, but ranks do not"
-        ));
-    }
 }
 
 fn check_files(expected: &[Identity]) {
@@ -178,18 +119,6 @@ unsafe extern "C" fn run_main(arguments: *mut c_void) -> *mut c_void {
         }
         libc::exit((program().main)(count, arguments, environ))
     }
-}
-
-/// The strings of a list that ends with null.
-///
-/// # Safety
-/// It must be such a list, or null, and last as long as the result.
-pub unsafe fn strings<'a>(list: *const *const c_char) -> impl Iterator<Item = &'a CStr> {
-    // SAFETY: the caller's promise.
-    (0..).map_while(move |index| unsafe {
-        let text = *list.as_ref().map(|_| list.add(index))?;
-        (!text.is_null()).then(|| CStr::from_ptr(text))
-    })
 }
 
 /// Copies a list of strings to the shared heap, and counts them.

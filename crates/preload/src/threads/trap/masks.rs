@@ -1,7 +1,7 @@
 //! A trap or a fault whose signal is blocked kills the process, so no mask may hold those signals.
 
 use super::{Action, Emulated, SystemCall};
-use crate::threads::surroundings::Signals;
+use crate::threads::signals::Signals;
 use libc::{c_int, ucontext_t};
 use rustix::io::Errno;
 

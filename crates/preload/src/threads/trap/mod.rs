@@ -6,13 +6,14 @@
 //! sends the thread to a stub within this library, which makes it and jumps back. The stub keeps no state,
 //! so this holds for calls that return twice, or never, or that a signal interrupts.
 
+pub mod child;
 pub mod descriptors;
 mod masks;
 pub mod pointers;
 mod stubs;
 
-use super::surroundings::Signals;
-use super::{children, image, mappings, output, stop};
+use super::signals::Signals;
+use super::{image, mappings, output, stop};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -125,8 +126,8 @@ extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t)
 }
 
 unsafe fn consider(call: SystemCall) -> Emulated {
-    if children::is_child() {
-        return children::watch(call);
+    if child::is_child() {
+        return child::watch(call);
     }
     // SAFETY: the caller's pointers are good.
     unsafe {
@@ -167,9 +168,9 @@ unsafe fn refuse_impossible(call: SystemCall) {
             "started a thread without pthread_create, as aio and SIGEV_THREAD timers do; use pthread_create"
         ));
     } else if clone_flags & libc::CLONE_VM == 0 {
-        children::refuse_fork();
+        child::refuse_fork();
     }
-    children::before_spawn();
+    child::before_spawn();
 }
 
 fn is_futex_wait(operation: usize) -> bool {

@@ -1,0 +1,146 @@
+//! What one thread can do about another's end: wait for it, or give up the right to.
+
+use super::commons::{Place, Record};
+use super::{MAIN, Solo, handles, me, program_or_libc, stop};
+use crate::patience::Patience;
+use crate::{errno, synchronise};
+use libc::{c_int, c_void, clockid_t, pthread_t, timespec};
+use lockclock::runtime::{self, Deadline};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Answer, Call, Question};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// How often a join with a deadline looks whether the thread has ended.
+const JOIN_POLL: Duration = Duration::from_millis(1);
+
+/// What `main` gave to `pthread_exit`. Its worker stays, to end the job, so the registry cannot tell that.
+#[derive(Clone, Copy)]
+struct MainsResult {
+    has_ended: bool,
+    value: u64,
+}
+
+// SAFETY: zeroes mean that it has not ended.
+static MAINS_RESULT: Record<MainsResult> = unsafe { Record::at(Place::MainsResult) };
+/// The threads that this one knows to be detached, and those that it has joined.
+static DETACHED: Solo<BTreeSet<WorkerId>> = Solo::new(BTreeSet::new());
+static JOINED: Solo<BTreeSet<WorkerId>> = Solo::new(BTreeSet::new());
+
+/// Lets others join `main`, which has called `pthread_exit`.
+pub fn announce_mains_end(value: u64) {
+    MAINS_RESULT.with(|result| *result = MainsResult { has_ended: true, value });
+    MAINS_RESULT.announce();
+}
+
+/// The thread, unless it is known that it can be neither joined nor detached.
+fn joinable(thread: pthread_t) -> Result<WorkerId, c_int> {
+    let worker = handles::worker(thread).filter(|worker| !JOINED.with(|joined| joined.contains(worker)));
+    let worker = worker.ok_or(libc::ESRCH)?;
+    if DETACHED.with(|detached| detached.contains(&worker)) { Err(libc::EINVAL) } else { Ok(worker) }
+}
+
+/// Whether a thread has yet to end.
+fn is_running(worker: WorkerId) -> bool {
+    if worker == MAIN {
+        return !MAINS_RESULT.with(|result| result.has_ended);
+    }
+    runtime::call(Call::Alive(worker)) == Ok(Answer::Alive(true))
+}
+
+fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
+    // The thread may be waiting for what was just written. A publication would save open sections early.
+    if runtime::inspect(|worker| worker.held().next().is_none()) {
+        synchronise(Call::Publish).expect("a publication is never refused");
+    }
+    while worker != me() && !matches!(patience, Patience::Endless) && is_running(worker) {
+        match patience {
+            Patience::Until(deadline) if deadline.has_passed() => return Err(libc::ETIMEDOUT),
+            Patience::Until(_) => Deadline::after(JOIN_POLL).sleep(),
+            Patience::Invalid => return Err(libc::EINVAL),
+            _ => return Err(libc::EBUSY),
+        }
+    }
+    if worker == MAIN && me() != MAIN {
+        return Ok(MAINS_RESULT.wait_for(|result| result.has_ended.then_some(result.value)));
+    }
+    match synchronise(Call::Ask(Question::Join(worker))).map_err(errno)? {
+        Answer::Joined(value) => Ok(value),
+        other => unreachable!("a join was answered with {other:?}"),
+    }
+}
+
+unsafe fn join(thread: pthread_t, result: *mut *mut c_void, patience: Patience) -> c_int {
+    let joined = joinable(thread).and_then(|worker| {
+        let value = await_end(worker, patience)?;
+        JOINED.with(|joined| joined.insert(worker));
+        // SAFETY: the caller's pointer is null or good.
+        if let Some(result) = unsafe { result.as_mut() } {
+            *result = value as _;
+        }
+        Ok(())
+    });
+    joined.err().unwrap_or(0)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn pthread_detach(thread: pthread_t) -> c_int {
+    program_or_libc!(pthread_detach(thread: pthread_t) -> c_int);
+    joinable(thread).map(|worker| DETACHED.with(|detached| detached.insert(worker))).err().unwrap_or(0)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_join(thread: pthread_t, result: *mut *mut c_void) -> c_int {
+    program_or_libc!(pthread_join(thread: pthread_t, result: *mut *mut c_void) -> c_int);
+    // SAFETY: the caller's pointer is null or good.
+    unsafe { join(thread, result, Patience::Endless) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_tryjoin_np(thread: pthread_t, result: *mut *mut c_void) -> c_int {
+    program_or_libc!(pthread_tryjoin_np(thread: pthread_t, result: *mut *mut c_void) -> c_int);
+    // SAFETY: the caller's pointer is null or good.
+    unsafe { join(thread, result, Patience::None) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_timedjoin_np(
+    thread: pthread_t,
+    result: *mut *mut c_void,
+    moment: *const timespec,
+) -> c_int {
+    // SAFETY: it asks the same of its caller.
+    unsafe { pthread_clockjoin_np(thread, result, libc::CLOCK_REALTIME, moment) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_clockjoin_np(
+    thread: pthread_t,
+    result: *mut *mut c_void,
+    clock: clockid_t,
+    moment: *const timespec,
+) -> c_int {
+    program_or_libc!(pthread_clockjoin_np(
+        thread: pthread_t, result: *mut *mut c_void, clock: clockid_t, moment: *const timespec
+    ) -> c_int);
+    // SAFETY: the caller's pointers are null or good.
+    unsafe {
+        join(
+            thread,
+            result,
+            if moment.is_null() { Patience::Endless } else { Patience::until(clock, moment) },
+        )
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_cancel(thread: pthread_t) -> c_int {
+    program_or_libc!(pthread_cancel(thread: pthread_t) -> c_int);
+    if handles::worker(thread).is_some_and(|worker| !is_running(worker)) {
+        return 0;
+    }
+    stop(format_args!(
+        "called pthread_cancel, but cancellation does not work across machines; have the thread check a flag \
+         under a mutex, and return"
+    ))
+}

@@ -1,0 +1,75 @@
+//! The program as it was loaded: its `main`, its files and its environment.
+
+use super::image::{self, Constructor, Identity, Object};
+use libc::{c_char, c_int};
+use lockclock::runtime;
+use lockclock_sys::process::MACHINES_VARIABLE;
+use std::env;
+use std::ffi::CStr;
+use std::sync::OnceLock;
+
+const OWN_LIBRARY: &str = "/liblockclock.so";
+const SYSTEM_FOLDERS: [&str; 2] = ["/lib", "/usr/lib"];
+
+pub type Strings = *mut *mut c_char;
+pub type Main = unsafe extern "C" fn(c_int, Strings, Strings) -> c_int;
+
+unsafe extern "C" {
+    pub static mut environ: Strings;
+}
+
+/// What is known of the program from its start.
+pub struct Program {
+    pub main: Main,
+    pub constructors: Vec<Constructor>,
+    pub executable: Object,
+    /// The files loaded at the start.
+    pub files: Vec<Identity>,
+    /// How many real machines the job has.
+    pub machines: u16,
+}
+
+impl Program {
+    /// Notes what has been loaded. `construct` is how an older C library has all the constructors run.
+    pub fn record(main: Main, construct: Option<Constructor>) {
+        let machines = env::var(MACHINES_VARIABLE).ok().and_then(|value| value.parse().ok()).unwrap_or(1);
+        let objects = image::objects();
+        let files = objects.iter().filter_map(Object::identity).collect();
+        let executable = objects.into_iter().next().expect("the executable is loaded");
+        let constructors = construct.map_or_else(|| executable.constructors(), |all| vec![all]);
+        PROGRAM.get_or_init(|| Self { main, constructors, executable, files, machines });
+    }
+
+    /// A library's globals are not shared. The system's are used to that, but the program's own may rely on it.
+    pub fn warn_of_own_libraries(&self) {
+        let is_own = |name: &&str| {
+            !name.is_empty()
+                && !name.ends_with(OWN_LIBRARY)
+                && !SYSTEM_FOLDERS.iter().any(|it| name.starts_with(it))
+        };
+        for name in self.files.iter().map(|file| file.name.as_str()).filter(is_own) {
+            runtime::warn(format_args!(
+                "each thread has its own copy of the globals of {name}; if threads are to share them, link that \
+                 code into the program"
+            ));
+        }
+    }
+}
+
+static PROGRAM: OnceLock<Program> = OnceLock::new();
+
+pub fn program() -> &'static Program {
+    PROGRAM.get().expect("it is set before the program runs")
+}
+
+/// The strings of a list that ends with null.
+///
+/// # Safety
+/// It must be such a list, or null, and last as long as the result.
+pub unsafe fn strings<'a>(list: *const *const c_char) -> impl Iterator<Item = &'a CStr> {
+    // SAFETY: the caller's promise.
+    (0..).map_while(move |index| unsafe {
+        let text = *list.as_ref().map(|_| list.add(index))?;
+        (!text.is_null()).then(|| CStr::from_ptr(text))
+    })
+}
