@@ -10,13 +10,15 @@ mod oracle;
 mod platter;
 pub mod program;
 mod resume;
-mod run;
+mod seed;
 mod tally;
 pub mod trace;
+mod trial;
 mod world;
 
 pub use dice::Dice;
 pub use oracle::Oracle;
-pub use run::{Trial, run};
+pub use seed::run;
 pub use tally::Tally;
+pub use trial::Trial;
 pub use world::{Main, Setup, Weather, World};

@@ -2,7 +2,7 @@
 
 use crate::platter::{Contents, Platter};
 use crate::program::RandomProgram;
-use crate::run::{draw_setup, draw_workers, play, run_while_alive};
+use crate::trial::{draw_setup, draw_workers, play, run_while_alive};
 use crate::world::Data;
 use crate::{Dice, Oracle, Setup, Tally, Trial, World};
 use lockclock_protocol::job::{Mode, OnFailure};

@@ -1,12 +1,11 @@
-//! One seed, from the choice of a job to the verdict on how it ended.
+//! One job, from the choice of its settings to the verdict on how it ended.
 
 use crate::nemesis::{Excuses, Nemesis};
 use crate::program::RandomProgram;
-use crate::{Dice, Setup, Tally, Weather, World, resume, trace};
+use crate::{Dice, Setup, Tally, Weather, World};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
-use std::rc::Rc;
 use std::time::Duration;
 
 /// Failure timeouts without any call returning, after which a job has hung.
@@ -21,26 +20,6 @@ pub enum Trial {
     Faults,
     /// Those, in a job with disks that loses all its machines, and some disks, and is resumed.
     Disks,
-}
-
-/// Runs the job that a seed stands for.
-///
-/// # Panics
-/// If the job breaks a promise, hangs, or stops without a reason that the memory model allows.
-pub fn run(seed: u64, trial: Trial) -> Tally {
-    trace::set_time(Duration::ZERO);
-    trace::set_actor(trace::Actor::Fate);
-    let mut dice = Dice::new(seed);
-    if trial == Trial::Disks {
-        return resume::run(dice);
-    }
-    let workers = draw_workers(&mut dice);
-    let setup = draw_setup(workers, trial, &mut dice);
-    log::info!("{setup:?}");
-    let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
-    let main = program.clone();
-    let mut world = World::new(setup, dice.fork(), Box::new(move |thread| Some(main.clone().task(thread))));
-    play(&mut world, &program, trial, dice) + world.tally()
 }
 
 /// Runs a job to its end, and gives the verdict on that.
