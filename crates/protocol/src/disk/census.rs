@@ -9,7 +9,7 @@
 use super::image::Image;
 use super::record::{Label, Lineage, Run, Standing};
 use crate::job::{Job, Mode};
-use crate::message::Seq;
+use crate::store::Seq;
 use crate::view::{Chain, Copy};
 use crate::{Epoch, NodeId, ShardId, Slot};
 use lockclock_memory::Address;

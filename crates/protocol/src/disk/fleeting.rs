@@ -4,8 +4,8 @@
 //! once that is confirmed. Each copy judges for itself; one that has not heard of the region merely waits.
 
 use crate::call::Question;
-use crate::message::{Op, Source};
 use crate::registry::Ask;
+use crate::store::{Op, Source};
 use lockclock_memory::{Address, Page, PageSet};
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -7,8 +7,7 @@
 
 use super::record::{Entry, Label, Lineage, Record, Standing, shards_of};
 use crate::ShardId;
-use crate::message::{Op, Seq};
-use crate::store::Store;
+use crate::store::{Op, Seq, Store};
 use std::collections::{BTreeMap, VecDeque};
 
 /// One copy of a shard.

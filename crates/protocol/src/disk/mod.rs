@@ -6,19 +6,18 @@
 //!
 //! A node does no I/O for this. It hands its driver one [`Chore`] at a time, for [`Log::perform`].
 
-mod census;
+pub(crate) mod census;
 mod fleeting;
 mod frame;
 mod gauge;
 mod image;
 mod log;
 mod opening;
-mod record;
+pub(crate) mod record;
 mod scribe;
 
 pub use self::log::{Folder, Log};
 pub use gauge::USUAL_SLACK;
-pub use opening::ToKeeper;
 
 pub(crate) use image::Kept;
 pub(crate) use opening::Opening;

@@ -10,39 +10,15 @@ use super::record::{Entry, Label, Record, Run};
 use super::scribe::{Scribe, Sequel};
 use super::{Chore, Work};
 use crate::context::{Context, Output};
-use crate::message::{Message, Seq};
-use crate::store::Key;
+use crate::message::{Message, ToKeeper};
+use crate::store::{Key, Seq};
 use crate::{NodeId, ShardId};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// The founder that takes the census.
 const COUNTER: NodeId = NodeId(0);
 /// Bytes of one shard that are on their way to a disk at one time.
 const PART_BYTES: usize = 512 << 10;
-
-/// What nodes say to each other about their disks.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ToKeeper {
-    /// For the census.
-    Inventory(Box<Inventory>),
-    /// Its outcome.
-    Plan(Box<Plan>),
-    /// The job cannot start.
-    Refusal(String),
-    /// Send me this shard's changes after this one.
-    WantChanges(ShardId, Seq),
-    /// Send me this shard, but for so many pieces.
-    WantPieces(ShardId, usize),
-    /// The answer to either, and how many pieces have been sent if there are more.
-    Give(ShardId, Vec<Entry>, Option<usize>),
-    /// All my copies are synced.
-    Ready,
-    /// This run has begun.
-    Open(Run),
-    /// I have synced so many batches of changes. Remember it, so that an old disk of mine is known for one.
-    Witness(u64),
-}
 
 /// The copies that a node starts with, or why it does not.
 pub type Opened = Result<BTreeMap<ShardId, Kept>, String>;

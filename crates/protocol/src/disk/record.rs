@@ -1,8 +1,8 @@
 //! What a node writes to its disk. Any change to these types, or to those in them, needs a new `frame::FORMAT`.
 
 use crate::job::Job;
-use crate::message::{Op, Piece, Seq};
 use crate::registry::Registry;
+use crate::store::{Op, Piece, Seq};
 use crate::view::{Copy, View};
 use crate::{NodeId, ShardId};
 use lockclock_memory::Address;

@@ -1,9 +1,9 @@
 //! An engine with a disk: it begins only when the opening is over, and keeps its scribe and its disk busy.
 
 use super::{Context, Engine, Output};
-use crate::disk::{Chore, Done, Opening, Progress, Record, Sequel, ToKeeper};
+use crate::disk::{Chore, Done, Opening, Progress, Record, Sequel};
 use crate::job::{Ending, Job};
-use crate::message::Message;
+use crate::message::{Message, ToKeeper};
 use crate::view::View;
 use crate::{Epoch, NodeId};
 

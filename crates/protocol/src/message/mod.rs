@@ -3,18 +3,20 @@
 //! A message belongs to the epoch that its sender last announced with [`Message::Entered`]. One from an
 //! earlier epoch than the receiver's is dropped, and whoever still wants its effect sends it again.
 
+mod copy;
+mod keeper;
 mod lock;
 mod page;
 mod purpose;
-mod shard;
 
-pub use lock::{Bid, Extent, Follower, News, Span, ToLockHome, ToLockUser, Visit};
+pub use crate::store::{Extent, News, Op, Owner, PageWrite, Piece, Seq, Source, Span};
+pub use copy::ToCopy;
+pub use keeper::ToKeeper;
+pub use lock::{Bid, Follower, ToLockHome, ToLockUser, Visit};
 pub use page::{ToPageHome, ToPageUser};
 pub use purpose::Purpose;
-pub use shard::{Op, Owner, PageWrite, Piece, Seq, Source, ToCopy};
 
 use crate::call::Outcome;
-use crate::disk::ToKeeper;
 use crate::registry::{Ask, Fact};
 use crate::{CondId, Epoch, LockId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};

@@ -1,6 +1,6 @@
 //! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
 
-use crate::message::{Extent, News, Span};
+use super::news::{Extent, News, Span};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;

@@ -3,13 +3,16 @@
 //! Locks and blocks merge in any order, so a new copy can take pieces while the log goes on.
 
 mod ledger;
+mod news;
+mod op;
 mod sheaf;
 
 pub(crate) use ledger::Ledger;
+pub use news::{Extent, News, Span};
+pub use op::{Op, Owner, PageWrite, Seq, Source};
 pub(crate) use sheaf::{BYGONE, STAMPS_PER_PAGE, Sheaf};
 
 use crate::job::Job;
-use crate::message::{Op, Seq};
 use crate::registry::Registry;
 use crate::{LockId, ShardId, WorkerId};
 use lockclock_memory::{Address, Block, Clock, PageSet};

@@ -1,6 +1,6 @@
 //! A block's stored state: its published bytes, and which of its pages are exclusive to a worker.
 
-use crate::message::{Owner, PageWrite, Seq, Source};
+use super::op::{Owner, PageWrite, Seq, Source};
 use crate::{LockId, NodeId};
 use lockclock_memory::{Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
 use serde::{Deserialize, Serialize};

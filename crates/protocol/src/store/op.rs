@@ -1,39 +1,15 @@
-//! The messages between a shard's copies, and the changes in its log.
+//! The changes in a shard's log.
 
-use super::Span;
-use crate::registry::{Ask, Registry};
+use super::news::Span;
+use crate::registry::Ask;
 use crate::{LockId, NodeId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-pub use crate::store::Piece;
-
 /// A place in a shard's log. The first change is number 1, and the count runs on through all epochs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Seq(pub u64);
-
-/// To another copy of a shard.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ToCopy {
-    /// Down the chain: the next change.
-    Append(Seq, Op),
-    /// From the last copy to the others: every copy has the log this far.
-    Confirmed(Seq),
-    /// To an unfilled copy: the log goes on from here. What came before follows in pieces.
-    Seed(Seq, Box<Registry>),
-    /// To an unfilled copy: some of the shard's contents.
-    Fill {
-        /// The contents.
-        pieces: Vec<Piece>,
-        /// There are no more.
-        last: bool,
-    },
-    /// Send more pieces.
-    More,
-    /// Down the chain, with `--data`: this copy and all before it have the log this far on disk.
-    Synced(Seq),
-}
 
 /// One change to a shard.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
