@@ -173,6 +173,16 @@ fn a_dead_thread_leaves_nothing_held_or_half_done() {
 }
 
 #[test]
+fn malloc_deals_no_page_that_has_died_with_a_thread() {
+    let program = Program::new("bequest.c");
+    for block in ["large", "small", "neighbour"] {
+        assert_eq!(program.run("--on-failure continue", block).success(), "the heir wrote 7\n", "{block}");
+    }
+    let complaint = program.run("--on-failure continue", "dangling").failure();
+    assert!(complaint.contains("kept its only copy"), "{complaint}");
+}
+
+#[test]
 fn what_cannot_work_stops_the_job_with_its_reason() {
     let program = Program::new("impossible.c");
     program.is_stopped("stream", "opened by one thread");

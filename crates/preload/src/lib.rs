@@ -33,7 +33,7 @@ mod threads {
 use libc::c_int;
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::{Address, Stamp};
-use lockclock_protocol::call::{Call, Outcome, Refusal};
+use lockclock_protocol::call::{Answer, Call, Outcome, Refusal};
 use std::ops::Range;
 
 /// The object's name in the job, if it lies in shared memory.
@@ -63,13 +63,14 @@ fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     runtime::call_until(call, deadline)
 }
 
-/// Counts shared bytes as written, even where they hold what this worker already saw there.
-fn rewrite(range: Range<usize>) {
+/// Counts shared bytes as written, even where they hold what this worker already saw there. It is refused only
+/// for a page that is lost.
+fn rewrite(range: Range<usize>) -> Outcome {
     if threads::is_still_private(range.start) {
-        return;
+        return Ok(Answer::Done);
     }
     let range = Address(range.start as u64)..Address(range.end as u64);
-    runtime::call(Call::Rewrite { range, after: Stamp::ZERO }).expect("a rewrite is never refused");
+    runtime::call(Call::Rewrite { range, after: Stamp::ZERO })
 }
 
 /// The POSIX error for a refusal.
@@ -83,6 +84,7 @@ fn errno(refusal: Refusal) -> c_int {
         Refusal::NoSpace => libc::ENOMEM,
         Refusal::WrongSize => libc::EINVAL,
         Refusal::NoSuchWorker => libc::ESRCH,
+        Refusal::Lost(_) => libc::ENOTRECOVERABLE,
     }
 }
 

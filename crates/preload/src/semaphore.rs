@@ -47,7 +47,8 @@ unsafe extern "C" fn sem_init(semaphore: *mut sem_t, across_processes: c_int, va
     if value > SEM_VALUE_MAX {
         return fail(libc::EINVAL);
     }
-    rewrite(semaphore.addr()..semaphore.addr() + size_of::<c_uint>());
+    // If the page is lost, the store below stops the job.
+    _ = rewrite(semaphore.addr()..semaphore.addr() + size_of::<c_uint>());
     // SAFETY: the caller's pointer is good.
     unsafe { semaphore.cast::<c_uint>().write(value) };
     0

@@ -43,7 +43,8 @@ pub enum Call {
     },
     /// Saves the open sections so far, then passes on all that the worker wrote or was shown.
     Publish,
-    /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory.
+    /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
+    /// with [`Refusal::Lost`] at the first page that has died with a worker.
     Rewrite {
         /// The bytes.
         range: Range<Address>,
@@ -170,6 +171,9 @@ pub enum Refusal {
     /// `ESRCH`.
     #[error("there is no such worker")]
     NoSuchWorker,
+    /// `ENOTRECOVERABLE`.
+    #[error("a dead worker kept the only copy of this page")]
+    Lost(Page),
 }
 
 /// What a page allows, or an instruction needs.

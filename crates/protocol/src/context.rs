@@ -2,11 +2,13 @@
 
 use crate::disk::Scribe;
 use crate::job::{Ending, Job, OnFailure};
-use crate::message::{Message, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward};
+use crate::message::{Message, Owner, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward};
+use crate::registry::Ask;
 use crate::request::Reply;
+use crate::store::BYGONE;
 use crate::view::View;
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
-use lockclock_memory::{Block, Stamp};
+use lockclock_memory::{Block, Page, Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -159,6 +161,25 @@ impl Context {
 
     pub fn tell_steward(&mut self, message: ToSteward) {
         self.send_to_primary(ShardId::REGISTRY, Message::Steward(message));
+    }
+
+    /// Stops the job, which cannot do without a page that has died with its owner.
+    pub fn stop_for_loss(&mut self, page: Page, owner: Owner) {
+        let (fate, advice) = if owner.node == BYGONE {
+            (
+                "of an earlier job kept its only copy",
+                "is not saved, so take such memory from lockclock_scratch",
+            )
+        } else {
+            ("kept its only copy and has died", "stays with that worker, so use fresh memory after its death")
+        };
+        let reason = format!(
+            "data was lost: the page at {:#x} was used, but {} {fate}; a page that one worker rewrites barrier \
+             after barrier {advice}",
+            page.start().0,
+            self.job.name_of(owner.worker),
+        );
+        self.tell_steward(ToSteward::Asks(vec![Ask::Stop(reason)]));
     }
 
     pub fn scribe(&mut self) -> &mut Scribe {

@@ -18,6 +18,8 @@ pub enum Request {
         page: Page,
         /// The worker's unsent bytes on it, which it must merge with what it is shown.
         own: Option<Patch>,
+        /// The worker can do without it. If it is lost, that is a refusal and not the end of the job.
+        optional: bool,
     },
     /// Give me this lock.
     Acquire {
@@ -92,7 +94,7 @@ impl Request {
         let own_fits =
             |page, own: &Option<Patch>| own.as_ref().map_or(page <= LAST_PAGE, |own| fits(page, own));
         match self {
-            Self::Fetch { page, own } => own_fits(*page, own),
+            Self::Fetch { page, own, .. } => own_fits(*page, own),
             Self::Acquire { standing, .. } => standing.iter().all(|(page, own)| own_fits(*page, own)),
             Self::Release { changes, .. } | Self::Publish { changes, .. } | Self::Arrive { changes, .. } => {
                 changes.iter().all(|(page, patch)| fits(page, patch))

@@ -38,6 +38,8 @@ tally! {
     bytes_checked,
     /// Times that a worker was asked for exclusive pages.
     recalls,
+    /// Freed blocks that could not be used again, for a lost page.
+    reuses_refused,
     /// Kills, crashes, pauses and partitions.
     faults,
     /// Epochs after the first.

@@ -86,10 +86,10 @@ impl Agent {
             return self.handle_exit(worker, Exit::Signal(SIGSYS), cx);
         }
         match request {
-            Request::Fetch { page, own } => {
+            Request::Fetch { page, own, optional } => {
                 cx.counters.faults += 1;
                 let barriers = client.held.is_empty().then_some(client.barriers);
-                client.task = Task::Fault(Fault { page, own, round: cx.counters.rounds, barriers });
+                client.task = Task::Fault(Fault { page, own, optional, round: cx.counters.rounds, barriers });
             }
             Request::Acquire { lock, wait, standing } => {
                 client.standing = standing;

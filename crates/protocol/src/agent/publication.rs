@@ -7,11 +7,12 @@
 
 use super::Agent;
 use super::client::Task;
+use crate::call::Refusal;
 use crate::context::{Context, Output};
-use crate::message::{Message, ToPageHome, ToPageUser};
+use crate::message::{Message, Owner, ToPageHome, ToPageUser};
 use crate::request::{Part, Reply, Surrender};
 use crate::{LockId, NodeId, ShardId, WorkerId};
-use lockclock_memory::{Block, Changes, PageSet};
+use lockclock_memory::{Block, Changes, Page, PageSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -22,6 +23,10 @@ impl Agent {
                 self.cache.handle_fetched(block, (asked, given), version, &changes, &lenders, cx);
                 self.retry_faults(block, cx);
             }
+            ToPageUser::Lost { asked, page, owner } => {
+                self.cache.handle_unfetched(block, asked);
+                self.handle_lost(page, owner, cx);
+            }
             ToPageUser::Notice { wave, pages } => {
                 self.cache.handle_notice(block, pages, cx);
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { wave }));
@@ -29,9 +34,14 @@ impl Agent {
             ToPageUser::Published { ticket, offer } => {
                 let errand = self.errands.finish(ticket);
                 self.cache.end_publishing(block);
-                let client = self.client(errand.worker);
+                let client = self.clients.get_mut(&errand.worker).expect("the worker is this node's");
                 if let Message::PageHome(_, ToPageHome::Publish(_, changes)) = errand.message {
                     client.publishing -= changes.page_count();
+                    self.cache.withdraw_offer(
+                        errand.worker,
+                        block,
+                        changes.pages().collect::<PageSet>() & !offer,
+                    );
                 }
                 *client.offers.entry(block).or_default() |= offer;
                 self.errand_done(errand.worker, cx);
@@ -44,6 +54,19 @@ impl Agent {
             }
             ToPageUser::Recall(worker, pages) => self.recall(worker, block, pages, cx),
             ToPageUser::Folded(_) => unreachable!("folds are the home's"),
+        }
+    }
+
+    /// Ends the faults on a lost page, and has the block's other faults ask again.
+    fn handle_lost(&mut self, page: Page, owner: Owner, cx: &mut Context) {
+        for worker in self.cache.take_waiters(page.block()) {
+            match &self.client(worker).task {
+                Task::Fault(fault) if fault.page == page && fault.optional => {
+                    self.reply(worker, Err(Refusal::Lost(page)).into(), cx)
+                }
+                Task::Fault(fault) if fault.page == page => cx.stop_for_loss(page, owner),
+                _ => self.advance(worker, cx),
+            }
         }
     }
 

@@ -1,6 +1,6 @@
 //! The messages of a block of pages.
 
-use super::Ticket;
+use super::{Owner, Ticket};
 use crate::request::Surrender;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page, PageSet};
@@ -55,6 +55,15 @@ pub enum ToPageUser {
         changes: Changes,
         /// Those that are lent to a lock, which may have newer bytes.
         lenders: Vec<(Page, LockId)>,
+    },
+    /// The other answer to it: a page that was needed has died with its owner.
+    Lost {
+        /// The pages asked for. None is given.
+        asked: PageSet,
+        /// The page.
+        page: Page,
+        /// Who kept it.
+        owner: Owner,
     },
     /// These pages have changed. There will be no more word of them until they are fetched again.
     Notice {

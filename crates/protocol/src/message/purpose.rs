@@ -60,7 +60,10 @@ impl Message {
             Self::LockHome(_, ToLockHome::Read { .. } | ToLockHome::Check { .. })
             | Self::LockUser(_, ToLockUser::Bytes { .. } | ToLockUser::Checked(..))
             | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
-            | Self::PageUser(_, ToPageUser::Fetched { .. } | ToPageUser::Recall(..)) => Purpose::Fetches,
+            | Self::PageUser(
+                _,
+                ToPageUser::Fetched { .. } | ToPageUser::Lost { .. } | ToPageUser::Recall(..),
+            ) => Purpose::Fetches,
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
             Self::PageHome(..) | Self::PageUser(..) | Self::Fold(..) | Self::Done(_) => Purpose::Publications,
             Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,

@@ -12,7 +12,7 @@ mod show;
 mod standing;
 mod writes;
 
-use crate::call::{Access, Answer, Barrier, Call, Memory, Outcome};
+use crate::call::{Access, Answer, Barrier, Call, Memory, Outcome, Refusal};
 use crate::job::{Consistency, Job, Mode};
 use crate::request::{Done, Part, Reply, Request};
 use crate::{LockId, WorkerId};
@@ -162,7 +162,7 @@ impl Worker {
 
     fn start(&mut self, step: &Step, memory: &mut impl Memory) -> Option<Request> {
         match *step {
-            Step::Touch { page, access } => return self.touch(page, access, memory),
+            Step::Touch { page, access, optional } => return self.touch(page, access, optional, memory),
             Step::Rewrite(ref range) => self.rewrite(range.clone(), memory),
             Step::Acquire { lock, wait, .. } => {
                 self.just_unlocked = None;
@@ -209,12 +209,21 @@ impl Worker {
                 .extend((done.publishing && self.consistency == Consistency::Auto).then_some(*lock));
             self.note_use(*lock);
         }
+        if let Err(Refusal::Lost(_)) = done.outcome {
+            self.steps.clear();
+        }
         if done.outcome != Ok(Answer::Done) {
             self.outcome = Some(done.outcome);
         }
     }
 
-    fn touch(&mut self, page: Page, access: Access, memory: &mut impl Memory) -> Option<Request> {
+    fn touch(
+        &mut self,
+        page: Page,
+        access: Access,
+        optional: bool,
+        memory: &mut impl Memory,
+    ) -> Option<Request> {
         if self.frames.exclusive(page.block()).contains(page) {
             if self.writes.sections.is_empty() {
                 self.frames.open_exclusive(page, memory);
@@ -225,7 +234,7 @@ impl Worker {
         }
         self.shed_if_crowded(memory);
         if !self.frames.is_present(page) {
-            return Some(Request::Fetch { page, own: self.writes.on(page) });
+            return Some(Request::Fetch { page, own: self.writes.on(page), optional });
         }
         if access == Access::Write {
             self.frames.open(page.block(), self.frames.write_ahead(page), memory);
@@ -245,7 +254,7 @@ impl Worker {
         } else {
             self.surrender_exclusive(page.block(), PageSet::of(page), memory);
             self.steps.push_front(Step::Rewrite(range));
-            self.steps.push_front(Step::Touch { page, access: Access::Write });
+            self.steps.push_front(Step::Touch { page, access: Access::Write, optional: true });
         }
     }
 

@@ -15,6 +15,8 @@ pub(super) enum Step {
     Touch {
         page: Page,
         access: Access,
+        /// As in [`Request::Fetch`].
+        optional: bool,
     },
     Rewrite(Range<Address>),
     Acquire {
@@ -44,7 +46,7 @@ impl Worker {
         match call {
             Call::Touch { page, access } => {
                 let access = if self.frames.is_present(page) { Access::Write } else { access };
-                self.then(Step::Touch { page, access });
+                self.then(Step::Touch { page, access, optional: false });
             }
             Call::Rewrite { range, after } => {
                 self.time = self.time.max(after);

@@ -10,17 +10,19 @@ mod barriers;
 mod history;
 mod resume;
 mod sections;
+mod tenure;
 
 use crate::Tally;
 use barriers::Barriers;
 use history::{BatchId, Fate, History, Knowledge};
-use lockclock_memory::{Address, PAGE_SIZE, Page};
-use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
+use lockclock_memory::{Address, Page};
+use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::{Consistency, Job, Mode};
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use sections::{Lock, Release, ReleaseId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use tenure::Tenures;
 
 /// The judge of one job.
 pub struct Oracle {
@@ -30,6 +32,7 @@ pub struct Oracle {
     locks: BTreeMap<LockId, Lock>,
     releases: Vec<Release>,
     barriers: Barriers,
+    tenures: Tenures,
     /// Batches whose unlock has returned.
     saved: Knowledge,
     /// What completed publications have passed on: any later acquire shows it.
@@ -57,6 +60,8 @@ struct Worker {
     open: Vec<BatchId>,
     /// The bytes whose value each open batch changed.
     changed: Vec<(BatchId, Address)>,
+    /// The pages that it has stored to unlocked since its last barrier.
+    rewritten: BTreeSet<Page>,
     /// The locks that it holds, and whether each is sure to publish.
     held: BTreeMap<LockId, bool>,
     just_unlocked: Option<LockId>,
@@ -99,6 +104,7 @@ impl Oracle {
             locks: BTreeMap::new(),
             releases: Vec::new(),
             barriers: Barriers::default(),
+            tenures: Tenures::default(),
             saved: Knowledge::default(),
             published: Knowledge::default(),
             wakeups: BTreeMap::new(),
@@ -143,20 +149,6 @@ impl Oracle {
     /// Whether every worker has left or died.
     pub fn all_done(&self) -> bool {
         self.workers.iter().all(|worker| worker.life != Life::Running)
-    }
-
-    /// Whether `page` could have been kept by a dead worker alone: it wrote there unlocked, and the page holds no
-    /// saved write. Freeing a page, or beginning to reuse it, does not bring it back from that worker.
-    pub fn may_be_lost(&self, page: Page) -> bool {
-        let bytes = || addresses(page.start()..Address(page.start().0 + PAGE_SIZE as u64));
-        let latest = || bytes().filter_map(|at| self.history.writes(at).next());
-        let by_the_dead = |batch: BatchId| {
-            let batch = &self.history.batches[batch];
-            batch.locks.is_empty() && self.is_dead(batch.writer)
-        };
-        let stored = || bytes().filter_map(|at| self.history.writes(at).find(|write| write.value.is_some()));
-        let writes = || latest().chain(stored());
-        writes().any(|write| by_the_dead(write.batch)) && !writes().any(|write| self.saved.has(write.batch))
     }
 
     /// Checks what a worker loaded.
@@ -217,9 +209,22 @@ impl Oracle {
 
     fn rewrite(&mut self, id: WorkerId, range: Range<Address>) {
         let batch = self.batch_of(id);
-        for at in addresses(range) {
+        for at in addresses(range.clone()) {
+            if at == range.start || at.offset() == 0 {
+                self.touch(id, at.page(), Access::Write);
+            }
             self.history.record(at, batch, None);
             self.note_change(id, batch, at);
+        }
+    }
+
+    /// A rewrite got only as far as `page`.
+    fn refuse(&mut self, id: WorkerId, range: Range<Address>, page: Page) {
+        let is_within = range.start.page() <= page && page.start() < range.end;
+        assert!(is_within && self.may_be_lost(page), "{id:?} was refused {page:?} without need");
+        self.tally.reuses_refused += 1;
+        if range.start < page.start() {
+            self.rewrite(id, range.start..page.start());
         }
     }
 
@@ -264,7 +269,6 @@ impl Oracle {
                 *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
             }
             Call::Publish => self.save_so_far(id),
-            Call::Rewrite { range, .. } => self.rewrite(id, range.clone()),
             &Call::Ask(Question::Barrier(barrier)) => self.enter(id, barrier),
             Call::Ask(Question::Spawn { .. }) => {
                 self.save_so_far(id);
@@ -285,6 +289,7 @@ impl Oracle {
         if self.is_dead(id) {
             return self.end_for_the_dead(id, &pending, outcome);
         }
+        self.extend_tenures(id, &pending.call);
         let just_unlocked = self.worker_mut(id).just_unlocked.take();
         match (&pending.call, outcome) {
             (&(Call::Lock(lock) | Call::TryLock(lock)), Ok(Answer::Done)) => self.acquire(id, lock, &pending),
@@ -301,7 +306,9 @@ impl Oracle {
             }
             (&Call::Signal { publishes, .. }, Ok(Answer::Done)) => self.signal(id, publishes, just_unlocked),
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
-            (Call::Rewrite { .. } | Call::Ask(Question::Leave { .. }), Ok(_)) => {}
+            (Call::Rewrite { range, .. }, Ok(_)) => self.rewrite(id, range.clone()),
+            (Call::Rewrite { range, .. }, Err(Refusal::Lost(page))) => self.refuse(id, range.clone(), page),
+            (Call::Ask(Question::Leave { .. }), Ok(_)) => {}
             (&Call::Alive(other), Ok(Answer::Alive(alive))) => {
                 if !alive && !self.has_left(other) {
                     self.reported_dead(other);
@@ -376,6 +383,9 @@ impl Oracle {
     /// A worker was killed, or its node was dropped.
     pub fn die(&mut self, id: WorkerId) {
         self.troubled = true;
+        if let Some(call) = self.worker(id).call.as_ref().map(|pending| pending.call.clone()) {
+            self.extend_tenures(id, &call);
+        }
         self.discard_sections(id);
         let life = &mut self.worker_mut(id).life;
         match *life {

@@ -3,9 +3,10 @@
 use super::arena::{Arena, Field, Guard};
 use super::{Patience, Thread};
 use crate::Dice;
-use lockclock_memory::Address;
+use lockclock_memory::{Address, Stamp};
 use lockclock_protocol::call::Call;
 use lockclock_protocol::{LockId, WorkerId};
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -115,7 +116,10 @@ impl<'a> Mix<'a> {
                 thread.load(self.part_of(field)).await;
             }
             Move::Regroup => self.usable_field()?.guard.set(self.new_guard()),
-            Move::Free => self.free().await?,
+            Move::Free => {
+                let field = self.usable_field()?;
+                self.free(field).await?
+            }
             Move::Reuse => self.reuse().await?,
             Move::Publish => thread.just(Call::Publish).await,
             Move::AskAlive => {
@@ -179,8 +183,8 @@ impl<'a> Mix<'a> {
     }
 
     /// As an allocator does: under a lock of its own, it notes the time that the next user must write after.
-    async fn free(&mut self) -> Option<()> {
-        let (thread, field) = (self.thread, self.usable_field()?);
+    async fn free(&mut self, field: &Field) -> Option<()> {
+        let thread = self.thread;
         thread.oracle.borrow_mut().free(thread.id, field.bytes.clone()).then_some(())?;
         field.guard.set(Guard::Nobody);
         let allocator = self.arena.own_locks[thread.id.0 as usize];
@@ -197,8 +201,23 @@ impl<'a> Mix<'a> {
             _ => None,
         };
         let (field, after) = self.dice.any(self.arena.fields.iter().filter_map(freed))?;
+        self.take_over(field, after).await
+    }
+
+    /// Frees memory that is no field's, and uses it again at once.
+    pub async fn recycle(&mut self, bytes: Range<Address>) -> Option<()> {
+        let field = Field { bytes, guard: Cell::new(Guard::Nobody) };
+        self.free(&field).await?;
+        self.take_over(&field, self.thread.time()).await
+    }
+
+    /// A field that turns out to lie on a lost page stays nobody's.
+    async fn take_over(&mut self, field: &Field, after: Stamp) -> Option<()> {
         field.guard.set(Guard::Nobody);
-        self.thread.just(Call::Rewrite { range: field.bytes.clone(), after }).await;
+        self.thread
+            .call(Call::Rewrite { range: field.bytes.clone(), after }, Patience::Endless)
+            .await
+            .ok()?;
         self.thread.store(field.bytes.start, &self.habits.values(&field.bytes, self.dice)).await;
         field.guard.set(self.thread.held().pop().map_or(Guard::Worker(self.thread.id), Guard::Lock));
         Some(())

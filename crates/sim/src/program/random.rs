@@ -165,10 +165,19 @@ impl RandomProgram {
             mix.thread.unlock(lock).await;
         }
         _ = mix.thread.ask(Question::Barrier(self.everyone)).await;
+        self.inherit(mix).await;
         if mix.dice.chance(50) {
             self.survey(mix).await;
         }
         mix.run(2).await;
+    }
+
+    /// Frees and reuses the slab of the next worker, if that has died. It must never stop the job.
+    async fn inherit(&self, mix: &mut Mix<'_>) {
+        let next = (mix.thread.id.0 + 1) % self.workers;
+        if mix.thread.oracle.borrow().is_dead(WorkerId(next)) {
+            mix.recycle(self.arena.slabs[next as usize].clone()).await;
+        }
     }
 
     /// Waits at a barrier, now and then in the middle of a section.

@@ -60,9 +60,6 @@ impl Process {
     pub fn wanted_pages(&self) -> Vec<Page> {
         match &self.state {
             State::Faulting(Step::Load(at, _) | Step::Store(at, _), _) => vec![at.page()],
-            State::Calling(Call::Rewrite { range, .. }, _) => {
-                (range.start.page().0..=range.end.page().0).map(Page).collect()
-            }
             State::Gone(pages) => pages.clone(),
             _ => Vec::new(),
         }
@@ -317,6 +314,7 @@ impl World {
             }
         };
         let mut oracle = self.oracle.borrow_mut();
+        oracle.touch(id, at.page(), needed);
         match step {
             Step::Load(_, length) => {
                 log::info!("loads {}", trace::Bytes(at, &bytes[..length]));

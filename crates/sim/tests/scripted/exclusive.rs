@@ -2,9 +2,10 @@
 //! saved write with it.
 
 use crate::story::{Story, after};
-use lockclock_memory::Address;
-use lockclock_protocol::call::Call;
+use lockclock_memory::{Address, Stamp};
+use lockclock_protocol::call::{Call, Refusal};
 use lockclock_protocol::{Epoch, WorkerId};
+use lockclock_sim::program::Patience;
 
 /// Worker 1 rewrites a page at barriers of its own, often enough to claim it. Tells whether it has.
 fn rewrite_alone(story: &mut Story, page: Address) -> bool {
@@ -53,6 +54,27 @@ fn so_do_unpublished_writes_to_a_copy_that_has_been_discarded() {
 
     story.does(2, async |t| t.just(Call::Publish).await);
     assert_eq!(story.reads(0, lock, beside), 7);
+}
+
+#[test]
+fn a_lost_page_refuses_reuse_and_still_stops_a_load() {
+    for machine_dies in [false, true] {
+        let mut story = Story::new(4, 4);
+        let before = story.page_at(&[3, 0]);
+        let page = after(before, 4096);
+        assert!(rewrite_alone(&mut story, page));
+        if machine_dies {
+            story.crash(1)
+        } else {
+            story.world.kill(WorkerId(1))
+        }
+
+        let reuse = Call::Rewrite { range: before..after(page, 8192), after: Stamp::ZERO };
+        let outcome = story.does(2, async |t| t.call(reuse, Patience::Endless).await);
+        assert_eq!(outcome, Err(Refusal::Lost(page.page())));
+        story.starts(2, async move |t| t.get(page).await);
+        assert!(story.stops().contains("kept its only copy"));
+    }
 }
 
 #[test]

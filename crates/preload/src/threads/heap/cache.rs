@@ -5,12 +5,19 @@
 //! full when it is handed out, since this worker's view of it may differ from others' in ways that a twin
 //! cannot see. Neither is needed for a block that was handed out since the worker last synchronised, because
 //! nobody else can know of it.
+//!
+//! A block is never handed out if it lies on a page that has died with a worker. Counting it as written finds
+//! that out, and a page that this worker has cannot die with another.
 
 use super::class::{self, Class};
 use super::depot::{self, Batch};
+use crate::rewrite;
 use lockclock::runtime;
+use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::Call;
+use lockclock_protocol::call::{Call, Refusal};
+use lockclock_protocol::job::OnFailure;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// A worker's first batch of a class, and its largest. Each is twice the last, and at least one block.
@@ -39,11 +46,15 @@ pub struct Cache {
     stocks: [Stock; class::COUNT],
     /// Counts the worker's synchronisations.
     generation: u64,
-    /// Blocks with the generation in which they were handed out, by a hash of their address.
+    /// Blocks with the generation in which they were handed out, by a hash of their address. Likewise the last
+    /// bytes of pages that were found sound.
     recent: [(usize, u64); RECENT],
     /// The locks held in this generation, once they have been asked for.
     held: Option<Vec<LockId>>,
     waiting: Vec<Waiting>,
+    /// The pages that it has found lost, and the bytes given up for that of which the depot has not heard.
+    lost: BTreeSet<Page>,
+    written_off: usize,
 }
 
 /// What a block that is handed out holds.
@@ -52,31 +63,69 @@ pub enum Contents {
     Zeroes,
     /// What this worker wrote since it last synchronised.
     Own,
-    /// Anything, and others may see something else there.
+    /// Anything.
     Unknown,
 }
 
 impl Cache {
     pub const fn new() -> Self {
         let stocks = [const { Stock { fresh: 0..0, used: Vec::new(), batch_bytes: 0 } }; class::COUNT];
-        Self { stocks, generation: 0, recent: [(0, 0); RECENT], held: None, waiting: Vec::new() }
+        Self {
+            stocks,
+            generation: 0,
+            recent: [(0, 0); RECENT],
+            held: None,
+            waiting: Vec::new(),
+            lost: BTreeSet::new(),
+            written_off: 0,
+        }
     }
 
     pub fn take(&mut self, class: Class) -> Option<(usize, Contents)> {
         self.settle();
-        let (block, is_fresh) = self.stocks[class.0].take(class)?;
-        let mark = (block, self.generation);
-        let was_recent = std::mem::replace(self.recent(block), mark) == mark;
-        Some((
-            block,
-            if is_fresh {
-                Contents::Zeroes
+        loop {
+            let (block, is_fresh) = self.stocks[class.0].take(class, &mut self.written_off)?;
+            let (bytes, was_recent) = (block..block + class.size(), self.mark(block));
+            let usable = if is_fresh {
+                self.has_sound_ends(bytes).then_some(Contents::Zeroes)
             } else if was_recent {
-                Contents::Own
+                Some(Contents::Own)
             } else {
-                Contents::Unknown
-            },
-        ))
+                self.rewrite(bytes).then_some(Contents::Unknown)
+            };
+            match usable {
+                Some(contents) => return Some((block, contents)),
+                None => self.written_off += class.size(),
+            }
+        }
+    }
+
+    /// Notes an address as met in this generation, and tells whether it had been.
+    fn mark(&mut self, address: usize) -> bool {
+        let mark = (address, self.generation);
+        std::mem::replace(self.recent(address), mark) == mark
+    }
+
+    /// Counts bytes as written, unless they lie on a lost page.
+    fn rewrite(&mut self, bytes: Range<usize>) -> bool {
+        if self.lost.contains(&Address(bytes.start as u64).page()) {
+            return false;
+        }
+        let Err(Refusal::Lost(page)) = rewrite(bytes) else { return true };
+        self.lost.insert(page);
+        false
+    }
+
+    /// Whether a fresh block shares no page with a neighbour that has taken it to its owner's death.
+    fn has_sound_ends(&mut self, bytes: Range<usize>) -> bool {
+        let ends = [(bytes.start, bytes.start), (bytes.end, bytes.end - 1)];
+        let mut shared = ends.into_iter().filter(|(edge, _)| !edge.is_multiple_of(PAGE_SIZE));
+        runtime::welcome().job.on_failure == OnFailure::Stop
+            || shared.all(|(_, byte)| {
+                let is_known =
+                    !self.lost.contains(&Address(byte as u64).page()) && self.mark(byte | (PAGE_SIZE - 1));
+                is_known || self.rewrite(byte..byte + 1)
+            })
     }
 
     /// Takes any heap block.
@@ -142,11 +191,12 @@ impl Cache {
 }
 
 impl Stock {
-    /// A block, and whether it is fresh.
-    fn take(&mut self, class: Class) -> Option<(usize, bool)> {
+    /// A block, and whether it is fresh. If it goes to the depot, that takes `written_off` off its books.
+    fn take(&mut self, class: Class, written_off: &mut usize) -> Option<(usize, bool)> {
         if self.used.is_empty() && self.fresh.is_empty() {
             self.batch_bytes = (2 * self.batch_bytes).clamp(FIRST_BATCH_BYTES, MAX_BATCH_BYTES);
-            for batch in depot::take(class, (self.batch_bytes / class.size()).max(1)) {
+            let count = (self.batch_bytes / class.size()).max(1);
+            for batch in depot::take(class, count, std::mem::take(written_off)) {
                 match batch {
                     Batch::Fresh(blocks) => self.fresh = blocks,
                     Batch::Used(blocks) => self.used.extend(blocks.step_by(class.size()).rev()),

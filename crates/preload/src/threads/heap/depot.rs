@@ -49,9 +49,11 @@ impl Depot {
     }
 }
 
-/// At least one block and at most `count`, used ones first. Nothing if memory is exhausted.
-pub fn take(class: Class, count: usize) -> Vec<Batch> {
+/// At least one block and at most `count`, used ones first. Nothing if memory is exhausted. The taker has given
+/// up `written_off` bytes of blocks for good.
+pub fn take(class: Class, count: usize, written_off: usize) -> Vec<Batch> {
     DEPOT.with(|depot| {
+        depot.held = depot.held.saturating_sub(written_off);
         let wanted = count.min(depot.room() / class.size()) * class.size();
         let (mut batches, mut taken) = (Vec::new(), 0);
         while let Some([start, end]) = (taken < wanted).then(|| depot.spare[class.0].pop()).flatten() {

@@ -10,7 +10,6 @@ mod malloc;
 pub use malloc::start;
 
 use super::{Solo, stop};
-use crate::rewrite;
 use cache::{Cache, Contents};
 use class::Class;
 use lockclock_memory::PAGE_SIZE;
@@ -30,9 +29,6 @@ pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
         return (alignment <= class::LARGEST).then(|| depot::take_vast(size)).flatten();
     };
     let (block, contents) = CACHE.with(|cache| cache.take(class))?;
-    if contents == Contents::Unknown {
-        rewrite(block..block + class.size());
-    }
     if zeroed && contents != Contents::Zeroes {
         // SAFETY: the block is ours, and at least that long.
         unsafe { (block as *mut u8).write_bytes(0, size) };

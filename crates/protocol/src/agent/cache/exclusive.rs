@@ -32,12 +32,18 @@ impl Cache {
             if cx.outlives_workers() { self.used_by_workers(block, Some(worker)) } else { PageSet::NONE };
         let shelf = self.shelves.entry(block).or_default();
         let unlocked = |page: &Page| shelf.frames.get(page).is_some_and(|frame| frame.locks.is_empty());
-        let offer = block.pages(offer & shelf.ready()).filter(unlocked).collect::<PageSet>();
+        let offer = block.pages(offer & shelf.ready() & !used).filter(unlocked).collect::<PageSet>();
         let reader = shelf.reader(worker);
-        let pages = offer & reader.offered & reader.held & !used;
+        let pages = offer & reader.offered & reader.held;
         reader.offered |= offer;
         shelf.valid &= !pages;
         pages
+    }
+
+    /// The home has seen these pages used elsewhere, or too little of them, so earlier offers count no more.
+    pub fn withdraw_offer(&mut self, worker: WorkerId, block: Block, pages: PageSet) {
+        let readers = self.shelves.get_mut(&block).into_iter().flat_map(|shelf| &mut shelf.readers);
+        readers.filter(|reader| reader.worker == worker).for_each(|reader| reader.offered &= !pages);
     }
 
     /// A claim was granted for these pages, so the node's own copies are of no more use.

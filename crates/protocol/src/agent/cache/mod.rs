@@ -121,6 +121,11 @@ impl Cache {
         }
     }
 
+    /// A fetch has brought none of the pages asked for.
+    pub fn handle_unfetched(&mut self, block: Block, asked: PageSet) {
+        self.shelves.entry(block).or_default().fetching &= !asked;
+    }
+
     /// This node has all that `lock` had saved when the last round began.
     pub fn vouch(&mut self, page: Page, lock: LockId) {
         let Some(shelf) = self.shelves.get_mut(&page.block()) else { return };

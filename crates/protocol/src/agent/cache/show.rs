@@ -11,6 +11,8 @@ pub struct Fault {
     pub page: Page,
     /// The worker's unsent bytes on it.
     pub own: Option<Patch>,
+    /// Whether it is to be refused if the page is lost.
+    pub optional: bool,
     /// The rounds that had begun when it was made.
     pub round: u64,
     /// The barriers that the worker has passed, unless it holds a lock.

@@ -1,11 +1,10 @@
 //! A block's pages on their way to a worker and back, and the requests that wait for them.
 
+use crate::NodeId;
 use crate::context::Context;
-use crate::message::{Owner, ToPageHome, ToPageUser, ToSteward};
-use crate::registry::Ask;
+use crate::message::{Owner, ToPageHome, ToPageUser};
 use crate::request::Surrender;
-use crate::store::{BYGONE, Sheaf};
-use crate::{NodeId, WorkerId};
+use crate::store::Sheaf;
 use lockclock_memory::{Block, Changes, Page, PageSet};
 
 #[derive(Default)]
@@ -27,11 +26,9 @@ impl Recalls {
             if !wanted.contains(page) {
                 continue;
             }
-            if owner.node == BYGONE {
-                return stop_for_bygone(page, owner.worker, cx);
-            }
             if !cx.view.has(owner.node) {
-                return stop_for_loss(page, owner.worker, cx);
+                self.refuse(page, owner, sheaf, cx);
+                continue;
             }
             let pages = block.pages(wanted).filter(|&page| sheaf.owner(page) == Some(owner)).collect();
             self.recalled |= pages;
@@ -61,23 +58,33 @@ impl Recalls {
         self.surrendered &= !pages;
     }
 
-    /// Recalled pages will not come. That stops the job if any is needed. The rest were only read ahead, and
-    /// harm nobody until they are recalled again.
+    /// Recalled pages will not come. Those that were only read ahead harm nobody until they are recalled again.
     pub fn handle_lost(
         &mut self,
         block: Block,
         pages: PageSet,
-        worker: WorkerId,
+        owner: Owner,
         sheaf: &Sheaf,
         cx: &mut Context,
     ) {
         let lost = pages & self.recalled & !self.surrendered;
-        let needed =
-            self.parked.iter().fold(PageSet::NONE, |all, (_, message)| all | wants(message, sheaf).0);
-        self.recalled &= !lost | needed;
-        if let Some(page) = block.pages(lost & needed).next() {
-            stop_for_loss(page, worker, cx);
-        }
+        self.recalled &= !lost;
+        block.pages(lost).for_each(|page| self.refuse(page, owner, sheaf, cx));
+    }
+
+    /// Ends the requests that need a lost page. Only its own node knows whether a fetch can do without.
+    fn refuse(&mut self, page: Page, owner: Owner, sheaf: &Sheaf, cx: &mut Context) {
+        self.parked.retain(|(from, message)| match *message {
+            _ if !wants(message, sheaf).0.contains(page) => true,
+            ToPageHome::Fetch { need, ahead, .. } => {
+                cx.tell_page_user(*from, page.block(), ToPageUser::Lost { asked: need | ahead, page, owner });
+                false
+            }
+            _ => {
+                cx.stop_for_loss(page, owner);
+                true
+            }
+        });
     }
 }
 
@@ -94,24 +101,4 @@ pub(super) fn wants(message: &ToPageHome, sheaf: &Sheaf) -> (PageSet, PageSet) {
         }
         _ => Default::default(),
     }
-}
-
-fn stop_for_bygone(page: Page, worker: WorkerId, cx: &mut Context) {
-    let reason = format!(
-        "data was lost: the page at {:#x} was used, but {} of an earlier job kept its only copy; a page that one \
-         worker rewrites barrier after barrier is not saved, so take such memory from lockclock_scratch",
-        page.start().0,
-        cx.job.name_of(worker),
-    );
-    cx.tell_steward(ToSteward::Asks(vec![Ask::Stop(reason)]));
-}
-
-fn stop_for_loss(page: Page, worker: WorkerId, cx: &mut Context) {
-    let reason = format!(
-        "data was lost: the page at {:#x} was used, but {} kept its only copy and has died; a page that one \
-         worker rewrites barrier after barrier stays with that worker, so use fresh memory after its death",
-        page.start().0,
-        cx.job.name_of(worker),
-    );
-    cx.tell_steward(ToSteward::Asks(vec![Ask::Stop(reason)]));
 }

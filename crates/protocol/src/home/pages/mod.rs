@@ -137,7 +137,7 @@ impl Pages {
                 (op, Then::Send(from, Message::Done(ticket)))
             }
             ToPageHome::Lost(worker, pages) => {
-                return desk.recalls.handle_lost(block, pages, worker, sheaf, cx);
+                return desk.recalls.handle_lost(block, pages, Owner { worker, node: from }, sheaf, cx);
             }
             ToPageHome::Noticed { .. } | ToPageHome::Using(_) => return,
         };

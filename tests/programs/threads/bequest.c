@@ -1,0 +1,43 @@
+/* A thread dies with the only copy of a block, and malloc is then asked for more. Run with --on-failure continue. */
+#include "common.h"
+#include <signal.h>
+
+enum { STEPS = 20, BLOCKS = 8 };
+static pthread_barrier_t alone;
+static size_t size;
+
+static void *rewrite_and_die(void *block) {
+    for (int step = 1; step <= STEPS; step++) {
+        memset(block, step, size);
+        pthread_barrier_wait(&alone);
+    }
+    raise(SIGKILL);
+    return NULL;
+}
+
+static void *fill(void *block) {
+    for (size_t i = 0; i < size; i++) CHECK(((char *)block)[i] == 0);
+    return memset(block, 7, size);
+}
+
+static void *nothing(void *unused) { return unused; }
+
+int main(int argc, char **argv) {
+    CHECK(argc == 2);
+    size = strcmp(argv[1], "large") == 0 ? 300000 : 700;
+    pthread_barrier_init(&alone, NULL, 1);
+    finish(start(nothing, NULL));
+
+    /* Main counts as using the block's pages until it has dropped them and passed a barrier. */
+    char *volatile block = malloc(size);
+    finish(start(fill, block));
+    pthread_barrier_wait(&alone);
+    pthread_barrier_wait(&alone);
+    CHECK(pthread_join(start(rewrite_and_die, block), NULL) == EOWNERDEAD);
+
+    if (strcmp(argv[1], "dangling") == 0) return *block;
+    if (strcmp(argv[1], "neighbour") != 0) free(block);
+    for (int i = 0; i < BLOCKS; i++) CHECK(memchr(block = finish(start(fill, calloc(1, size))), 0, size) == NULL);
+    printf("the heir wrote %d\n", *block);
+    return 0;
+}
