@@ -3,11 +3,10 @@
 //! These are repeated, in fresh memory, until they have been done with no death in between.
 
 use super::Error;
-use super::sections::{Count, Sections};
+use super::roll::Roll;
+use super::sections::Sections;
 use super::tally::Tally;
 use lockclock::Mutex;
-use std::cell::Cell;
-use std::ops::Range;
 use zerocopy::FromBytes;
 
 /// Room for one encoded tally: a timeline of more than a day. Only what is used costs memory.
@@ -16,49 +15,6 @@ const POOL_BYTES: usize = 8 << 20;
 const POOLS: u32 = 32;
 /// Address space for the pools of a few attempts, and everything else that is small.
 pub const BOOKKEEPING_BYTES: u64 = 4 * POOLS as u64 * POOL_BYTES as u64;
-
-/// The workers that are alive at the end, in the order of their ranks, and the sections that each ran.
-pub struct Roll {
-    living: Vec<(u32, Count)>,
-    mine: usize,
-}
-
-impl Roll {
-    /// Includes a barrier. Gives nothing if a worker died since the last one.
-    fn call(attempt: u32, sections: Count) -> Result<Option<Self>, Error> {
-        let (rank, ranks) = (lockclock::rank(), lockclock::ranks());
-        let answers: &[Cell<u64>] =
-            lockclock::shared_slice(&format!("bench roll {attempt}"), ranks as usize)?;
-        answers[rank as usize].set(sections + 1);
-        if lockclock::barrier().is_err() {
-            return Ok(None);
-        }
-        let living: Vec<_> = (0..)
-            .zip(answers)
-            .filter_map(|(rank, answer)| Some((rank, answer.get().checked_sub(1)?)))
-            .collect();
-        let mine = living.partition_point(|&(other, _)| other < rank);
-        Ok(Some(Self { living, mine }))
-    }
-
-    pub fn answered(&self, rank: u32) -> bool {
-        self.living.binary_search_by_key(&rank, |&(rank, _)| rank).is_ok()
-    }
-
-    pub fn is_led_by_me(&self) -> bool {
-        self.mine == 0
-    }
-
-    /// The next living worker's rank and sections.
-    pub fn neighbour(&self) -> (u32, Count) {
-        self.living[(self.mine + 1) % self.living.len()]
-    }
-
-    /// This worker's part of `0..items`.
-    pub fn my_share(&self, items: usize) -> Range<usize> {
-        self.mine * items / self.living.len()..(self.mine + 1) * items / self.living.len()
-    }
-}
 
 #[derive(FromBytes)]
 #[repr(C)]
@@ -91,7 +47,7 @@ pub fn audit_and_pool(sections: &Sections, tally: &Tally) -> Result<Option<Tally
 
         let count = POOLS.min(lockclock::ranks().isqrt()) as usize;
         let pools: &[Mutex<Pool>] = lockclock::shared_slice(&format!("bench pools {attempt}"), count)?;
-        pools[roll.mine * count / roll.living.len()].lock().add(&mine)?;
+        pools[roll.my_group(count)].lock().add(&mine)?;
         if lockclock::barrier().is_ok() {
             let total = || pools.iter().try_fold(Tally::default(), |sum, pool| pool.lock().merged_with(&sum));
             return roll.is_led_by_me().then(total).transpose();

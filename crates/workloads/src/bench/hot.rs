@@ -1,8 +1,8 @@
 //! The `hot` workload: one lock for everybody.
 
-use super::gather::Roll;
 use super::record::{Record, Version, Wrong};
-use super::sections::{Count, Guarded};
+use super::roll::{Count, Roll};
+use super::sections::Guarded;
 use super::table::replace;
 use super::traffic::Choice;
 use lockclock::RawMutex;

@@ -10,6 +10,7 @@ mod hot;
 mod meter;
 mod record;
 mod report;
+mod roll;
 mod scatter;
 mod sections;
 pub mod stencil;
@@ -85,7 +86,7 @@ impl Settings {
         let rows = |row: usize| u64::from(self.locks) * row as u64;
         let data = match self.workload {
             Workload::Records { spread: false, .. } => rows(size_of::<table::Row<1>>()),
-            Workload::Records { .. } | Workload::Scatter => rows(size_of::<table::Row<{ table::WIDE }>>()),
+            Workload::Records { .. } | Workload::Scatter => rows(size_of::<table::Row<{ record::WIDE }>>()),
             Workload::Hot { ring_bytes } => ring_bytes.unwrap_or(0),
             Workload::Stencil { slab_bytes } => {
                 (stencil::Grid::new(slab_bytes, workers as usize).cells() * size_of::<f32>()) as u64
@@ -112,7 +113,7 @@ pub enum Error {
 /// Does this rank's part. One rank gets the report.
 pub fn run(settings: &Settings) -> Result<Option<Report>, Error> {
     let guarded: Box<dyn Guarded> = match settings.workload {
-        Workload::Records { spread: true, .. } => Box::new(table::Table::<{ table::WIDE }>::open(settings)?),
+        Workload::Records { spread: true, .. } => Box::new(table::Table::<{ record::WIDE }>::open(settings)?),
         Workload::Records { .. } | Workload::Stencil { .. } => Box::new(table::Table::<1>::open(settings)?),
         Workload::Scatter => Box::new(scatter::Scatter::open(settings)?),
         Workload::Hot { ring_bytes } => Box::new(hot::Hot::open(ring_bytes)?),

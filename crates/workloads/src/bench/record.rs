@@ -3,6 +3,8 @@
 
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+/// Records in the 3.2 MB that a lock guards when the data is spread out.
+pub const WIDE: usize = 10_000;
 const WORDS: usize = 40;
 
 /// An odd number and its inverse modulo 2^64. They spread a count over all eight bytes of its word.

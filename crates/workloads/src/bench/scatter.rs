@@ -4,10 +4,10 @@
 //! worker, on another node, can retrace them. It counts each place for the section that founded it.
 
 use super::Settings;
-use super::gather::Roll;
-use super::record::{Record, Wrong};
-use super::sections::{Count, Guarded};
-use super::table::{Row, WIDE, replace, rows};
+use super::record::{Record, WIDE, Wrong};
+use super::roll::{Count, Roll};
+use super::sections::Guarded;
+use super::table::{Row, replace, rows};
 use super::traffic::{Choice, Choices, rank_of_section};
 use lockclock::RawMutex;
 use std::cell::Cell;

@@ -1,16 +1,13 @@
 //! One worker's critical sections, and the timing of each.
 
-use super::gather::Roll;
 use super::record::Wrong;
+use super::roll::{Count, Roll};
 use super::tally::Tally;
 use super::traffic::{Arrivals, Choice, Choices};
 use super::window::{Window, sleep_until};
 use super::{Error, Settings};
 use lockclock::RawMutex;
 use std::time::Instant;
-
-/// A number of sections.
-pub type Count = u64;
 
 /// Data under locks.
 pub trait Guarded {

@@ -1,16 +1,14 @@
 //! Locks that each guard the records behind them, and the `records` workload, which uses the first.
 
-use super::gather::Roll;
 use super::record::{Record, Version, Wrong};
-use super::sections::{Count, Guarded};
+use super::roll::{Count, Roll};
+use super::sections::Guarded;
 use super::traffic::Choice;
 use super::{Settings, Workload};
 use lockclock::RawMutex;
 use std::cell::Cell;
 use zerocopy::FromBytes;
 
-/// Records in the 3.2 MB that a lock guards when the data is spread out.
-pub const WIDE: usize = 10_000;
 const BALLAST: Version = Version { count: 1, founder: 0 };
 
 #[derive(FromBytes)]

@@ -1,8 +1,7 @@
 //! Where a worker's sections go, and when they arrive.
 
 use super::Settings;
-use super::record::mix;
-use super::table::WIDE;
+use super::record::{WIDE, mix};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, Zipf};
