@@ -5,7 +5,7 @@ PREFIX  ?= $(HOME)/.local
 CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 
-.PHONY: all demo install uninstall test fuzz lint comparisons clean
+.PHONY: all demo install uninstall test needs fuzz lint comparisons clean
 
 all:
 	$(CARGO) build --release --workspace
@@ -27,9 +27,14 @@ uninstall:
 		share/man/man1/lockclock.1 share/man/man1/lockclock-*.1 share/bash-completion/completions/lockclock \
 		share/zsh/site-functions/_lockclock share/fish/vendor_completions.d/lockclock.fish
 
-test: all
+# What is missing is said first, to fail early, and again last, where it is seen.
+test: needs all
 	$(CARGO) test --release --workspace
 	tests/independent/run.py
+	@tests/scripts/needs.sh
+
+needs:
+	@tests/scripts/needs.sh
 
 fuzz:
 	fuzz/run.sh

@@ -2,11 +2,12 @@
 
 use crate::{Finished, Running, Signal, eventually, signal};
 use std::ffi::OsStr;
-use std::fs;
+use std::io::{self, Write};
 use std::os::unix::{fs::PermissionsExt, process::CommandExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::LazyLock;
+use std::{fs, thread};
 
 /// The user and group `nobody`.
 const NOBODY: u32 = 65534;
@@ -45,7 +46,12 @@ pub fn installed(programs: &[&str]) -> bool {
     let missing: Vec<_> = programs.iter().filter(|program| !has(program)).collect();
     if !missing.is_empty() {
         assert!(std::env::var_os("CI").is_none(), "{missing:?} must be installed: see .ci/run");
-        eprintln!("skipped, for want of {missing:?}");
+        // Not with `eprintln`, whose output is hidden for a test that passes.
+        let _ = writeln!(
+            io::stderr(),
+            "{} is skipped, for want of {missing:?}",
+            thread::current().name().unwrap_or("a test")
+        );
     }
     missing.is_empty()
 }

@@ -1,6 +1,6 @@
 //! Unmodified threads programs on four nodes, each compared with a native run of the same binary.
 
-use lockclock_tests::{Finished, Running, Sandbox};
+use lockclock_tests::{Finished, Running, Sandbox, installed};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -159,6 +159,9 @@ fn other_programs_and_signal_handlers_run() {
 
 #[test]
 fn the_cpp_library_works() {
+    if !installed(&["c++"]) {
+        return;
+    }
     Program::with_flags("standard.cpp", &["-std=c++17"]).compare_under(&["auto", "release"], "");
 }
 

@@ -1,0 +1,24 @@
+#!/usr/bin/env bash
+# Names what the tests need and this machine lacks, and fails if `make test` cannot pass without it.
+PATH=$PATH:/usr/sbin:/sbin
+status=0
+
+has() { for program; do command -v "$program" >/dev/null || return; done; }
+
+# needs WHAT FOR COMMAND...: the tests cannot do without it, and COMMAND fails if it is missing.
+needs() { "${@:3}" &>/dev/null || { echo "make test needs $1, for $2" >&2 && status=1; }; }
+
+# wants PACKAGE FOR PROGRAM...: without them, that test is skipped.
+wants() { has "${@:3}" || echo "not tested, for want of $1: $2" >&2; }
+
+needs "a C compiler" "the programs under test" has cc
+needs "Python 3.9" "the independent check" python3 -c 'import sys; assert sys.version_info >= (3, 9)'
+needs "iproute2 and util-linux" "cutting machines off" has ip nsenter setpriv unshare
+((status)) || needs "unprivileged user namespaces" "cutting machines off" unshare -rn ip link add type veth
+wants g++ "the C++ library" c++
+wants nftables "the diagnosis of firewalls" nft
+wants openssh-server "starting over ssh" ssh sshd
+wants pkgconf "make install" pkg-config
+wants "slurm-wlm and munge" "starting under Slurm" munged slurmctld slurmd srun
+wants tmux "lockclock top" tmux
+exit $status
