@@ -5,6 +5,8 @@
 //! Three things can enter the runtime: the program's calls, its faults, and a service thread that answers
 //! the node while the program computes. They take turns at one lock, and none holds it while asleep.
 //! Whoever holds it is on a private stack and touches no absent page, and the program's signals wait.
+//!
+//! The first call `join`s the job, which installs the handlers of `fault`s and of `exit`; those make calls in turn.
 
 mod driver;
 mod exit;
