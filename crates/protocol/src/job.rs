@@ -42,6 +42,11 @@ impl Job {
         Machine(slot.0 / self.nodes_per_host)
     }
 
+    /// The numbers of a machine's slots.
+    pub fn slots_on(&self, machine: Machine) -> std::ops::Range<u16> {
+        machine.0 * self.nodes_per_host..(machine.0 + 1) * self.nodes_per_host
+    }
+
     /// The workers that start with the job, each with the founder that runs it.
     pub fn first_workers(&self) -> impl Iterator<Item = (WorkerId, NodeId)> + use<> {
         let (count, slots) = (if let Mode::Ranks(ranks) = self.mode { ranks } else { 1 }, self.slots());

@@ -79,7 +79,7 @@ impl<'a> Nemesis<'a> {
         };
         match self.dice.roll(0..=5) {
             0 => self.world.pause(machine, brief, self.dice.chance(50)),
-            1 if machine != other => self.world.cut(machine, other),
+            1 if machine != other => self.part(machine, other),
             2 => self.world.isolate(machine),
             _ => return self.hurt_worker(),
         }
@@ -161,11 +161,21 @@ impl<'a> Nemesis<'a> {
             _ => {
                 let other = self.dice.pick(&others);
                 self.world.suspect(other);
-                self.world.cut(victim, other);
+                self.part(victim, other);
                 if self.dice.chance(50) {
-                    self.world.cut(other, victim);
+                    self.part(other, victim);
                 }
             }
+        }
+    }
+
+    /// One machine no longer reaches another: not at all, or only by a detour, which the programs then use.
+    fn part(&mut self, from: Machine, to: Machine) {
+        if self.dice.chance(50) {
+            self.world.cut(from, to);
+        } else {
+            self.world.stall(from, to);
+            self.world.allow(self.dice.roll(0..=self.burst));
         }
     }
 

@@ -78,6 +78,7 @@ impl Daemon<'_> {
         figures.counters = self.node.engine().map(|engine| by_name(engine.counters())).unwrap_or_default();
         figures.counters.insert("resent_packets".into(), traffic.resent_packets);
         figures.counters.insert("bare_acks".into(), traffic.bare_acks);
+        figures.counters.insert("detours".into(), traffic.detours);
         let mut shards = FxHashMap::<NodeId, usize>::default();
         for copy in self.node.view().iter().flat_map(|view| &view.chains).flat_map(|chain| &chain.copies) {
             *shards.entry(copy.node).or_default() += 1;

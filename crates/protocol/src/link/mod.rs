@@ -2,22 +2,28 @@
 //!
 //! Each direction of a link is a stream of messages, cut into numbered segments. All that waits for
 //! one peer leaves in one packet; a large backlog leaves in bulk packets, in the same sequence.
-//! Acknowledgements ride on other packets, unless loss has been seen lately (see `pace`).
+//! Acknowledgements ride on other packets, unless loss has been seen lately (see `pace`). While the
+//! way to a machine is stalled, packets go round by another (see `paths`).
 //!
 //! Why it is safe: a link joins two *incarnations*, which every packet names, and its sequence
 //! numbers never wrap. So a late or repeated packet is always known for what it is.
 
 mod pace;
 mod packet;
+mod paths;
 mod receiver;
 mod sender;
+mod signal;
 #[cfg(test)]
 mod tests;
 
+pub use signal::Signal;
+
 use crate::job::Job;
-use crate::{NodeId, Slot, Time};
+use crate::{Machine, NodeId, Slot, Time};
 use pace::Pace;
 use packet::{Flags, HEADER_ROOM, Packet};
+use paths::{Paths, Step};
 use receiver::Receiver;
 use sender::{Outgoing, Sender};
 use std::cmp::Reverse;
@@ -58,6 +64,7 @@ pub struct Overhead {
     pub resent_bytes: u64,
     pub resent_packets: u64,
     pub bare_acks: u64,
+    pub detours: u64,
 }
 
 #[derive(Debug)]
@@ -81,6 +88,9 @@ pub struct Links {
     ready: VecDeque<Slot>,
     alarms: BinaryHeap<Reverse<(Time, Slot)>>,
     pace: Pace,
+    paths: Paths,
+    /// Signals that are ready to leave. Each answers an input, and all leave with the next poll.
+    signals: VecDeque<Transmit>,
     overhead: Overhead,
 }
 
@@ -96,6 +106,8 @@ impl Links {
             ready: VecDeque::new(),
             alarms: BinaryHeap::new(),
             pace: Pace::new(job.failure_timeout),
+            paths: Paths::new(job.slot_of(me), job),
+            signals: VecDeque::new(),
             overhead: Overhead::default(),
         }
     }
@@ -138,6 +150,53 @@ impl Links {
         from: Slot,
         bytes: &[u8],
         now: Time,
+        deliver: impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), Refusal> {
+        match Signal::decode(bytes) {
+            None => return self.handle_link_packet(from, None, bytes, now, deliver),
+            Some(_) if !self.is_peer(from) => {}
+            Some(Signal::Ping(sent)) => self.signal(from, Signal::Pong(sent)),
+            Some(Signal::Pong(sent)) => self.paths.handle_pong(from, now - sent, &mut self.pace),
+            Some(Signal::Detour { from: origin, to, packet }) if to == self.job.slot_of(self.me) => {
+                if self.is_peer(origin) {
+                    return self.handle_link_packet(origin, Some(from), packet, now, deliver);
+                }
+            }
+            Some(detour @ Signal::Detour { from: origin, to, .. }) => {
+                if origin == from && self.is_peer(to) {
+                    self.signal(to, detour);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_peer(&self, slot: Slot) -> bool {
+        self.by_slot.get(slot.index()).is_some_and(Option::is_some)
+    }
+
+    fn signal(&mut self, to: Slot, signal: Signal) {
+        let bytes = signal.encode();
+        match signal {
+            Signal::Ping(_) | Signal::Pong(_) => self.overhead.header_bytes += bytes.len() as u64,
+            Signal::Detour { .. } => self.overhead.resent_bytes += bytes.len() as u64,
+        }
+        self.signals.push_back(Transmit { to, bytes });
+    }
+
+    fn resend_to(&mut self, machine: Machine, now: Time) {
+        for slot in self.job.slots_on(machine).map(Slot) {
+            self.by_slot[slot.index()].iter_mut().for_each(|link| link.sender.resend_small(now));
+            self.wake(slot);
+        }
+    }
+
+    fn handle_link_packet(
+        &mut self,
+        from: Slot,
+        relay: Option<Slot>,
+        bytes: &[u8],
+        now: Time,
         mut deliver: impl FnMut(NodeId, &[u8]),
     ) -> Result<(), Refusal> {
         let packet = Packet::decode(bytes).ok_or(Refusal::Malformed)?;
@@ -147,15 +206,23 @@ impl Links {
         if packet.generations.1 != self.job.generation_of(self.me) {
             return Err(Refusal::NotForMe);
         }
-        link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.pace);
+        let is_new = packet.segment.is_some_and(|(sequence, _)| link.receiver.lacks(sequence));
+        let acknowledged = link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.pace);
         link.receiver.handle_packet(&packet, now, &mut self.pace, |message| deliver(peer, message));
         self.wake(from);
+        match (relay, acknowledged) {
+            (None, Some(sent)) => self.paths.handle_acknowledged(from, sent, &self.pace),
+            (Some(relay), _) if is_new && self.paths.handle_overtaken(from, relay, now) => {
+                self.resend_to(self.job.machine_of(from), now)
+            }
+            _ => {}
+        }
         Ok(())
     }
 
     /// When to call [`Self::handle_timeout`], once [`Self::poll_transmit`] has nothing more.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.alarms.peek().map(|&Reverse((at, _))| at)
+        self.alarms.peek().map(|&Reverse((at, _))| at).into_iter().chain(self.paths.poll_timeout()).min()
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -167,9 +234,17 @@ impl Links {
                 self.wake(slot);
             }
         }
+        let is_peer = |slot: Slot| self.by_slot[slot.index()].is_some();
+        for Step { ping, resend } in self.paths.handle_timeout(now, &self.pace, is_peer) {
+            self.signal(ping, Signal::Ping(now));
+            resend.into_iter().for_each(|machine| self.resend_to(machine, now));
+        }
     }
 
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
+        if let Some(signal) = self.signals.pop_front() {
+            return Some(signal);
+        }
         while let Some(&to) = self.ready.front() {
             if let Some(bytes) = self.next_packet(to, now) {
                 return Some(Transmit { to, bytes });
@@ -195,6 +270,12 @@ impl Links {
         if flags.has(Flags::RESENT) {
             self.overhead.resent_packets += 1;
             self.overhead.resent_bytes += carried as u64;
+        }
+        if carried > 0 {
+            self.paths.handle_sent(to, now, &self.pace);
+        }
+        if let Some(relay) = self.paths.relay(to).filter(|_| carried <= self.room) {
+            self.signal(relay, Signal::Detour { from: self.job.slot_of(self.me), to, packet: &bytes });
         }
         Some(bytes)
     }
@@ -233,16 +314,14 @@ impl Links {
         self.by_slot.iter().flatten().all(|link| link.sender.is_drained())
     }
 
-    /// The peers that have left retries unanswered for longer than `patience`.
+    /// The peers that have left retries unanswered, or been reached only by a detour, for longer than `patience`.
     pub fn out_of_reach(&self, patience: Duration) -> impl Iterator<Item = NodeId> {
-        self.by_slot
-            .iter()
-            .flatten()
-            .filter(move |link| link.sender.unanswered() > patience)
-            .map(|link| link.peer)
+        let unanswered =
+            |link: &Link| link.sender.unanswered().max(self.paths.detoured(self.job.slot_of(link.peer)));
+        self.by_slot.iter().flatten().filter(move |link| unanswered(link) > patience).map(|link| link.peer)
     }
 
     pub fn overhead(&self) -> Overhead {
-        self.overhead
+        Overhead { detours: self.paths.detours, ..self.overhead }
     }
 }

@@ -22,6 +22,12 @@ pub struct Receiver {
 }
 
 impl Receiver {
+    /// Whether this is a segment that has not come before, and that there is room for.
+    pub fn lacks(&self, sequence: u64) -> bool {
+        (self.next..self.next + WINDOW_SEGMENTS as u64).contains(&sequence)
+            && !self.early.contains_key(&sequence)
+    }
+
     pub fn handle_packet(
         &mut self,
         packet: &Packet,
@@ -33,11 +39,9 @@ impl Receiver {
             self.owed |= Flags::ANSWER;
             self.ack_at = Some(now);
         }
-        let Some((sequence, bytes)) = packet.segment else { return };
-        let window = self.next..self.next + WINDOW_SEGMENTS as u64;
-        if !window.contains(&sequence) || self.early.contains_key(&sequence) {
+        let Some((sequence, bytes)) = packet.segment.filter(|&(sequence, _)| self.lacks(sequence)) else {
             return;
-        }
+        };
         if packet.flags.has(Flags::RESENT) {
             self.owed |= Flags::MENDED;
             pace.handle_loss();

@@ -98,14 +98,13 @@ impl Sender {
         self.retry_at = Some(now + wait);
     }
 
-    pub fn handle_ack(&mut self, ack: Ack, flags: Flags, now: Time, pace: &mut Pace) {
-        let Some(arrived) = ack.next.checked_sub(self.first).filter(|&n| n <= self.flight.len() as u64)
-        else {
-            return;
-        };
-        if arrived > 0 {
+    /// Gives the time at which the newest segment that this acknowledges was first sent.
+    pub fn handle_ack(&mut self, ack: Ack, flags: Flags, now: Time, pace: &mut Pace) -> Option<Time> {
+        let arrived = ack.next.checked_sub(self.first).filter(|&n| n <= self.flight.len() as u64)?;
+        let newest = (arrived as usize).checked_sub(1).map(|index| &self.flight[index]);
+        let sent = newest.map(|newest| newest.first_sent);
+        if let Some(newest) = newest {
             let timed = flags.has(Flags::ANSWER) && !flags.has(Flags::MENDED) && self.flight_bulks == 0;
-            let newest = &self.flight[arrived as usize - 1];
             if timed && newest.asked {
                 pace.handle_round_trip(now - newest.first_sent);
             }
@@ -120,6 +119,7 @@ impl Sender {
             pace.handle_loss();
             self.resend_overdue(now, pace);
         }
+        sent
     }
 
     fn retire(&mut self, count: usize, now: Time, pace: &Pace) {
@@ -163,6 +163,15 @@ impl Sender {
         for index in 0..self.flight.len().min(RESEND_BURST) {
             let segment = &self.flight[index];
             if !segment.arrived && now - segment.last_sent > segment.patience(pace) {
+                self.resend(index, now);
+            }
+        }
+    }
+
+    /// There is a new way to the peer.
+    pub fn resend_small(&mut self, now: Time) {
+        for index in 0..self.flight.len().min(RESEND_BURST) {
+            if !self.flight[index].arrived && !self.flight[index].bulk {
                 self.resend(index, now);
             }
         }

@@ -11,7 +11,7 @@ mod disk;
 mod service;
 mod status;
 
-pub use crate::link::{LARGEST_PACKET, Transmit};
+pub use crate::link::{LARGEST_PACKET, Signal, Transmit};
 pub use crate::view::{FORMATION_PATIENCE, STRANDED_PATIENCE};
 pub use status::{NodeState, NodeStatus, Status, Traffic};
 

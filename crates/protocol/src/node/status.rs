@@ -55,6 +55,8 @@ pub struct Traffic {
     pub resent_packets: u64,
     /// Packets that only acknowledged, or asked for that.
     pub bare_acks: u64,
+    /// Times that it began to send round a stalled path.
+    pub detours: u64,
     /// Packets received and not taken: malformed, or of nodes outside the view.
     pub refused_packets: u64,
     messages: [u64; Purpose::ALL.len()],
@@ -83,6 +85,7 @@ impl Traffic {
         self.count_packet(bytes);
         self.resent_packets = so_far.resent_packets;
         self.bare_acks = so_far.bare_acks;
+        self.detours = so_far.detours;
         self.link_headers = so_far.header_bytes;
         self.resent = so_far.resent_bytes;
     }

@@ -11,8 +11,7 @@ const SIGKILL: i32 = 9;
 
 impl World {
     pub(super) fn slots_of(&self, machine: Machine) -> impl Iterator<Item = Slot> + use<> {
-        let each = self.job().nodes_per_host;
-        (machine.0 * each..(machine.0 + 1) * each).map(Slot)
+        self.job().slots_on(machine).map(Slot)
     }
 
     pub(super) fn note_fault(&mut self, what: std::fmt::Arguments<'_>) {
@@ -105,6 +104,14 @@ impl World {
         }
     }
 
+    /// Loses all that one machine sends straight to another, but not what it sends by way of a third.
+    pub fn stall(&mut self, from: Machine, to: Machine) {
+        self.note_fault(format_args!("the path from {from:?} to {to:?} stalls"));
+        for sender in self.slots_of(from) {
+            self.network.stalls.extend(self.slots_of(to).map(|receiver| (sender, receiver)));
+        }
+    }
+
     /// Cuts a machine off from all others, both ways.
     pub fn isolate(&mut self, machine: Machine) {
         for other in self.machines().filter(|&other| other != machine) {
@@ -124,6 +131,7 @@ impl World {
         trace::set_actor(trace::Actor::Fate);
         log::info!("the network is whole");
         self.network.cuts.clear();
+        self.network.stalls.clear();
     }
 
     /// Whether the nodes that run are exactly the job's members, and by their own account have every copy filled

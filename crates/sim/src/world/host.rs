@@ -103,7 +103,7 @@ impl World {
 
     fn transmit(&mut self, from: Slot, Transmit { to, bytes }: Transmit) {
         self.tally.count_packet(self.agenda.now(), &bytes);
-        for arrival in self.network.carry(from, to, self.agenda.now(), &mut self.dice) {
+        for arrival in self.network.carry(from, to, &bytes, self.agenda.now(), &mut self.dice) {
             self.agenda.at(arrival, Event::Packet { from, to, bytes: bytes.clone() });
         }
     }

@@ -2,6 +2,7 @@
 
 use crate::Dice;
 use lockclock_protocol::Slot;
+use lockclock_protocol::node::Signal;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -75,24 +76,40 @@ impl Weather {
 pub struct Network {
     weather: Weather,
     jammed_until: BTreeMap<(Slot, Slot), Duration>,
-    /// The directions in which nothing gets through.
+    /// The directions in which nothing gets through, not even by a detour.
     pub cuts: BTreeSet<(Slot, Slot)>,
+    /// The directions in which nothing gets straight through.
+    pub stalls: BTreeSet<(Slot, Slot)>,
 }
 
 impl Network {
     pub fn new(weather: Weather) -> Self {
-        Self { weather, jammed_until: BTreeMap::new(), cuts: BTreeSet::new() }
+        Self { weather, jammed_until: BTreeMap::new(), cuts: BTreeSet::new(), stalls: BTreeSet::new() }
     }
 
     /// When each copy of a packet arrives.
-    pub fn carry(&mut self, from: Slot, to: Slot, now: Duration, dice: &mut Dice) -> Vec<Duration> {
+    pub fn carry(
+        &mut self,
+        from: Slot,
+        to: Slot,
+        packet: &[u8],
+        now: Duration,
+        dice: &mut Dice,
+    ) -> Vec<Duration> {
         let weather = &self.weather;
         let departure = self.jammed_until.entry((from, to)).or_default();
         if *departure <= now {
             let jams = dice.roll(1..=1000) <= weather.jams;
             *departure = if jams { now + dice.up_to(weather.straggle * 3) } else { now };
         }
-        let lost = self.cuts.contains(&(from, to)) || dice.chance(weather.loss);
+        let ends = if let Some(Signal::Detour { from, to, .. }) = Signal::decode(packet) {
+            (from, to)
+        } else {
+            (from, to)
+        };
+        let blocked =
+            self.cuts.contains(&(from, to)) || self.cuts.contains(&ends) || self.stalls.contains(&(from, to));
+        let lost = blocked || dice.chance(weather.loss);
         let copies = if lost { 0 } else { 1 + usize::from(dice.chance(weather.repeats)) };
         (0..copies).map(|_| *departure + weather.latency + weather.delay(weather.jitter, dice)).collect()
     }
