@@ -53,7 +53,7 @@ impl Agent {
                 self.errand_done(worker, cx);
             }
             ToPageUser::Recall(worker, pages) => self.recall(worker, block, pages, cx),
-            ToPageUser::Folded(_) => unreachable!("folds are the home's"),
+            ToPageUser::Folded(_) | ToPageUser::Lendable(_) => unreachable!("folds are the home's"),
         }
     }
 

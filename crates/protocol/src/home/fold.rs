@@ -10,7 +10,7 @@ use super::chain::Chains;
 use super::loans::Borrowers;
 use crate::context::Context;
 use crate::message::{Op, Ticket, ToPageHome};
-use crate::{LockId, NodeId, ShardId};
+use crate::{Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Changes, Clock, Page};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +27,8 @@ pub(super) enum Occasion {
     Round,
     /// Recovery from a death: locks with nested releases.
     Recovery,
+    /// A busy lock borrows its pages, without waiting for rounds.
+    Loan(LockId),
 }
 
 struct Batch {
@@ -46,6 +48,15 @@ pub(super) struct Folder {
 }
 
 impl Folder {
+    /// Whoever waited for a fold asks again. Loans hold in any epoch.
+    pub fn enter(&mut self, previous: Epoch, cx: &Context) {
+        (self.batch, self.next) = Default::default();
+        self.borrowers.retain(|lock| {
+            let shard = cx.view.shard_of_lock(lock);
+            cx.is_primary(shard) && cx.view.chain(shard).primary_since <= previous
+        });
+    }
+
     pub fn ask(&mut self, occasion: Occasion) {
         self.next.push(occasion);
     }
@@ -74,14 +85,17 @@ impl Occasion {
         match self {
             Self::Publisher(.., locks) => locks.iter().map(|&lock| cx.view.shard_of_lock(lock)).collect(),
             Self::Round | Self::Recovery => cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect(),
+            Self::Loan(_) => Vec::new(),
         }
     }
 
     fn locks(&self, borrowers: &mut Borrowers, chains: &Chains, cx: &Context) -> Vec<LockId> {
-        if let Self::Publisher(.., locks) = self {
-            return locks.clone();
-        }
-        let mut locks = if *self == Self::Round { borrowers.begin_round() } else { Vec::new() };
+        let mut locks = match *self {
+            Self::Publisher(.., ref locks) => return locks.clone(),
+            Self::Loan(lock) => return borrowers.apply_early(lock).into_iter().collect(),
+            Self::Round => borrowers.begin_round(),
+            Self::Recovery => Vec::new(),
+        };
         for store in self.shards(cx).into_iter().map(|shard| chains.store(shard)) {
             locks.extend(store.unfolded().filter(|&lock| match self {
                 Self::Round => !borrowers.covers(lock, store.ledger(lock)),
@@ -109,6 +123,7 @@ impl Batch {
                 self.occasions.iter().flat_map(|occasion| occasion.locks(borrowers, chains, cx)).collect();
             locks.into_iter().collect()
         });
+        let is_round = self.occasions.contains(&Occasion::Round);
         let (mut blocks, mut bytes) = (BTreeMap::<Block, (Changes, Vec<_>)>::new(), 0);
         while bytes < WINDOW_BYTES
             && let Some(lock) = todo.pop()
@@ -118,7 +133,7 @@ impl Batch {
                 blocks.entry(page.block()).or_default().0.add(page, patch);
                 bytes += patch.len();
             }
-            if self.occasions.contains(&Occasion::Round) {
+            if is_round || self.occasions.contains(&Occasion::Loan(lock)) {
                 for (page, wanted) in borrowers.renew(lock, ledger) {
                     blocks.entry(page.block()).or_default().1.push((page, lock, wanted));
                 }

@@ -4,20 +4,38 @@
 //! cached the page has had a notice. So whoever has the page knows its lender, and after each round shows it
 //! only when it has had the lock's token or asked the lock's home (`agent::cache`). Only the lender ends a
 //! loan, and it folds as it does. A lender that forgets a loan merely folds again.
+//!
+//! A lock asks in a round if it was busy in an earlier one too. It also asks once when it is young, while few nodes
+//! have its pages, so that a job's first round does not make every node fetch every page again.
 
 use crate::LockId;
-use crate::message::Op;
-use crate::store::Ledger;
-use crate::store::Sheaf;
+use crate::context::Context;
+use crate::message::{Op, Span, ToPageHome};
+use crate::store::{Ledger, Sheaf, Store};
 use lockclock_memory::{Clock, Page};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 /// The most pages that a lock borrows. One with more folds them all.
 const MOST_PAGES: usize = 4;
 /// Rounds after which a lock asks again, so that a loan ends once the lock is idle or the page is shared.
 const TERM: u64 = 64;
+/// The release at which a lock tells its pages' homes that it writes them, and that at which it asks for them.
+/// In between, its neighbours have time to do the first.
+const TELLS_AT: Clock = Clock(2);
+const ASKS_AT: Clock = Clock(32);
+
+/// A span of releases has been saved, which may bring its lock to one of those.
+pub(super) fn announce(lock: LockId, span: &Span, store: &Store, cx: &mut Context) {
+    let reaches = |clock| span.after < clock && clock <= span.through;
+    if (reaches(TELLS_AT) || reaches(ASKS_AT)) && store.ledger(lock).changes().page_count() <= MOST_PAGES {
+        for page in store.ledger(lock).changes().pages() {
+            cx.tell_page_home(page.block(), ToPageHome::Written { page, lock, asks: reaches(ASKS_AT) });
+        }
+    }
+}
 
 struct Loan {
     pages: SmallVec<[Page; 2]>,
@@ -34,6 +52,17 @@ pub(super) struct Borrowers {
 }
 
 impl Borrowers {
+    pub fn retain(&mut self, is_kept: impl Fn(LockId) -> bool) {
+        self.loans.retain(|&lock, _| is_kept(lock));
+    }
+
+    /// Makes a lock want its pages when it is next renewed, and gives it back, unless rounds already see to it.
+    pub fn apply_early(&mut self, lock: LockId) -> Option<LockId> {
+        let Entry::Vacant(vacant) = self.loans.entry(lock) else { return None };
+        vacant.insert(Loan { pages: SmallVec::new(), round: self.round, clock: Clock::ZERO });
+        Some(lock)
+    }
+
     /// Gives the locks whose term is over. They fold in this round, even with no bytes.
     pub fn begin_round(&mut self) -> Vec<LockId> {
         self.round += 1;
@@ -47,7 +76,7 @@ impl Borrowers {
         self.loans.get(&lock).is_some_and(lent)
     }
 
-    /// For a lock that folds in a round: the pages that it has a say about, and whether it wants each.
+    /// For a lock that folds in a round, or for a loan: the pages that it has a say about, and whether it wants each.
     /// It wants them if it was busy in an earlier round of the term too.
     pub fn renew(&mut self, lock: LockId, ledger: &Ledger) -> Vec<(Page, bool)> {
         let small = ledger.changes().page_count() <= MOST_PAGES;
@@ -68,7 +97,7 @@ impl Borrowers {
     }
 }
 
-/// The page's side: for each page, the one lock that has folded into it, or none if several have.
+/// The page's side: for each page, the one lock that is known to write it, or none if several are.
 #[derive(Default)]
 pub(super) struct Folders(FxHashMap<Page, Option<LockId>>);
 
@@ -94,8 +123,8 @@ impl Folders {
         lenders.split_off(earlier)
     }
 
-    /// Notes that `lock` folds into `page`, and tells whether no other has.
-    fn is_alone(&mut self, page: Page, lock: LockId) -> bool {
+    /// Notes that `lock` writes `page`, and tells whether no other is known to.
+    pub fn is_alone(&mut self, page: Page, lock: LockId) -> bool {
         let sole = self.0.entry(page).or_insert(Some(lock));
         sole.take_if(|sole| *sole != lock);
         sole.is_some()

@@ -79,7 +79,8 @@ impl Home {
         self.chains.enter(cx);
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
-        (self.conds, self.folder, self.steward) = Default::default();
+        self.folder.enter(previous, cx);
+        (self.conds, self.steward) = Default::default();
     }
 
     pub fn is_serving(&self) -> bool {
@@ -136,6 +137,10 @@ impl Home {
 
     pub fn handle_folded(&mut self, lent: &[(Page, LockId)]) {
         self.folder.handle_acknowledged(lent);
+    }
+
+    pub fn handle_lendable(&mut self, lock: LockId) {
+        self.folder.ask(Occasion::Loan(lock));
     }
 
     pub fn begin_round(&mut self) {
@@ -203,6 +208,7 @@ impl Home {
         match occasion {
             Occasion::Publisher(node, ticket, _) => cx.send(node, Message::Done(ticket)),
             Occasion::Round => self.round_finished = true,
+            Occasion::Loan(_) => {}
             Occasion::Recovery => self.stage = Stage::Noticing(self.pages.waves.last()),
         }
     }
@@ -218,7 +224,10 @@ impl Home {
             _ => {}
         }
         match (op, effect) {
-            (Op::Save(lock, ..), _) => self.locks.handle_saved(lock, &mut self.chains, cx),
+            (Op::Save(lock, span, _), _) => {
+                loans::announce(lock, &span, self.chains.store(shard), cx);
+                self.locks.handle_saved(lock, &mut self.chains, cx);
+            }
             (Op::Own(block, pages, _), _) => self.pages.handle_owned(block, pages, &mut self.chains, cx),
             // What is inherited is not given out: its askers ask again, once the steward knows them all.
             (_, Effect::Answered(workers)) if self.is_serving() => {

@@ -24,6 +24,15 @@ pub enum ToPageHome {
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::Folded`].
     /// Each lock named wants the page beside it lent to it, or does not.
     Fold(Arc<Changes>, Vec<(Page, LockId, bool)>),
+    /// This lock writes this page. If it asks, and no other lock does, answer [`ToPageUser::Lendable`].
+    Written {
+        /// The page.
+        page: Page,
+        /// The lock.
+        lock: LockId,
+        /// Whether it asks.
+        asks: bool,
+    },
     /// Make these pages exclusive to a worker. Answered by [`ToPageUser::Claimed`].
     Claim(Ticket, WorkerId, PageSet),
     /// Take them back. Answered by [`super::Message::Done`].
@@ -81,6 +90,8 @@ pub enum ToPageUser {
     },
     /// The same for a fold, with the loans granted.
     Folded(Vec<(Page, LockId)>),
+    /// This lock would be lent its page, if it folded and asked.
+    Lendable(LockId),
     /// Pages that you once fetched could become exclusive. Answered by [`ToPageHome::Using`].
     Inquiry,
     /// The pages granted to a claim.

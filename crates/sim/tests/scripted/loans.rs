@@ -34,6 +34,35 @@ fn looks(story: &mut Story, at: Address) -> u64 {
 }
 
 #[test]
+fn a_busy_lock_borrows_before_any_round_and_keeps_the_loan_through_a_death() {
+    let mut story = Story::new(5, 8);
+    let x = story.page_at(&[4, 0]);
+    let lock = story.lock_at(&[3, 1], x);
+    assert_eq!(story.reads(2, lock, x), 0);
+    (1..=40).for_each(|value| story.writes(1, lock, x, value));
+    story.settle();
+    story.writes(1, lock, x, 41);
+    let before = folded_bytes(&story);
+    story.crash(0);
+    story.until("it is repaired", |world| world.epoch() > Epoch::FIRST && world.is_healthy());
+    assert_eq!(looks(&mut story, x), 41);
+    assert_eq!(folded_bytes(&story), before);
+}
+
+#[test]
+fn neighbours_borrow_nothing() {
+    let mut story = Story::new(5, 8);
+    let x = story.page_at(&[4, 0]);
+    let locks = [story.lock_at(&[3, 1], x), story.lock_at(&[2, 1], x)];
+    for value in 1..=40 {
+        story.writes(1, locks[0], x, value);
+        story.writes(1, locks[1], after(x, 8), value);
+        story.settle();
+    }
+    assert_eq!(folded_bytes(&story), 0);
+}
+
+#[test]
 fn a_barrier_shows_a_lent_page_whichever_machine_dies() {
     for machine in [0, 1, 3, 4] {
         let (mut story, lock, x) = lent();

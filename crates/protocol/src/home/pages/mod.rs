@@ -123,6 +123,12 @@ impl Pages {
                 let lent = lenders.iter().filter_map(|&(page, lender)| Some((page, lender?))).collect();
                 (write(changes, Source::Fold, lenders), answer(ToPageUser::Folded(lent)))
             }
+            ToPageHome::Written { page, lock, asks } => {
+                if self.folders.is_alone(page, lock) && asks && sheaf.lender(page).is_none() {
+                    cx.tell_page_user(from, block, ToPageUser::Lendable(lock));
+                }
+                return;
+            }
             ToPageHome::Claim(ticket, worker, pages) => {
                 let pages = desk.reserve(from, block, pages, chains, cx);
                 (
