@@ -1,4 +1,4 @@
-"""Runs the ledger client while machines fail, and hands its records to the checker."""
+"""Runs a client while machines fail, and hands its records to its checker."""
 
 import contextlib
 import os
@@ -10,15 +10,16 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-from history import History, load
+from clients import LEDGER, Client
 from machines import Violation, cluster, crash, send, status, wait_until
+from weather import WEATHERS, spoil
 
 CUTS = ("blink", "cut", "mute", "deafen", "cut-link", "cut-link-one-way", "split")
 KINDS = ("kill", "kill-node", "kill-worker", "hiccup", "pause", *CUTS)
 CUTS += ("cut-two",)  # not among KINDS, since it takes three copies to survive
 DISK_STATES = ("good", "empty", "old", "damaged")
-RECORDED_PER_S, ROUND_MS, FOREVER_S = 300, 150, 3600
-AIMED, AIM_S = 0.7, 0.5  # the share of faults that wait for a worker to be in a section, and for how long
+AIM_S = 0.5  # how long a fault waits for a worker to be in a section
+WEATHER_S = 0.1, 2
 
 
 def open_records(pids):
@@ -46,6 +47,8 @@ class Scenario:
     timeout_s: int = 1
     options: tuple = ()
     detection: str = None
+    client: Client = LEDGER
+    harmless: bool = False  # every fault is far shorter than the timeout, so no worker may be lost
 
 
 class Job:
@@ -57,6 +60,7 @@ class Job:
         self.spared = machines[:2] if scenario.threads else self.random.sample(machines, 2)
         self.name = f"{scenario.name}-{os.getpid()}"
         self.first_worker, self.tally = 0, Counter()
+        self.read_so_far, self.rounds_so_far = Counter(), Counter()
         (folder / "key").write_bytes(os.urandom(32))
 
     def start(self, machine):
@@ -67,8 +71,8 @@ class Job:
         options += [] if scenario.threads else ["--ranks", scenario.workers]
         options += ["--data", machine.disk] if scenario.blackouts else []
         options += ["--resume"] if self.first_worker else []
-        program = self.build / ("ledger_threads" if scenario.threads else "ledger")
-        arguments = [self.folder, FOREVER_S, RECORDED_PER_S, ROUND_MS, self.first_worker, scenario.workers]
+        program = self.build / (scenario.client.name + "_threads" * scenario.threads)
+        arguments = scenario.client.arguments(self.folder, self.first_worker, scenario.workers)
         machine.start(options, [program, *arguments], scenario.detection)
 
     def expect_running(self):
@@ -100,10 +104,34 @@ class Job:
             self.expect_running()
             workers = range(self.first_worker, self.first_worker + self.scenario.workers)
             paths = (self.folder / f"{worker}.record" for worker in workers)
-            return max((path.read_bytes().count(b"\nC ") for path in paths if path.exists()), default=0)
+            return max((self.rounds_in(path) for path in paths if path.exists()), default=0)
 
         before = rounds()
         wait_until("the workers go on", lambda: rounds() > before + 1)
+
+    def rounds_in(self, path):
+        with path.open("rb") as file:
+            file.seek(self.read_so_far[path])
+            news = file.read().rpartition(b"\n")[0]
+        self.read_so_far[path] += len(news)
+        self.rounds_so_far[path] += news.count(b"\nC ")
+        return self.rounds_so_far[path]
+
+    def note(self, fault):
+        with (self.folder / "faults.log").open("a") as log:
+            print(f"{time.monotonic():.4f} {fault}", file=log)
+
+    def spoil_link(self, kind):
+        """The link may be a spared machine's only if the weather cannot cost either end its place."""
+        ends = [each for each in self.machines if self.scenario.harmless or each not in self.spared]
+        one, other = self.random.sample(ends, 2)
+        links = [(one, other), (other, one)][: self.random.randint(1, 2)]
+        lasts = self.random.uniform(*WEATHER_S)
+        self.note(f"{kind} {one.index} ({other.index}) {lasts:.2f} s, {len(links)} ways")
+        self.tally["packets_spoilt"] += spoil(links, kind, lasts, self.random.random())
+        self.tally[kind] += 1
+        time.sleep(0 if self.scenario.harmless else self.scenario.timeout_s / 2)
+        self.recover()
 
     def inflict(self, kind):
         exposed = [machine for machine in self.machines if machine not in self.spared]
@@ -111,9 +139,8 @@ class Job:
         brief = kind in ("hiccup", "blink")
         lasts = self.scenario.timeout_s * (0.3 if brief else self.random.uniform(0.9, 3.2))
         voters = [node["host"] for node in wait_until("the job is whole", self.nodes) if node["voter"]]
-        with (self.folder / "faults.log").open("a") as log:
-            print(f"{time.monotonic():.4f} {kind} {victim.index} ({partner.index}) {lasts:.2f} s {voters}", file=log)
-        holder = self.catch_holder(victim) if self.random.random() < AIMED else []
+        self.note(f"{kind} {victim.index} ({partner.index}) {lasts:.2f} s {voters}")
+        holder = self.catch_holder(victim) if self.random.random() < self.scenario.client.aimed else []
         if kind in CUTS:
             self.cut(kind, victim, partner, lasts, holder)
         elif kind in ("hiccup", "pause"):
@@ -194,13 +221,13 @@ class Job:
         self.tally[f"blackout-{state}"] += 1
 
     def run(self, isolated):
-        faults = [kind for kind in self.scenario.faults if isolated or kind not in CUTS]
+        faults = [kind for kind in self.scenario.faults if isolated or kind not in (*CUTS, *WEATHERS)]
         for state in (*self.scenario.blackouts, None):
             for machine in self.machines:
                 self.start(machine)
             self.recover()
             for kind in faults:
-                self.inflict(kind)
+                (self.spoil_link if kind in WEATHERS else self.inflict)(kind)
             if state:
                 self.black_out(state)
         (self.folder / "stop").touch()
@@ -215,7 +242,7 @@ def run(scenario, folder, build, isolated):
     with cluster(scenario.machines, folder, isolated) as machines:
         job = Job(scenario, machines, folder, build)
         job.run(isolated)
-    history = History(load(folder))
-    if history.violations:
-        raise Violation("\n".join(f"promise {promise}: {evidence}" for promise, evidence in history.violations[:10]))
-    return history.figures() + job.tally
+    figures = scenario.client.judge(folder)
+    if scenario.harmless and figures["workers_ended_early"]:
+        raise Violation("workers were lost to faults that were shorter than the timeout")
+    return figures + job.tally

@@ -75,9 +75,9 @@ class Machine:
         self.holder.stdout.readline()
         self.address = f"192.0.2.{self.index + 1}"
         self.enter = ["nsenter", f"--net=/proc/{self.holder.pid}/ns/net"]
-        port = f"{bridge}p{self.index}"
-        add = f"link add name {port} type veth peer name eth0 netns {self.holder.pid}"
-        ip([add, f"link set {port} master {bridge} up"])
+        self.port, self.hardware = f"{bridge}p{self.index}", f"02:00:00:00:01:{self.index:02x}"
+        add = f"link add name {self.port} type veth peer name eth0 address {self.hardware} netns {self.holder.pid}"
+        ip([add, f"link set {self.port} master {bridge} up"])
         ip(["link set lo up", f"address add {self.address}/24 dev eth0", "link set eth0 up"], self.enter)
 
     def start(self, options, program, detection):

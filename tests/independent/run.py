@@ -19,32 +19,11 @@ import command
 import faults
 import scenes
 import selftest
-from faults import DISK_STATES, KINDS, Scenario
 from machines import RELEASE, ROOT, Violation, ip
+from scenarios import FULL, SHORT
 
 HERE = Path(__file__).resolve().parent
 ISOLATE = ["unshare", "--user", "--map-root-user", "--net"]
-LIGHT = {"machines": 4, "workers": 8, "timeout_s": 2}
-SHORT = [
-    Scenario("short-ranks", 1, ("kill-worker", "mute", "kill"), **LIGHT),
-    Scenario("short-threads", 2, ("hiccup", "pause"), threads=True, **LIGHT),
-    Scenario("short-disks", 3, blackouts=("old", "empty"), **LIGHT),
-]
-FULL = [
-    *(Scenario(f"ranks-{at}", 10 + at, KINDS[at:] + KINDS[:at]) for at in range(0, len(KINDS), 2)),
-    *(Scenario(f"threads-{at}", 30 + at, KINDS[at:] + KINDS[:at], threads=True) for at in (1, 4, 7)),
-    Scenario("two-per-host", 50, KINDS[::-1], workers=24, options=("--nodes-per-host", 2)),
-    Scenario("three-copies", 51, KINDS[::-1], options=("--copies", 3)),
-    Scenario("two-at-once", 57, ("cut-two",) * 6, options=("--copies", 3)),
-    Scenario("release", 52, KINDS, options=("--consistency", "release")),
-    Scenario("small-cache", 53, KINDS, options=("--consistency", "entry", "--cache", "8M")),
-    Scenario("mprotect", 54, KINDS, detection="mprotect"),
-    Scenario("mprotect-threads", 55, KINDS[::-1], threads=True, detection="mprotect"),
-    Scenario("crowded", 56, KINDS, machines=9, workers=72),
-    Scenario("disks", 60, blackouts=DISK_STATES * 3),
-    Scenario("disks-killed", 61, ("kill", "pause"), blackouts=DISK_STATES),
-    Scenario("disks-cut", 62, ("deafen", "cut-link"), blackouts=DISK_STATES[::-1]),
-]
 
 
 def compile_clients(build):
@@ -53,14 +32,21 @@ def compile_clients(build):
         "ledger": ["ledger.c", *ranks],
         "ledger_threads": ["ledger.c", "-DTHREADS"],
         "ledger_no_locks": ["ledger.c", "no_locks.c", "-DTHREADS"],
+        "peak": ["peak.c", *ranks, "-lm"],
+        "peak_threads": ["peak.c", "-DTHREADS", "-lm"],
+        "halos": ["halos.c", *ranks],
+        "halos_threads": ["halos.c", "-DTHREADS"],
+        "parcels_threads": ["parcels.c", "-DTHREADS"],
+        "peak_no_locks": ["peak.c", "no_locks.c", "-DTHREADS", "-lm"],
+        "halos_no_barriers": ["halos.c", "no_barriers.c", "-DTHREADS"],
+        "parcels_no_heap": ["parcels.c", "no_heap.c", "-DTHREADS", "-Wl,--wrap=malloc,--wrap=free"],
         "scenes_ranks": ["scenes.c", *ranks],
         "scenes_threads": ["scenes.c", "-DTHREADS"],
         "echo": ["echo.c"],
     }
-    for name, arguments in clients.items():
-        subprocess.run(
-            ["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o", build / name, *arguments], cwd=HERE, check=True
-        )
+    commands = (["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o", build / name, *clients[name]] for name in clients)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(partial(subprocess.run, cwd=HERE, check=True), commands))
 
 
 def isolate():

@@ -1,12 +1,18 @@
 """Shows that the check can fail: on forged records of each broken promise, and on systems that are really wrong."""
 
+import json
+import re
+import shutil
 import subprocess
 from functools import partial
 
+import faults
 import scenes
+from clients import judge_complaints, judge_digest
 from command import require
+from digest import Machine, Verdict
 from history import History, load, parse
-from machines import HANG_S, Violation
+from machines import HANG_S, LOCKCLOCK, Violation
 
 SAVED = "A 1 1 5 0 0 0 0 0;U;S 2"  # worker 1 writes version 1 of account 0
 TRANSFER = "A 1 1 5 0 0 0 0 0 1 0 0 0 0;U"  # and here moves 5 from account 0 to 1, in doubt
@@ -37,6 +43,36 @@ FORGERIES = {
     "nobody finishes": ("progress", SAVED, "C 0"),
 }
 
+WROTE = "A 1 0 0 0 0 0 7;U;S 2"  # in peak.c's words: worker 1 moves lock 0 from mark 0 to mark 7
+NESTED = "A 1 1 0 0 0 0 9 0 0 0 0 0 7;U"  # and here lock 1 to mark 9 as well, in doubt
+AT_7, AT_0, LATER = "F 0 1 1 1 7", "F 0 0 0 0 0", 600_000
+
+# The same for digest.py, where the two workers are on different machines.
+DIGEST_FORGERIES = {
+    "a saved write": (None, WROTE, AT_7),
+    "in doubt and whole": (None, NESTED, AT_7 + ";F 1 1 1 1 9"),
+    "in doubt and absent": (None, NESTED, AT_0 + ";F 1 0 0 0 0"),
+    "in doubt, and seen by another in doubt": (None, "A 1 0 0 0 0 0 7;U", "F 0 2 2 1 8;A 3 0 1 1 1 7 8;U"),
+    "a look within the clocks' error": (None, WROTE, "A 90000 0 0 0 0 0 0;U;S 90001;" + AT_7),
+    "a saved write is lost": ("1", WROTE, AT_0),
+    "two holders at once": ("1", WROTE, "A 1 0 0 0 0 0 5;U;S 2;F 0 1 2 1 5"),
+    "a confirmed look is taken back": ("1", "A 1 0 0 0 0 0 7;U", "A 3 0 1 1 1 7 7;U;S 4;" + AT_0),
+    "half of a nested section": ("1", NESTED, AT_7 + ";F 1 0 0 0 0"),
+    "a write on data that nobody wrote": ("2", WROTE, "A 3 0 1 1 1 6 8;U;S 4;F 0 2 2 1 8"),
+    "a complaint": ("2", "X 2 lock 0 is torn", AT_0),
+    "a write counts twice": ("3", WROTE, "F 0 2 1 1 14"),
+    "a dead holder's write is kept": ("3", "A 1 0 0 0 0 0 7", AT_7),
+    "a dead holder's write is glimpsed": ("3", "A 1 0 0 0 0 0 7", "A 3 0 1 1 1 7 7;U;S 4;" + AT_0),
+    "a stale look on one machine": ("5", WROTE + ";A 3 0 0 0 0 0 0;U;S 4", AT_7),
+    "a stale look on another": ("5", WROTE, f"A {LATER} 0 0 0 0 0 0;U;S {LATER};" + AT_7),
+    "a stale grant to the cut-off": ("5", WROTE + ";" + AT_7, f"A {LATER} 0 0 0 0 0 5;U"),
+    "a post is not published": ("publication", "B 2 0;P 1 2", "B 2 0;P 1 1;" + AT_0),
+    "a death is told to some": ("death", "B 2 130", "B 2 0;" + AT_0),
+    "a rank runs twice": ("rejoin", "W 1 1 2 0", AT_0),
+    "a lock is not audited": ("progress", WROTE, "F 1 0 0 0 0"),
+    "a machine's records are missing": ("records", None, AT_0),
+}
+
 
 def forge(worker, lines, run=0):
     return parse(f"W {worker} {run} here;{lines};".replace(";", "\n"))
@@ -64,6 +100,68 @@ def native_mutexes(build, folder):
         require(not found if good else found & {"1", "2"}, f"{program}: the checker found {found}")
 
 
+def digest_forgeries(_build, _folder):
+    for story, (promise, *records) in DIGEST_FORGERIES.items():
+        texts = [f"W {at + 1} 1 2 0;{lines};".replace(";", "\n") for at, lines in enumerate(records) if lines]
+        verdict = Verdict([json.loads(json.dumps(Machine([text]).digest())) for text in texts])
+        found = {promise for promise, _ in verdict.violations}
+        require(promise in found if promise else not found, f"{story}: the checker found {verdict.violations}")
+
+
+def objection(check, *arguments):
+    try:
+        check(*arguments)
+    except Violation as violation:
+        return str(violation)
+    return ""
+
+
+def wrong_systems(build, folder):
+    """Each client passes on libc alone, and fails where something is taken away, or claimed and not done."""
+    entry = (LOCKCLOCK, "run", "--consistency", "entry", "--")
+    trials = [
+        ((), "peak_threads", None, None),
+        ((), "halos_threads", None, None),
+        ((), "parcels_threads", None, None),
+        ((), "peak_no_locks", None, "VIOLATION of promise [124]"),
+        ((), "halos_no_barriers", None, "promise publication"),
+        ((), "halos_threads", "3.passed", "promise publication"),
+        ((), "halos_threads", "0.told", "promise 4"),
+        ((), "parcels_no_heap", None, "promise"),
+        (entry, "parcels_threads", None, "promise publication"),
+    ]
+    for at, (launcher, program, boast, wanted) in enumerate(trials):
+        records = folder / f"{at}-{program}"
+        records.mkdir()
+        if boast:
+            (records / boast).write_text("|" * 1000)
+        seconds = 30 if wanted and not boast else 0.3  # a complaint ends the program
+        settings = [f"folder={records}", f"seconds={seconds}", "round_ms=50", "locks=4", "team=2"]
+        subprocess.run([*launcher, build / program, *settings], timeout=HANG_S, capture_output=True, check=False)
+        said = objection(judge_digest if "peak" in program else judge_complaints, records)
+        require(re.search(wanted, said) if wanted else not said, f"{records.name}: the checker said: {said}")
+
+
+def rolled_back_disks(build, folder):
+    """Putting back all disks really loses saved writes, and the digests must say so."""
+    data, backup = folder / "data", folder / "backup"
+    for run in range(3):
+        options = ["--ranks", "3", "--data", data, *["--resume"] * bool(run)]
+        settings = [f"folder={folder}", f"first={3 * run}", "seconds=0", "locks=9"]
+        subprocess.run([LOCKCLOCK, "run", *options, "--", build / "peak", *settings], timeout=HANG_S, check=True)
+        if run == 0:
+            shutil.copytree(data, backup)
+        if run == 1:
+            shutil.rmtree(data)
+            backup.rename(data)
+    require("promise 1" in objection(judge_digest, folder), "the loss was not noticed")
+
+
+def harmful_fault(build, folder):
+    scenario = faults.Scenario("harmful", 1, ("kill-worker",), machines=4, workers=4, timeout_s=10, harmless=True)
+    require("were lost" in objection(faults.run, scenario, folder, build, False), "the loss was not noticed")
+
+
 def weaker_consistency(build, folder):
     """A scene that needs publishing mutexes must fail in a job that has none."""
     try:
@@ -74,8 +172,7 @@ def weaker_consistency(build, folder):
     raise Violation("the scene did not notice")
 
 
-def checks(build, _full):
-    return (
-        (f"selftest-{check.__name__}", partial(check, build))
-        for check in (forgeries, native_mutexes, weaker_consistency)
-    )
+def checks(build, full):
+    short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency
+    chosen = short + (rolled_back_disks, harmful_fault) * full
+    return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)

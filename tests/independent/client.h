@@ -1,0 +1,151 @@
+/* What peak.c, halos.c and parcels.c share. Each is a program of ranks, or with -DTHREADS a plain threads program.
+ *
+ * Settings are given as NAME=VALUE. All take folder= for their records, first= for the number of their first
+ * worker, threads= and seconds=, and end early once FOLDER/stop exists. A line of the record is written before
+ * the worker goes on, so a killed worker's record is whole. These lines mean the same in all:
+ *
+ *     W worker first workers epoch   (time + epoch is the wall clock, in microseconds)
+ *     B barrier result     C round     X promise complaint     E  (a good end)
+ */
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <pthread.h>
+#include <stdarg.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+#include <unistd.h>
+#ifdef THREADS
+enum { RANKS = 0 };
+#else
+#include <lockclock.h>
+enum { RANKS = 1 };
+#endif
+
+enum { PAGE = 4096, LINE = 512, US_PER_S = 1000000 };
+
+struct worker {
+    int id, index, file, ticks, stopping;
+    long deadline, next_tick;
+    uint64_t random;
+};
+
+static char **settings;
+static int first_worker, workers;
+
+static inline const char *setting(const char *name, const char *otherwise) {
+    size_t length = strlen(name);
+    for (char **each = settings; *each; each++)
+        if (!strncmp(*each, name, length) && (*each)[length] == '=') return *each + length + 1;
+    return otherwise;
+}
+
+static inline void configure(char **arguments) {
+    settings = arguments + 1;
+    first_worker = atoi(setting("first", "0"));
+#ifdef THREADS
+    workers = atoi(setting("threads", "8"));
+#else
+    workers = lockclock_ranks();
+#endif
+}
+
+static inline long microseconds(clockid_t clock) {
+    struct timespec time;
+    clock_gettime(clock, &time);
+    return time.tv_sec * US_PER_S + time.tv_nsec / 1000;
+}
+
+static inline long now(void) { return microseconds(CLOCK_MONOTONIC); }
+
+static inline uint64_t mix(uint64_t one, uint64_t other) {
+    uint64_t value = (one * 0x9e3779b97f4a7c15 ^ other) * 0xd6e8feb86659fd93;
+    value = (value ^ value >> 32) * 0xd6e8feb86659fd93;
+    return value ^ value >> 32;
+}
+
+static inline int draw(struct worker *me, int below) { return mix(me->id + 1, ++me->random) % below; }
+
+__attribute__((format(printf, 2, 3))) static inline void record(struct worker *me, const char *format, ...) {
+    char line[LINE];
+    va_list arguments;
+    va_start(arguments, format);
+    int length = vsnprintf(line, sizeof line, format, arguments);
+    va_end(arguments);
+    if (write(me->file, line, length) != length) abort();
+}
+
+/* A complaint starts with the promise that is broken. */
+#define REQUIRE(me, holds, complaint, ...) \
+    do { \
+        if (!(holds)) record(me, "X " complaint "\n", ##__VA_ARGS__), exit(3); \
+    } while (0)
+
+static inline struct worker enrol(int index) {
+    char path[PAGE];
+    struct worker me = {.id = first_worker + index, .index = index, .random = now()};
+    me.deadline = now() + atof(setting("seconds", "60")) * US_PER_S;
+    snprintf(path, sizeof path, "%s/%d.record", setting("folder", "."), me.id);
+    me.file = open(path, O_WRONLY | O_CREAT | O_APPEND, 0644);
+    if (me.file < 0) perror(path), exit(2);
+    record(&me, "W %d %d %d %ld\n", me.id, first_worker, workers, microseconds(CLOCK_REALTIME) - now());
+    return me;
+}
+
+static inline int wants_to_stop(struct worker *me) {
+    char path[PAGE];
+    snprintf(path, sizeof path, "%s/stop", setting("folder", "."));
+    return now() > me->deadline || !access(path, F_OK);
+}
+
+/* For clients without rounds of their own: shows ten times a second that the worker goes on, and returns
+ * whether it has ever been told to stop. */
+static inline int tick(struct worker *me) {
+    if (now() < me->next_tick) return me->stopping;
+    me->next_tick = now() + US_PER_S / 10;
+    record(me, "C %d\n", ++me->ticks);
+    return me->stopping |= wants_to_stop(me);
+}
+
+static inline void acquire(struct worker *me, pthread_mutex_t *lock) {
+    REQUIRE(me, !pthread_mutex_lock(lock), "5 a reachable lock gave an error");
+}
+
+static inline void release(struct worker *me, pthread_mutex_t *lock) {
+    REQUIRE(me, !pthread_mutex_unlock(lock), "1 an unlock returned an error");
+}
+
+/* Zeroed memory that starts on a page. Only ranks have names for it, or keep it when a job is resumed. */
+static inline void *shared(const char *name, size_t bytes, int kept) {
+#ifdef THREADS
+    uintptr_t block = (uintptr_t)calloc(1, bytes + PAGE);
+    void *memory = (void *)((block + PAGE - 1) / PAGE * PAGE);
+    (void)name, (void)kept;
+#else
+    void *memory = (kept ? lockclock_region : lockclock_scratch)(name, bytes);
+#endif
+    if (!memory) perror(name), exit(2);
+    return memory;
+}
+
+/* Returns 0 or EOWNERDEAD. With no `barrier`, it is that of all ranks. */
+static inline int meet(struct worker *me, pthread_barrier_t *barrier, long number) {
+#ifdef THREADS
+    int result = pthread_barrier_wait(barrier);
+#else
+    int result = barrier ? pthread_barrier_wait(barrier) : lockclock_barrier();
+#endif
+    if (result == PTHREAD_BARRIER_SERIAL_THREAD) result = 0;
+    REQUIRE(me, !result || result == EOWNERDEAD, "death barrier %ld returned %d", number, result);
+    record(me, "B %ld %d\n", number, result);
+    return result;
+}
+
+static inline pthread_t start(struct worker *me, void *(*body)(void *), intptr_t index) {
+    pthread_t thread;
+    REQUIRE(me, !pthread_create(&thread, NULL, body, (void *)index), "progress a thread could not be created");
+    return thread;
+}

@@ -1,0 +1,84 @@
+"""The clients that run under faults: how each is started, and how its records are judged."""
+
+import json
+import subprocess
+import sys
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from history import History, load
+from machines import Violation
+
+RECORDED_PER_S, ROUND_MS, FOREVER_S = 300, 150, 3600
+DIGEST = [sys.executable, Path(__file__).with_name("digest.py")]
+
+
+@dataclass(frozen=True)
+class Client:
+    name: str
+    arguments: Callable  # of the records' folder, the first worker's number, and the number of workers
+    judge: Callable  # of the folder: returns figures, or raises Violation
+    aimed: float  # the share of faults that wait for a worker to be in a section
+
+
+def ledger_arguments(folder, first, workers):
+    return [folder, FOREVER_S, RECORDED_PER_S, ROUND_MS, first, workers]
+
+
+def named_arguments(settings, folder, first, workers):
+    settings = {"folder": folder, "first": first, "threads": workers, "seconds": FOREVER_S, **settings}
+    return [f"{name}={value}" for name, value in settings.items()]
+
+
+def judge_history(folder):
+    history = History(load(folder))
+    if history.violations:
+        raise Violation("\n".join(f"promise {promise}: {evidence}" for promise, evidence in history.violations[:10]))
+    return history.figures()
+
+
+def judge_digest(folder):
+    """With the commands that real machines use."""
+    subprocess.run([*DIGEST, "reduce", folder, folder / "all.digest"], check=True)
+    verdict = subprocess.run([*DIGEST, "check", folder], stdout=subprocess.PIPE, text=True, check=False)
+    if verdict.returncode:
+        raise Violation(verdict.stdout)
+    return Counter(json.loads(verdict.stdout.splitlines()[-1]))
+
+
+def judge_complaints(folder):
+    """For clients that check all they read on the spot. They count their work in lines `K what how_many`."""
+    figures, results = Counter(), {}
+    for path in folder.glob("*.record"):
+        kind = None
+        for kind, *words in map(str.split, path.read_text().splitlines()):
+            if kind == "X":
+                raise Violation(f"worker {path.stem}: promise {' '.join(words)}")
+            if kind == "B" and results.setdefault(words[0], words[1]) != words[1]:
+                raise Violation(f"promise death: barrier {words[0]} gave different results")
+            if kind == "K":
+                figures[words[0]] += int(words[1])
+        figures.update(workers=1, workers_ended_early=kind != "E", died_in_a_barrier=kind == "U")
+    if not figures["audits"]:
+        raise Violation("promise progress: no worker finished the final audit")
+    return figures + Counter(barriers=len(results))
+
+
+LEDGER = Client("ledger", ledger_arguments, judge_history, aimed=0.7)
+
+
+def peak(**settings):
+    settings = {"round_ms": 200, "linger_every": 32, **settings}
+    return Client("peak", partial(named_arguments, settings), judge_digest, aimed=0.4)
+
+
+def halos(**settings):
+    """Unaimed: stopping a worker first would let the barrier's messages drain before the fault."""
+    return Client("halos", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def parcels(**settings):
+    return Client("parcels", partial(named_arguments, settings), judge_complaints, aimed=0)

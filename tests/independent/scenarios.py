@@ -1,0 +1,71 @@
+"""The jobs of the short and the full round: a client, a cluster, and the faults that it suffers."""
+
+from clients import halos, parcels, peak
+from faults import DISK_STATES, KINDS, Scenario
+from weather import WEATHERS
+
+LIGHT = {"machines": 4, "workers": 8, "timeout_s": 2}
+SHORT = [
+    Scenario("short-ranks", 1, ("kill-worker", "mute", "kill"), **LIGHT),
+    Scenario("short-threads", 2, ("hiccup", "pause"), threads=True, **LIGHT),
+    Scenario("short-disks", 3, blackouts=("old", "empty"), **LIGHT),
+]
+FULL = [
+    *(Scenario(f"ranks-{at}", 10 + at, KINDS[at:] + KINDS[:at]) for at in range(0, len(KINDS), 2)),
+    *(Scenario(f"threads-{at}", 30 + at, KINDS[at:] + KINDS[:at], threads=True) for at in (1, 4, 7)),
+    Scenario("two-per-host", 50, KINDS[::-1], workers=24, options=("--nodes-per-host", 2)),
+    Scenario("three-copies", 51, KINDS[::-1], options=("--copies", 3)),
+    Scenario("two-at-once", 57, ("cut-two",) * 6, options=("--copies", 3)),
+    Scenario("release", 52, KINDS, options=("--consistency", "release")),
+    Scenario("small-cache", 53, KINDS, options=("--consistency", "entry", "--cache", "8M")),
+    Scenario("mprotect", 54, KINDS, detection="mprotect"),
+    Scenario("mprotect-threads", 55, KINDS[::-1], threads=True, detection="mprotect"),
+    Scenario("crowded", 56, KINDS, machines=9, workers=72),
+    Scenario("disks", 60, blackouts=DISK_STATES * 3),
+    Scenario("disks-killed", 61, ("kill", "pause"), blackouts=DISK_STATES),
+    Scenario("disks-cut", 62, ("deafen", "cut-link"), blackouts=DISK_STATES[::-1]),
+]
+
+# A machine that is dropped takes its ranks for good, so these jobs are many and short, and each starts otherwise.
+DROPS = ("kill", "mute", "pause", "kill-node", "cut", "kill-worker", "cut-link-one-way", "deafen", "cut-link")
+STORM = {"faults": (*WEATHERS, "hiccup", *WEATHERS, "blink"), "harmless": True, "timeout_s": 10}
+SMALL_CACHE, PAIRS = ("--cache", "2M"), ("--nodes-per-host", 2)
+LOADS = {
+    "peak": {"client": peak(), "workers": 36},
+    "peak-packed": {"client": peak(stride=320, skew=0.9), "workers": 24, "options": PAIRS},
+    "peak-busy": {"client": peak(locks=4, stride=320), "workers": 72},
+    "peak-one-lock": {"client": peak(locks=1), "workers": 48, "options": PAIRS},
+    "peak-barriers": {"client": peak(locks=200, round_ms=5)},
+    "peak-cache": {"client": peak(stride=4096), "options": SMALL_CACHE},
+    "peak-threads": {"client": peak(locks=2000, stride=1000, skew=0.9), "threads": True},
+    "halos-tiny": {"client": halos(edge=200)},
+    "halos-small": {"client": halos(edge=8192, interior=65536), "machines": 4, "workers": 4},
+    "halos-large": {"client": halos(edge=3 << 20, interior=1 << 20), "workers": 6},
+    "halos-locks": {"client": halos(edge=10000, locks=1), "workers": 12},
+    "halos-cache": {"client": halos(edge=1 << 20, interior=2 << 20, locks=1), "workers": 6, "options": SMALL_CACHE},
+    "halos-pairs": {"client": halos(edge=16384, interior=65536, team=2), "workers": 12},
+    "halos-trios": {"client": halos(edge=3000, team=3), "workers": 12, "options": PAIRS},
+    "halos-one-node": {"client": halos(edge=8192, team=2, gap=6), "workers": 12},
+    "halos-outsiders": {"client": halos(edge=8192, team=3, outsiders=6, locks=1)},
+    "halos-threads": {"client": halos(edge=12288, interior=32768, team=2), "workers": 12, "threads": True},
+    "halos-threads-large": {"client": halos(edge=2 << 20, team=2, locks=1), "workers": 6, "threads": True},
+    "parcels": {"client": parcels(), "workers": 12, "threads": True},
+    "parcels-cache": {"client": parcels(), "workers": 12, "threads": True, "options": SMALL_CACHE},
+}
+for number, (name, load) in enumerate(LOADS.items()):
+    for turn in range(2):
+        drops = [DROPS[(number + 4 * turn + at) % len(DROPS)] for at in range(3)]
+        faults = (WEATHERS[(number + turn) % len(WEATHERS)], *drops[:2], "hiccup", drops[2])
+        FULL.append(Scenario(f"{name}-{turn}", 100 + 3 * number + turn, faults, **load))
+    FULL.append(Scenario(f"{name}-storm", 102 + 3 * number, **STORM, **load))
+FULL += [
+    Scenario("ledger-storm", 70, **STORM),
+    Scenario("halos-recall-storm", 71, **STORM, client=halos(edge=8192, interior=1 << 20, recall=1), workers=6),
+    Scenario("halos-recall-pairs-storm", 72, **STORM, client=halos(edge=4096, interior=32768, recall=1, team=2)),
+    Scenario("peak-disks", 73, ("kill",), blackouts=("old", "empty"), client=peak()),
+    Scenario("peak-busy-disks", 74, ("mute",), blackouts=("empty", "good"), client=peak(locks=4), workers=48),
+]
+SHORT += [
+    Scenario("short-peak", 4, ("stall", "kill"), client=peak(locks=50, stride=320), **LIGHT),
+    Scenario("short-halos", 5, ("loss", "kill"), client=halos(edge=8192, team=2), **LIGHT),
+]
