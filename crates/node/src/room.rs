@@ -7,7 +7,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// The cores that fall to one node and its workers.
 #[derive(Clone, Copy)]
-pub struct Room(pub usize, pub usize);
+pub struct Room(usize);
 
 impl Room {
     /// Takes this node's share of the cores, and keeps to it if the plan says so, or if there is a core for
@@ -17,7 +17,7 @@ impl Room {
     /// to whichever core is idle, which costs an interrupt and a cold cache.
     pub fn take(slot: Slot, plan: &Plan) -> Self {
         let nodes = usize::from(if plan.apart { plan.job.nodes_per_host } else { plan.job.slots() });
-        let room = Self(std::thread::available_parallelism().map_or(1, usize::from) / nodes, usize::from(slot.0) % nodes);
+        let room = Self(std::thread::available_parallelism().map_or(1, usize::from) / nodes);
         let ranks = if let Mode::Ranks(ranks) = plan.job.mode { ranks as usize } else { 0 };
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();

@@ -69,19 +69,8 @@ pub struct Workers {
 impl Workers {
     pub fn new(program: Program, room: Room, registry: &Registry, waker: Arc<Waker>) -> io::Result<Self> {
         let mut switchboard = Switchboard::new()?;
-        use lockclock_sys::spin::switch;
-        let has_porter = room.fits(3) && switch("NOPORTER") == 0;
-        let (pin, base) = (switch("PIN"), room.1 * room.0);
-        let keep = move |cores: &mut dyn Iterator<Item = usize>| {
-            let mut set = rustix::thread::CpuSet::new();
-            cores.for_each(|core| set.set(core));
-            if pin > 0 {
-                rustix::thread::sched_setaffinity(None, &set).unwrap();
-            }
-        };
-        let own = 1 + usize::from(has_porter);
+        let has_porter = room.fits(3);
         if has_porter {
-            keep(&mut (base + 1..base + 2));
             switchboard.hire_porter()?;
         }
         let bell = switchboard.as_fd().as_raw_fd();
@@ -89,8 +78,7 @@ impl Workers {
         let (to_start, requests) = mpsc::channel::<(WorkerId, Plug)>();
         let (results, started) = mpsc::channel();
         thread::Builder::new().name("starter".into()).spawn(move || {
-            if pin == 1 { keep(&mut (base + own..base + room.0)) } else { keep(&mut (0..32).filter(|core| core % room.0 >= own)) }
-            if has_porter && switch("PREEMPT") == 0 {
+            if has_porter {
                 // A worker that took the core of the node or its porter would hold up all the others.
                 lockclock_sys::process::never_preempt();
             }
@@ -99,7 +87,6 @@ impl Workers {
                 let _ = waker.wake();
             }
         })?;
-        keep(&mut (base..base + 1));
         let (workers, lines, tally) = Default::default();
         let registry = registry.try_clone()?;
         Ok(Self {

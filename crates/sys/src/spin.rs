@@ -6,11 +6,6 @@
 
 use std::time::{Duration, Instant};
 
-/// A switch for trials.
-pub fn switch(name: &str) -> u64 {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(0)
-}
-
 /// The most waits that go straight to sleep before spinning is tried again.
 const MOST_SKIPPED: u32 = 63;
 
@@ -20,8 +15,6 @@ pub struct Spinner {
     /// Waits to skip after the next failure, and waits still to be skipped.
     penalty: u32,
     skip: u32,
-    /// Whether it yields.
-    pub yields: bool,
 }
 
 impl Spinner {
@@ -37,7 +30,7 @@ impl Spinner {
                 self.penalty /= 2;
                 return true;
             }
-            if self.yields { std::thread::yield_now() } else { std::hint::spin_loop() }
+            std::hint::spin_loop();
         }
         self.skip = self.penalty / 4;
         self.penalty = (2 * self.penalty + 1).min(4 * MOST_SKIPPED);

@@ -27,8 +27,6 @@ pub(super) struct Driver {
     finished: Vec<(u64, Outcome)>,
     has_service: bool,
     spinner: Spinner,
-    yields: u64,
-    near: u64,
 }
 
 struct Current {
@@ -59,8 +57,6 @@ impl Driver {
             finished: Vec::new(),
             has_service: false,
             spinner: Spinner::default(),
- yields: lockclock_sys::spin::switch("YIELD"),
-near: lockclock_sys::spin::switch("NEAR"),
         }
     }
 
@@ -111,10 +107,6 @@ near: lockclock_sys::spin::switch("NEAR"),
 
     /// Waits for the node without sleeping, if there is a core to spare or the answer is about to come.
     fn spin(&mut self) -> bool {
-        if self.yields > 0 && (self.near == 0 || self.worker.is_next()) {
-            self.spinner.yields = true;
-            return self.spinner.spin(Duration::from_micros(self.yields), || self.line.has_news());
-        }
         (self.worker.is_next() || self.line.is_roomy()) && self.spinner.spin(SPIN, || self.line.has_news())
     }
 

@@ -26,7 +26,7 @@ use std::time::Duration;
 /// Events taken from the kernel in one turn.
 const MAX_EVENTS: usize = 256;
 /// How long a node with a core to itself looks for more input before it sleeps.
-static NS: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| Duration::from_micros(lockclock_sys::spin::switch("NS").max(100)));
+const SPIN: Duration = Duration::from_micros(100);
 /// How long workers that have left may take over their exit, once the node itself is finished.
 const EXIT_GRACE: Duration = Duration::from_secs(10);
 /// The longest sleep while the node is winding down.
@@ -83,7 +83,7 @@ impl<'a> Daemon<'a> {
             launcher,
             farewell: Farewell::default(),
             phase: Phase::Running,
-            spinner: { let mut s = Spinner::default(); s.yields = lockclock_sys::spin::switch("NY") > 0; s },
+            spinner: Spinner::default(),
         }
     }
 
@@ -124,7 +124,7 @@ impl<'a> Daemon<'a> {
             polled && !(events.is_empty() && self.workers.are_quiet())
         };
         let may_spin = self.workers.leave_room() && self.network.due().is_none();
-        if may_spin && self.spinner.spin(*NS, has_input) {
+        if may_spin && self.spinner.spin(SPIN, has_input) {
             return Ok(());
         }
         // After a stop, the wait is interrupted. What has arrived must be seen before any timeout.

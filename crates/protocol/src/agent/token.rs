@@ -16,7 +16,7 @@ use std::sync::Arc;
 /// Sections that a token serves in one visit, unless it is to be kept and no other node has asked.
 const TURNS_PER_VISIT: u32 = 32;
 /// Local waiters that are woken ahead of their turn.
-static WOKEN_AHEAD: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("AHEAD").map_or(2, |it| it.parse().unwrap()));
+const WOKEN_AHEAD: usize = 2;
 /// Unsaved bytes that a token may carry on. With more it waits until they are saved.
 const UNSAVED_BYTES: usize = 16 << 10;
 /// The most pages that a section is predicted to write.
@@ -106,8 +106,8 @@ impl Token {
 
     /// The waiters that the turn just given has brought near to theirs.
     pub fn coming_up(&self) -> impl Iterator<Item = WorkerId> {
-        let told = if self.turns == 1 { 0 } else { *WOKEN_AHEAD - 1 };
-        self.waiters.iter().copied().take(*WOKEN_AHEAD).skip(told)
+        let told = if self.turns == 1 { 0 } else { WOKEN_AHEAD - 1 };
+        self.waiters.iter().copied().take(WOKEN_AHEAD).skip(told)
     }
 
     fn ask(&mut self, lock: LockId, cx: &mut Context) {
