@@ -188,6 +188,11 @@ impl Frames {
         }
     }
 
+    /// A section has faulted to store to this page.
+    pub fn note_store(&mut self, page: Page) {
+        self.standing.note_store(page);
+    }
+
     /// The open pages that are to stay so.
     pub fn standing(&self) -> impl Iterator<Item = Page> {
         self.standing.pages().filter(|&page| self.is_open(page))

@@ -232,6 +232,9 @@ impl Worker {
             // A saved write needs the bytes around it to be as safe as itself.
             self.surrender(page.block(), PageSet::of(page), memory);
         }
+        if access == Access::Write && !self.writes.sections.is_empty() {
+            self.frames.note_store(page);
+        }
         self.shed_if_crowded(memory);
         if !self.frames.is_present(page) {
             return Some(Request::Fetch { page, own: self.writes.on(page), optional });

@@ -5,6 +5,9 @@
 //!
 //! Each section then counts as writing it, and takes along its unpublished bytes. That is why a page which
 //! changes only outside sections does not stand.
+//!
+//! A page to which sections store what is already there, such as a flag, shows that only by its faults. Once
+//! it stands there are none, so it is trusted for a good while and must then prove itself again.
 
 use lockclock_memory::Page;
 use smallvec::SmallVec;
@@ -14,36 +17,59 @@ const WATCHED: usize = 16;
 /// Changes after which a page stands open.
 const CHANGES: u8 = 4;
 /// Sections without a change after which it is forgotten.
-const PATIENCE: u8 = 3;
+const PATIENCE: u8 = 4;
+/// The same, for a page that came to stand by a store that changed nothing.
+const TRUST: u8 = 100;
 
 struct Watched {
     page: Page,
     changes: u8,
-    idle: u8,
+    /// Sections that may still end without a change.
+    patience: u8,
 }
 
 #[derive(Default)]
-pub(super) struct Standing(SmallVec<[Watched; WATCHED]>);
+pub(super) struct Standing {
+    watched: SmallVec<[Watched; WATCHED]>,
+    /// The pages on which the section in progress has faulted to store.
+    stored: SmallVec<[Page; WATCHED]>,
+}
 
 impl Standing {
     pub fn contains(&self, page: Page) -> bool {
-        self.0.iter().any(|watched| watched.page == page && watched.changes >= CHANGES)
+        self.watched.iter().any(|watched| watched.page == page && watched.changes >= CHANGES)
     }
 
     pub fn pages(&self) -> impl Iterator<Item = Page> {
-        self.0.iter().filter(|watched| watched.changes >= CHANGES).map(|watched| watched.page)
+        self.watched.iter().filter(|watched| watched.changes >= CHANGES).map(|watched| watched.page)
+    }
+
+    pub fn note_store(&mut self, page: Page) {
+        if self.stored.len() < WATCHED && !self.stored.contains(&page) {
+            self.stored.push(page);
+        }
     }
 
     /// Takes the pages that a section has changed.
     pub fn note(&mut self, changed: impl Iterator<Item = Page>) {
-        self.0.iter_mut().for_each(|watched| watched.idle += 1);
+        self.watched.iter_mut().for_each(|watched| watched.patience -= 1);
         for page in changed.take(WATCHED) {
-            if let Some(watched) = self.0.iter_mut().find(|watched| watched.page == page) {
-                (watched.changes, watched.idle) = (watched.changes.saturating_add(1), 0);
-            } else if self.0.len() < WATCHED {
-                self.0.push(Watched { page, changes: 1, idle: 0 });
-            }
+            self.stored.retain(|stored| *stored != page);
+            self.count(page, PATIENCE);
         }
-        self.0.retain(|watched| watched.idle <= PATIENCE);
+        while let Some(page) = self.stored.pop() {
+            self.count(page, TRUST);
+        }
+        self.watched.retain(|watched| watched.patience > 0);
+    }
+
+    /// `patience` is what the page gets if it now stands.
+    fn count(&mut self, page: Page, patience: u8) {
+        if let Some(watched) = self.watched.iter_mut().find(|watched| watched.page == page) {
+            watched.changes = watched.changes.saturating_add(1);
+            watched.patience = if watched.changes >= CHANGES { patience } else { PATIENCE };
+        } else if self.watched.len() < WATCHED {
+            self.watched.push(Watched { page, changes: 1, patience: PATIENCE });
+        }
     }
 }
