@@ -89,6 +89,9 @@ pub struct RunOptions {
     /// core for each node, and more ranks than nodes]
     #[arg(long, value_name = "true|false", hide_possible_values = true)]
     pub bind: Option<bool>,
+    /// Keep address randomisation for ranks that outnumber the cores, which makes them slower
+    #[arg(long)]
+    pub random_addresses: bool,
 }
 
 /// The values of `--consistency`.

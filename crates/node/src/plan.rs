@@ -21,6 +21,8 @@ pub struct Plan {
     pub mtu: Option<usize>,
     /// Whether each node and its workers keep to their share of the cores, if the user has said.
     pub bind: Option<bool>,
+    /// Whether ranks keep address randomisation even where they share cores.
+    pub random_addresses: bool,
     /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
     pub apart: bool,
     /// With `--data`.

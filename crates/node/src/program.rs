@@ -3,7 +3,7 @@
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
-use lockclock_sys::process::{Process, Recipe, THREADS_VARIABLE};
+use lockclock_sys::process::{Layout, Process, Recipe, THREADS_VARIABLE};
 use rustix::fs::Access;
 use std::collections::BTreeMap;
 use std::env;
@@ -66,7 +66,7 @@ pub struct Program {
     path: CString,
     arguments: Vec<CString>,
     environment: Vec<CString>,
-    threads: bool,
+    layout: Layout,
 }
 
 fn c_string(text: impl AsRef<OsStr>) -> CString {
@@ -101,8 +101,14 @@ impl Program {
             path: c_string(path),
             arguments: command.iter().map(c_string).collect(),
             environment: variables.into_iter().map(entry).collect(),
-            threads,
+            layout: if threads { Layout::Fixed } else { Layout::Random },
         })
+    }
+
+    /// Gives all workers the same addresses, where that is allowed. The processor's predictions go by
+    /// address, so what it learns from one worker then serves the next to get that core.
+    pub(crate) fn lay_out_alike(&mut self) {
+        self.layout = self.layout.max(Layout::FixedIfAllowed);
     }
 
     /// Starts one worker. Only the first gets the job's input.
@@ -115,7 +121,7 @@ impl Program {
             input: (worker != WorkerId(0)).then(|| nothing.as_fd()),
             inherited: &plug.descriptors(),
             niceness: NICENESS,
-            fixed_layout: self.threads,
+            layout: self.layout,
         };
         recipe.start()
     }

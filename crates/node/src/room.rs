@@ -3,11 +3,18 @@
 use crate::plan::Plan;
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
+use lockclock_sys::spin::Manner;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// The most waiting workers that take turns on one core. With more, a turn comes later than a wake-up would.
+const SHARERS: usize = 4;
 
 /// The cores that fall to one node and its workers.
 #[derive(Clone, Copy)]
-pub struct Room(usize);
+pub struct Room {
+    cores: usize,
+    ranks: usize,
+}
 
 impl Room {
     /// Takes this node's share of the cores, and keeps to it if the plan says so, or if there is a core for
@@ -17,13 +24,16 @@ impl Room {
     /// to whichever core is idle, which costs an interrupt and a cold cache.
     pub fn take(slot: Slot, plan: &Plan) -> Self {
         let nodes = usize::from(if plan.apart { plan.job.nodes_per_host } else { plan.job.slots() });
-        let room = Self(std::thread::available_parallelism().map_or(1, usize::from) / nodes);
         let ranks = if let Mode::Ranks(ranks) = plan.job.mode { ranks as usize } else { 0 };
+        let room = Self {
+            cores: std::thread::available_parallelism().map_or(1, usize::from) / nodes,
+            ranks: ranks.div_ceil(plan.job.slots().into()),
+        };
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let share = cores.len() / nodes;
-        let crowded = cores.len() == nodes && ranks > usize::from(plan.job.slots());
-        if share > 0 && plan.bind.unwrap_or(crowded) {
+        let one_each = cores.len() == nodes && ranks > usize::from(plan.job.slots());
+        if share > 0 && plan.bind.unwrap_or(one_each) {
             let mut mine = CpuSet::new();
             cores
                 .iter()
@@ -38,6 +48,22 @@ impl Room {
 
     /// Whether the node can spin and still leave a core to so many workers each.
     pub fn fits(self, workers: usize) -> bool {
-        workers < self.0
+        workers < self.cores
+    }
+
+    /// Whether ranks must take turns on the cores.
+    pub fn is_crowded(self) -> bool {
+        self.ranks > self.cores.max(1)
+    }
+
+    /// How so many workers may wait.
+    pub fn manner(self, workers: usize) -> Manner {
+        if self.fits(workers) {
+            Manner::Spin
+        } else if self.fits(workers.div_ceil(SHARERS)) {
+            Manner::Yield
+        } else {
+            Manner::Sleep
+        }
     }
 }

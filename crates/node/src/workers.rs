@@ -109,7 +109,7 @@ impl Workers {
         self.lines.insert(line, welcome.worker);
         self.workers
             .insert(welcome.worker, Worker { line, process: None, activity: Activity::new(clock::now()) });
-        self.switchboard.set_roomy(self.room.fits(self.workers.len()));
+        self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.to_start.send((welcome.worker, plug)).map_err(io::Error::other)
     }
 
@@ -150,7 +150,7 @@ impl Workers {
     fn remove(&mut self, id: WorkerId) -> (Worker, Vec<Request>) {
         let worker = self.workers.remove(&id).expect("a worker is removed once");
         self.lines.remove(&worker.line);
-        self.switchboard.set_roomy(self.room.fits(self.workers.len()));
+        self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.tally.handle_exit(&worker.activity, clock::now());
         let requests = self.switchboard.disconnect(worker.line);
         (worker, requests)

@@ -34,8 +34,19 @@ pub struct Recipe<'a> {
     pub inherited: &'a [BorrowedFd<'a>],
     /// How much to add to the caller's niceness.
     pub niceness: i32,
-    /// Whether to turn address randomisation off.
-    pub fixed_layout: bool,
+    /// Where its code, heap and stack lie.
+    pub layout: Layout,
+}
+
+/// Whether a process's addresses are randomised. Containers often do not allow that to be turned off.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Layout {
+    /// As the system is set up.
+    Random,
+    /// The same in every process, or else as the system is set up.
+    FixedIfAllowed,
+    /// The same in every process, or else it is not started.
+    Fixed,
 }
 
 /// A running child.
@@ -130,9 +141,12 @@ impl Birth<'_> {
             if let Some(input) = recipe.input {
                 checked(libc::dup2(input.as_raw_fd(), libc::STDIN_FILENO))?;
             }
-            if recipe.fixed_layout {
-                let current = checked(libc::personality(u32::MAX.into()))?;
-                checked(libc::personality((current | libc::ADDR_NO_RANDOMIZE) as _))?;
+            if recipe.layout != Layout::Random {
+                let fixed = checked(libc::personality(u32::MAX.into()))
+                    .and_then(|current| checked(libc::personality((current | libc::ADDR_NO_RANDOMIZE) as _)));
+                if recipe.layout == Layout::Fixed {
+                    fixed?;
+                }
             }
             libc::nice(recipe.niceness);
             // A Rust program ignores this signal, and the worker would inherit that.

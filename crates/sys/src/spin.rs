@@ -1,13 +1,29 @@
 //! Waiting without sleeping, for as long as that pays.
 //!
 //! Waking a sleeping core takes tens of microseconds, much of it the waker's. Spinning avoids that, but on
-//! a shared core it only delays whatever it waits for. So a spin is short, never yields (a task that has
-//! yielded is not woken, and waits out the other's whole slice), and is tried ever less often while it fails.
+//! a shared core it only delays whatever it waits for. So a spin is short, and is tried ever less often while
+//! it fails. Waiters that outnumber the spare cores can take turns on them instead, by yielding.
 
 use std::time::{Duration, Instant};
 
 /// The most waits that go straight to sleep before spinning is tried again.
 const MOST_SKIPPED: u32 = 63;
+
+/// After a yield that outlasted the whole wait, yielding rests for so many times what that one took.
+const REST: u32 = 16;
+/// The longest such rest. A process that was stopped has lost any amount of time.
+const LONGEST_REST: Duration = Duration::from_millis(200);
+
+/// How the cores that a node's workers can count on let them wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Manner {
+    /// There are too few.
+    Sleep,
+    /// A few workers share each.
+    Yield,
+    /// There is one for each worker.
+    Spin,
+}
 
 /// One waiter's experience of spinning.
 #[derive(Default)]
@@ -15,11 +31,35 @@ pub struct Spinner {
     /// Waits to skip after the next failure, and waits still to be skipped.
     penalty: u32,
     skip: u32,
+    resting_until: Option<Instant>,
 }
 
 impl Spinner {
     /// Whether `ready` came true within `limit`. If not, the caller should sleep.
-    pub fn spin(&mut self, limit: Duration, mut ready: impl FnMut() -> bool) -> bool {
+    pub fn spin(&mut self, limit: Duration, ready: impl FnMut() -> bool) -> bool {
+        self.wait(limit, ready, std::hint::spin_loop)
+    }
+
+    /// The same, but others may have the core meanwhile.
+    ///
+    /// A task that has yielded is not asleep, so nothing wakes it, and one that computes keeps the core for
+    /// its whole slice. That costs as much as a hundred wake-ups, so it is not risked again for a while.
+    pub fn take_turns(&mut self, limit: Duration, ready: impl FnMut() -> bool) -> bool {
+        let mut last = Instant::now();
+        if self.resting_until.is_some_and(|until| last < until) {
+            return false;
+        }
+        let mut away = Duration::ZERO;
+        let came = self.wait(limit, ready, || {
+            std::thread::yield_now();
+            away = last.elapsed();
+            last += away;
+        });
+        self.resting_until = (away > limit).then(|| last + (away * REST).min(LONGEST_REST));
+        came
+    }
+
+    fn wait(&mut self, limit: Duration, mut ready: impl FnMut() -> bool, mut pause: impl FnMut()) -> bool {
         if self.skip > 0 {
             self.skip -= 1;
             return false;
@@ -30,7 +70,7 @@ impl Spinner {
                 self.penalty /= 2;
                 return true;
             }
-            std::hint::spin_loop();
+            pause();
         }
         self.skip = self.penalty / 4;
         self.penalty = (2 * self.penalty + 1).min(4 * MOST_SKIPPED);

@@ -5,7 +5,7 @@ use crate::units::show_size;
 use lockclock_node::program::find_library;
 use lockclock_node::seal;
 use lockclock_sys::pages::{Mechanism, Pages};
-use lockclock_sys::process::Recipe;
+use lockclock_sys::process::{Layout, Recipe};
 use rustix::process::{Resource, WaitOptions, getrlimit, waitpid};
 use std::ffi::CString;
 use std::os::unix::ffi::OsStringExt;
@@ -43,7 +43,7 @@ fn library() -> Finding {
 
 /// Starts a process as a node would start a thread's.
 fn processes() -> Finding {
-    let start = |fixed_layout| {
+    let start = |layout| {
         let path = CString::new(std::env::current_exe()?.into_os_string().into_vec())?;
         let nothing = std::fs::File::open("/dev/null")?;
         let arguments = [path.clone(), c"examine".into()];
@@ -55,11 +55,11 @@ fn processes() -> Finding {
             input,
             inherited: &[],
             niceness: 0,
-            fixed_layout,
+            layout,
         };
         std::io::Result::Ok(waitpid(Some(recipe.start()?.pid), WaitOptions::empty())?)
     };
-    match (start(false), start(true)) {
+    match (start(Layout::Random), start(Layout::Fixed)) {
         (Err(error), _) => Finding::fatal("workers", format!("cannot be started: {error}")),
         (_, Err(error)) => Finding::poor(
             "workers",

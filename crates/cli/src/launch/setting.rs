@@ -25,6 +25,7 @@ pub struct Setting {
     port: Option<u16>,
     mtu: Option<usize>,
     bind: Option<bool>,
+    random_addresses: bool,
     data: Option<Data>,
 }
 
@@ -59,6 +60,7 @@ impl Setting {
             port,
             mtu,
             bind: options.bind,
+            random_addresses: options.random_addresses,
             data,
         })
     }
@@ -89,6 +91,7 @@ impl Setting {
             addresses: self.cluster.addresses(self.job.nodes_per_host, port)?,
             mtu: self.mtu,
             bind: self.bind,
+            random_addresses: self.random_addresses,
             apart: self.is_apart(),
             data: self.data.clone(),
         })

@@ -10,11 +10,13 @@ use lockclock_protocol::job::Welcome;
 use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::{Garbled, Hints, Line};
 use lockclock_sys::futex::{Deadline, Ticket};
-use lockclock_sys::spin::Spinner;
+use lockclock_sys::spin::{Manner, Spinner};
 use std::time::Duration;
 
 /// How long a worker may look for its answer before it sleeps: a few hops on one machine.
 const SPIN: Duration = Duration::from_micros(200);
+/// The same, for one that lets others have its core meanwhile: so many workers also queue at their nodes.
+const TURNS: Duration = Duration::from_millis(1);
 
 pub(super) struct Driver {
     worker: Worker,
@@ -107,7 +109,12 @@ impl Driver {
 
     /// Waits for the node without sleeping, if there is a core to spare or the answer is about to come.
     fn spin(&mut self) -> bool {
-        (self.worker.is_next() || self.line.is_roomy()) && self.spinner.spin(SPIN, || self.line.has_news())
+        let has_news = || self.line.has_news();
+        match self.line.manner() {
+            Manner::Spin => self.spinner.spin(SPIN, has_news),
+            Manner::Yield => self.spinner.take_turns(TURNS, has_news),
+            Manner::Sleep => self.worker.is_next() && self.spinner.spin(SPIN, has_news),
+        }
     }
 
     fn begin(&mut self, turn: &mut Turn) {

@@ -33,8 +33,8 @@ pub(super) struct Wires {
 pub(super) struct Board {
     /// Not zero while the node may be asleep. Whoever clears it writes to the eventfd.
     pub asleep: AtomicU32,
-    /// Not zero if there is a core for every worker, so that any of them may spin.
-    pub roomy: AtomicU32,
+    /// How the workers may wait: the number of a [`crate::spin::Manner`].
+    pub manner: AtomicU32,
     /// A bit for each line that wants attention.
     pub calling: [AtomicU64; MAX_LINES / 64],
 }

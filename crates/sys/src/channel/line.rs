@@ -5,6 +5,7 @@ use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::{Garbled, Hints};
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
+use crate::spin::Manner;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
@@ -61,9 +62,10 @@ impl Line {
         self.inbox.can_fill(&self.wires.to_worker)
     }
 
-    /// Whether the node says that there is a core for every worker.
-    pub fn is_roomy(&self) -> bool {
-        self.board.roomy.load(Relaxed) != 0
+    /// How the node says that its workers may wait.
+    pub fn manner(&self) -> Manner {
+        let number = self.board.manner.load(Relaxed);
+        [Manner::Yield, Manner::Spin].into_iter().find(|&it| it as u32 == number).unwrap_or(Manner::Sleep)
     }
 
     /// Describes the call that is beginning.

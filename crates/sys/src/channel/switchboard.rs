@@ -4,6 +4,7 @@ use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::porter::Porter;
 use super::{Garbled, Hints, LINE_VARIABLE};
+use crate::spin::Manner;
 use rustix::event::{EventfdFlags, eventfd};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -35,6 +36,7 @@ pub struct Switchboard {
     /// Lines whose receivers have yet to be woken.
     posted: Vec<LineId>,
     porter: Option<Porter>,
+    manner: Manner,
 }
 
 /// The descriptors that every worker gets.
@@ -86,10 +88,12 @@ impl Switchboard {
             unflushed: Vec::new(),
             posted: Vec::new(),
             porter: None,
+            manner: Manner::Sleep,
         })
     }
 
-    /// Leaves the waking of workers to another thread whenever there is much of it. That takes a core.
+    /// Leaves the waking of workers to another thread whenever there is much of it. That takes a core,
+    /// so it is not done while they take turns on the spare ones.
     pub fn hire_porter(&mut self) -> io::Result<()> {
         self.porter = Some(Porter::hire()?);
         Ok(())
@@ -192,8 +196,8 @@ impl Switchboard {
         self.post();
         for line in self.posted.drain(..) {
             match (&self.lines[line.0], &mut self.porter) {
-                (Some(end), Some(porter)) => porter.wake(&end.wires),
-                (Some(end), None) => end.wires.news.wake(),
+                (Some(end), Some(porter)) if self.manner != Manner::Yield => porter.wake(&end.wires),
+                (Some(end), _) => end.wires.news.wake(),
                 (None, _) => {}
             }
         }
@@ -236,9 +240,10 @@ impl Switchboard {
         self.calling.is_empty() && self.unflushed.is_empty() && words.iter().all(|w| w.load(SeqCst) == 0)
     }
 
-    /// Tells the workers whether there is a core for each of them.
-    pub fn set_roomy(&self, roomy: bool) {
-        self.board.roomy.store(roomy.into(), SeqCst);
+    /// Tells the workers how they may wait.
+    pub fn set_manner(&mut self, manner: Manner) {
+        self.manner = manner;
+        self.board.manner.store(manner as u32, SeqCst);
     }
 
     /// Says that the poll has returned, which spares workers a system call. Receiving says so too.
