@@ -12,12 +12,13 @@ from pathlib import Path
 
 from clients import LEDGER, Client
 from machines import Violation, cluster, crash, send, status, wait_until
-from weather import WEATHERS, spoil
+from weather import FATES, spoil
 
 CUTS = ("blink", "cut", "mute", "deafen", "cut-link", "cut-link-one-way", "split")
 KINDS = ("kill", "kill-node", "kill-worker", "hiccup", "pause", *CUTS)
 CUTS += ("cut-two",)  # not among KINDS, since it takes three copies to survive
 DISK_STATES = ("good", "empty", "old", "damaged")
+REPAIR_S, RESUME_S = 0.4, 0.3  # about how long these take, for blackouts that are to interrupt them
 AIM_S = 0.5  # how long a fault waits for a worker to be in a section
 WEATHER_S = 0.1, 2
 
@@ -40,7 +41,7 @@ class Scenario:
     name: str
     seed: int
     faults: tuple = ()
-    blackouts: tuple = ()  # the state in which one machine's disk is found after each
+    blackouts: tuple = ()  # the state in which one machine's disk is found after each, or what it interrupts
     threads: bool = False
     machines: int = 6
     workers: int = 18
@@ -204,10 +205,10 @@ class Job:
             shutil.copytree(victim.disk, backup)
             send(pids, signal.SIGCONT)
             self.recover()
-        crash([pid for machine in self.machines for pid in machine.processes()])
-        for machine in self.machines:
-            machine.launcher.wait()
-        time.sleep(0.5)
+        if state == "repairing":
+            crash(victim.processes())
+            time.sleep(self.scenario.timeout_s + self.random.uniform(0, REPAIR_S))
+        self.kill_all()
         if state in ("empty", "old"):
             shutil.rmtree(victim.disk)
         if state == "old":
@@ -218,16 +219,28 @@ class Job:
                 file.seek(len(file.read().rstrip(b"\0")) // 2)
                 file.write(b"damage" * 10)
         self.first_worker += self.scenario.workers
+        if state == "resuming":
+            for machine in self.machines:
+                self.start(machine)
+            time.sleep(self.random.uniform(0, RESUME_S))
+            self.kill_all()
+            self.first_worker += self.scenario.workers
         self.tally[f"blackout-{state}"] += 1
 
+    def kill_all(self):
+        crash([pid for machine in self.machines for pid in machine.processes()])
+        for machine in self.machines:
+            machine.launcher.wait()
+        time.sleep(0.5)
+
     def run(self, isolated):
-        faults = [kind for kind in self.scenario.faults if isolated or kind not in (*CUTS, *WEATHERS)]
+        faults = [kind for kind in self.scenario.faults if isolated or kind not in (*CUTS, *FATES)]
         for state in (*self.scenario.blackouts, None):
             for machine in self.machines:
                 self.start(machine)
             self.recover()
             for kind in faults:
-                (self.spoil_link if kind in WEATHERS else self.inflict)(kind)
+                (self.spoil_link if kind in FATES else self.inflict)(kind)
             if state:
                 self.black_out(state)
         (self.folder / "stop").touch()

@@ -4,7 +4,8 @@
  *
  * A parcel is a block whose every word follows from its label, so one that is dealt twice, or shows an earlier
  * owner's bytes, is noticed. Threads swap parcels on shelves under locks, keep some to themselves, and send others
- * through a queue. With `hoard` they also rewrite a block barrier after barrier, and then free it.
+ * through a queue. With `hoard` they also rewrite a block barrier after barrier, and then free it. Its pages may
+ * die with their thread, so then all that others will read is written under a lock.
  */
 #include "client.h"
 
@@ -27,6 +28,8 @@ static struct {
     int closed;
     struct parcel parcels[QUEUE];
 } queue;
+
+static int hoards;
 
 static void fill(struct worker *me, struct parcel *parcel) {
     parcel->label = mix(me->id, ++me->random);
@@ -64,13 +67,13 @@ static void swap(struct worker *me) {
 /* Even threads send and odd ones take. Parcels are filled and read unlocked. Returns whether the queue is open. */
 static int post(struct worker *me, int closing) {
     int sends = me->index % 2 == 0;
-    struct parcel parcel = sends ? pack(me) : (struct parcel){0};
+    struct parcel parcel = sends && !hoards ? pack(me) : (struct parcel){0};
     acquire(me, &queue.lock);
     queue.closed |= closing;
     while (!queue.closed && queue.sent - queue.taken == (sends ? QUEUE : 0))
         REQUIRE(me, !pthread_cond_wait(&queue.changed, &queue.lock), "5 a condition wait gave an error");
     int open = !queue.closed;
-    if (open && sends) queue.parcels[queue.sent++ % QUEUE] = parcel;
+    if (open && sends) queue.parcels[queue.sent++ % QUEUE] = hoards ? pack(me) : parcel;
     if (open && !sends) parcel = queue.parcels[queue.taken++ % QUEUE];
     pthread_cond_broadcast(&queue.changed);
     release(me, &queue.lock);
@@ -90,7 +93,6 @@ static void hoard(struct worker *me) {
 static void *thread(void *index) {
     struct worker me = enrol((intptr_t)index);
     struct parcel kept[KEPT] = {0};
-    int hoards = atoi(setting("hoard", "0"));
     while (post(&me, tick(&me))) {
         struct parcel *own = &kept[draw(&me, KEPT)];
         unpack(&me, *own, "heap"), *own = pack(&me);
@@ -115,6 +117,7 @@ static void keep_threads_going(struct worker *me) {
 
 int main(int count, char **arguments) {
     (void)count, configure(arguments);
+    hoards = atoi(setting("hoard", "0"));
     struct worker me = enrol(workers);
     keep_threads_going(&me);
     for (int at = 0; at < SHELVES; at++) unpack(&me, shelves[at].parcel, "1");

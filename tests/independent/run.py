@@ -10,6 +10,7 @@ import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -19,6 +20,7 @@ import command
 import faults
 import scenes
 import selftest
+import wire
 from machines import RELEASE, ROOT, Violation, ip
 from scenarios import FULL, SHORT
 
@@ -82,6 +84,7 @@ def main():
     parser.add_argument(
         "--at-once", type=int, default=max(4, len(os.sched_getaffinity(0)) // 4), help="checks to run side by side"
     )
+    parser.add_argument("--explore", type=int, default=0, metavar="N", help="add N to every job's seed")
     parser.add_argument("only", nargs="*", help="run the checks whose names start so")
     arguments = parser.parse_args()
     isolated = isolate()
@@ -89,9 +92,9 @@ def main():
     build = scratch / "build"
     build.mkdir()
     compile_clients(build)
-    scenarios = FULL if arguments.full else SHORT
+    scenarios = [replace(each, seed=each.seed + arguments.explore) for each in (FULL if arguments.full else SHORT)]
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
-    for module in selftest, command, scenes:
+    for module in selftest, command, wire, scenes:
         checks.update(module.checks(build, arguments.full))
     names = [name for name in checks if name.startswith(tuple(arguments.only) or "")]
     with ThreadPoolExecutor(arguments.at_once) as pool:

@@ -2,7 +2,7 @@
 
 from clients import halos, parcels, peak
 from faults import DISK_STATES, KINDS, Scenario
-from weather import WEATHERS
+from weather import FORGERY, WEATHERS
 
 LIGHT = {"machines": 4, "workers": 8, "timeout_s": 2}
 SHORT = [
@@ -51,6 +51,7 @@ LOADS = {
     "halos-threads-large": {"client": halos(edge=2 << 20, team=2, locks=1), "workers": 6, "threads": True},
     "parcels": {"client": parcels(), "workers": 12, "threads": True},
     "parcels-cache": {"client": parcels(), "workers": 12, "threads": True, "options": SMALL_CACHE},
+    "parcels-hoard": {"client": parcels(hoard=1), "workers": 12, "threads": True},
 }
 for number, (name, load) in enumerate(LOADS.items()):
     for turn in range(2):
@@ -59,9 +60,13 @@ for number, (name, load) in enumerate(LOADS.items()):
         FULL.append(Scenario(f"{name}-{turn}", 100 + 3 * number + turn, faults, **load))
     FULL.append(Scenario(f"{name}-storm", 102 + 3 * number, **STORM, **load))
 FULL += [
+    Scenario("parcels-deaths", 75, ("kill-worker",) * 16 + ("kill",), client=parcels(hoard=1), threads=True),
     Scenario("ledger-storm", 70, **STORM),
     Scenario("halos-recall-storm", 71, **STORM, client=halos(edge=8192, interior=1 << 20, recall=1), workers=6),
     Scenario("halos-recall-pairs-storm", 72, **STORM, client=halos(edge=4096, interior=32768, recall=1, team=2)),
+    Scenario("disks-interrupted", 76, blackouts=("repairing", "resuming") * 4),
+    Scenario("peak-forged", 77, (FORGERY,) * 4, harmless=True, timeout_s=10, client=peak(stride=4096)),
+    Scenario("halos-forged", 78, (FORGERY,) * 4, harmless=True, timeout_s=10, client=halos(edge=1 << 17), workers=6),
     Scenario("peak-disks", 73, ("kill",), blackouts=("old", "empty"), client=peak()),
     Scenario("peak-busy-disks", 74, ("mute",), blackouts=("empty", "good"), client=peak(locks=4), workers=48),
 ]

@@ -126,3 +126,22 @@ SCENE(alone_is_not_stale) {
     hear("did-pause-1-2");
     UNDER(A, EXPECT(s->word[0], 2));
 }
+
+static long most_resident_bytes(void) {
+    char line[256];
+    long kilobytes = 0;
+    FILE *status = fopen("/proc/self/status", "r");
+    while (fgets(line, sizeof line, status)) sscanf(line, "VmHWM: %ld", &kilobytes);
+    return fclose(status), kilobytes * 1024;
+}
+
+/* With a cache of 8 MB, no worker keeps half of what all have written and read. */
+SCENE(roamer_stays_within_the_cache) {
+    enum { PIECE = 1 << 18, PIECES = 384 };
+    uint8_t *far = lockclock_region("far", (size_t)PIECES * PIECE);
+    for (size_t at = role; at < PIECES; at += ROLES) UNDER(at % LOCKS, memset(far + at * PIECE, at | 1, PIECE));
+    meet();
+    for (size_t at = 0; at < PIECES; at++) expect_bulk(far + at * PIECE, PIECE, at | 1);
+    EXPECT(most_resident_bytes() < PIECES / 2 * PIECE, 1);
+    meet();
+}

@@ -195,3 +195,26 @@ SCENE(foreign_descriptor_is_refused) {
     if (role == 1) EXPECT(write(s->word[0], "x", 1), 1), EXPECT(heard("stopped"), 1);
     hear("never");
 }
+
+/* Role 1's blocks become exclusive and die with it. It has freed some, and role 0 frees the others. */
+SCENE(lost_pages_are_not_dealt_again) {
+    enum { BLOCKS = 16, TURNS = 20, AGAIN = 8 };
+    static const size_t sizes[] = {600, PAGE, 10 * PAGE, 300 * PAGE};
+    for (int at = 0; role == 1 && at < BLOCKS; at++) s->word[at] = (uintptr_t)malloc(sizes[at % 4]);
+    for (int turn = 1; turn <= TURNS; turn++) {
+        for (int at = 0; role == 1 && at < BLOCKS; at++) memset((void *)s->word[at], turn, sizes[at % 4]);
+        meet();
+    }
+    for (int at = 0; role == 1 && at < BLOCKS / 2; at++) free((void *)s->word[at]);
+    meet();
+    if (role == 1) hear("passed0"), hear("passed2"), die();
+    tell(role ? "passed2" : "passed0");
+    if (role) return;
+    await_death(1);
+    for (int at = BLOCKS / 2; at < BLOCKS; at++) free((void *)s->word[at]);
+    for (int at = 0; at < AGAIN * BLOCKS; at++) {
+        uint8_t *block = calloc(1, sizes[at % 4]);
+        expect_bulk(block, sizes[at % 4], 0);
+        UNDER(A, memset(block, 7, sizes[at % 4]));
+    }
+}

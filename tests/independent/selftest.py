@@ -157,6 +157,11 @@ def rolled_back_disks(build, folder):
     require("promise 1" in objection(judge_digest, folder), "the loss was not noticed")
 
 
+def no_cache_limit(build, folder):
+    said = objection(scenes.play, build, "roamer_stays_within_the_cache", "ranks", (), scenes.Rule(), folder)
+    require("most_resident_bytes" in said, "the scene did not notice")
+
+
 def harmful_fault(build, folder):
     scenario = faults.Scenario("harmful", 1, ("kill-worker",), machines=4, workers=4, timeout_s=10, harmless=True)
     require("were lost" in objection(faults.run, scenario, folder, build, False), "the loss was not noticed")
@@ -174,5 +179,5 @@ def weaker_consistency(build, folder):
 
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency
-    chosen = short + (rolled_back_disks, harmful_fault) * full
+    chosen = short + (rolled_back_disks, no_cache_limit, harmful_fault) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)

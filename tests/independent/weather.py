@@ -17,8 +17,10 @@ FATES = {
     "loss": lambda chance, left: [0] * (chance.random() > 0.3),
     "jumble": lambda chance, left: [chance.uniform(0, 0.02) for _ in range(chance.choice((1, 1, 2)))],
     "echo": lambda chance, left: [0, left],
+    "forgery": lambda chance, left: [0],
 }
-WEATHERS = tuple(FATES)
+*WEATHERS, FORGERY = FATES
+FORGED, HEADER_BYTES = 0.1, 80  # the share of frames in which a bit is flipped, beyond the network's own headers
 SOL_PACKET, PACKET_VNET_HDR, OFFLOAD_BYTES, ETH_P_ALL = 263, 15, 10, 3
 LARGEST_FRAME, POLL_S = 1 << 17, 0.002
 DESTINATION = slice(OFFLOAD_BYTES, OFFLOAD_BYTES + 6)
@@ -52,6 +54,8 @@ def spoil(links, weather, lasts, seed):
                 frame, receiver = bytearray(frame), receivers[port]
                 if kind != socket.PACKET_OUTGOING and frame[DESTINATION] == octets(NOWHERE):
                     frame[DESTINATION], caught = octets(receiver.hardware), caught + 1
+                    if weather == FORGERY and len(frame) > HEADER_BYTES and chance.random() < FORGED:
+                        frame[chance.randrange(HEADER_BYTES, len(frame))] ^= 1
                     for delay in FATES[weather](chance, end - now):
                         heapq.heappush(held, (now + delay, caught, frame, ports[receiver].fileno()))
             deliver(held, now)
