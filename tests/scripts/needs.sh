@@ -12,6 +12,7 @@ needs() { "${@:3}" &>/dev/null || { echo "make test needs $1, for $2" >&2 && sta
 wants() { has "${@:3}" || echo "not tested, for want of $1: $2" >&2; }
 
 needs "a C compiler" "the programs under test" has cc
+needs "awk" "reading the kernel's counters" has awk
 needs "Python 3.9" "the independent check" python3 -c 'import sys; assert sys.version_info >= (3, 9)'
 needs "iproute2 and util-linux" "cutting machines off" has ip nsenter setpriv unshare
 ((status)) || needs "unprivileged user namespaces" "cutting machines off" unshare -rn ip link add type veth
@@ -21,4 +22,5 @@ wants openssh-server "starting over ssh" ssh sshd
 wants pkgconf "make install" pkg-config
 wants "slurm-wlm and munge" "starting under Slurm" munged slurmctld slurmd srun
 wants tmux "lockclock top" tmux
+((EUID)) || wants perl "another user at the status socket" perl
 exit $status
