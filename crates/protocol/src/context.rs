@@ -2,7 +2,7 @@
 
 use crate::disk::Scribe;
 use crate::job::{Ending, Job, OnFailure};
-use crate::message::{Message, Owner, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward};
+use crate::message::{Message, Owner, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward, Visit};
 use crate::registry::Ask;
 use crate::request::Reply;
 use crate::store::BYGONE;
@@ -86,6 +86,10 @@ pub struct Counters {
     pub pages_surrendered: u64,
     /// Blocks that it evicted to stay within `--cache`.
     pub blocks_evicted: u64,
+    /// Blocks whose entries it then forgot.
+    pub blocks_forgotten: u64,
+    /// Locks whose entries it forgot.
+    pub locks_forgotten: u64,
     /// Barrier rounds that it took part in.
     pub rounds: u64,
 }
@@ -99,6 +103,8 @@ pub(crate) struct Context {
     /// Every write earlier than this is at its page's home, unless the page is lent, and every cache of it has had a notice.
     pub horizon: Stamp,
     pub counters: Counters,
+    /// With `--cache`: the last request for any token.
+    pub visits: Visit,
     /// With `--data`.
     pub scribe: Option<Box<Scribe>>,
     pub outputs: VecDeque<Output>,
@@ -115,6 +121,7 @@ impl Context {
             time: Stamp::ZERO,
             horizon: Stamp::ZERO,
             counters: Counters::default(),
+            visits: Visit::default(),
             scribe: None,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),

@@ -40,6 +40,10 @@ tally! {
     recalls,
     /// Freed blocks that could not be used again, for a lost page.
     reuses_refused,
+    /// Entries for blocks that nodes forgot, to stay within `--cache`.
+    blocks_forgotten,
+    /// The same for locks.
+    locks_forgotten,
     /// Kills, crashes, pauses and partitions.
     faults,
     /// Epochs after the first.

@@ -9,6 +9,7 @@ mod errands;
 mod publication;
 mod questions;
 mod sections;
+mod sweep;
 mod token;
 
 pub use sections::LockStatus;
@@ -39,6 +40,7 @@ pub(crate) struct Agent {
     tokens: FxHashMap<LockId, Token>,
     beside: sections::Beside,
     cache: Cache,
+    sweep: sweep::Sweep,
     errands: Errands,
     stir: Stir,
     /// How many of the registry's facts have come, and what they said.
@@ -90,10 +92,12 @@ impl Agent {
                 cx.counters.faults += 1;
                 let barriers = client.held.is_empty().then_some(client.barriers);
                 client.task = Task::Fault(Fault { page, own, optional, round: cx.counters.rounds, barriers });
+                self.sweep_if_due(worker, cx);
             }
             Request::Acquire { lock, wait, standing } => {
                 client.standing = standing;
                 self.acquire(worker, lock, wait, cx);
+                self.sweep_if_due(worker, cx);
             }
             Request::Release { lock, changes, keep, withheld } => {
                 self.token(lock).withheld |= withheld;
@@ -219,6 +223,7 @@ impl Agent {
                 let token = self.token(lock);
                 token.folded = token.folded.max(clock);
             }
+            self.finish_sweep(worker, cx);
         }
         self.advance(worker, cx);
     }

@@ -12,7 +12,7 @@ use crate::context::{Context, Output};
 use crate::message::{Message, Owner, ToPageHome, ToPageUser};
 use crate::request::{Part, Reply, Surrender};
 use crate::{LockId, NodeId, ShardId, WorkerId};
-use lockclock_memory::{Block, Changes, Page, PageSet};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -110,11 +110,21 @@ impl Agent {
     }
 
     pub(super) fn fold(&mut self, worker: WorkerId, locks: Vec<LockId>, cx: &mut Context) {
+        // All that this worker was shown of a lock is saved, so it is no later than this.
+        let saved: Vec<_> = locks.into_iter().map(|lock| (lock, self.token(lock).saved())).collect();
+        self.fold_through(worker, saved, cx);
+    }
+
+    /// Folds each lock, unless that has been done through the clock beside it, which is saved.
+    pub(super) fn fold_through(
+        &mut self,
+        worker: WorkerId,
+        locks: impl IntoIterator<Item = (LockId, Clock)>,
+        cx: &mut Context,
+    ) {
         let mut by_shard = BTreeMap::<ShardId, Vec<LockId>>::new();
-        for lock in locks {
-            // All that this worker was shown of the lock is saved, so it is no later than this.
-            let (saved, folded) = (self.token(lock).saved(), self.token(lock).folded);
-            if saved > folded {
+        for (lock, saved) in locks {
+            if saved > self.token(lock).folded {
                 self.client(worker).folding.push((lock, saved));
                 by_shard.entry(cx.view.shard_of_lock(lock)).or_default().push(lock);
             }

@@ -125,7 +125,7 @@ impl Agent {
             }
             Fact::Publishing(lock) => {
                 self.publishing.insert(lock);
-                if self.tokens.get(&lock).is_some_and(|token| token.withheld)
+                if (self.sweep.withheld || self.tokens.get(&lock).is_some_and(|token| token.withheld))
                     && !std::mem::replace(&mut self.warned, true)
                 {
                     cx.emit(Output::Warning(format!(

@@ -19,6 +19,8 @@ const TURNS_PER_VISIT: u32 = 32;
 const WOKEN_AHEAD: usize = 2;
 /// Unsaved bytes that a token may carry on. With more it waits until they are saved.
 const UNSAVED_BYTES: usize = 16 << 10;
+/// About what a patch takes besides its bytes.
+const PATCH_BYTES: usize = 256;
 /// The most pages that a section is predicted to write.
 const PREDICTED_PAGES: usize = 2;
 
@@ -82,6 +84,27 @@ impl Token {
         self.holder.is_some() || self.follower.is_some() || self.whereabouts == Whereabouts::Asked
     }
 
+    /// The bytes that it takes. A table may be half empty, and a patch of one byte takes some lines.
+    pub fn cost(&self) -> usize {
+        let changes = self.news.changes.len() + self.news.changes.page_count() * PATCH_BYTES;
+        2 * size_of::<(LockId, Self)>() + changes + size_of_val(&self.news.lazy[..])
+    }
+
+    /// Whether nobody here has a use for it, and all that it has shown is in the pages.
+    pub fn is_spent(&self) -> bool {
+        let is_wanted = self.is_in_demand() || self.whereabouts == Whereabouts::Tried;
+        let is_awaited = !(self.waiters.is_empty() && self.triers.is_empty() && self.watchers.is_empty());
+        !is_wanted && !is_awaited && self.news.clock <= self.news.saved.min(self.folded)
+    }
+
+    /// Ends a token that is spent.
+    pub fn forget(mut self, lock: LockId, cx: &mut Context) {
+        cx.counters.locks_forgotten += 1;
+        if self.whereabouts == Whereabouts::Here {
+            self.give_back(lock, cx);
+        }
+    }
+
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
         if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
@@ -111,7 +134,10 @@ impl Token {
     }
 
     fn ask(&mut self, lock: LockId, cx: &mut Context) {
-        self.visit.0 = self.visit.0.wrapping_add(1);
+        // A token that may be forgotten cannot count its own visits.
+        let visits = if cx.job.cache.is_some() { &mut cx.visits } else { &mut self.visit };
+        visits.0 = visits.0.wrapping_add(1);
+        self.visit = *visits;
         let bid = Bid { visit: self.visit, known: self.news.clock };
         let trying = !self.triers.is_empty();
         self.whereabouts = if trying { Whereabouts::Tried } else { Whereabouts::Asked };
@@ -154,7 +180,7 @@ impl Token {
             && self.follower.is_none()
             && self.waiters.is_empty()
         {
-            // It may stay for good, like thousands of others, and --cache does not count their bytes.
+            // It may stay for good, like thousands of others.
             self.news.lighten(self.section + self.section / 2);
         } else if self.whereabouts == Whereabouts::Here {
             self.news.lighten(UNSAVED_BYTES.max(News::push_limit(self.section)));

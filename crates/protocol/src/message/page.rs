@@ -42,6 +42,8 @@ pub enum ToPageHome {
     /// These are all the pages that my workers may still read or write without asking you, or have unsent
     /// bytes on. It answers [`ToPageUser::Inquiry`], and goes unasked to a new primary.
     Using(PageSet),
+    /// The same from a node that keeps nothing more of the block, and wants no notices.
+    Forgotten(PageSet),
     /// I have had a notice.
     Noticed {
         /// Which.

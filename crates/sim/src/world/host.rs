@@ -151,6 +151,10 @@ impl World {
             self.wanted_at_end = self.processes.values().flat_map(|process| process.wanted_pages()).collect();
             self.ending = Some(ending);
         }
+        if let Some(engine) = self.hosts[usize::from(slot.0)].node.as_ref().and_then(Node::engine) {
+            self.tally.blocks_forgotten += engine.counters().blocks_forgotten;
+            self.tally.locks_forgotten += engine.counters().locks_forgotten;
+        }
         self.processes.values_mut().filter(|process| process.slot == slot).for_each(|process| process.stop());
     }
 }

@@ -58,6 +58,20 @@ impl Arrears {
         self.0.iter().filter_map(move |(&worker, account)| Some((worker, *account.discarded.get(&block)?)))
     }
 
+    /// The blocks of which some worker has. They may have no shelf any more.
+    pub fn discarded_blocks(&self) -> impl Iterator<Item = Block> {
+        self.0.values().flat_map(|account| account.discarded.keys().copied())
+    }
+
+    pub fn cost(&self) -> usize {
+        self.0.values().map(|account| account.discarded.len() * 2 * size_of::<(Block, PageSet)>()).sum()
+    }
+
+    /// For a job in which no page can be lost, so that it does not matter who might still write one.
+    pub fn forget_discarded(&mut self) {
+        self.0.values_mut().for_each(|account| account.discarded.clear());
+    }
+
     pub fn pass_barrier(&mut self, worker: WorkerId) {
         self.account(worker).discarded.clear();
     }

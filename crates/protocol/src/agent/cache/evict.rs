@@ -1,6 +1,6 @@
 //! Staying within `--cache`, a block at a time.
 
-use super::Cache;
+use super::{Cache, ENTRIES_SHARE};
 use crate::context::Context;
 use lockclock_memory::{Block, Clock, PAGE_SIZE, PageSet};
 
@@ -20,18 +20,16 @@ impl Cache {
         self.charge = self.charge + charge - std::mem::replace(&mut shelf.charge, charge);
     }
 
-    /// Evicts blocks until the node and its workers are within `--cache`. A used one gets a second chance.
+    /// Evicts blocks until the pages of the node and its workers are within their share. A used one gets a second chance.
     pub fn trim(&mut self, cx: &mut Context) {
-        let Some(limit) = cx.job.cache else { return };
+        let Some(limit) = cx.job.cache.map(|cache| cache - cache / ENTRIES_SHARE) else { return };
         for _ in 0..2 * self.charged.len() {
             if (self.charge * PAGE_SIZE) as u64 <= limit || self.charged.len() <= LEAST_BLOCKS {
                 return;
             }
             let Some(block) = self.charged.pop_front() else { return };
             let shelf = self.shelves.get_mut(&block).expect("a charged block has a shelf");
-            let busy = shelf.publishing > 0 || !shelf.waiters.is_empty() || !shelf.fetching.is_empty();
-            if std::mem::take(&mut shelf.used) || busy || shelf.gaps.iter().any(|gap| !gap.reading.is_empty())
-            {
+            if std::mem::take(&mut shelf.used) || shelf.is_busy() {
                 self.charged.push_back(block);
             } else {
                 self.evict(block);

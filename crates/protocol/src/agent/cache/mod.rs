@@ -9,11 +9,13 @@
 mod arrears;
 mod evict;
 mod exclusive;
+mod forget;
 mod loans;
 mod reader;
 mod shelf;
 mod show;
 
+pub(super) use forget::ENTRIES_SHARE;
 pub(super) use show::Fault;
 
 use crate::context::Context;
@@ -24,7 +26,7 @@ use arrears::Arrears;
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
 use rustc_hash::FxHashMap;
 use shelf::Shelf;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 #[derive(Default)]
 pub(super) struct Cache {
@@ -162,17 +164,19 @@ impl Cache {
 
     /// Requests of the last epoch are void, and a new primary does not know who caches or uses its pages.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
-        let mut moved = Vec::new();
+        let has_moved = |block| cx.view.chain(cx.view.shard_of_block(block)).primary_since > previous;
+        let mut moved: BTreeSet<Block> =
+            self.arrears.discarded_blocks().filter(|&block| has_moved(block)).collect();
         for (&block, shelf) in &mut self.shelves {
             shelf.fetching = PageSet::NONE;
             shelf.waiters.clear();
             shelf.loans.forget_checks();
             shelf.gaps.iter_mut().for_each(|gap| gap.reading = PageSet::NONE);
-            if cx.view.chain(cx.view.shard_of_block(block)).primary_since > previous {
+            if has_moved(block) {
                 shelf.valid = PageSet::NONE;
                 shelf.frames.values_mut().for_each(|frame| frame.version = Clock::ZERO);
                 shelf.outdate(block, PageSet::ALL, None, &mut self.arrears);
-                moved.push(block);
+                moved.insert(block);
             }
         }
         for block in moved {

@@ -87,6 +87,10 @@ impl Reader {
         pages
     }
 
+    pub fn has_any(&self) -> bool {
+        !(self.held | self.behind | self.exclusive).is_empty()
+    }
+
     /// Pages that it keeps which are stored elsewhere.
     pub fn borrowed(&self) -> usize {
         (self.held & !self.exclusive).0.count_ones() as usize

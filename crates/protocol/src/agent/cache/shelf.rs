@@ -47,6 +47,8 @@ pub(super) struct Shelf {
     pub used: bool,
     /// It was evicted, and has had no charge since.
     pub evicted: bool,
+    /// Its home may list this node.
+    pub listed: bool,
 }
 
 impl Shelf {
@@ -62,10 +64,24 @@ impl Shelf {
     pub fn take_behind(&mut self, worker: WorkerId) -> PageSet {
         let behind = std::mem::take(&mut self.reader(worker).behind);
         if self.evicted {
-            self.readers.retain(|reader| !(reader.held | reader.behind | reader.exclusive).is_empty());
+            self.readers.retain(Reader::has_any);
             self.readers.shrink_to_fit();
         }
         behind
+    }
+
+    /// Whether something that is on its way counts on the pages staying.
+    pub fn is_busy(&self) -> bool {
+        let is_reading = self.gaps.iter().any(|gap| !gap.reading.is_empty());
+        self.publishing > 0 || !self.waiters.is_empty() || !self.fetching.is_empty() || is_reading
+    }
+
+    /// Whether a new shelf would do as well.
+    pub fn is_bare(&self) -> bool {
+        self.charge == 0
+            && self.gaps.is_empty()
+            && !self.is_busy()
+            && !self.readers.iter().any(Reader::has_any)
     }
 
     /// The pages that are valid and have no gaps.
@@ -106,6 +122,7 @@ impl Shelf {
             let have = versions.filter(|&(_, version)| version > Clock::ZERO).collect();
             cx.tell_page_home(block, ToPageHome::Fetch { need: needed, ahead: asked & !needed, have });
             self.fetching |= asked;
+            self.listed = true;
         }
         self.loans.check(need & self.valid, cx);
         for gap in self.gaps.iter_mut().filter(|gap| !(need & gap.pages & !gap.reading).is_empty()) {

@@ -18,6 +18,10 @@ pub(super) struct Recalls {
 }
 
 impl Recalls {
+    pub fn is_empty(&self) -> bool {
+        (self.reserved | self.recalled | self.surrendered).is_empty() && self.parked.is_empty()
+    }
+
     /// Asks for the needed pages back, and for what their owners have of those read ahead.
     pub fn recall(&mut self, block: Block, need: PageSet, ahead: PageSet, sheaf: &Sheaf, cx: &mut Context) {
         for page in block.pages(need) {

@@ -76,6 +76,15 @@ impl Listing {
         self.users.extend((!pages.is_empty()).then_some((node, pages)));
     }
 
+    pub fn handle_forgotten(&mut self, node: NodeId, using: PageSet) {
+        self.cachers.retain(|(cacher, _)| *cacher != node);
+        self.handle_using(node, using);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cachers.is_empty() && self.users.is_empty()
+    }
+
     /// The nodes besides `node` that may yet write some pages. That matters only if those could be lost.
     fn other_users(&self, node: NodeId, cx: &Context) -> impl Iterator<Item = (NodeId, PageSet)> + use<'_> {
         let matters = cx.outlives_workers();

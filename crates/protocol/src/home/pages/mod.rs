@@ -76,12 +76,21 @@ impl Pages {
                 self.waves.handle_noticed(cx.view.shard_of_block(block), wave, from, cx)
             }
             ToPageHome::Using(pages) => self.desk(block).listing.handle_using(from, pages),
+            ToPageHome::Forgotten(using) => self.handle_forgotten(from, block, using),
             ToPageHome::Fetch { need, ahead, .. }
                 if let Some(coming) = self.last_coming(block, need | ahead) =>
             {
                 coming.fetches.push((from, message))
             }
             _ => self.serve(block, (from, message), chains, cx),
+        }
+    }
+
+    fn handle_forgotten(&mut self, from: NodeId, block: Block, using: PageSet) {
+        let desk = self.desk(block);
+        desk.listing.handle_forgotten(from, using);
+        if desk.listing.is_empty() && desk.recalls.is_empty() && desk.coming.is_empty() {
+            self.desks.remove(&block);
         }
     }
 
@@ -145,7 +154,7 @@ impl Pages {
             ToPageHome::Lost(worker, pages) => {
                 return desk.recalls.handle_lost(block, pages, Owner { worker, node: from }, sheaf, cx);
             }
-            ToPageHome::Noticed { .. } | ToPageHome::Using(_) => return,
+            ToPageHome::Noticed { .. } | ToPageHome::Using(_) | ToPageHome::Forgotten(_) => return,
         };
         chains.append(shard, op, Some(then), cx);
     }
