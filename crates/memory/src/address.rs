@@ -58,6 +58,17 @@ impl Page {
 }
 
 impl Block {
+    /// The block's first page.
+    pub fn start(self) -> Page {
+        Page(self.0 * BLOCK_PAGES)
+    }
+
+    /// The block after this one.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
     /// The pages that `set` names in this block, in order.
     pub fn pages(self, set: PageSet) -> impl Iterator<Item = Page> {
         let mut rest = set.0;
@@ -88,6 +99,11 @@ impl PageSet {
     /// Whether `page`, which must lie in this set's block, is a member.
     pub fn contains(self, page: Page) -> bool {
         !(self & Self::of(page)).is_empty()
+    }
+
+    /// How many pages are members.
+    pub fn len(self) -> usize {
+        self.0.count_ones() as usize
     }
 
     /// Whether no page is a member.

@@ -23,6 +23,11 @@ impl Image {
         after.fill(BLANK);
     }
 
+    /// The page, if none of it is left out.
+    pub fn as_whole(&self) -> Option<&PageBytes> {
+        self.lines.as_flattened().try_into().ok()
+    }
+
     /// Zeroes, with room for `lines`.
     pub(crate) fn blank(lines: Range<usize>) -> Self {
         Self { first: lines.start, lines: vec![BLANK; lines.len()] }

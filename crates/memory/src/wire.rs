@@ -15,6 +15,7 @@ use crate::patch::Layer;
 use crate::{Clock, Image, PAGE_SIZE, Patch, Stamp};
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_bytes::Bytes;
 use std::fmt;
 
 /// Room to reserve for a layer's header; a ragged one takes more.
@@ -43,19 +44,23 @@ impl Serialize for Patch {
 
 impl<'de> Deserialize<'de> for Patch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_bytes(Decode("a patch", |input| input.patch()))
+        deserializer.deserialize_bytes(Decode)
     }
 }
 
 impl Serialize for Image {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&[&[self.first as u8], self.lines.as_flattened()].concat())
+        (self.first as u8, Bytes::new(self.lines.as_flattened())).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Image {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_bytes(Decode("a page's image", |input| input.image()))
+        let (first, bytes) = <(u8, &Bytes)>::deserialize(deserializer)?;
+        match (usize::from(first), bytes.as_chunks()) {
+            (first, (lines, [])) if first + lines.len() <= LINES => Ok(Self { first, lines: lines.to_vec() }),
+            _ => Err(D::Error::custom("these bytes are not a page's image")),
+        }
     }
 }
 
@@ -162,27 +167,21 @@ impl<'a> Input<'a> {
         let clock = layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
         Some(Patch { layers, values, clock })
     }
-
-    fn image(&mut self) -> Option<Image> {
-        let first = self.at_most(LINES)?;
-        let count = (self.0.len() / LINE_SIZE).min(LINES - first);
-        Some(Image { first, lines: self.bytes(count * LINE_SIZE)?.as_chunks().0.to_vec() })
-    }
 }
 
-/// Decodes a whole byte string as the thing named.
-struct Decode<T>(&'static str, fn(&mut Input<'_>) -> Option<T>);
+/// Decodes a whole byte string as a patch.
+struct Decode;
 
-impl<T> Visitor<'_> for Decode<T> {
-    type Value = T;
+impl Visitor<'_> for Decode {
+    type Value = Patch;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.0)
+        f.write_str("a patch")
     }
 
-    fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<T, E> {
+    fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Patch, E> {
         let mut input = Input(bytes);
-        let decoded = self.1(&mut input).filter(|_| input.0.is_empty());
-        decoded.ok_or_else(|| E::custom(format_args!("these bytes are not {}", self.0)))
+        let decoded = input.patch().filter(|_| input.0.is_empty());
+        decoded.ok_or_else(|| E::custom("these bytes are not a patch"))
     }
 }

@@ -9,6 +9,11 @@ use lockclock_memory::{Block, Changes, Image, PAGE_SIZE, Page, PageSet, Patch, S
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+/// So many pages of one block are worth a message of their own, which can leave before the rest.
+pub(crate) const BULK_PAGES: usize = 40;
+/// Pages of one publication that can go in [`Request::Ahead`]. The rest go in parts that wait for room.
+pub(crate) const AHEAD_PAGES: usize = 2048;
+
 /// From a worker to its node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -77,6 +82,9 @@ pub enum Request {
     },
     /// Is that worker alive?
     Alive(WorkerId),
+    /// Not answered: send these unlocked writes to their pages' homes, as part of my next publication. Only
+    /// while no lock is held and no request is outstanding.
+    Ahead(Changes),
     /// Not answered: refuse my `Acquire` or `Sleep`, if it is still waiting.
     Cancel,
     /// Not answered: these pages are no longer exclusive to me.
@@ -96,9 +104,10 @@ impl Request {
         match self {
             Self::Fetch { page, own, .. } => own_fits(*page, own),
             Self::Acquire { standing, .. } => standing.iter().all(|(page, own)| own_fits(*page, own)),
-            Self::Release { changes, .. } | Self::Publish { changes, .. } | Self::Arrive { changes, .. } => {
-                changes.iter().all(|(page, patch)| fits(page, patch))
-            }
+            Self::Release { changes, .. }
+            | Self::Publish { changes, .. }
+            | Self::Arrive { changes, .. }
+            | Self::Ahead(changes) => changes.iter().all(|(page, patch)| fits(page, patch)),
             Self::Surrender(surrender) => surrender.block <= LAST_PAGE.block(),
             _ => true,
         }
@@ -135,6 +144,13 @@ pub enum Reply {
     Done(Done),
     /// The lock that the worker waits for is on its node, and its turn is near: worth staying awake for.
     Next,
+    /// New contents for pages that the worker is behind on or lacks, while it waits at a barrier.
+    Halo {
+        /// Their block.
+        block: Block,
+        /// The pages.
+        shown: Vec<(Page, Contents)>,
+    },
     /// Somebody needs these exclusive pages. This can come at any time.
     Recall {
         /// Their block.

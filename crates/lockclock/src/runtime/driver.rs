@@ -137,16 +137,16 @@ impl Driver {
     }
 
     fn try_exchange(&mut self) -> Result<bool, Garbled> {
-        self.collect();
+        self.collect()?;
         while let Some(reply) = self.line.receive()? {
             self.worker.handle_reply(reply, &mut self.memory);
-            self.collect();
+            self.collect()?;
         }
         if let Some(current) = &mut self.current
             && current.deadline.take_if(|deadline| deadline.has_passed()).is_some()
         {
             self.worker.handle_deadline();
-            self.collect();
+            self.collect()?;
         }
         if !self.has_service && self.worker.has_exclusive_pages() {
             self.has_service = true;
@@ -155,13 +155,15 @@ impl Driver {
         self.line.flush()
     }
 
-    fn collect(&mut self) {
-        while let Some(request) = self.worker.poll_request() {
+    fn collect(&mut self) -> Result<(), Garbled> {
+        while let Some(request) = self.worker.poll_request(&mut self.memory) {
             self.line.send(&request);
+            self.line.flush()?;
         }
         if let Some(outcome) = self.worker.poll_outcome() {
             self.current = None;
             self.finished.push((self.begun, outcome));
         }
+        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use super::cache::Fault;
 use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::job::Exit;
-use crate::request::{Part, Request};
+use crate::request::{AHEAD_PAGES, Part, Request};
 use crate::{CondId, LockId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Patch, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,8 +79,10 @@ pub(super) struct Client {
     /// Locks being folded for it, and the clocks that the fold is sure to cover.
     pub folding: Vec<(LockId, Clock)>,
     pub errands: usize,
-    /// Pages that are on their way to their homes.
+    /// Pages that are on their way to their homes, and the errands that carry them. A release does not wait
+    /// for those: it takes along whatever it needs of them.
     pub publishing: usize,
+    pub parts: usize,
     /// Pages of this publication that it may claim, and pages granted that it has yet to be told of.
     pub offers: BTreeMap<Block, PageSet>,
     pub claimed: Vec<(Block, PageSet)>,
@@ -113,6 +115,16 @@ impl Client {
         if queued == Queued::Woken || alarmed { Ok(Answer::Done) } else { Err(Refusal::TimedOut) }
     }
 
+    /// Whether it waits at a barrier, having handed over all its writes.
+    pub fn is_at_barrier(&self) -> bool {
+        self.exit.is_none()
+            && match self.task {
+                Task::Claim | Task::Errands => self.bound_for.is_some(),
+                Task::Answer { question: Question::Barrier(_), .. } => true,
+                _ => false,
+            }
+    }
+
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
     pub fn may_send(&self, request: &Request) -> bool {
         let holds = |lock: &LockId| self.held.iter().any(|held| held.lock == *lock);
@@ -125,6 +137,9 @@ impl Client {
             _ if !matches!(self.task, Task::Idle) => false,
             Request::Acquire { lock, .. } => !holds(lock),
             Request::Release { lock, .. } => holds(lock),
+            Request::Ahead(changes) => {
+                self.held.is_empty() && self.publishing + changes.page_count() <= AHEAD_PAGES
+            }
             Request::Enqueue(_) => self.queued == Queued::No,
             Request::Sleep => self.queued != Queued::No,
             _ => true,

@@ -125,6 +125,7 @@ impl Agent {
                 let stale = self.cache.take_arrears(worker, true);
                 self.reply(worker, Done { stale, ..outcome.into() }, cx);
             }
+            Request::Ahead(changes) => return self.send_writes(worker, changes, cx),
             Request::Cancel => self.cancel(worker, cx),
             Request::Surrender(surrender) => return self.surrender(worker, surrender, cx),
             Request::Shed => return self.cache.handle_shed(worker),
@@ -250,14 +251,15 @@ impl Agent {
     }
 
     fn step(&mut self, worker: WorkerId, task: Task, cx: &mut Context) -> ControlFlow<Task, Task> {
-        let Client { errands, publishing, queued, alarmed, exit, exit_sent, .. } = *self.client(worker);
+        let Client { errands, parts, publishing, queued, alarmed, exit, exit_sent, .. } =
+            *self.client(worker);
         let done = match task {
             Task::Fault(ref fault) => match self.fault(worker, fault, cx) {
                 Some(done) => done,
                 None => return Break(task),
             },
             Task::Release { lock, changes, keep }
-                if errands == 0 && self.shown_is_saved(worker, Some(lock), cx) =>
+                if errands == parts && self.shown_is_saved(worker, Some(lock), cx) =>
             {
                 return Continue(Task::Save(lock, self.commit(worker, lock, changes, keep, cx)));
             }
@@ -267,6 +269,7 @@ impl Agent {
             }
             Task::Arrive(changes) if self.shown_is_saved(worker, None, cx) => {
                 self.send_writes(worker, changes, cx);
+                self.show_halos(worker, cx);
                 return Continue(Task::Claim);
             }
             Task::Room if publishing < PUBLISHING_PAGES => Done::default(),

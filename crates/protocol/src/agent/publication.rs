@@ -22,6 +22,11 @@ impl Agent {
             ToPageUser::Fetched { asked, given, version, changes, lenders } => {
                 self.cache.handle_fetched(block, (asked, given), version, &changes, &lenders, cx);
                 self.retry_faults(block, cx);
+                for worker in self.cache.hungry_workers(block) {
+                    if self.client(worker).is_at_barrier() {
+                        self.cache.feed(worker, block, cx);
+                    }
+                }
             }
             ToPageUser::Lost { asked, page, owner } => {
                 self.cache.handle_unfetched(block, asked);
@@ -42,6 +47,7 @@ impl Agent {
                         block,
                         changes.pages().collect::<PageSet>() & !offer,
                     );
+                    client.parts -= 1;
                 }
                 *client.offers.entry(block).or_default() |= offer;
                 self.errand_done(errand.worker, cx);
@@ -94,8 +100,18 @@ impl Agent {
         }
         for (block, changes) in blocks {
             self.cache.begin_publishing(block);
+            self.client(worker).parts += 1;
             let publish = |ticket| Message::PageHome(block, ToPageHome::Publish(ticket, Arc::new(changes)));
             self.send_errand(worker, publish, cx);
+        }
+    }
+
+    /// A worker has come to a barrier. It can take in the halos that are at hand while it waits.
+    pub(super) fn show_halos(&mut self, worker: WorkerId, cx: &mut Context) {
+        if self.client(worker).exit.is_none() {
+            for block in self.cache.outdated_blocks(worker) {
+                self.cache.feed(worker, block, cx);
+            }
         }
     }
 

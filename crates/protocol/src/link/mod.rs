@@ -30,8 +30,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
 
-/// The size of the largest bulk packet.
-pub const LARGEST_PACKET: usize = 256 << 10;
+/// The size of the largest bulk packet. It holds a whole block's changes, so those are not cut and joined again.
+pub const LARGEST_PACKET: usize = 320 << 10;
 
 /// Packets to each peer that ask for an acknowledgement after a change of members, since a peer that
 /// has not heard of the change yet drops them.

@@ -89,9 +89,11 @@ impl View {
         self.shard_of(cond.0.0)
     }
 
-    /// The shard that keeps a block's pages.
+    /// The shard that keeps a block's pages. Neighbouring blocks go to neighbouring shards, and so to different
+    /// nodes: a barrier waits for the node that has most of a halo.
     pub fn shard_of_block(&self, block: Block) -> ShardId {
-        self.shard_of(block.0)
+        let shards = self.chains.len() as u64;
+        ShardId(((u64::from(self.shard_of(block.0 / shards).0) + block.0 % shards) % shards) as u16)
     }
 
     fn shard_of(&self, key: u64) -> ShardId {

@@ -9,13 +9,13 @@ use crate::request::Surrender;
 use lockclock_memory::{BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
 use rustc_hash::FxHashMap;
 use serde_bytes::ByteBuf;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Blocks of exclusive pages that one fault opens: 2 MB, a huge page.
 const RUN_BLOCKS: u64 = 8;
-/// Twins kept for reuse. More are freed.
-const SPARE_TWINS: usize = 1024;
+/// Twins kept for reuse, and twins kept across a barrier. More are freed.
+const SPARE_TWINS: usize = 4096;
 /// Barriers that a page stays open without a change. By then, comparing it has cost as much as a fault.
 const IDLE_BARRIERS: u8 = 16;
 
@@ -64,7 +64,7 @@ pub(super) struct Frames {
     standing: Standing,
     spare: Vec<Box<PageBytes>>,
     /// Blocks with exclusive pages open, so that closing does not visit the others.
-    open_blocks: Vec<Block>,
+    open_blocks: BTreeSet<Block>,
     exclusive_pages: usize,
 }
 
@@ -150,18 +150,31 @@ impl Frames {
         }
     }
 
-    /// Compares every twinned page and gives its changes, empty or not. It is then closed, unless it stands.
-    pub fn close(&mut self, stamp: Stamp, which: Closing, memory: &mut impl Memory) -> Vec<(Page, Patch)> {
+    /// The first block from this one on that has pages with twins.
+    pub fn first_open(&self, from: Block) -> Option<Block> {
+        self.twins.range(from.start()..).next().map(|(page, _)| page.block())
+    }
+
+    /// Compares each twinned page among these and gives its changes, empty or not. It is then closed, unless it
+    /// stands.
+    pub fn close(
+        &mut self,
+        among: Range<Page>,
+        stamp: Stamp,
+        which: Closing,
+        memory: &mut impl Memory,
+    ) -> Vec<(Page, Patch)> {
         let few = self.twins.len() <= SPARE_TWINS;
         let stands = |(&page, twin): (&Page, &Twin)| match which {
             Closing::All => false,
             Closing::NotStanding | Closing::AfterSection => self.standing.contains(page),
             Closing::Idle => few && twin.unchanged < IDLE_BARRIERS,
         };
-        let closing: Vec<Page> = self.twins.iter().filter(|&it| !stands(it)).map(|(&page, _)| page).collect();
+        let closing: Vec<Page> =
+            self.twins.range(among.clone()).filter(|&it| !stands(it)).map(|(&page, _)| page).collect();
         protect(closing.iter().copied(), Access::Read, memory);
-        let mut written = Vec::with_capacity(self.twins.len());
-        for (&page, twin) in &mut self.twins {
+        let mut written = Vec::new();
+        for (&page, twin) in self.twins.range_mut(among) {
             let patch = twin.diff(memory.bytes(page), stamp);
             if closing.binary_search(&page).is_err() {
                 patch.write_to(&mut twin.bytes);
@@ -227,9 +240,7 @@ impl Frames {
         let mut opened = Vec::new();
         for block in (first..first + RUN_BLOCKS).map(Block) {
             let Some(sets) = self.blocks.get_mut(&block) else { continue };
-            if sets.exclusive_open.is_empty() && !sets.exclusive.is_empty() {
-                self.open_blocks.push(block);
-            }
+            self.open_blocks.extend((!sets.exclusive.is_empty()).then_some(block));
             opened.extend(block.pages(sets.exclusive & !sets.exclusive_open));
             sets.exclusive_open = sets.exclusive;
         }
@@ -238,13 +249,20 @@ impl Frames {
 
     /// Closes the exclusive pages, so that a write to one under a lock is seen.
     pub fn close_exclusive(&mut self, memory: &mut impl Memory) {
-        self.open_blocks.sort_unstable();
         let blocks = &mut self.blocks;
-        let open = self.open_blocks.drain(..).flat_map(|block| {
+        let open = std::mem::take(&mut self.open_blocks).into_iter().flat_map(|block| {
             let sets = blocks.get_mut(&block);
             block.pages(sets.map(|sets| std::mem::take(&mut sets.exclusive_open)).unwrap_or_default())
         });
         protect(open, Access::Read, memory);
+    }
+
+    /// Closes a block's first exclusive page, so that the program faults when it gets there.
+    pub fn lay_tripwire(&mut self, block: Block, memory: &mut impl Memory) {
+        let Some(sets) = self.blocks.get_mut(&block) else { return };
+        let first = block.pages(sets.exclusive).take(1).collect::<PageSet>() & sets.exclusive_open;
+        sets.exclusive_open &= !first;
+        protect(block.pages(first), Access::Read, memory);
     }
 
     /// Gives up exclusive pages. The program may be running, so they are closed before they are read.

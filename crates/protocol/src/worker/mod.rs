@@ -6,6 +6,7 @@
 //! each answer moves the worker's time past all that the node has seen, so a write is stamped later than
 //! whatever it overwrites.
 
+mod ahead;
 mod frames;
 mod plan;
 mod show;
@@ -16,6 +17,7 @@ use crate::call::{Access, Answer, Barrier, Call, Memory, Outcome, Refusal};
 use crate::job::{Consistency, Job, Mode};
 use crate::request::{Done, Part, Reply, Request};
 use crate::{LockId, WorkerId};
+use ahead::{Ahead, EVERYWHERE};
 use frames::{Closing, Frames};
 use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
 use plan::Step;
@@ -39,6 +41,7 @@ pub struct Worker {
     time: Stamp,
     frames: Frames,
     writes: Writes,
+    ahead: Ahead,
     used: Used,
     /// The mutexes that it has found to publish, under `auto`.
     publishing: BTreeSet<LockId>,
@@ -64,6 +67,7 @@ impl Worker {
             time: Stamp::ZERO,
             frames: Frames::default(),
             writes: Writes::default(),
+            ahead: Ahead::default(),
             used: Used::None,
             publishing: BTreeSet::new(),
             just_unlocked: None,
@@ -88,6 +92,10 @@ impl Worker {
     pub fn handle_reply(&mut self, reply: Reply, memory: &mut impl Memory) {
         match reply {
             Reply::Recall { block, pages } => self.surrender(block, pages, memory),
+            Reply::Halo { block, shown } => {
+                let stale = [(block, shown.iter().map(|&(page, _)| page).collect())];
+                self.show(&stale, shown, |_| Access::Read, memory);
+            }
             Reply::Next => self.next = true,
             Reply::Done(done) => {
                 self.next = false;
@@ -105,14 +113,21 @@ impl Worker {
         }
     }
 
-    /// The next request for the node.
-    pub fn poll_request(&mut self) -> Option<Request> {
+    /// The next request for the node. Send each before asking for another: what can be done while the node
+    /// works on one is left until then.
+    pub fn poll_request(&mut self, memory: &mut impl Memory) -> Option<Request> {
+        match self.awaited {
+            _ if !self.requests.is_empty() => {}
+            Some(Step::Acquire { .. }) => self.frames.close_exclusive(memory),
+            Some(_) => {}
+            None => self.advance(memory),
+        }
         self.requests.pop_front()
     }
 
     /// How the call ended, once it has.
     pub fn poll_outcome(&mut self) -> Option<Outcome> {
-        self.outcome.take_if(|_| self.awaited.is_none())
+        self.outcome.take_if(|_| self.awaited.is_none() && self.steps.is_empty())
     }
 
     /// A time later than every write that the worker has seen or made, those on open pages included
@@ -141,9 +156,11 @@ impl Worker {
         self.frames.has_exclusive()
     }
 
-    /// Takes steps until one has to wait for the node.
+    /// Takes steps until one has something for the node.
     fn advance(&mut self, memory: &mut impl Memory) {
-        while let Some(step) = self.steps.pop_front() {
+        while self.requests.is_empty()
+            && let Some(step) = self.steps.pop_front()
+        {
             if let Some(request) = self.start(&step, memory) {
                 self.requests.push_back(request);
                 self.awaited = Some(step);
@@ -167,7 +184,6 @@ impl Worker {
             Step::Acquire { lock, wait, .. } => {
                 self.just_unlocked = None;
                 self.close(Closing::NotStanding, memory);
-                self.frames.close_exclusive(memory);
                 let standing = self.frames.standing().map(|page| (page, self.writes.on(page))).collect();
                 return Some(Request::Acquire { lock, wait, standing });
             }
@@ -179,6 +195,7 @@ impl Worker {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
             }
             Step::Close(which) => self.close(which, memory),
+            Step::Sweep { ref blocks, early } => self.sweep(blocks.clone(), early, memory),
             Step::Abandon => self.writes.sections.clear(),
             Step::SurrenderAll => {
                 for block in self.frames.blocks() {
@@ -204,6 +221,7 @@ impl Worker {
             self.frames.open(page.block(), PageSet::of(page), memory);
         }
         if let (Step::Acquire { lock, .. }, Ok(_)) = (&step, done.outcome) {
+            self.frames.close_exclusive(memory);
             self.writes.enter(*lock, done.publishing);
             self.publishing
                 .extend((done.publishing && self.consistency == Consistency::Auto).then_some(*lock));
@@ -227,6 +245,7 @@ impl Worker {
         if self.frames.exclusive(page.block()).contains(page) {
             if self.writes.sections.is_empty() {
                 self.frames.open_exclusive(page, memory);
+                self.leave_behind(page.block());
                 return None;
             }
             // A saved write needs the bytes around it to be as safe as itself.
@@ -279,7 +298,9 @@ impl Worker {
         let left = except.map_or(Used::None, Used::One);
         let used = std::mem::replace(&mut self.used, left);
         let folds = used != Used::None && used != left;
-        (folds || !changes.is_empty()).then_some(Request::Publish { changes, part: Part::Last { except } })
+        let begun = self.ahead.finish();
+        (folds || begun || !changes.is_empty())
+            .then_some(Request::Publish { changes, part: Part::Last { except } })
     }
 
     fn arrive(&mut self, barrier: Barrier) -> Request {
@@ -288,6 +309,7 @@ impl Worker {
             return self.publish_more(changes, Step::Arrive(barrier));
         }
         self.used = Used::None;
+        self.ahead.finish();
         Request::Arrive { changes, barrier, oldest: self.writes.oldest() }
     }
 
@@ -302,8 +324,14 @@ impl Worker {
     }
 
     fn close(&mut self, which: Closing, memory: &mut impl Memory) {
+        self.close_within(EVERYWHERE, which, memory);
+    }
+
+    fn close_within(&mut self, blocks: Range<Block>, which: Closing, memory: &mut impl Memory) {
         self.time = self.time.next(self.id.0);
-        for (page, patch) in self.frames.close(self.time, which, memory) {
+        for (page, patch) in
+            self.frames.close(blocks.start.start()..blocks.end.start(), self.time, which, memory)
+        {
             self.writes.bind(page, patch);
         }
     }

@@ -1,12 +1,13 @@
 //! Each call as a list of steps. This is where the memory model's rules on publication are kept.
 
 use super::Worker;
+use super::ahead::EVERYWHERE;
 use super::frames::Closing;
 use crate::call::{Access, Barrier, Call, Question, Refusal};
 use crate::job::{Consistency, Mode};
 use crate::request::Request;
 use crate::{CondId, LockId};
-use lockclock_memory::{Address, Page};
+use lockclock_memory::{Address, Block, Page};
 use std::ops::Range;
 
 /// One step of a call, which needs at most one request.
@@ -35,6 +36,11 @@ pub(super) enum Step {
     Ask(Question),
     /// Binds what has been written so far to the locks now held.
     Close(Closing),
+    /// The same with no lock held, sending each block that has much. `early` if no publication has begun.
+    Sweep {
+        blocks: Range<Block>,
+        early: bool,
+    },
     /// Forgets the open sections, with their writes.
     Abandon,
     SurrenderAll,
@@ -125,7 +131,11 @@ impl Worker {
     fn plan_publication(&mut self, last: Step) {
         self.just_unlocked = None;
         let stepping = matches!(last, Step::Arrive(_)) && self.writes.sections.is_empty();
-        self.then(Step::Close(if stepping { Closing::Idle } else { Closing::All }));
+        self.then(if stepping {
+            Step::Sweep { blocks: EVERYWHERE, early: false }
+        } else {
+            Step::Close(Closing::All)
+        });
         // The oldest section has the writes of all, so it goes first and they are saved as one.
         let held = self.writes.sections.iter();
         self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));

@@ -42,9 +42,13 @@ impl Worker {
         for (page, contents) in shown {
             let is_renewed = renewed.binary_search(&page).is_ok();
             if is_renewed || !self.frames.is_present(page) {
-                let bytes = self.with_own_writes(page, contents);
                 let access = if self.frames.is_open(page) { Access::Write } else { access(page) };
-                self.frames.fill(page, &bytes, access, memory);
+                if let (Some(bytes), None) = (contents.image.as_whole(), &contents.rivals) {
+                    self.frames.fill(page, bytes, access, memory);
+                } else {
+                    let bytes = self.with_own_writes(page, contents);
+                    self.frames.fill(page, &bytes, access, memory);
+                }
             }
         }
         renewed.retain(|&page| !self.frames.is_open(page));

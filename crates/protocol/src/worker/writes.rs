@@ -3,7 +3,7 @@
 //! They stay in the worker until a release or a publication, so a worker that dies takes them with it.
 
 use crate::LockId;
-use lockclock_memory::{Changes, Page, Patch, Stamp};
+use lockclock_memory::{Block, Changes, Page, PageSet, Patch, Stamp};
 use std::collections::BTreeMap;
 
 /// Pages in one part of a publication: few enough to stay in the processor's cache while the node handles them.
@@ -22,6 +22,18 @@ struct Unpublished {
     patch: Patch,
     /// How far each lock has already carried these bytes.
     carried: BTreeMap<LockId, Stamp>,
+    /// How far they have been sent ahead.
+    sent: Stamp,
+}
+
+impl Unpublished {
+    fn has_unsent(&self) -> bool {
+        self.patch.latest() > self.sent
+    }
+
+    fn into_unsent(self) -> Patch {
+        if self.patch.oldest() > Some(self.sent) { self.patch } else { self.patch.stamped_after(self.sent) }
+    }
 }
 
 #[derive(Default)]
@@ -69,7 +81,11 @@ impl Writes {
         match self.unpublished.get_mut(&page) {
             Some(own) => _ = own.patch.merge(&patch),
             None if patch.is_empty() => {}
-            None => _ = self.unpublished.insert(page, Unpublished { patch, carried: BTreeMap::new() }),
+            None => {
+                _ = self
+                    .unpublished
+                    .insert(page, Unpublished { patch, carried: BTreeMap::new(), sent: Stamp::ZERO })
+            }
         }
     }
 
@@ -100,7 +116,33 @@ impl Writes {
     /// Takes the next part of a publication.
     pub fn take_unpublished(&mut self) -> Changes {
         let pages = std::iter::from_fn(|| self.unpublished.pop_first());
-        pages.take(PART_PAGES).map(|(page, own)| (page, own.patch)).collect()
+        let unsent = pages.filter(|(_, own)| own.has_unsent());
+        unsent.take(PART_PAGES).map(|(page, own)| (page, own.into_unsent())).collect()
+    }
+
+    /// The first block from this one on that has unpublished bytes.
+    pub fn first_unpublished(&self, from: Block) -> Option<Block> {
+        self.unpublished.range(from.start()..).next().map(|(page, _)| page.block())
+    }
+
+    /// The pages of a block with unpublished bytes that have not been sent ahead.
+    pub fn unsent(&self, block: Block) -> PageSet {
+        let pages = self.unpublished.range(block.start()..block.next().start());
+        pages.filter(|(_, own)| own.has_unsent()).map(|(&page, _)| page).collect()
+    }
+
+    /// Takes those bytes, as part of a publication.
+    pub fn take_unsent(&mut self, block: Block) -> Changes {
+        let pages = self.unpublished.extract_if(block.start()..block.next().start(), |_, _| true);
+        pages.map(|(page, own)| (page, own.into_unsent())).collect()
+    }
+
+    /// Gives them to be sent ahead. Until their publication, a section must still take them along.
+    pub fn copy_unsent(&mut self, block: Block) -> Changes {
+        let copy = |(&page, own): (&Page, &mut Unpublished)| {
+            (page, own.patch.stamped_after(std::mem::replace(&mut own.sent, own.patch.latest())))
+        };
+        self.unpublished.range_mut(block.start()..block.next().start()).map(copy).collect()
     }
 
     /// The worker's unsent bytes on a page, if it has any.

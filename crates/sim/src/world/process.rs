@@ -218,7 +218,9 @@ impl World {
 
     /// Passes on what the page logic has to say: requests to the node, and an outcome to the program.
     fn follow_up(&mut self, id: WorkerId) {
-        while let Some(request) = self.process(id).worker.poll_request() {
+        while let Process { worker, memory, .. } = self.process(id)
+            && let Some(request) = worker.poll_request(memory)
+        {
             self.send(id, Ok(through_ring(&request)));
         }
         if let Some(outcome) = self.process(id).worker.poll_outcome() {

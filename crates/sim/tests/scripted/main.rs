@@ -5,6 +5,7 @@ mod exclusive;
 mod failures;
 mod found;
 mod golden;
+mod halos;
 mod loans;
 mod races;
 mod story;

@@ -1,13 +1,15 @@
 //! Messages over a ring: each is its length and then its encoding, and may be larger than the ring.
 
 use super::Garbled;
-use super::ring::{RING_BYTES, Ring};
+use super::ring::Ring;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const HEADER_BYTES: usize = size_of::<u64>();
 /// A buffer that one large message has grown beyond this is given back when it is next empty.
-const KEPT_BYTES: usize = 4 * RING_BYTES;
+const KEPT_BYTES: usize = 512 << 10;
+/// Bytes taken from the ring at a time, besides the rest of a message that has begun.
+const GULP_BYTES: usize = 32 << 10;
 
 /// One end's private buffer, and its place in the ring.
 #[derive(Default)]
@@ -68,9 +70,21 @@ impl Outbox {
 pub(super) struct Inbox(Buffer);
 
 impl Inbox {
-    /// Empties the ring. True if the writer must be told that there is room.
+    /// Takes small messages from the ring, or one large one, which is then handled while it is in the
+    /// processor's cache. True if the writer must be told that there is room.
     pub fn fill(&mut self, ring: &Ring) -> Result<bool, Garbled> {
-        ring.read(&mut self.0.position, &mut self.0.bytes)
+        let starved = ring.read(&mut self.0.position, GULP_BYTES, &mut self.0.bytes)?;
+        let lacking =
+            |(header, body): (&_, &[u8])| (u64::from_le_bytes(*header) as usize).saturating_sub(body.len());
+        match self.0.rest().split_first_chunk().map_or(0, lacking) {
+            0 => Ok(starved),
+            lacking => Ok(starved | ring.read(&mut self.0.position, lacking, &mut self.0.bytes)?),
+        }
+    }
+
+    /// Empties the ring of a writer that has gone.
+    pub fn drain(&mut self, ring: &Ring) -> Result<bool, Garbled> {
+        ring.read(&mut self.0.position, usize::MAX, &mut self.0.bytes)
     }
 
     /// Whether [`Inbox::fill`] would find anything.

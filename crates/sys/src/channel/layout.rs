@@ -8,7 +8,7 @@ use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, OwnedFd};
 use std::ptr::{NonNull, null_mut};
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
 /// The most workers that one node has at a time. [`super::Switchboard::connect`] refuses another.
 pub const MAX_LINES: usize = 16_384;
@@ -37,6 +37,13 @@ pub(super) struct Board {
     pub manner: AtomicU32,
     /// A bit for each line that wants attention.
     pub calling: [AtomicU64; MAX_LINES / 64],
+}
+
+impl Board {
+    /// Says that a line wants attention.
+    pub fn call(&self, line: usize) {
+        self.calling[line / 64].fetch_or(1 << (line % 64), SeqCst);
+    }
 }
 
 /// A type that can lie in memory which another process writes.

@@ -101,7 +101,7 @@ impl Line {
     }
 
     fn call_node(&self) {
-        self.board.calling[self.index / 64].fetch_or(1 << (self.index % 64), SeqCst);
+        self.board.call(self.index);
         if self.board.asleep.load(SeqCst) != 0 && self.board.asleep.swap(0, SeqCst) != 0 {
             rustix::io::write(&self.bell, &1u64.to_ne_bytes())
                 .expect("the program closed a descriptor that is not its own");

@@ -4,8 +4,9 @@ use super::Garbled;
 use std::cell::UnsafeCell;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
-/// Bytes in a ring. A longer message passes in pieces, while its sender keeps the rest.
-pub(super) const RING_BYTES: usize = 128 << 10;
+/// Bytes in a ring: enough for a worker to leave a large halo there and compute on. Only what is used takes
+/// memory. A longer message passes in pieces, while its sender keeps the rest.
+pub(super) const RING_BYTES: usize = 2 << 20;
 
 #[repr(C, align(64))]
 struct OwnCacheLine<T>(T);
@@ -51,9 +52,9 @@ impl Ring {
         Ok(count)
     }
 
-    /// Appends all that has come to `into`. True if the writer must be told that there is room.
-    pub fn read(&self, position: &mut u64, into: &mut Vec<u8>) -> Result<bool, Garbled> {
-        let count = distance(*position, self.written.0.load(SeqCst))?;
+    /// Appends what has come to `into`, up to `most` bytes. True if the writer must be told that there is room.
+    pub fn read(&self, position: &mut u64, most: usize, into: &mut Vec<u8>) -> Result<bool, Garbled> {
+        let count = distance(*position, self.written.0.load(SeqCst))?.min(most);
         if count == 0 {
             return Ok(false);
         }

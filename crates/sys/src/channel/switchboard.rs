@@ -118,7 +118,7 @@ impl Switchboard {
     /// Closes the line of a process that has ended, and gives the whole messages that it left there.
     pub fn disconnect<M: DeserializeOwned>(&mut self, line: LineId) -> Vec<M> {
         let Some(mut end) = self.lines[line.0].take() else { return Vec::new() };
-        if end.garbled || end.inbox.fill(&end.wires.to_node).is_err() {
+        if end.garbled || end.inbox.drain(&end.wires.to_node).is_err() {
             return Vec::new();
         }
         std::iter::from_fn(|| end.inbox.pop().ok()?).collect()
@@ -173,6 +173,9 @@ impl Switchboard {
             Ok(true) => end.wires.news.wake(),
             Ok(false) => {}
             Err(Garbled) => end.garbled = true,
+        }
+        if end.inbox.can_fill(&end.wires.to_node) {
+            self.board.call(line.0);
         }
         self.calling.push_back(line);
         if !end.outbox.is_empty() {

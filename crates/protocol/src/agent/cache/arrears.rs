@@ -3,6 +3,7 @@
 use crate::WorkerId;
 use lockclock_memory::{Block, PageSet};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 struct Account {
@@ -70,6 +71,12 @@ impl Arrears {
     /// For a job in which no page can be lost, so that it does not matter who might still write one.
     pub fn forget_discarded(&mut self) {
         self.0.values_mut().for_each(|account| account.discarded.clear());
+    }
+
+    /// The blocks in which a worker has fallen behind since its last barrier.
+    pub fn blocks(&mut self, worker: WorkerId) -> BTreeSet<Block> {
+        let account = self.account(worker);
+        account.blocks.iter().chain(account.discarded.keys()).copied().collect()
     }
 
     pub fn pass_barrier(&mut self, worker: WorkerId) {

@@ -112,6 +112,11 @@ impl Reader {
         ReadAhead { fetch: if known { show } else { absent }, show, window }
     }
 
+    /// The pages of its halo that it lacks.
+    pub fn hunger(&self) -> PageSet {
+        self.halo & !self.held & !self.exclusive
+    }
+
     /// Those of these pages that are its halo, which it is about to be brought unasked.
     pub fn draw_halo(&mut self, pages: PageSet) -> PageSet {
         let pages = pages & self.halo;

@@ -2,9 +2,10 @@
 
 use super::Cache;
 use crate::WorkerId;
-use crate::context::Context;
-use crate::request::Contents;
+use crate::context::{Context, Output};
+use crate::request::{BULK_PAGES, Contents, Reply};
 use lockclock_memory::{Block, Page, PageSet, Patch};
+use std::collections::BTreeSet;
 
 /// A worker's wish for a page.
 pub struct Fault {
@@ -76,6 +77,32 @@ impl Cache {
         let shown = shelf.show(worker, page.block(), pages, own.map(|own| (page, own)));
         self.recharge(page.block(), cx);
         shown
+    }
+
+    /// The blocks in which a worker may lack its halo.
+    pub fn outdated_blocks(&mut self, worker: WorkerId) -> BTreeSet<Block> {
+        self.arrears.blocks(worker)
+    }
+
+    /// The workers that lack much of their halo in a block.
+    pub fn hungry_workers(&self, block: Block) -> Vec<WorkerId> {
+        let readers = self.shelves.get(&block).into_iter().flat_map(|shelf| &shelf.readers);
+        readers.filter(|reader| reader.hunger().len() >= BULK_PAGES).map(|reader| reader.worker).collect()
+    }
+
+    /// A worker waits at a barrier, so it has no unsent bytes. Shows it its halo in a block, if much is at hand.
+    pub fn feed(&mut self, worker: WorkerId, block: Block, cx: &mut Context) {
+        let Some(shelf) = self.shelves.get_mut(&block) else { return };
+        let ready = shelf.ready();
+        let Some(reader) = shelf.readers.iter_mut().find(|reader| reader.worker == worker) else { return };
+        let pages = reader.hunger() & ready;
+        if pages.len() >= BULK_PAGES {
+            reader.draw_halo(pages);
+            reader.behind &= !pages;
+            let shown = shelf.show(worker, block, pages, None);
+            cx.emit(Output::Reply { worker, reply: Reply::Halo { block, shown } });
+            self.recharge(block, cx);
+        }
     }
 
     /// A worker passes a barrier, so it has no unsent bytes. Shows it what is at hand of its halos, among the

@@ -1,0 +1,131 @@
+//! Large halos leave ahead of their barrier, and are shown before it ends. Neither may change what anyone sees.
+
+use crate::story::{Story, after, barrier_of};
+use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
+use lockclock_protocol::call::{Call, Question};
+use lockclock_sim::program::Thread;
+
+const PAGE: u64 = PAGE_SIZE as u64;
+const HALO_PAGES: u64 = 48;
+/// Steps after which the halo is known as one, and the page beyond it is exclusive.
+const STEADY: u64 = 10;
+
+/// Worker 1 rewrites a halo and then a page of its own in the next block. Worker 2 reads the halo.
+struct Stencil {
+    story: Story,
+    halo: Address,
+}
+
+impl Stencil {
+    fn steady() -> Self {
+        let story = Story::new(4, 4);
+        let halo = story.page_at(&[3, 0]);
+        let mut stencil = Self { story, halo };
+        for step in 1..=STEADY {
+            stencil.write(step);
+            stencil.meet_and_read(step);
+        }
+        stencil
+    }
+
+    fn write(&mut self, step: u64) {
+        let halo = self.halo;
+        self.story.does(1, async move |t| {
+            for page in (0..HALO_PAGES).chain([BLOCK_PAGES]) {
+                t.set(after(halo, page * PAGE), step).await;
+            }
+        });
+    }
+
+    /// Goes back to the halo, and writes a second word in each page.
+    fn revisit(&mut self) {
+        let halo = self.halo;
+        self.story.does(1, async move |t| {
+            for page in 0..HALO_PAGES {
+                t.set(after(halo, page * PAGE + 8), 1).await;
+            }
+        });
+    }
+
+    fn meet_and_read(&mut self, step: u64) {
+        let halo = self.halo;
+        self.story.meet(&[1, 2]);
+        self.story.does(2, async move |t| read(&t, halo, step).await);
+        self.story.meet(&[1, 2]);
+    }
+
+    fn published(&self) -> u64 {
+        let engines = self.story.world.nodes().filter_map(|(_, node)| node.engine());
+        engines.map(|engine| engine.counters().published_bytes).sum()
+    }
+}
+
+async fn read(t: &Thread, halo: Address, step: u64) {
+    for page in 0..HALO_PAGES {
+        assert_eq!(t.get(after(halo, page * PAGE)).await, step);
+    }
+}
+
+#[test]
+fn a_halo_leaves_once_while_the_step_computes() {
+    let mut stencil = Stencil::steady();
+    let before = stencil.published();
+    stencil.write(STEADY + 1);
+    stencil.story.settle();
+    assert_eq!(stencil.published() - before, HALO_PAGES);
+    stencil.meet_and_read(STEADY + 1);
+    assert_eq!(stencil.published() - before, HALO_PAGES);
+}
+
+#[test]
+fn a_halo_that_is_written_again_waits_for_the_barrier_from_then_on() {
+    let mut stencil = Stencil::steady();
+    stencil.write(21);
+    stencil.revisit();
+    stencil.meet_and_read(21);
+    let before = stencil.published();
+    stencil.write(22);
+    stencil.story.settle();
+    assert_eq!(stencil.published(), before);
+    stencil.meet_and_read(22);
+}
+
+#[test]
+fn a_publication_waits_for_what_went_ahead_though_its_home_dies() {
+    let mut stencil = Stencil::steady();
+    stencil.story.cut(1, 3);
+    stencil.write(STEADY + 1);
+    let publication = stencil.story.blocks(1, async |t| t.just(Call::Publish).await);
+    stencil.story.crash(3);
+    stencil.story.finishes(publication);
+    stencil.meet_and_read(STEADY + 1);
+}
+
+#[test]
+fn a_section_takes_along_what_is_still_on_its_way() {
+    let mut stencil = Stencil::steady();
+    let (halo, lock) = (stencil.halo, stencil.story.lock_at(&[0, 2], stencil.halo));
+    stencil.story.cut(1, 3);
+    stencil.write(STEADY + 1);
+    stencil.story.writes(1, lock, halo, STEADY + 1);
+    assert_eq!(stencil.story.reads(2, lock, halo), STEADY + 1);
+}
+
+#[test]
+fn a_halo_that_changes_after_it_was_shown_is_shown_again() {
+    let mut stencil = Stencil::steady();
+    let halo = stencil.halo;
+    let reader = stencil.story.blocks(2, async move |t| {
+        t.ask(Question::Barrier(barrier_of(&[1, 2]))).await.expect("nobody dies");
+        read(&t, halo, 21).await;
+        read(&t, after(halo, 8), 1).await;
+    });
+    stencil.write(21);
+    stencil.story.settle();
+    stencil.revisit();
+    stencil
+        .story
+        .does(1, async |t| t.ask(Question::Barrier(barrier_of(&[1, 2]))).await)
+        .expect("nobody dies");
+    stencil.story.finishes(reader);
+}
