@@ -7,6 +7,7 @@ mod image;
 mod line;
 mod mask;
 mod order;
+mod parcel;
 mod patch;
 mod wire;
 
@@ -14,4 +15,5 @@ pub use address::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageS
 pub use changes::Changes;
 pub use image::Image;
 pub use order::{Clock, Stamp};
+pub use parcel::Parcel;
 pub use patch::Patch;

@@ -133,6 +133,12 @@ impl Patch {
         true
     }
 
+    /// Has the patch brought into the processor's cache, while the caller does something else.
+    pub fn prefetch(&self) {
+        line::prefetch(&self.values.lines);
+        self.masks().for_each(|mask| line::prefetch(mask.bits()));
+    }
+
     /// Gives every byte this clock.
     pub fn set_clock(&mut self, clock: Clock) {
         self.layers.iter_mut().for_each(|layer| layer.clock = clock);

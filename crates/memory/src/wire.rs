@@ -24,20 +24,42 @@ const USUAL_LAYER_BYTES: usize = 24;
 /// A mask with more edges goes as bits: at most 384 bytes more, and much quicker to write and read.
 const MAX_EDGES: usize = 128;
 
+/// Room that is nearly always enough to encode a patch in.
+pub(crate) fn usual_size(patch: &Patch) -> usize {
+    patch.values.lines.len() * (LINE_SIZE + 8) + patch.layers() * USUAL_LAYER_BYTES
+}
+
+pub(crate) fn encode(patch: &Patch, out: &mut Vec<u8>) {
+    put(out, patch.layers() as u64);
+    let mut last = (Stamp::ZERO, Clock::ZERO);
+    for layer in &patch.layers {
+        put(out, layer.stamp.0 - last.0.0);
+        put(out, zigzag(layer.clock.0.wrapping_sub(last.1.0)));
+        put_mask(out, &layer.mask);
+        last = layer.order();
+    }
+    let present: Bitmap = patch.masks().collect();
+    line::pack(&patch.values.lines, &present.0[patch.values.span()], out);
+}
+
+pub(crate) fn decode(bytes: &[u8]) -> Option<Patch> {
+    let (layers, present, packed) = Input(bytes).patch()?;
+    let span = hull(layers.iter().map(|layer| layer.mask.span()));
+    let values = Image { first: span.start, lines: line::unpack(packed, &present.0[span]) };
+    let clock = layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
+    Some(Patch { layers, values, clock })
+}
+
+/// The length and the greatest stamp of the patch that these bytes would decode to, unless it is empty.
+pub(crate) fn inspect(bytes: &[u8]) -> Option<(usize, Stamp)> {
+    let (layers, _, packed) = Input(bytes).patch()?;
+    Some((packed.len(), layers.last()?.stamp))
+}
+
 impl Serialize for Patch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut out =
-            Vec::with_capacity(self.values.lines.len() * (LINE_SIZE + 8) + self.layers() * USUAL_LAYER_BYTES);
-        put(&mut out, self.layers() as u64);
-        let mut last = (Stamp::ZERO, Clock::ZERO);
-        for layer in &self.layers {
-            put(&mut out, layer.stamp.0 - last.0.0);
-            put(&mut out, zigzag(layer.clock.0.wrapping_sub(last.1.0)));
-            put_mask(&mut out, &layer.mask);
-            last = layer.order();
-        }
-        let present: Bitmap = self.masks().collect();
-        line::pack(&self.values.lines, &present.0[self.values.span()], &mut out);
+        let mut out = Vec::with_capacity(usual_size(self));
+        encode(self, &mut out);
         serializer.serialize_bytes(&out)
     }
 }
@@ -142,7 +164,8 @@ impl<'a> Input<'a> {
         Some(scratch.take(lines))
     }
 
-    fn patch(&mut self) -> Option<Patch> {
+    /// All that is left, as a patch's layers, their union, and the values in address order.
+    fn patch(mut self) -> Option<(Vec<Layer>, Bitmap, &'a [u8])> {
         let count = self.at_most(PAGE_SIZE.min(self.0.len()))?;
         let mut layers: Vec<Layer> = Vec::with_capacity(count);
         let (mut present, mut scratch) = (Bitmap::EMPTY, Bitmap::EMPTY);
@@ -160,12 +183,8 @@ impl<'a> Input<'a> {
             present.add(&layer.mask);
             layers.push(layer);
         }
-        let span = hull(layers.iter().map(|layer| layer.mask.span()));
-        let present = &present.0[span.clone()];
-        let values =
-            Image { first: span.start, lines: line::unpack(self.bytes(line::count(present))?, present) };
-        let clock = layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
-        Some(Patch { layers, values, clock })
+        let len: usize = layers.iter().map(|layer| layer.mask.len()).sum();
+        (len == self.0.len()).then_some((layers, present, self.0))
     }
 }
 
@@ -180,8 +199,6 @@ impl Visitor<'_> for Decode {
     }
 
     fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Patch, E> {
-        let mut input = Input(bytes);
-        let decoded = input.patch().filter(|_| input.0.is_empty());
-        decoded.ok_or_else(|| E::custom("these bytes are not a patch"))
+        decode(bytes).ok_or_else(|| E::custom("these bytes are not a patch"))
     }
 }

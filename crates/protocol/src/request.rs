@@ -5,7 +5,7 @@
 
 use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::{CondId, LockId, WorkerId};
-use lockclock_memory::{Block, Changes, Image, PAGE_SIZE, Page, PageSet, Patch, Stamp};
+use lockclock_memory::{Block, Changes, Image, PAGE_SIZE, Page, PageSet, Parcel, Patch, Stamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -82,9 +82,9 @@ pub enum Request {
     },
     /// Is that worker alive?
     Alive(WorkerId),
-    /// Not answered: send these unlocked writes to their pages' homes, as part of my next publication. Only
+    /// Not answered: send one block's unlocked writes to its home, as part of my next publication. Only
     /// while no lock is held and no request is outstanding.
-    Ahead(Changes),
+    Ahead(Block, Parcel),
     /// Not answered: refuse my `Acquire` or `Sleep`, if it is still waiting.
     Cancel,
     /// Not answered: these pages are no longer exclusive to me.
@@ -104,10 +104,14 @@ impl Request {
         match self {
             Self::Fetch { page, own, .. } => own_fits(*page, own),
             Self::Acquire { standing, .. } => standing.iter().all(|(page, own)| own_fits(*page, own)),
-            Self::Release { changes, .. }
-            | Self::Publish { changes, .. }
-            | Self::Arrive { changes, .. }
-            | Self::Ahead(changes) => changes.iter().all(|(page, patch)| fits(page, patch)),
+            Self::Release { changes, .. } | Self::Publish { changes, .. } | Self::Arrive { changes, .. } => {
+                changes.iter().all(|(page, patch)| fits(page, patch))
+            }
+            Self::Ahead(block, parcel) => {
+                *block <= LAST_PAGE.block()
+                    && parcel.pages().all(|page| page.block() == *block)
+                    && parcel.latest() <= LAST_STAMP
+            }
             Self::Surrender(surrender) => surrender.block <= LAST_PAGE.block(),
             _ => true,
         }

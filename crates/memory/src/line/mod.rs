@@ -57,6 +57,20 @@ macro_rules! fastest {
     }};
 }
 
+/// Starts to bring these values into the processor's cache, all at once.
+pub fn prefetch<T>(values: &[T]) {
+    #[cfg(target_arch = "x86_64")]
+    for value in values.iter().step_by(LINE_SIZE.div_ceil(size_of::<T>())) {
+        #[allow(unsafe_code, reason = "an instruction that only some processors have")]
+        // SAFETY: every x86-64 has it, and it changes nothing that a program can see.
+        unsafe {
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T1 }>(
+                std::ptr::from_ref(value).cast(),
+            )
+        }
+    }
+}
+
 /// A bit for each byte in which two pages differ.
 pub fn differences(one: &PageBytes, other: &PageBytes) -> [u64; LINES] {
     fastest!(differences(one, other))

@@ -137,8 +137,8 @@ impl Client {
             _ if !matches!(self.task, Task::Idle) => false,
             Request::Acquire { lock, .. } => !holds(lock),
             Request::Release { lock, .. } => holds(lock),
-            Request::Ahead(changes) => {
-                self.held.is_empty() && self.publishing + changes.page_count() <= AHEAD_PAGES
+            Request::Ahead(_, parcel) => {
+                self.held.is_empty() && self.publishing + parcel.page_count() <= AHEAD_PAGES
             }
             Request::Enqueue(_) => self.queued == Queued::No,
             Request::Sleep => self.queued != Queued::No,

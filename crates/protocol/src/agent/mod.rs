@@ -125,7 +125,7 @@ impl Agent {
                 let stale = self.cache.take_arrears(worker, true);
                 self.reply(worker, Done { stale, ..outcome.into() }, cx);
             }
-            Request::Ahead(changes) => return self.send_writes(worker, changes, cx),
+            Request::Ahead(block, parcel) => return self.send_parcel(worker, block, parcel, cx),
             Request::Cancel => self.cancel(worker, cx),
             Request::Surrender(surrender) => return self.surrender(worker, surrender, cx),
             Request::Shed => return self.cache.handle_shed(worker),

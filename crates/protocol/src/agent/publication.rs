@@ -12,7 +12,7 @@ use crate::context::{Context, Output};
 use crate::message::{Message, Owner, ToPageHome, ToPageUser};
 use crate::request::{Part, Reply, Surrender};
 use crate::{LockId, NodeId, ShardId, WorkerId};
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Parcel};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -91,19 +91,24 @@ impl Agent {
     }
 
     pub(super) fn send_writes(&mut self, worker: WorkerId, changes: Changes, cx: &mut Context) {
-        cx.counters.published_bytes += changes.len() as u64;
-        self.cache.merge(&changes, None, Some(worker), cx);
-        self.client(worker).publishing += changes.page_count();
         let mut blocks = BTreeMap::<Block, Changes>::new();
         for (page, patch) in changes {
             blocks.entry(page.block()).or_default().absorb(page, patch);
         }
         for (block, changes) in blocks {
-            self.cache.begin_publishing(block);
-            self.client(worker).parts += 1;
-            let publish = |ticket| Message::PageHome(block, ToPageHome::Publish(ticket, Arc::new(changes)));
-            self.send_errand(worker, publish, cx);
+            self.send_parcel(worker, block, Parcel::from(&changes), cx);
         }
+    }
+
+    pub(super) fn send_parcel(&mut self, worker: WorkerId, block: Block, parcel: Parcel, cx: &mut Context) {
+        cx.counters.published_bytes += parcel.len() as u64;
+        self.cache.begin_publishing(block);
+        self.cache.merge_parcel(&parcel, worker, cx);
+        let client = self.client(worker);
+        client.publishing += parcel.page_count();
+        client.parts += 1;
+        let publish = |ticket| Message::PageHome(block, ToPageHome::Publish(ticket, Arc::new(parcel)));
+        self.send_errand(worker, publish, cx);
     }
 
     /// A worker has come to a barrier. It can take in the halos that are at hand while it waits.

@@ -146,7 +146,7 @@ impl Batch {
         self.outstanding = blocks.len();
         for (block, (mut changes, wishes)) in blocks {
             changes.set_clock(Clock::ZERO);
-            cx.tell_page_home(block, ToPageHome::Fold(Arc::new(changes), wishes));
+            cx.tell_page_home(block, ToPageHome::Fold(Arc::new((&changes).into()), wishes));
         }
     }
 

@@ -3,7 +3,7 @@
 use super::{Owner, Ticket};
 use crate::request::Surrender;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Changes, Clock, Page, PageSet};
+use lockclock_memory::{Changes, Clock, Page, PageSet, Parcel};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -20,10 +20,10 @@ pub enum ToPageHome {
         have: Vec<(Page, Clock)>,
     },
     /// Keep these unlocked writes. Answered by [`ToPageUser::Published`].
-    Publish(Ticket, Arc<Changes>),
+    Publish(Ticket, Arc<Parcel>),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::Folded`].
     /// Each lock named wants the page beside it lent to it, or does not.
-    Fold(Arc<Changes>, Vec<(Page, LockId, bool)>),
+    Fold(Arc<Parcel>, Vec<(Page, LockId, bool)>),
     /// This lock writes this page. If it asks, and no other lock does, answer [`ToPageUser::Lendable`].
     Written {
         /// The page.

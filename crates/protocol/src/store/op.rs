@@ -3,7 +3,7 @@
 use super::news::Span;
 use crate::registry::Ask;
 use crate::{LockId, NodeId, WorkerId};
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Stamp};
+use lockclock_memory::{Block, Clock, Page, PageSet, Parcel, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -34,7 +34,7 @@ pub struct PageWrite {
     /// The block.
     pub block: Block,
     /// The bytes.
-    pub changes: Arc<Changes>,
+    pub changes: Arc<Parcel>,
     /// Where they come from.
     pub source: Source,
     /// Pages that are lent to a lock from now on, or no longer.

@@ -78,12 +78,13 @@ impl Sheaf {
         self.version = self.version.next();
         let mut changed = PageSet::NONE;
         for (page, patch) in write.changes.iter() {
+            self.pages.get(&page.next()).inspect(|next| next.prefetch());
             let whole = whole && self.lender(page).is_none();
             let stored = self.pages.entry(page).or_default();
             if whole && stored.layers() > STAMPS_PER_PAGE {
                 stored.collapse(write.horizon);
             }
-            if stored.merge_at(patch, self.version) {
+            if stored.merge_at(&patch, self.version) {
                 changed |= PageSet::of(page);
             }
         }

@@ -71,8 +71,10 @@ impl Worker {
             self.ahead.revisited.insert(block);
         }
         self.ahead.pages += pages;
-        let changes = if early { self.writes.copy_unsent(block) } else { self.writes.take_unsent(block) };
-        self.requests.push_back(Request::Ahead(changes));
+        self.requests.push_back(Request::Ahead(block, self.writes.pack_unsent(block)));
+        if !early {
+            self.writes.forget(block);
+        }
     }
 
     /// The first of these blocks in which many pages are open or have unsent bytes.

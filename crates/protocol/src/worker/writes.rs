@@ -3,7 +3,8 @@
 //! They stay in the worker until a release or a publication, so a worker that dies takes them with it.
 
 use crate::LockId;
-use lockclock_memory::{Block, Changes, Page, PageSet, Patch, Stamp};
+use lockclock_memory::{Block, Changes, Page, PageSet, Parcel, Patch, Stamp};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 /// Pages in one part of a publication: few enough to stay in the processor's cache while the node handles them.
@@ -31,8 +32,16 @@ impl Unpublished {
         self.patch.latest() > self.sent
     }
 
+    fn unsent(&self) -> Cow<'_, Patch> {
+        if self.sent == Stamp::ZERO {
+            Cow::Borrowed(&self.patch)
+        } else {
+            Cow::Owned(self.patch.stamped_after(self.sent))
+        }
+    }
+
     fn into_unsent(self) -> Patch {
-        if self.patch.oldest() > Some(self.sent) { self.patch } else { self.patch.stamped_after(self.sent) }
+        if self.sent == Stamp::ZERO { self.patch } else { self.patch.stamped_after(self.sent) }
     }
 }
 
@@ -131,18 +140,19 @@ impl Writes {
         pages.filter(|(_, own)| own.has_unsent()).map(|(&page, _)| page).collect()
     }
 
-    /// Takes those bytes, as part of a publication.
-    pub fn take_unsent(&mut self, block: Block) -> Changes {
-        let pages = self.unpublished.extract_if(block.start()..block.next().start(), |_, _| true);
-        pages.map(|(page, own)| (page, own.into_unsent())).collect()
+    /// Gives those bytes to be sent ahead. Until their publication, a section must still take them along.
+    pub fn pack_unsent(&mut self, block: Block) -> Parcel {
+        let pages = block.start()..block.next().start();
+        let unsent: Vec<_> =
+            self.unpublished.range(pages.clone()).map(|(&page, own)| (page, own.unsent())).collect();
+        let parcel = Parcel::of(unsent.iter().map(|(page, patch)| (*page, &**patch)));
+        self.unpublished.range_mut(pages).for_each(|(_, own)| own.sent = own.patch.latest());
+        parcel
     }
 
-    /// Gives them to be sent ahead. Until their publication, a section must still take them along.
-    pub fn copy_unsent(&mut self, block: Block) -> Changes {
-        let copy = |(&page, own): (&Page, &mut Unpublished)| {
-            (page, own.patch.stamped_after(std::mem::replace(&mut own.sent, own.patch.latest())))
-        };
-        self.unpublished.range_mut(block.start()..block.next().start()).map(copy).collect()
+    /// A block's unpublished bytes have all been sent, and their publication has begun.
+    pub fn forget(&mut self, block: Block) {
+        self.unpublished.extract_if(block.start()..block.next().start(), |_, _| true).for_each(drop);
     }
 
     /// The worker's unsent bytes on a page, if it has any.

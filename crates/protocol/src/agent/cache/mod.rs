@@ -20,10 +20,11 @@ pub(super) use show::Fault;
 
 use crate::context::Context;
 use crate::message::{Extent, ToPageHome};
+use crate::request::BULK_PAGES;
 use crate::store::STAMPS_PER_PAGE;
 use crate::{Epoch, LockId, WorkerId};
 use arrears::Arrears;
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Parcel, Patch};
 use rustc_hash::FxHashMap;
 use shelf::Shelf;
 use std::collections::{BTreeSet, VecDeque};
@@ -49,24 +50,51 @@ impl Cache {
         cx: &mut Context,
     ) {
         for (page, patch) in changes.iter() {
-            let shelf = self.shelves.entry(page.block()).or_default();
-            let frame = shelf.frames.entry(page).or_default();
-            if let Some(lock) = lock {
-                match frame.locks.binary_search_by_key(&lock, |&(merged, _)| merged) {
-                    Ok(index) => frame.locks[index].1 = patch.clock().max(frame.locks[index].1),
-                    Err(index) => frame.locks.insert(index, (lock, patch.clock())),
-                }
-            } else if (shelf.valid & !shelf.loans.lent).contains(page)
-                && frame.bytes.layers() > STAMPS_PER_PAGE
-            {
-                frame.bytes.collapse(cx.horizon);
-            }
-            cx.time = cx.time.max(patch.latest());
-            if frame.bytes.merge_at(patch, Clock::ZERO) {
-                shelf.outdate(page.block(), PageSet::of(page), writer, &mut self.arrears);
-            }
-            self.recharge(page.block(), cx);
+            self.warm(page.next(), changes.page_count());
+            self.merge_patch(page, patch, lock, writer, cx);
         }
+    }
+
+    /// Merges a local worker's unlocked writes.
+    pub fn merge_parcel(&mut self, parcel: &Parcel, writer: WorkerId, cx: &mut Context) {
+        for (page, patch) in parcel.iter() {
+            self.warm(page.next(), parcel.page_count());
+            self.merge_patch(page, &patch, None, Some(writer), cx);
+        }
+    }
+
+    /// In a merge of so many pages, `page` is probably the next.
+    fn warm(&self, page: Page, pages: usize) {
+        if pages >= BULK_PAGES
+            && let Some(frame) = self.shelves.get(&page.block()).and_then(|shelf| shelf.frames.get(&page))
+        {
+            frame.bytes.prefetch();
+        }
+    }
+
+    fn merge_patch(
+        &mut self,
+        page: Page,
+        patch: &Patch,
+        lock: Option<LockId>,
+        writer: Option<WorkerId>,
+        cx: &mut Context,
+    ) {
+        let shelf = self.shelves.entry(page.block()).or_default();
+        let frame = shelf.frames.entry(page).or_default();
+        if let Some(lock) = lock {
+            match frame.locks.binary_search_by_key(&lock, |&(merged, _)| merged) {
+                Ok(index) => frame.locks[index].1 = patch.clock().max(frame.locks[index].1),
+                Err(index) => frame.locks.insert(index, (lock, patch.clock())),
+            }
+        } else if (shelf.valid & !shelf.loans.lent).contains(page) && frame.bytes.layers() > STAMPS_PER_PAGE {
+            frame.bytes.collapse(cx.horizon);
+        }
+        cx.time = cx.time.max(patch.latest());
+        if frame.bytes.merge_at(patch, Clock::ZERO) {
+            shelf.outdate(page.block(), PageSet::of(page), writer, &mut self.arrears);
+        }
+        self.recharge(page.block(), cx);
     }
 
     /// Notes pages whose changes under a lock, after `since`, this node has not been sent.

@@ -148,7 +148,7 @@ impl Pages {
             ToPageHome::Surrender(ticket, worker, surrender) => {
                 let (pages, changes) =
                     desk.recalls.handle_surrender(&surrender, Owner { worker, node: from }, sheaf);
-                let op = write(Arc::new(changes), Source::Surrender(pages), Vec::new());
+                let op = write(Arc::new((&changes).into()), Source::Surrender(pages), Vec::new());
                 (op, Then::Send(from, Message::Done(ticket)))
             }
             ToPageHome::Lost(worker, pages) => {
