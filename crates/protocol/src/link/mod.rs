@@ -152,19 +152,28 @@ impl Links {
         now: Time,
         deliver: impl FnMut(NodeId, &[u8]),
     ) -> Result<(), Refusal> {
-        match Signal::decode(bytes) {
-            None => return self.handle_link_packet(from, None, bytes, now, deliver),
-            Some(_) if !self.is_peer(from) => {}
-            Some(Signal::Ping(sent)) => self.signal(from, Signal::Pong(sent)),
-            Some(Signal::Pong(sent)) => self.paths.handle_pong(from, now - sent, &mut self.pace),
-            Some(Signal::Detour { from: origin, to, packet }) if to == self.job.slot_of(self.me) => {
-                if self.is_peer(origin) {
-                    return self.handle_link_packet(origin, Some(from), packet, now, deliver);
+        let me = self.job.slot_of(self.me);
+        let (from, relay, bytes) = match Signal::decode(bytes) {
+            Some(Signal::Detour { from: origin, to, .. })
+                if !self.is_peer(from) || !self.is_peer(origin) || to != me =>
+            {
+                if origin == from && self.is_peer(from) && self.is_peer(to) {
+                    self.overhead.resent_bytes += bytes.len() as u64;
+                    self.signals.push_back(Transmit { to, bytes: bytes.to_vec() });
                 }
+                return Ok(());
             }
-            Some(detour @ Signal::Detour { from: origin, to, .. }) => {
-                if origin == from && self.is_peer(to) {
-                    self.signal(to, detour);
+            Some(Signal::Detour { from: origin, packet, .. }) => (origin, Some(from), packet),
+            _ => (from, None, bytes),
+        };
+        match (Signal::decode(bytes), relay) {
+            (None, _) => return self.handle_link_packet(from, relay, bytes, now, deliver),
+            (Some(Signal::Detour { .. }), _) => return Err(Refusal::Malformed),
+            (Some(Signal::Ping(sent)), _) => self.signal(from, relay, Signal::Pong(sent)),
+            (Some(Signal::Pong(sent)), None) => self.paths.handle_pong(from, now - sent, &mut self.pace),
+            (Some(Signal::Pong(sent)), Some(relay)) => {
+                if self.paths.handle_scout(from, relay, sent) {
+                    self.resend_to(self.job.machine_of(from), now);
                 }
             }
         }
@@ -175,13 +184,19 @@ impl Links {
         self.by_slot.get(slot.index()).is_some_and(Option::is_some)
     }
 
-    fn signal(&mut self, to: Slot, signal: Signal) {
+    fn signal(&mut self, to: Slot, relay: Option<Slot>, signal: Signal) {
         let bytes = signal.encode();
-        match signal {
-            Signal::Ping(_) | Signal::Pong(_) => self.overhead.header_bytes += bytes.len() as u64,
-            Signal::Detour { .. } => self.overhead.resent_bytes += bytes.len() as u64,
+        if let Some(relay) = relay {
+            return self.detour(to, relay, &bytes);
         }
+        self.overhead.header_bytes += bytes.len() as u64;
         self.signals.push_back(Transmit { to, bytes });
+    }
+
+    fn detour(&mut self, to: Slot, relay: Slot, packet: &[u8]) {
+        let bytes = Signal::Detour { from: self.job.slot_of(self.me), to, packet }.encode();
+        self.overhead.resent_bytes += bytes.len() as u64;
+        self.signals.push_back(Transmit { to: relay, bytes });
     }
 
     fn resend_to(&mut self, machine: Machine, now: Time) {
@@ -235,9 +250,11 @@ impl Links {
             }
         }
         let is_peer = |slot: Slot| self.by_slot[slot.index()].is_some();
-        for Step { ping, resend } in self.paths.handle_timeout(now, &self.pace, is_peer) {
-            self.signal(ping, Signal::Ping(now));
-            resend.into_iter().for_each(|machine| self.resend_to(machine, now));
+        for Step { ping, scout } in self.paths.handle_timeout(now, &self.pace, is_peer) {
+            self.signal(ping, None, Signal::Ping(now));
+            if scout.is_some() {
+                self.signal(ping, scout, Signal::Ping(now));
+            }
         }
     }
 
@@ -275,7 +292,7 @@ impl Links {
             self.paths.handle_sent(to, now, &self.pace);
         }
         if let Some(relay) = self.paths.relay(to).filter(|_| carried <= self.room) {
-            self.signal(relay, Signal::Detour { from: self.job.slot_of(self.me), to, packet: &bytes });
+            self.detour(to, relay, &bytes);
         }
         Some(bytes)
     }

@@ -1,8 +1,9 @@
 //! Paths: whether packets get to each other machine and back, and the detour to take while they do not.
 //!
 //! One link is too quiet to notice a stall soon, but an acknowledgement from any of a machine's nodes proves
-//! the path to all of them. A path that has gone unproven for a while is pinged. If that goes unanswered too,
-//! every small packet for that machine is also sent by way of a third, until a ping comes back.
+//! the path to all of them. A path that has gone unproven for a while is pinged. If that goes unanswered, a *scout*,
+//! a second ping, goes by way of a third machine. If the scout is back first, the path has stalled and not the
+//! machine, and every small packet is also sent the scout's way until a ping comes straight back.
 //!
 //! Why it is safe: to a link, a detour is one more way for a packet to be late or repeated.
 
@@ -12,13 +13,9 @@ use crate::{Machine, Slot, Time};
 use std::time::Duration;
 
 /// How long a path may go unproven before it is pinged, on top of the round trip.
-const UNPROVEN_WAIT: Duration = Duration::from_millis(20);
+const UNPROVEN_WAIT: Duration = Duration::from_millis(40);
 /// The least time that a ping is given, and the least between two looks at all paths.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
-/// Detours at one time. If more paths seem stalled, the trouble is here or everywhere, and more packets add to it.
-const MOST_DETOURS: usize = 3;
-/// Relays that are given all that is in flight, one after another. Later ones get only the links' own retries.
-const EAGER_TRIES: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 struct Doubt {
@@ -40,8 +37,8 @@ struct Path {
 /// What to do about a path in doubt.
 pub struct Step {
     pub ping: Slot,
-    /// Send this machine all again that it has not acknowledged.
-    pub resend: Option<Machine>,
+    /// Ping it through this member too.
+    pub scout: Option<Slot>,
 }
 
 #[derive(Debug)]
@@ -112,28 +109,27 @@ impl Paths {
         }
     }
 
-    /// A packet has come through `relay` first. Tells whether that begins a detour back the same way.
-    pub fn handle_overtaken(&mut self, from: Slot, relay: Slot, now: Time) -> bool {
-        let begins = self.relay(from).is_none() && self.has_room() && self.path(from).is_some();
-        if begins {
-            self.doubt(from, now, now).relay = Some(relay);
-            self.detours += 1;
-        }
+    /// A scout has come back through `relay`. Tells whether that begins a detour.
+    pub fn handle_scout(&mut self, from: Slot, relay: Slot, sent: Time) -> bool {
+        let doubt = self.path(from).and_then(|path| path.doubt.as_mut()).filter(|doubt| doubt.since <= sent);
+        let begins = doubt.is_some_and(|doubt| doubt.relay.replace(relay).is_none());
+        self.detours += u64::from(begins);
         begins
     }
 
-    fn doubt(&mut self, to: Slot, since: Time, due: Time) -> &mut Doubt {
+    /// A segment has come through `relay` first. Tells whether that begins a detour back the same way.
+    pub fn handle_overtaken(&mut self, from: Slot, relay: Slot, now: Time) -> bool {
+        if self.path(from).is_none() || self.relay(from).is_some() {
+            return false;
+        }
+        self.doubt(from, now, now);
+        self.handle_scout(from, relay, now)
+    }
+
+    fn doubt(&mut self, to: Slot, since: Time, due: Time) {
         self.alarm = Some(self.alarm.map_or(due, |alarm| alarm.min(due)));
         let doubt = Doubt { since, due, pings: 0, unanswered: Duration::ZERO, relay: None };
-        self.by_machine[usize::from(self.job.machine_of(to).0)].doubt.insert(doubt)
-    }
-
-    fn doubts(&self) -> impl Iterator<Item = Doubt> {
-        self.by_machine.iter().filter_map(|path| path.doubt)
-    }
-
-    fn has_room(&self) -> bool {
-        self.doubts().filter(|doubt| doubt.relay.is_some()).count() < MOST_DETOURS
+        self.by_machine[usize::from(self.job.machine_of(to).0)].doubt = Some(doubt);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -148,7 +144,8 @@ impl Paths {
         let steps =
             (0..self.job.machines).filter_map(|machine| self.step(Machine(machine), now, pace, &is_peer));
         let steps = steps.collect();
-        self.alarm = self.doubts().map(|doubt| doubt.due.max(now + SHORTEST_WAIT)).min();
+        self.alarm =
+            self.by_machine.iter().filter_map(|path| Some(path.doubt?.due.max(now + SHORTEST_WAIT))).min();
         steps
     }
 
@@ -162,24 +159,16 @@ impl Paths {
         let mut doubt = self.by_machine[usize::from(machine.0)].doubt.take_if(|doubt| doubt.due <= now)?;
         self.turn += 1;
         let ping = self.choose(self.job.slots_on(machine), &is_peer)?;
-        if doubt.pings > 0 && self.has_room() {
-            let is_clear = |slot| {
-                let via = self.job.machine_of(slot);
-                let doubt = self.by_machine[usize::from(via.0)].doubt;
-                via != machine
-                    && via != self.home
-                    && is_peer(slot)
-                    && doubt.is_none_or(|doubt| doubt.pings == 0)
-            };
-            let relay = self.choose(0..self.job.slots(), is_clear).or(doubt.relay);
-            self.detours += u64::from(doubt.relay.is_none() && relay.is_some());
-            doubt.relay = relay;
-        }
-        let resend = (doubt.relay.is_some() && (1..=EAGER_TRIES).contains(&doubt.pings)).then_some(machine);
+        let is_clear = |slot| {
+            let via = self.job.machine_of(slot);
+            let doubt = self.by_machine[usize::from(via.0)].doubt;
+            via != machine && via != self.home && is_peer(slot) && doubt.is_none_or(|doubt| doubt.pings == 0)
+        };
+        let scout = if doubt.pings > 0 { self.choose(0..self.job.slots(), is_clear) } else { None };
         let wait = pace.backoff(doubt.pings).max(SHORTEST_WAIT);
         (doubt.due, doubt.pings, doubt.unanswered) = (now + wait, doubt.pings + 1, doubt.unanswered + wait);
         self.by_machine[usize::from(machine.0)].doubt = Some(doubt);
-        Some(Step { ping, resend })
+        Some(Step { ping, scout })
     }
 
     /// One of these slots that will do, starting from a different one each turn.

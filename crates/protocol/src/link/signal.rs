@@ -9,11 +9,11 @@ const MARK: u8 = 0x81;
 /// A packet about a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Signal<'a> {
-    /// Sent at this time, and never by a detour.
+    /// Sent at this time.
     Ping(Time),
     /// The answer, with the same time and by the same path.
     Pong(Time),
-    /// A link's packet, on its way to or from the member that passes it on.
+    /// A link's packet, a ping or a pong, on its way to or from the member that passes it on.
     Detour {
         /// Whose it is.
         from: Slot,
