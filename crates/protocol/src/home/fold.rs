@@ -27,7 +27,7 @@ pub(super) enum Occasion {
     Round,
     /// Recovery from a death: locks with nested releases.
     Recovery,
-    /// A busy lock borrows its pages, without waiting for rounds.
+    /// A young lock borrows its pages. It folds nothing, so a page that was zeroes still costs nothing to fetch.
     Loan(LockId),
 }
 
@@ -92,7 +92,7 @@ impl Occasion {
     fn locks(&self, borrowers: &mut Borrowers, chains: &Chains, cx: &Context) -> Vec<LockId> {
         let mut locks = match *self {
             Self::Publisher(.., ref locks) => return locks.clone(),
-            Self::Loan(lock) => return borrowers.apply_early(lock).into_iter().collect(),
+            Self::Loan(_) => return Vec::new(),
             Self::Round => borrowers.begin_round(),
             Self::Recovery => Vec::new(),
         };
@@ -123,7 +123,6 @@ impl Batch {
                 self.occasions.iter().flat_map(|occasion| occasion.locks(borrowers, chains, cx)).collect();
             locks.into_iter().collect()
         });
-        let is_round = self.occasions.contains(&Occasion::Round);
         let (mut blocks, mut bytes) = (BTreeMap::<Block, (Changes, Vec<_>)>::new(), 0);
         while bytes < WINDOW_BYTES
             && let Some(lock) = todo.pop()
@@ -133,13 +132,19 @@ impl Batch {
                 blocks.entry(page.block()).or_default().0.add(page, patch);
                 bytes += patch.len();
             }
-            if is_round || self.occasions.contains(&Occasion::Loan(lock)) {
+            if self.occasions.contains(&Occasion::Round) {
                 for (page, wanted) in borrowers.renew(lock, ledger) {
                     blocks.entry(page.block()).or_default().1.push((page, lock, wanted));
                 }
             }
             if !ledger.changes().is_empty() {
                 self.sent.push((lock, ledger.clock()));
+            }
+        }
+        for occasion in &self.occasions {
+            let &Occasion::Loan(lock) = occasion else { continue };
+            for page in borrowers.ask_early(lock, chains.store(cx.view.shard_of_lock(lock)).ledger(lock)) {
+                blocks.entry(page.block()).or_default().1.push((page, lock, true));
             }
         }
         cx.counters.folded_bytes += bytes as u64;

@@ -12,11 +12,10 @@ use crate::LockId;
 use crate::context::Context;
 use crate::message::{Op, Span, ToPageHome};
 use crate::store::{Ledger, Sheaf, Store};
-use lockclock_memory::{Clock, Page};
+use lockclock_memory::{Clock, Page, PageSet};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 /// The most pages that a lock borrows. One with more folds them all.
 const MOST_PAGES: usize = 4;
@@ -56,11 +55,12 @@ impl Borrowers {
         self.loans.retain(|&lock, _| is_kept(lock));
     }
 
-    /// Makes a lock want its pages when it is next renewed, and gives it back, unless rounds already see to it.
-    pub fn apply_early(&mut self, lock: LockId) -> Option<LockId> {
-        let Entry::Vacant(vacant) = self.loans.entry(lock) else { return None };
-        vacant.insert(Loan { pages: SmallVec::new(), round: self.round, clock: Clock::ZERO });
-        Some(lock)
+    /// The pages that a lock asks for between rounds: none, if rounds already see to it.
+    pub fn ask_early(&mut self, lock: LockId, ledger: &Ledger) -> Vec<Page> {
+        if self.loans.contains_key(&lock) {
+            return Vec::new();
+        }
+        self.renew(lock, ledger).into_iter().map(|(page, _)| page).collect()
     }
 
     /// Gives the locks whose term is over. They fold in this round, even with no bytes.
@@ -76,7 +76,7 @@ impl Borrowers {
         self.loans.get(&lock).is_some_and(lent)
     }
 
-    /// For a lock that folds in a round, or for a loan: the pages that it has a say about, and whether it wants each.
+    /// For a lock that folds in a round: the pages that it has a say about, and whether it wants each.
     /// It wants them if it was busy in an earlier round of the term too.
     pub fn renew(&mut self, lock: LockId, ledger: &Ledger) -> Vec<(Page, bool)> {
         let small = ledger.changes().page_count() <= MOST_PAGES;
@@ -102,11 +102,13 @@ impl Borrowers {
 pub(super) struct Folders(FxHashMap<Page, Option<LockId>>);
 
 impl Folders {
-    /// The changes of lender that these wishes bring, after those in `sheaf` and those `logged`.
+    /// The changes of lender that these wishes bring, after those in `sheaf` and those `logged`. No page is
+    /// lent while it is `away` with a worker.
     pub fn decide<'a>(
         &mut self,
         wishes: &[(Page, LockId, bool)],
         sheaf: &Sheaf,
+        away: PageSet,
         logged: impl Iterator<Item = &'a Op>,
     ) -> Vec<(Page, Option<LockId>)> {
         let writes = logged.filter_map(|op| if let Op::Write(write) = op { Some(write) } else { None });
@@ -115,7 +117,7 @@ impl Folders {
         for &(page, lock, wanted) in wishes {
             let latest = lenders.iter().rfind(|&&(changed, _)| changed == page);
             let lender = latest.map_or_else(|| sheaf.lender(page), |&(_, lender)| lender);
-            let granted = self.is_alone(page, lock) && wanted;
+            let granted = self.is_alone(page, lock) && wanted && !away.contains(page);
             if lender == Some(lock) || (lender.is_none() && granted) {
                 lenders.push((page, granted.then_some(lock)));
             }

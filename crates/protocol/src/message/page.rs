@@ -92,7 +92,7 @@ pub enum ToPageUser {
     },
     /// The same for a fold, with the loans granted.
     Folded(Vec<(Page, LockId)>),
-    /// This lock would be lent its page, if it folded and asked.
+    /// This lock would be lent its page, if it asked.
     Lendable(LockId),
     /// Pages that you once fetched could become exclusive. Answered by [`ToPageHome::Using`].
     Inquiry,

@@ -19,7 +19,7 @@ pub struct Sheaf {
     /// Counts the changes at this copy. It means nothing at another.
     version: Clock,
     pages: BTreeMap<Page, Patch>,
-    /// Pages that hold a saved write, and so are never exclusive.
+    /// Pages that hold a saved write or have been lent, and so are never exclusive.
     saved: PageSet,
     /// Each page's last change of owner. While a page is exclusive, its bytes here are its twin.
     owners: BTreeMap<Page, (Seq, Option<Owner>)>,
@@ -96,7 +96,10 @@ impl Sheaf {
         }
         match write.source {
             Source::Publication(_) => {}
-            Source::Fold => self.saved |= write.changes.pages().collect(),
+            Source::Fold => {
+                let lent = write.lenders.iter().map(|&(page, _)| page);
+                self.saved |= write.changes.pages().chain(lent).collect();
+            }
             Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None),
         }
         changed

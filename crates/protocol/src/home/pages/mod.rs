@@ -128,7 +128,8 @@ impl Pages {
                 (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, ticket))
             }
             ToPageHome::Fold(changes, wishes) => {
-                let lenders = self.folders.decide(&wishes, sheaf, chains.unconfirmed(shard));
+                let lenders =
+                    self.folders.decide(&wishes, sheaf, desk.away(sheaf), chains.unconfirmed(shard));
                 let lent = lenders.iter().filter_map(|&(page, lender)| Some((page, lender?))).collect();
                 (write(changes, Source::Fold, lenders), answer(ToPageUser::Folded(lent)))
             }
