@@ -38,6 +38,8 @@ const SIGSYS: i32 = 31;
 pub(crate) struct Agent {
     clients: FxHashMap<WorkerId, Client>,
     tokens: FxHashMap<LockId, Token>,
+    /// Locks whose releases may be waiting for the end of their token's visit.
+    holding_back: FxHashSet<LockId>,
     beside: sections::Beside,
     cache: Cache,
     sweep: sweep::Sweep,

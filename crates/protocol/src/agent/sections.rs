@@ -184,6 +184,9 @@ impl Agent {
     /// Whether a clock is saved. If not, the worker's task is looked at again when it may be.
     pub(super) fn watch(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
         let token = self.token(lock);
+        if token.holder == Some(worker) && token.is_holding_back() {
+            token.submit(lock, cx);
+        }
         if !token.is_saved(clock) && !token.watchers.contains(&worker) {
             token.await_saved(lock, cx);
             token.watchers.push(worker);
@@ -213,11 +216,25 @@ impl Agent {
         client.held.retain(|held| keep || held.lock != lock);
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
         let clock = token.commit(lock, changes, nested, &mut self.cache, cx);
+        if token.is_holding_back() {
+            self.holding_back.insert(lock);
+        }
         if !keep {
             token.holder = None;
             self.advance_token(lock, cx);
         }
         clock
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        !self.holding_back.is_empty()
+    }
+
+    /// An unlock must not wait for the end of a later section, however long that takes.
+    pub fn submit_held_back(&mut self, cx: &mut Context) {
+        for lock in std::mem::take(&mut self.holding_back) {
+            self.tokens.get_mut(&lock).into_iter().for_each(|token| token.submit(lock, cx));
+        }
     }
 
     /// Frees the locks of a worker that will never unlock them.
@@ -227,6 +244,7 @@ impl Agent {
             token.holder = None;
             // These bytes are saved already, so nobody need wait for this release.
             token.commit(held.lock, held.owed, false, &mut self.cache, cx);
+            token.submit(held.lock, cx);
             self.advance_token(held.lock, cx);
         }
     }

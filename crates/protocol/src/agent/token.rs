@@ -47,8 +47,8 @@ pub(super) struct Token {
     news: News,
     /// The home will tell this node when this clock is saved.
     awaited: Clock,
-    /// Releases made here and not yet submitted. While the token stays and one submission is on its way,
-    /// they gather here, to be saved as one.
+    /// Releases made here and not yet submitted. While the token stays, and either one submission is on its way
+    /// or it [is rushed](Self::is_rushed), they gather here, to be saved as one.
     gathered: Option<Span>,
     /// Bytes in the last section seen here.
     section: usize,
@@ -103,6 +103,19 @@ impl Token {
         if self.whereabouts == Whereabouts::Here {
             self.give_back(lock, cx);
         }
+    }
+
+    /// Whether workers here and another node are all waiting. Then the turns come first: a worker whose unlock
+    /// returned would only compete with them for the processor, while the whole line waits. But one that holds
+    /// another lock may have a line of its own.
+    fn is_rushed(&self) -> bool {
+        let can_wait = |span: &Span| !span.nested && span.changes.len() < UNSAVED_BYTES / 2;
+        self.follower.is_some() && !self.waiters.is_empty() && self.gathered.as_ref().is_none_or(can_wait)
+    }
+
+    /// Whether it keeps releases back that nothing else will make it submit.
+    pub fn is_holding_back(&self) -> bool {
+        self.gathered.is_some() && self.is_saved(self.awaited)
     }
 
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
@@ -227,13 +240,13 @@ impl Token {
             }
             None => self.gathered = Some(Span { after, through, changes, nested }),
         }
-        if self.is_saved(self.awaited) || self.waiters.is_empty() {
+        if (self.is_saved(self.awaited) && !self.is_rushed()) || self.waiters.is_empty() {
             self.submit(lock, cx);
         }
         through
     }
 
-    fn submit(&mut self, lock: LockId, cx: &mut Context) {
+    pub fn submit(&mut self, lock: LockId, cx: &mut Context) {
         if let Some(span) = self.gathered.take() {
             self.awaited = span.through;
             cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(span)));

@@ -91,12 +91,16 @@ impl Engine {
 
     /// Whether [`Self::handle_tick`] should be called within [`TICK`].
     pub fn wants_tick(&self) -> bool {
-        !self.halted && (self.home.wants_tick() || self.cx.scribe.as_ref().is_some_and(|it| it.wants_tick()))
+        !self.halted
+            && (self.agent.wants_tick()
+                || self.home.wants_tick()
+                || self.cx.scribe.as_ref().is_some_and(|it| it.wants_tick()))
     }
 
     /// Sends what was held back in the hope of company.
     pub fn handle_tick(&mut self) {
         if !self.halted {
+            self.agent.submit_held_back(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
             self.cx.tell_witnesses();
             self.run();

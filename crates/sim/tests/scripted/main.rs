@@ -9,3 +9,4 @@ mod halos;
 mod loans;
 mod races;
 mod story;
+mod turns;
