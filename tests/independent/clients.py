@@ -53,11 +53,13 @@ def judge_complaints(folder):
     """For clients that check all they read on the spot. They count their work in lines `K what how_many`."""
     figures, results = Counter(), {}
     for path in folder.glob("*.record"):
-        kind = None
+        kind = run = None
         for kind, *words in map(str.split, path.read_text().splitlines()):
             if kind == "X":
                 raise Violation(f"worker {path.stem}: promise {' '.join(words)}")
-            if kind == "B" and results.setdefault(words[0], words[1]) != words[1]:
+            if kind == "W":
+                run = words[1]
+            if kind == "B" and results.setdefault((run, words[0]), words[1]) != words[1]:
                 raise Violation(f"promise death: barrier {words[0]} gave different results")
             if kind == "K":
                 figures[words[0]] += int(words[1])

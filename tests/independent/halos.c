@@ -5,7 +5,8 @@
  * A worker has two slabs, used in turn, of `edge` bytes that others read and `interior` bytes that they do not,
  * unless `recall`. Workers `gap` apart sit side by side, in teams with a barrier each; with team=0 all ranks are
  * one team, which goes on after deaths. With `locks`, some steps write under a busy lock, as do all workers without
- * a team. In the end every edge is audited, the dead's too, by workers that never had a copy of it.
+ * a team. In the end every edge is audited, the dead's too, by workers that never had a copy of it. A resumed
+ * job, whose `first` is not 0, starts with that audit of the run before it.
  *
  * Progress is told through the lengths of files, which publish nothing, so all workers need the same folder.
  * U in the record means that the worker enters a barrier.
@@ -31,7 +32,7 @@ struct member {
 
 static uint64_t *slabs;
 static long edge, words;
-static int team, gap, seats, one_team, locks, recall;
+static int present_run, team, gap, seats, one_team, locks, recall;
 
 static int seat_of(int index) { return index % gap * (workers / gap) + index / gap; }
 static uint64_t *slab(int seat, long step) { return slabs + (2 * seat + (step & 1)) * words; }
@@ -49,7 +50,7 @@ static uint64_t value(int seat, long at, long step) {
 
 static int tally(const char *name, int number) {
     char path[PAGE];
-    snprintf(path, sizeof path, "%s/%d.%s", setting("folder", "."), number, name);
+    snprintf(path, sizeof path, "%s/%d.%s", setting("folder", "."), present_run + number, name);
     return open(path, O_WRONLY | O_CREAT | O_APPEND, 0644);
 }
 
@@ -73,7 +74,8 @@ static void expect_slab(struct worker *me, int seat, long step, long count) {
 static void expect_remains(struct worker *me, int seat, long passed) {
     expect_slab(me, seat, passed, edge);
     for (long at = 0; at < edge; at++) {
-        uint64_t seen = slab(seat, passed + 1)[at], old = value(seat, at, passed - 1), new = value(seat, at, passed + 1);
+        uint64_t seen = slab(seat, passed + 1)[at];
+        uint64_t old = value(seat, at, passed - 1), new = value(seat, at, passed + 1);
         for (uint64_t byte = 0xff; byte; byte <<= 8)
             REQUIRE(me, !((seen ^ old) & byte) || !((seen ^ new) & byte),
                     "safety word %ld of seat %d is %#lx, neither %#lx nor %#lx", at, seat, seen, old, new);
@@ -179,8 +181,19 @@ static void work(struct member *me) {
     while (!tick(&me->worker)) locks ? write_diary(me) : (void)usleep(10000);
 }
 
-static void audit(struct member *me) {
+/* Each run has its own slabs and files, named by its first worker. */
+static void turn_to(int run) {
+    char name[LINE];
+    snprintf(name, sizeof name, "slabs of %d", present_run = run);
+    slabs = shared(name, 2 * seats * words * sizeof *slabs, 1);
+}
+
+static void audit_slabs(struct member *me) {
     for (int seat = 0; seat < seats; seat++) expect_remains(&me->worker, seat, steps_passed(me, seat));
+}
+
+static void audit(struct member *me) {
+    audit_slabs(me);
     read_diary(me, length(me->told));
     record(&me->worker, "K audits 1\nE\n");
 }
@@ -209,6 +222,7 @@ static void run(struct member *me) {
 #else
 static void run(struct member *me) {
     join_in(me, lockclock_rank());
+    if (first_worker) turn_to(first_worker - workers), audit_slabs(me), turn_to(first_worker);
     if (lockclock_rank() == 0) set_stage();
     meet(&me->worker, NULL, -1);
     work(me);
@@ -224,7 +238,7 @@ int main(int count, char **arguments) {
     locks = atoi(setting("locks", "0")), recall = atoi(setting("recall", "0"));
     if (workers > MOST || workers % gap || seats % team || team < 2) return fputs("the teams do not fit\n", stderr), 2;
     stage = shared("stage", sizeof *stage, 0);
-    slabs = shared("slabs", 2 * seats * words * sizeof *slabs, 0);
+    turn_to(first_worker);
     struct member me;
     run(&me);
     audit(&me);

@@ -143,18 +143,23 @@ def wrong_systems(build, folder):
 
 
 def rolled_back_disks(build, folder):
-    """Putting back all disks really loses saved writes, and the digests must say so."""
-    data, backup = folder / "data", folder / "backup"
-    for run in range(3):
-        options = ["--ranks", "3", "--data", data, *["--resume"] * bool(run)]
-        settings = [f"folder={folder}", f"first={3 * run}", "seconds=0", "locks=9"]
-        subprocess.run([LOCKCLOCK, "run", *options, "--", build / "peak", *settings], timeout=HANG_S, check=True)
-        if run == 0:
-            shutil.copytree(data, backup)
-        if run == 1:
-            shutil.rmtree(data)
-            backup.rename(data)
-    require("promise 1" in objection(judge_digest, folder), "the loss was not noticed")
+    """Putting back all disks really loses saved writes, and the clients must say so."""
+    for client, judge, wanted in ("peak", judge_digest, "promise 1"), ("halos", judge_complaints, "publication"):
+        records = folder / client
+        data, backup = records / "data", records / "backup"
+        records.mkdir()
+        for run in range(3):
+            options = ["--ranks", "3", "--data", data, *["--resume"] * bool(run)]
+            program = [build / client, f"folder={records}", f"first={3 * run}", "seconds=0", "locks=9"]
+            subprocess.run(
+                [LOCKCLOCK, "run", *options, "--", *program], timeout=HANG_S, capture_output=True, check=False
+            )
+            if run == 0:
+                shutil.copytree(data, backup)
+            if run == 1:
+                shutil.rmtree(data)
+                backup.rename(data)
+        require(wanted in objection(judge, records), f"{client} did not notice the loss")
 
 
 def no_cache_limit(build, folder):
