@@ -186,6 +186,18 @@ fn malloc_deals_no_page_that_has_died_with_a_thread() {
 }
 
 #[test]
+fn a_barrier_that_lacked_threads_works_once_they_have_been_created() {
+    let job = Program::new("latecomer.c").run("--on-failure continue", "");
+    assert_eq!(job.success(), "alone: Owner died\ntogether: Success\n");
+}
+
+#[test]
+fn a_section_that_spans_the_first_signal_is_warned_of() {
+    let job = Program::new("overlap.c").compare("", "");
+    assert!(job.stderr.contains("--consistency release"), "{}", job.stderr);
+}
+
+#[test]
 fn what_cannot_work_stops_the_job_with_its_reason() {
     let program = Program::new("impossible.c");
     program.is_stopped("stream", "opened by one thread");

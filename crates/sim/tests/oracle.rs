@@ -1,7 +1,7 @@
 //! The oracle must refuse a breach of each promise, and accept what the memory model leaves open.
 
 use lockclock_memory::Address;
-use lockclock_protocol::call::{Answer, Barrier, Call, Question};
+use lockclock_protocol::call::{Access, Answer, Barrier, Call, Question};
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use lockclock_sim::Oracle;
@@ -142,4 +142,32 @@ fn a_racing_load_may_see_either_value_and_a_racing_store_is_held_back() {
     oracle.load(BOB, X, &[0]);
     oracle.load(BOB, X, &[1]);
     assert!(!oracle.store(BOB, X, 2));
+}
+
+/// Ann brings unlocked writes on X's page to this many barriers of her own.
+fn ann_rewrites(oracle: &mut Oracle, barriers: usize) {
+    for _ in 0..barriers {
+        oracle.touch(ANN, X.page(), Access::Write);
+        oracle.begin(ANN, &Call::Ask(Question::Barrier(Barrier::At { address: X, count: 1, instance: 0 })));
+        oracle.end(ANN, Ok(Answer::Passed { serial: true }));
+    }
+}
+
+#[test]
+fn only_a_page_that_one_worker_rewrites_alone_may_die_with_it() {
+    let dies_with_ann = |mut oracle: Oracle, before, after| {
+        ann_rewrites(&mut oracle, before);
+        oracle.touch(BOB, X.page(), Access::Read);
+        ann_rewrites(&mut oracle, after);
+        assert!(!oracle.may_be_lost(X.page()));
+        oracle.die(ANN);
+        oracle.may_be_lost(X.page())
+    };
+    assert!(dies_with_ann(oracle(), 0, 2));
+    assert!(!dies_with_ann(oracle(), 0, 1));
+    assert!(!dies_with_ann(oracle(), 9, 1));
+
+    let mut saved = ann_wrote_under(&[A]);
+    call(&mut saved, ANN, Call::Unlock(A));
+    assert!(!dies_with_ann(saved, 0, 9));
 }

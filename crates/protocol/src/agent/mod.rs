@@ -103,6 +103,10 @@ impl Agent {
             }
             Request::Release { lock, changes, keep, withheld } => {
                 self.token(lock).withheld |= withheld;
+                // A signal made just after an unlock can find the next section begun.
+                if withheld && !keep && self.publishing.contains(&lock) {
+                    self.warn_of_withheld(lock, cx);
+                }
                 self.release(worker, lock, changes, keep, cx);
             }
             Request::Enqueue(cond) => {

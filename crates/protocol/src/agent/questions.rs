@@ -2,13 +2,13 @@
 
 use super::Agent;
 use super::client::{Client, Task};
-use crate::WorkerId;
 use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::context::{Context, Output};
 use crate::job::Ending;
 use crate::message::ToSteward;
 use crate::registry::{Ask, Fact};
 use crate::request::Done;
+use crate::{LockId, WorkerId};
 use lockclock_memory::Stamp;
 
 impl Agent {
@@ -125,20 +125,25 @@ impl Agent {
             }
             Fact::Publishing(lock) => {
                 self.publishing.insert(lock);
-                if (self.sweep.withheld || self.tokens.get(&lock).is_some_and(|token| token.withheld))
-                    && !std::mem::replace(&mut self.warned, true)
-                {
-                    cx.emit(Output::Warning(format!(
-                        "the mutex at {:#x} was unlocked after writes made outside any lock, before it first met a \
-                         condition variable; if it was meant to pass them on, run with --consistency release",
-                        lock.0.0
-                    )));
+                if self.sweep.withheld || self.tokens.get(&lock).is_some_and(|token| token.withheld) {
+                    self.warn_of_withheld(lock, cx);
                 }
             }
             Fact::Scratch(region) => {
                 cx.scribe.iter_mut().for_each(|scribe| scribe.fleeting.add(region.clone()))
             }
             Fact::Ended(ending) => self.end(ending, cx),
+        }
+    }
+
+    /// Says, once, that unlocked writes did not go with a mutex that has turned out to publish.
+    pub(super) fn warn_of_withheld(&mut self, lock: LockId, cx: &mut Context) {
+        if !std::mem::replace(&mut self.warned, true) {
+            cx.emit(Output::Warning(format!(
+                "the mutex at {:#x} was unlocked after writes made outside any lock, before it first met a \
+                 condition variable; if it was meant to pass them on, run with --consistency release",
+                lock.0.0
+            )));
         }
     }
 

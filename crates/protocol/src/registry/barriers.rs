@@ -2,7 +2,8 @@
 //!
 //! A barrier that a death has broken still gathers the survivors that can be expected, so that they all
 //! see each other's writes, and all get `EOWNERDEAD` in the same phase. But a survivor may never come, so
-//! the steward's patience is limited, and once it has run out that barrier holds nobody any more.
+//! the steward's patience is limited, and once it has run out that barrier holds nobody any more. One that
+//! only lacks threads works again once enough have been created.
 
 use super::Registry;
 use crate::WorkerId;
@@ -18,6 +19,8 @@ struct Gathering {
     users: BTreeSet<WorkerId>,
     /// Users that died. For the barrier of all: ranks that died since it was last complete.
     dead: usize,
+    /// Patience ran out while too few workers were alive to fill it, and it has not been filled since.
+    given_up: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,7 +85,9 @@ impl Registry {
             let gathering = &self.barriers.some[barrier];
             // More threads may yet be created, but there will be no more ranks.
             let too_few = job.mode != Mode::Threads && self.living < count(*barrier);
-            gathering.waiting.len() + if too_few { self.deaths } else { gathering.dead } >= count(*barrier)
+            let missing = if too_few { self.deaths } else { gathering.dead };
+            gathering.waiting.len() + missing >= count(*barrier)
+                || (gathering.given_up && self.living < count(*barrier))
         };
         let mut broken: Vec<Barrier> = busy.iter().copied().filter(short).collect();
         if broken.is_empty() && stuck {
@@ -98,10 +103,13 @@ impl Registry {
         (self.deaths > 0).then_some(&self.barriers.busy).into_iter().flatten().copied().filter(doomed)
     }
 
-    /// Stops waiting for survivors, now and from now on.
+    /// Stops waiting for survivors, now and for as long as the barrier is doomed.
     pub(super) fn give_up_on(&mut self, barrier: Barrier) {
         if self.doomed_barriers().any(|doomed| doomed == barrier) {
-            self.barriers.some.get_mut(&barrier).expect("it has waiters").dead = count(barrier);
+            match self.barriers.some.get_mut(&barrier).expect("it has waiters") {
+                Gathering { dead: 0, given_up, .. } => *given_up = true,
+                Gathering { dead, .. } => *dead = count(barrier),
+            }
             self.complete(barrier, true);
         }
     }
@@ -109,6 +117,7 @@ impl Registry {
     fn complete(&mut self, barrier: Barrier, broken: bool) {
         self.barriers.busy.remove(&barrier);
         let gathering = self.barriers.some.get_mut(&barrier).expect("it has had waiters");
+        gathering.given_up &= broken;
         let waiting = std::mem::take(&mut gathering.waiting);
         self.pass(waiting, broken);
     }

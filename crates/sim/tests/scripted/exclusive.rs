@@ -57,6 +57,21 @@ fn so_do_unpublished_writes_to_a_copy_that_has_been_discarded() {
 }
 
 #[test]
+fn a_neighbour_s_use_of_an_old_copy_starts_the_count_of_barriers_again() {
+    let mut story = Story::new(4, 6);
+    let page = story.page_at(&[3, 0]);
+    story.does(5, async move |t| t.get(page).await);
+    assert!(!rewrite_alone(&mut story, page));
+    story.does(5, async move |t| t.get(page).await);
+    story.meet(&[5]);
+    story.does(1, async move |t| t.set(page, 99).await);
+    story.meet(&[1]);
+    story.world.kill(WorkerId(1));
+
+    assert_eq!(story.does(2, async move |t| t.get(page).await), 99);
+}
+
+#[test]
 fn a_lost_page_refuses_reuse_and_still_stops_a_load() {
     for machine_dies in [false, true] {
         let mut story = Story::new(4, 4);
