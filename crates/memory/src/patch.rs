@@ -81,6 +81,11 @@ impl Patch {
         self.layers.first().map(|layer| layer.stamp)
     }
 
+    /// The stamps of its bytes, in order.
+    pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.layers.iter().map(|layer| layer.stamp)
+    }
+
     /// The greatest clock, or zero.
     pub fn clock(&self) -> Clock {
         self.clock
@@ -175,6 +180,12 @@ impl Patch {
         self.part(self.layers[self.layers.partition_point(|layer| layer.stamp <= stamp)..].to_vec())
     }
 
+    /// The bytes whose stamp is chosen.
+    #[must_use]
+    pub fn stamped(&self, is_chosen: impl Fn(Stamp) -> bool) -> Self {
+        self.part(self.layers.iter().filter(|layer| is_chosen(layer.stamp)).cloned().collect())
+    }
+
     /// Drops the bytes for which `by` has a strictly later stamp.
     pub fn drop_superseded(&mut self, by: &Self) {
         let mut later = Bitmap::EMPTY;
@@ -208,14 +219,20 @@ impl Patch {
 
     /// Makes one layer of all that are stamped before `horizon`, with their greatest stamp and greatest clock.
     pub fn collapse(&mut self, horizon: Stamp) {
-        let old = &self.layers[..self.layers.partition_point(|layer| layer.stamp < horizon)];
-        let [_, .., newest] = old else { return };
+        self.unite(|stamp| stamp < horizon);
+    }
+
+    /// The same for all whose stamp is chosen.
+    pub fn unite(&mut self, is_chosen: impl Fn(Stamp) -> bool) {
+        let chosen = || self.layers.iter().filter(|layer| is_chosen(layer.stamp));
+        let Some(newest) = chosen().skip(1).last() else { return };
         let one = Layer {
             stamp: newest.stamp,
-            clock: old.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max),
-            mask: old.iter().map(|layer| &layer.mask).collect::<Bitmap>().take(0..LINES),
+            clock: chosen().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max),
+            mask: chosen().map(|layer| &layer.mask).collect::<Bitmap>().take(0..LINES),
         };
-        self.layers.splice(..old.len(), [one]);
+        self.layers.retain(|layer| !is_chosen(layer.stamp));
+        self.layers.insert(self.layers.partition_point(|layer| layer.stamp < one.stamp), one);
     }
 
     /// Stores the bytes that have a value, and leaves the others.

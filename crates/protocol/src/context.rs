@@ -92,6 +92,8 @@ pub struct Counters {
     pub locks_forgotten: u64,
     /// Barrier rounds that it took part in.
     pub rounds: u64,
+    /// Barriers that its workers passed in a circle, without the registry.
+    pub meetings: u64,
 }
 
 pub(crate) struct Context {

@@ -94,6 +94,14 @@ pub enum Request {
 }
 
 impl Request {
+    /// Whether it is anything but what a worker needs for stepping from barrier to barrier.
+    pub(crate) fn breaks_step(&self) -> bool {
+        !matches!(
+            self,
+            Self::Arrive { .. } | Self::Fetch { .. } | Self::Surrender(_) | Self::Shed | Self::Alive(_)
+        )
+    }
+
     /// Whether its pages and stamps are such as a real worker could have, so that no sum with them overflows.
     pub(crate) fn is_in_range(&self) -> bool {
         const LAST_PAGE: Page = Page(u64::MAX / PAGE_SIZE as u64 / 2);

@@ -34,6 +34,8 @@ tally! {
     waits,
     /// Barriers that completed.
     barriers,
+    /// Times that a worker passed a barrier in a circle, on the nodes that were left at the end.
+    meetings,
     /// Bytes loaded for which just one value was right.
     bytes_checked,
     /// Times that a worker was asked for exclusive pages.

@@ -1,10 +1,13 @@
 //! What an agent keeps for each of its workers.
 
 use super::cache::Fault;
+use super::circles::Habit;
 use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::job::Exit;
+use crate::message::Meeting;
+use crate::registry::Ask;
 use crate::request::{AHEAD_PAGES, Part, Request};
-use crate::{CondId, LockId};
+use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Patch, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +17,11 @@ pub(super) enum Task {
     #[default]
     Idle,
     Fault(Fault),
+    /// For all circles to be wound up, before it asks for a lock.
+    Recess {
+        lock: LockId,
+        wait: bool,
+    },
     Acquire(LockId),
     /// For what it was shown under its other locks to be saved, before its release may be made.
     Release {
@@ -26,6 +34,8 @@ pub(super) enum Task {
     Publish(Changes, Part),
     /// The same for the last of them before a barrier, whose round folds its locks.
     Arrive(Changes),
+    /// For the rest of its circle.
+    Meet,
     /// For room to send more of them.
     Room,
     /// For them to be acknowledged, before it claims pages.
@@ -99,6 +109,9 @@ pub(super) struct Client {
     /// The barrier that it will arrive at once its publication is complete, and those that it has passed.
     pub bound_for: Option<Barrier>,
     pub barriers: u64,
+    pub habit: Habit,
+    /// The meeting that its arrival comes from, if its circle left one unfinished.
+    pub meeting: Option<Meeting>,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
     /// The registry knows that it has finished or died.
@@ -109,6 +122,16 @@ pub(super) struct Client {
 }
 
 impl Client {
+    /// Its latest question, as the registry takes it.
+    pub fn ask(&self, worker: WorkerId, question: &Question) -> Ask {
+        match (question, &self.meeting) {
+            (&Question::Barrier(barrier), Some(meeting)) => {
+                Ask::Resume(worker, self.asked, barrier, meeting.clone())
+            }
+            _ => Ask::Question(worker, self.asked, question.clone()),
+        }
+    }
+
     /// How its wait ended, now that it is in no queue.
     pub fn end_wait(&mut self) -> Outcome {
         let (queued, alarmed) = (std::mem::take(&mut self.queued), std::mem::take(&mut self.alarmed));

@@ -21,10 +21,15 @@ pub(super) struct Errands {
 
 impl Errands {
     pub fn send(&mut self, worker: WorkerId, message: impl FnOnce(Ticket) -> Message, cx: &mut Context) {
-        self.last.0 += 1;
-        let message = message(self.last);
+        let message = message(self.ticket());
         dispatch(&message, cx);
         self.pending.insert(self.last, Errand { worker, message });
+    }
+
+    /// A ticket that no errand has yet.
+    pub fn ticket(&mut self) -> Ticket {
+        self.last.0 += 1;
+        self.last
     }
 
     pub fn finish(&mut self, ticket: Ticket) -> Errand {

@@ -4,6 +4,7 @@
 //! are in [`token`] and [`sections`], the pages in [`cache`] and [`publication`].
 
 mod cache;
+mod circles;
 mod client;
 mod errands;
 mod publication;
@@ -20,8 +21,9 @@ use crate::job::Exit;
 use crate::message::{Message, Ticket, ToCondHome, ToPageHome, ToSteward};
 use crate::registry::{Ask, Stir};
 use crate::request::{Done, Reply, Request};
-use crate::{CondId, Epoch, LockId, WorkerId};
+use crate::{CondId, Epoch, LockId, NodeId, WorkerId};
 use cache::{Cache, Fault};
+use circles::Circles;
 use client::{Client, Queued, Task};
 use errands::Errands;
 use lockclock_memory::Block;
@@ -44,6 +46,9 @@ pub(crate) struct Agent {
     cache: Cache,
     sweep: sweep::Sweep,
     errands: Errands,
+    circles: Circles,
+    /// The circles that the round in progress proposes.
+    proposed: Vec<Vec<NodeId>>,
     stir: Stir,
     /// How many of the registry's facts have come, and what they said.
     facts: u32,
@@ -89,6 +94,10 @@ impl Agent {
             )));
             return self.handle_exit(worker, Exit::Signal(SIGSYS), cx);
         }
+        if request.breaks_step() {
+            self.break_step(worker, cx);
+        }
+        let client = self.client(worker);
         match request {
             Request::Fetch { page, own, optional } => {
                 cx.counters.faults += 1;
@@ -97,8 +106,7 @@ impl Agent {
                 self.sweep_if_due(worker, cx);
             }
             Request::Acquire { lock, wait, standing } => {
-                client.standing = standing;
-                self.acquire(worker, lock, wait, cx);
+                (client.standing, client.task) = (standing, Task::Recess { lock, wait });
                 self.sweep_if_due(worker, cx);
             }
             Request::Release { lock, changes, keep, withheld } => {
@@ -120,8 +128,8 @@ impl Agent {
             }
             Request::Publish { changes, part } => client.task = Task::Publish(changes, part),
             Request::Arrive { changes, barrier, oldest } => {
-                (client.oldest, client.bound_for) = (oldest, Some(barrier));
-                client.task = Task::Arrive(changes);
+                client.oldest = oldest;
+                self.arrive(worker, barrier, changes, cx);
             }
             Request::Ask { question, oldest } => {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
@@ -141,7 +149,7 @@ impl Agent {
 
     fn cancel(&mut self, worker: WorkerId, cx: &mut Context) {
         match self.client(worker).task {
-            Task::Acquire(lock) => {
+            Task::Recess { lock, .. } | Task::Acquire(lock) => {
                 self.withdraw(worker, lock);
                 self.reply(worker, Err(Refusal::TimedOut).into(), cx);
             }
@@ -177,6 +185,7 @@ impl Agent {
             _ => {}
         }
         self.dequeue(worker, cx);
+        self.break_step(worker, cx);
         self.cache.remove_worker(worker);
         self.advance(worker, cx);
         self.send_arrivals(cx);
@@ -208,6 +217,7 @@ impl Agent {
         for client in self.clients.values_mut().filter(|client| matches!(client.queued, Queued::In(_))) {
             client.queued = Queued::Woken;
         }
+        self.orphan_circles(previous < Epoch::FIRST, cx);
         self.advance_all(cx);
     }
 
@@ -243,6 +253,11 @@ impl Agent {
 
     /// Takes a worker's task as far as it can go.
     fn advance(&mut self, worker: WorkerId, cx: &mut Context) {
+        if let Task::Recess { lock, wait } = self.client(worker).task
+            && self.circles.allow_locks(cx)
+        {
+            return self.acquire(worker, lock, wait, cx);
+        }
         let mut task = std::mem::take(&mut self.client(worker).task);
         let waiting = loop {
             match self.step(worker, task, cx) {
@@ -264,6 +279,7 @@ impl Agent {
                 Some(done) => done,
                 None => return Break(task),
             },
+            Task::Release { .. } if !self.circles.allow_locks(cx) => return Break(task),
             Task::Release { lock, changes, keep }
                 if errands == parts && self.shown_is_saved(worker, Some(lock), cx) =>
             {

@@ -36,17 +36,18 @@ impl Agent {
                 self.cache.handle_notice(block, pages, cx);
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { wave }));
             }
-            ToPageUser::Published { ticket, offer } => {
+            ToPageUser::Published { ticket, .. } if let Some(circle) = self.circles.awaiting(ticket) => {
+                self.handle_homed(circle, ticket, cx)
+            }
+            ToPageUser::Published { ticket, offer, shared } => {
                 let errand = self.errands.finish(ticket);
                 self.cache.end_publishing(block);
                 let client = self.clients.get_mut(&errand.worker).expect("the worker is this node's");
                 if let Message::PageHome(_, ToPageHome::Publish(_, changes)) = errand.message {
                     client.publishing -= changes.page_count();
-                    self.cache.withdraw_offer(
-                        errand.worker,
-                        block,
-                        changes.pages().collect::<PageSet>() & !offer,
-                    );
+                    let pages: PageSet = changes.pages().collect();
+                    self.cache.withdraw_offer(errand.worker, block, pages & !offer);
+                    self.cache.note_sharing(errand.worker, block, pages, shared);
                     client.parts -= 1;
                 }
                 *client.offers.entry(block).or_default() |= offer;

@@ -8,7 +8,7 @@ use crate::job::Ending;
 use crate::message::ToSteward;
 use crate::registry::{Ask, Fact};
 use crate::request::Done;
-use crate::{LockId, WorkerId};
+use crate::{LockId, NodeId, WorkerId};
 use lockclock_memory::Stamp;
 
 impl Agent {
@@ -16,14 +16,16 @@ impl Agent {
         self.facts
     }
 
-    pub fn begin_round(&mut self) {
+    pub fn begin_round(&mut self, proposed: Vec<Vec<NodeId>>) {
+        self.proposed = proposed;
         self.cache.doubt_loans();
     }
 
     /// Tells the steward that this node's home has folded its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
         let unlocking = self.clients.values().any(|client| matches!(client.task, Task::Save(..)));
-        let quiet = self.stir.finish_round(unlocking);
+        let proposed = std::mem::take(&mut self.proposed);
+        let quiet = self.stir.finish_round(unlocking) && self.pledge(proposed);
         cx.tell_steward(ToSteward::RoundDone { floor: self.floor().min(cx.time), time: cx.time, quiet });
     }
 
@@ -35,15 +37,18 @@ impl Agent {
             Task::Answer { .. } => client.oldest,
             _ => Some(client.floor),
         };
-        self.clients.values().filter_map(floor).min().unwrap_or(Stamp(u64::MAX))
+        self.clients.values().filter_map(floor).chain(self.circles.oldest()).min().unwrap_or(Stamp(u64::MAX))
     }
 
     pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) -> Task {
+        self.client(worker).asked += 1;
+        if let Question::Barrier(barrier) = question {
+            self.wish(worker, barrier, cx);
+        }
         let client = self.client(worker);
-        client.asked += 1;
-        let sent = question != Question::Barrier(Barrier::All);
+        let sent = question != Question::Barrier(Barrier::All) || client.meeting.is_some();
         if sent {
-            cx.tell_steward(ToSteward::Asks(vec![Ask::Question(worker, client.asked, question.clone())]));
+            cx.tell_steward(ToSteward::Asks(vec![client.ask(worker, &question)]));
         }
         Task::Answer { question, sent }
     }
@@ -73,7 +78,7 @@ impl Agent {
         let mut asks = Vec::new();
         for (&worker, client) in &self.clients {
             if let Task::Answer { question, sent: true } = &client.task {
-                asks.push(Ask::Question(worker, client.asked, question.clone()));
+                asks.push(client.ask(worker, question));
             }
             asks.extend(
                 client
@@ -100,16 +105,27 @@ impl Agent {
             }
             let at_barrier = matches!(question, Question::Barrier(_));
             if at_barrier {
-                client.barriers += 1;
+                client.meeting = None;
                 client.used.clear();
                 client.used_publishing.retain(|&lock| client.held.iter().any(|held| held.lock == lock));
             }
-            client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
-            let exclusive = self.take_claimed(worker, cx);
-            let stale = self.cache.take_arrears(worker, true);
-            let shown = if at_barrier { self.cache.pass_barrier(worker, &stale, cx) } else { Vec::new() };
-            self.reply(worker, Done { exclusive, stale, shown, ..outcome.into() }, cx);
+            self.resume(worker, outcome, at_barrier, cx);
         }
+    }
+
+    /// Answers a worker that has waited for the registry, or for its circle.
+    pub(super) fn resume(&mut self, worker: WorkerId, outcome: Outcome, at_barrier: bool, cx: &mut Context) {
+        let client = self.client(worker);
+        client.barriers += u64::from(at_barrier);
+        client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
+        let all_is_home = at_barrier && !matches!(client.task, Task::Meet);
+        let exclusive = self.take_claimed(worker, cx);
+        let stale = self.cache.take_arrears(worker, true);
+        if all_is_home {
+            self.cache.pass_barrier(worker);
+        }
+        let shown = if at_barrier { self.cache.show_halos(worker, &stale, cx) } else { Vec::new() };
+        self.reply(worker, Done { exclusive, stale, shown, ..outcome.into() }, cx);
     }
 
     pub fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
@@ -121,6 +137,7 @@ impl Agent {
             Fact::Died(worker) => {
                 self.retire(worker, cx);
                 self.clients.values_mut().for_each(|client| client.alarmed = true);
+                self.adjourn_all(cx);
                 self.advance_all(cx);
             }
             Fact::Publishing(lock) => {

@@ -94,6 +94,7 @@ impl Engine {
         !self.halted
             && (self.agent.wants_tick()
                 || self.home.wants_tick()
+                || self.agent.has_open_circles()
                 || self.cx.scribe.as_ref().is_some_and(|it| it.wants_tick()))
     }
 
@@ -102,6 +103,7 @@ impl Engine {
         if !self.halted {
             self.agent.submit_held_back(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
+            self.agent.adjourn_idle_circles(&mut self.cx);
             self.cx.tell_witnesses();
             self.run();
         }
@@ -181,6 +183,9 @@ impl Engine {
                     self.home.advance(&mut self.cx);
                 }
             }
+            if !self.agent.has_orphans(&self.cx) && self.home.take_recovery() {
+                self.cx.tell_steward(ToSteward::Recovered);
+            }
             if self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
             }
@@ -210,6 +215,9 @@ impl Engine {
             Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
             Message::Wake(worker) => agent.handle_wake(worker, cx),
             Message::Done(ticket) => agent.handle_done(ticket, cx),
+            Message::Circle(id, message) => agent.handle_circle(from, id, message, cx),
+            Message::Recess => agent.handle_recess(from, cx),
+            Message::Recessed => agent.handle_recessed(cx),
             Message::Bulletin(bulletin) => self.handle_bulletin(bulletin),
         }
     }
@@ -222,14 +230,16 @@ impl Engine {
                 facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));
             }
             Bulletin::Answers(answers) => agent.handle_answers(answers, cx),
-            Bulletin::Round { time, horizon } => {
+            Bulletin::Round { time, horizon, circles } => {
                 cx.time = cx.time.max(time);
                 cx.horizon = cx.horizon.max(horizon);
                 cx.counters.rounds += 1;
-                agent.begin_round();
+                agent.begin_round(circles);
                 home.begin_round();
             }
+            Bulletin::Charter(charter) => agent.handle_charter(charter, cx),
             Bulletin::Settled => {
+                agent.handle_settled(cx);
                 home.handle_settled(cx);
                 // With `--data` they have waited until now, when all that was restored is in its pages.
                 agent.start_first_workers(cx);

@@ -198,10 +198,15 @@ impl Home {
                 break;
             }
         }
-        if matches!(self.stage, Stage::Noticing(wave) if self.pages.waves.have_ended(wave)) {
+    }
+
+    /// True once in each epoch, when the steward may be told that this home has recovered.
+    pub fn take_recovery(&mut self) -> bool {
+        let recovered = matches!(self.stage, Stage::Noticing(wave) if self.pages.waves.have_ended(wave));
+        if recovered {
             self.stage = Stage::Serving;
-            cx.tell_steward(ToSteward::Recovered);
         }
+        recovered
     }
 
     fn finish_fold(&mut self, occasion: Occasion, cx: &mut Context) {

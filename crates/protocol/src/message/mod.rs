@@ -3,6 +3,7 @@
 //! A message belongs to the epoch that its sender last announced with [`Message::Entered`]. One from an
 //! earlier epoch than the receiver's is dropped, and whoever still wants its effect sends it again.
 
+mod circle;
 mod copy;
 mod keeper;
 mod lock;
@@ -10,15 +11,16 @@ mod page;
 mod purpose;
 
 pub use crate::store::{Extent, News, Op, Owner, PageWrite, Piece, Seq, Source, Span};
+pub use circle::{Charter, CircleId, Meeting, Seat, ToCircle};
 pub use copy::ToCopy;
 pub use keeper::ToKeeper;
 pub use lock::{Bid, Follower, ToLockHome, ToLockUser, Visit};
 pub use page::{ToPageHome, ToPageUser};
 pub use purpose::Purpose;
 
-use crate::call::Outcome;
+use crate::call::{Barrier, Outcome};
 use crate::registry::{Ask, Fact};
-use crate::{CondId, Epoch, LockId, ShardId, WorkerId};
+use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +62,12 @@ pub enum Message {
     Bulletin(Bulletin),
     /// About the data folders.
     Keeper(ToKeeper),
+    /// To another node of a circle.
+    Circle(CircleId, ToCircle),
+    /// The sender has a lock call to make: end your circles.
+    Recess,
+    /// They are wound up.
+    Recessed,
 }
 
 /// To a condition variable's home. Each is answered by [`Message::Done`].
@@ -96,6 +104,8 @@ pub enum ToSteward {
     Recovered,
     /// The sender knows that the job has ended.
     Heard,
+    /// The arrival that follows is of a worker that would like to be in a circle.
+    Wish(Barrier, Seat),
 }
 
 /// From the registry's primary.
@@ -116,7 +126,11 @@ pub enum Bulletin {
         time: Stamp,
         /// Every write earlier than this is at its page's home, unless the page is lent.
         horizon: Stamp,
+        /// The nodes of each circle that is proposed. A node is quiet only if it pledges to end them.
+        circles: Vec<Vec<NodeId>>,
     },
+    /// The receiver is a node of this circle.
+    Charter(Charter),
     /// Every node has recovered, so locks that dead nodes held may be granted again.
     Settled,
     /// Answer with [`ToSteward::Heard`].

@@ -89,6 +89,8 @@ pub enum ToPageUser {
         ticket: Ticket,
         /// Pages that only this node has used for a while, which it may claim.
         offer: PageSet,
+        /// Pages that another node had.
+        shared: PageSet,
     },
     /// The same for a fold, with the loans granted.
     Folded(Vec<(Page, LockId)>),

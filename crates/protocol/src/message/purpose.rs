@@ -1,6 +1,6 @@
 //! What traffic is for, in the words that users see.
 
-use super::{Message, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser};
+use super::{Message, ToCircle, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser};
 
 /// What a message is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +70,10 @@ impl Message {
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
                 Purpose::Replication
             }
-            Self::Steward(_) | Self::Bulletin(_) => Purpose::Barriers,
+            Self::Circle(_, ToCircle::Arrived(_)) => Purpose::Publications,
+            Self::Steward(_) | Self::Bulletin(_) | Self::Circle(..) | Self::Recess | Self::Recessed => {
+                Purpose::Barriers
+            }
             Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } | Self::Keeper(_) => Purpose::Repair,
         }
     }

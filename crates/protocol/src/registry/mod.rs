@@ -6,14 +6,17 @@
 
 mod arrivals;
 mod barriers;
+mod charters;
 mod lull;
 mod steward;
 
+pub(crate) use charters::may_form_circle;
 pub(crate) use lull::Stir;
 pub(crate) use steward::Steward;
 
 use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::job::{Consistency, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
+use crate::message::{CircleId, Meeting};
 use crate::{LockId, NodeId, WorkerId};
 use barriers::Barriers;
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
@@ -39,6 +42,8 @@ pub enum Ask {
     Stop(String),
     /// A barrier that a death has broken has waited long enough for the survivors.
     GiveUp(Barrier),
+    /// A worker's arrival, with its number, from a meeting that its circle did not finish.
+    Resume(WorkerId, u64, Barrier, Meeting),
 }
 
 /// Something that every node is told, once and in order.
@@ -88,6 +93,8 @@ struct Record {
     /// The number of its last question, and the answer once there is one.
     asked: u64,
     verdict: Option<Verdict>,
+    /// The last of its circles' meetings that was ruled on, and whether it counts as passed.
+    ruling: Option<((CircleId, u32), bool)>,
 }
 
 /// Regions, workers, barriers and the job's end.
@@ -164,6 +171,11 @@ impl Registry {
                     self.answer(*worker, Ok(Answer::Spawned(thread)), false);
                 }
             }
+            Ask::Resume(worker, number, barrier, meeting) => {
+                if self.is_new(*worker, *number) {
+                    self.resume(*worker, *barrier, meeting);
+                }
+            }
             Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending { status: Ending::FAILED, reason: Some(reason.clone()) }),
@@ -175,7 +187,14 @@ impl Registry {
     }
 
     fn add_worker(&mut self, node: NodeId) -> WorkerId {
-        self.workers.push(Record { node, life: Life::Living, children: Vec::new(), asked: 0, verdict: None });
+        self.workers.push(Record {
+            node,
+            life: Life::Living,
+            children: Vec::new(),
+            asked: 0,
+            verdict: None,
+            ruling: None,
+        });
         self.living += 1;
         WorkerId(self.workers.len() as u32 - 1)
     }

@@ -6,12 +6,13 @@
 //! matters: a new epoch has a new one, and agents ask again.
 
 use super::arrivals::{Arrivals, RoundNumber};
+use super::charters::Wishes;
 use super::lull::Lull;
 use super::{Ask, Fact, Life, Registry};
 use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::context::{Context, TICK};
 use crate::job::Exit;
-use crate::message::{Bulletin, Message, ToSteward};
+use crate::message::{Bulletin, Charter, Message, ToSteward};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::Stamp;
 use std::cmp::Ordering;
@@ -31,6 +32,8 @@ struct Waiting {
     deaths: Vec<Ask>,
     /// A barrier will be waiting too, once the registry has confirmed its last arrival.
     expected: bool,
+    /// Circles that are chartered if every node is quiet.
+    proposals: Vec<Charter>,
 }
 
 impl Waiting {
@@ -55,6 +58,7 @@ pub(crate) struct Steward {
     round: Option<Round>,
     next: Waiting,
     arrivals: Arrivals,
+    wishes: Wishes,
     lull: Lull,
     /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
     /// home once one more round has passed; and then the floor becomes the horizon.
@@ -82,9 +86,10 @@ impl Steward {
                 if !quiet {
                     self.lull.disturb();
                 }
-                self.handle_round_done(floor, cx);
+                self.handle_round_done(floor, registry, cx);
             }
             ToSteward::Stirring => self.lull.disturb(),
+            ToSteward::Wish(barrier, seat) => self.wishes.add(barrier, seat),
             ToSteward::Heard => self.handle_heard(cx),
             ToSteward::Recovered => {
                 self.recovered += 1;
@@ -104,6 +109,7 @@ impl Steward {
             let record = &registry.workers[worker.0 as usize];
             let Some(verdict) = record.verdict else { continue };
             let arrival = self.arrivals.remove(worker);
+            self.wishes.remove(worker);
             let replies = match verdict.outcome {
                 Ok(Answer::Passed { .. }) => {
                     arrivals.push(arrival);
@@ -136,7 +142,11 @@ impl Steward {
     }
 
     fn is_lull_for(&self, waiters: usize, registry: &Registry) -> bool {
-        self.lull.holds() && waiters + registry.joining.len() >= registry.living
+        // A charter must come before its members' answers.
+        let mut rounds = self.round.iter().map(|round| &round.waiting).chain([&self.next]);
+        self.lull.holds()
+            && rounds.all(|waiting| waiting.proposals.is_empty())
+            && waiters + registry.joining.len() >= registry.living
     }
 
     pub fn wants_tick(&self) -> bool {
@@ -156,10 +166,13 @@ impl Steward {
 
     fn admit(&mut self, ask: Ask, registry: &Registry, cx: &Context) {
         match ask {
-            Ask::Question(worker, _, Question::Barrier(barrier)) => {
+            Ask::Question(worker, _, Question::Barrier(barrier)) | Ask::Resume(worker, _, barrier, _) => {
                 let gathered = self.arrivals.add(worker, barrier, self.begun + 1);
                 let count =
                     if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };
+                if gathered >= count && self.lull.holds() {
+                    self.next.proposals.extend(self.wishes.propose(barrier, count, cx));
+                }
                 self.next.expected |= gathered >= count && !self.is_lull_for(gathered, registry);
                 self.asks.push(ask);
             }
@@ -222,18 +235,28 @@ impl Steward {
             let waiting = std::mem::take(&mut self.next);
             self.begun += 1;
             self.lull.begin_round();
+            let circles = waiting.proposals.iter().map(|charter| charter.nodes.clone()).collect();
             self.round = Some(Round { waiting, outstanding: members, floor: Stamp(u64::MAX) });
-            cx.broadcast(&Message::Bulletin(Bulletin::Round { time: cx.time, horizon: self.horizon }));
+            cx.broadcast(&Message::Bulletin(Bulletin::Round {
+                time: cx.time,
+                horizon: self.horizon,
+                circles,
+            }));
         }
     }
 
-    fn handle_round_done(&mut self, floor: Stamp, cx: &mut Context) {
+    fn handle_round_done(&mut self, floor: Stamp, registry: &Registry, cx: &mut Context) {
         let round = self.round.as_mut().expect("only a round is answered");
         round.floor = round.floor.min(floor);
         round.outstanding -= 1;
         if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
             self.horizon = std::mem::replace(&mut self.floor, round.floor);
             self.lull.end_round();
+            let is_granted = |charter: &&Charter| self.lull.holds() && registry.is_sound(charter.barrier);
+            for charter in round.waiting.proposals.iter().filter(is_granted) {
+                let bulletin = Message::Bulletin(Bulletin::Charter(charter.clone()));
+                charter.nodes.iter().for_each(|&node| cx.send(node, bulletin.clone()));
+            }
             answer(round.waiting.answers, cx);
             self.asks.extend(round.waiting.deaths);
         }

@@ -4,6 +4,7 @@ mod arena;
 mod mix;
 mod pot;
 mod random;
+mod steps;
 mod thread;
 
 pub use random::RandomProgram;

@@ -3,6 +3,7 @@
 use super::arena::Arena;
 use super::mix::{Habits, Mix};
 use super::pot::Pot;
+use super::steps::Steps;
 use super::{Patience, Task, Thread};
 use crate::Dice;
 use lockclock_memory::Address;
@@ -39,6 +40,7 @@ enum Stage {
     /// Each worker rewrites its slab, barrier after barrier, and in the rounds marked reads from another's.
     Stencil(Vec<bool>),
     Pot(Pot),
+    Steps(Steps),
 }
 
 /// Items that are only a count, with as many producers as consumers.
@@ -77,18 +79,15 @@ impl RandomProgram {
             }));
         }
         let (habits, team_has_met) = (Habits::draw(dice), Cell::new(members == 0));
-        log::info!("{workers} workers, {stages:?}, {habits:?}, team {team:?}");
-        Self {
-            seed: dice.roll(0..=u64::MAX),
-            mode,
-            workers,
-            arena,
-            habits,
-            stages,
-            everyone,
-            team,
-            team_has_met,
+        let seed = dice.roll(0..=u64::MAX);
+        let dice = &mut Dice::new(!seed);
+        for _ in 0..dice.pick(&[0, 0, 0, 1, 2]) {
+            let (members, barrier) = if members > 0 { team.clone() } else { (ids.clone(), everyone) };
+            let steps = Steps::draw(members, barrier, &mut arena, dice);
+            stages.insert(1 + dice.index(stages.len()), Stage::Steps(steps));
         }
+        log::info!("{workers} workers, {stages:?}, {habits:?}, team {team:?}");
+        Self { seed, mode, workers, arena, habits, stages, everyone, team, team_has_met }
     }
 
     /// Whether it can end if a worker dies now. A barrier of some workers only notices the deaths of its users.
@@ -152,6 +151,7 @@ impl RandomProgram {
                 Stage::Queue(queue) if queue.consumers.contains(&mix.thread.id) => queue.consume(mix).await,
                 Stage::Queue(_) => {}
                 Stage::Stencil(rounds) => self.stencil(mix, rounds).await,
+                Stage::Steps(steps) => steps.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {
                         pot.step(mix, chance).await;

@@ -31,6 +31,9 @@ impl Cache {
         let used =
             if cx.outlives_workers() { self.used_by_workers(block, Some(worker)) } else { PageSet::NONE };
         let shelf = self.shelves.entry(block).or_default();
+        if shelf.publishing > 0 {
+            return PageSet::NONE;
+        }
         let unlocked = |page: &Page| shelf.frames.get(page).is_some_and(|frame| frame.locks.is_empty());
         let offer = block.pages(offer & shelf.ready() & !used).filter(unlocked).collect::<PageSet>();
         let reader = shelf.reader(worker);

@@ -221,6 +221,37 @@ impl Cache {
         frame.is_some_and(|frame| frame.locks.binary_search_by_key(&lock, |&(merged, _)| merged).is_ok())
     }
 
+    pub fn bytes_mut(&mut self, page: Page) -> Option<&mut Patch> {
+        Some(&mut self.shelves.get_mut(&page.block())?.frames.get_mut(&page)?.bytes)
+    }
+
+    /// A worker has published `pages`, of which other nodes had those that are `shared`.
+    pub fn note_sharing(&mut self, worker: WorkerId, block: Block, pages: PageSet, shared: PageSet) {
+        let shelf = self.shelves.entry(block).or_default();
+        let neighbours = shelf.readers.iter().filter(|reader| reader.worker != worker);
+        let shared = neighbours.fold(shared, |all, reader| all | reader.held | reader.behind);
+        shelf.shared = (shelf.shared & !pages) | (shared & pages);
+    }
+
+    /// Whether a page is not on its way to becoming exclusive.
+    pub fn is_shared(&self, page: Page) -> bool {
+        self.shelves.get(&page.block()).is_some_and(|shelf| shelf.shared.contains(page))
+    }
+
+    pub fn is_valid(&self, page: Page) -> bool {
+        self.shelves.get(&page.block()).is_some_and(|shelf| shelf.valid.contains(page))
+    }
+
+    /// Forgets those of these pages that would have to be fetched anyway, if their homes have all their bytes.
+    pub fn drop_unwanted(&mut self, block: Block, pages: PageSet, cx: &Context) {
+        let shelf = self.shelves.entry(block).or_default();
+        if shelf.publishing == 0 {
+            let unwanted = pages & !shelf.valid & !shelf.fetching;
+            shelf.frames.retain(|&page, frame| !unwanted.contains(page) || !frame.locks.is_empty());
+        }
+        self.recharge(block, cx);
+    }
+
     pub fn begin_publishing(&mut self, block: Block) {
         self.shelves.entry(block).or_default().publishing += 1;
     }

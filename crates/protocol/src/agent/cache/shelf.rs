@@ -35,6 +35,8 @@ pub(super) struct Shelf {
     pub frames: BTreeMap<Page, Box<Frame>>,
     pub valid: PageSet,
     pub fetching: PageSet,
+    /// Pages that some other worker had when they were last published from here.
+    pub shared: PageSet,
     pub gaps: SmallVec<[Gap; 1]>,
     pub loans: Loans,
     pub readers: Vec<Reader>,

@@ -105,15 +105,18 @@ impl Cache {
         }
     }
 
-    /// A worker passes a barrier, so it has no unsent bytes. Shows it what is at hand of its halos, among the
-    /// pages that it is about to discard.
-    pub fn pass_barrier(
+    /// A worker passes a barrier, and all that it wrote is at its pages' homes.
+    pub fn pass_barrier(&mut self, worker: WorkerId) {
+        self.arrears.pass_barrier(worker);
+    }
+
+    /// Shows a worker with no unsent bytes what is at hand of its halos, among the pages that it is about to discard.
+    pub fn show_halos(
         &mut self,
         worker: WorkerId,
         stale: &[(Block, PageSet)],
         cx: &Context,
     ) -> Vec<(Page, Contents)> {
-        self.arrears.pass_barrier(worker);
         let mut shown = Vec::new();
         for &(block, pages) in stale {
             let shelf = self.shelves.entry(block).or_default();

@@ -176,11 +176,12 @@ impl Pages {
             Some(Then::Published(node, ticket)) => {
                 let desk = self.desk(block);
                 let came = desk.coming.pop_front().expect("it was logged in this epoch");
-                let unshared = desk.listing.count_publication(changed, shared | came.shared);
+                let shared = shared | came.shared;
+                let unshared = desk.listing.count_publication(changed, shared);
                 let unsaved = unshared & !chains.store(shard).sheaf(block).saved();
                 let offer = desk.listing.inquire(block, unsaved, node, cx);
                 came.fetches.into_iter().for_each(|fetch| self.serve(block, fetch, chains, cx));
-                Some((node, Message::PageUser(block, ToPageUser::Published { ticket, offer })))
+                Some((node, Message::PageUser(block, ToPageUser::Published { ticket, offer, shared })))
             }
             Some(Then::Send(node, message)) => Some((node, message)),
             _ => None,

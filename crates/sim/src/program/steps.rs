@@ -1,0 +1,104 @@
+//! A team that steps a few cells from barrier to barrier, and seldom does anything else, so that it becomes a circle.
+
+use super::arena::Arena;
+use super::mix::Mix;
+use crate::Dice;
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Barrier, Question};
+use std::ops::Range;
+use std::time::Duration;
+
+/// The bytes at the start of a cell that are used.
+const EDGE: u64 = 24;
+
+/// Two buffers take turns. Each has a cell for every member.
+#[derive(Debug)]
+pub struct Steps {
+    members: Vec<WorkerId>,
+    barrier: Barrier,
+    start: Address,
+    cell: u64,
+    steps: u64,
+    /// A member's chance in a hundred, at each step, of doing something else, and of rewriting its slab.
+    straying: u32,
+    rewriting: u32,
+    /// The longest that a step computes.
+    work: Duration,
+}
+
+impl Steps {
+    pub fn draw(members: Vec<WorkerId>, barrier: Barrier, arena: &mut Arena, dice: &mut Dice) -> Self {
+        let (cell, start) = (dice.pick(&[EDGE, 1500, PAGE_SIZE as u64]), arena.page());
+        (0..2 * members.len()).for_each(|_| _ = arena.page());
+        Self {
+            members,
+            barrier,
+            start,
+            cell,
+            steps: dice.pick(&[12, 30, 90]),
+            straying: dice.pick(&[0, 0, 2, 8]),
+            rewriting: dice.pick(&[0, 10, 100]),
+            work: Duration::from_millis(dice.pick(&[0, 1, 20])),
+        }
+    }
+
+    fn cell(&self, step: u64, member: usize) -> Range<Address> {
+        let start = self.start.0 + (step % 2 * self.members.len() as u64 + member as u64) * self.cell;
+        Address(start)..Address(start + EDGE)
+    }
+
+    pub async fn run(&self, mix: &mut Mix<'_>) {
+        match self.members.iter().position(|&member| member == mix.thread.id) {
+            Some(member) => self.step(member, mix).await,
+            None => self.watch(mix).await,
+        }
+    }
+
+    async fn step(&self, me: usize, mix: &mut Mix<'_>) {
+        let (thread, slab) = (mix.thread, mix.arena.slabs[mix.thread.id.0 as usize].start);
+        for step in 0..self.steps {
+            thread.compute(mix.dice.up_to(self.work)).await;
+            let own = self.cell(step, me);
+            thread.store(own.start, &mix.habits.values(&own, mix.dice)).await;
+            if mix.dice.chance(self.rewriting) {
+                thread.set(slab, mix.dice.roll(0..=u64::MAX)).await;
+            }
+            if mix.dice.chance(self.straying) {
+                mix.run(1).await;
+            }
+            _ = thread.ask(Question::Barrier(self.barrier)).await;
+            self.read(step, mix).await;
+            let field = &mix.arena.fields[mix.dice.index(mix.arena.fields.len())].bytes;
+            thread.load(field.start..field.end.min(Address(field.start.0 + EDGE))).await;
+        }
+    }
+
+    /// An outsider now and then saves something for the team to see, and looks at what the team has published.
+    async fn watch(&self, mix: &mut Mix<'_>) {
+        let (thread, own) = (mix.thread, mix.arena.own_locks[mix.thread.id.0 as usize]);
+        for step in 0..mix.dice.roll(0..=2) {
+            thread
+                .compute(mix.dice.up_to((self.work + Duration::from_millis(3)) * self.steps as u32 / 2))
+                .await;
+            if mix.dice.chance(50) {
+                mix.run(2).await;
+            }
+            thread.lock(own).await;
+            self.read(step, mix).await;
+            thread.unlock(own).await;
+        }
+    }
+
+    /// A dead member's cell may have been exclusive to it.
+    async fn read(&self, step: u64, mix: &mut Mix<'_>) {
+        for (member, &worker) in self.members.iter().enumerate() {
+            if self.cell < PAGE_SIZE as u64
+                || !mix.thread.oracle.borrow().is_dead(worker)
+                || mix.dice.chance(5)
+            {
+                mix.thread.load(self.cell(step, member)).await;
+            }
+        }
+    }
+}
