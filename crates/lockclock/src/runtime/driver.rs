@@ -5,7 +5,7 @@
 
 use super::memory::SharedMemory;
 use super::{service, site, warn};
-use lockclock_protocol::call::{Call, Outcome};
+use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::{Garbled, Hints, Line};
@@ -17,6 +17,8 @@ use std::time::Duration;
 const SPIN: Duration = Duration::from_micros(200);
 /// The same, for one that lets others have its core meanwhile: so many workers also queue at their nodes.
 const TURNS: Duration = Duration::from_millis(1);
+/// The same at a barrier, where it also waits for the slowest of its team, which would then have to wake it.
+const BARRIER_SPIN: Duration = Duration::from_millis(1);
 
 pub(super) struct Driver {
     worker: Worker,
@@ -33,6 +35,7 @@ pub(super) struct Driver {
 
 struct Current {
     deadline: Option<Deadline>,
+    is_barrier: bool,
 }
 
 /// Where one caller stands.
@@ -111,6 +114,9 @@ impl Driver {
     fn spin(&mut self) -> bool {
         let has_news = || self.line.has_news();
         match self.line.manner() {
+            Manner::Spin if self.current.as_ref().is_some_and(|call| call.is_barrier) => {
+                self.spinner.spin(BARRIER_SPIN, has_news)
+            }
             Manner::Spin => self.spinner.spin(SPIN, has_news),
             Manner::Yield => self.spinner.take_turns(TURNS, has_news),
             Manner::Sleep => self.worker.is_next() && self.spinner.spin(SPIN, has_news),
@@ -123,7 +129,8 @@ impl Driver {
             unreachable!("a call begins once");
         };
         self.line.show(Hints { has_deadline: deadline.is_some(), site: site::take() });
-        self.current = Some(Current { deadline });
+        self.current =
+            Some(Current { deadline, is_barrier: matches!(call, Call::Ask(Question::Barrier(_))) });
         self.worker.begin(call, &mut self.memory);
     }
 

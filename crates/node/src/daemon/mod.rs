@@ -13,7 +13,7 @@ use crate::pulse::Pulse;
 use crate::seal::{Lane, random};
 use crate::source::Source;
 use crate::workers::Workers;
-use lockclock_protocol::call::Refusal;
+use lockclock_protocol::call::{Answer, Refusal};
 use lockclock_protocol::job::{Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::request::{Done, Reply};
@@ -27,6 +27,8 @@ use std::time::Duration;
 const MAX_EVENTS: usize = 256;
 /// How long a node with a core to itself looks for more input before it sleeps.
 const SPIN: Duration = Duration::from_micros(100);
+/// The same while its workers step from barrier to barrier: a short step would otherwise end with three wake-ups.
+const STEP_SPIN: Duration = Duration::from_millis(1);
 /// How long workers that have left may take over their exit, once the node itself is finished.
 const EXIT_GRACE: Duration = Duration::from_secs(10);
 /// The longest sleep while the node is winding down.
@@ -57,6 +59,8 @@ pub struct Daemon<'a> {
     farewell: Farewell,
     phase: Phase,
     spinner: Spinner,
+    /// When a worker last passed a barrier.
+    stepped: Time,
 }
 
 impl<'a> Daemon<'a> {
@@ -84,6 +88,7 @@ impl<'a> Daemon<'a> {
             farewell: Farewell::default(),
             phase: Phase::Running,
             spinner: Spinner::default(),
+            stepped: Time(0),
         }
     }
 
@@ -119,12 +124,13 @@ impl<'a> Daemon<'a> {
 
     /// Returns when there is input, or something is due.
     fn wait(&mut self, poll: &mut Poll, events: &mut Events) -> io::Result<()> {
+        let limit = if now() < self.stepped + STEP_SPIN { STEP_SPIN } else { SPIN };
         let has_input = || {
             let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
             polled && !(events.is_empty() && self.workers.are_quiet())
         };
         let may_spin = self.workers.leave_room() && self.network.due().is_none();
-        if may_spin && self.spinner.spin(SPIN, has_input) {
+        if may_spin && self.spinner.spin(limit, has_input) {
             return Ok(());
         }
         // After a stop, the wait is interrupted. What has arrived must be seen before any timeout.
@@ -202,9 +208,13 @@ impl<'a> Daemon<'a> {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Reply { worker, reply } => {
-                // Many programs ignore a failed allocation, and then only crash.
-                if let Reply::Done(Done { outcome: Err(full @ Refusal::NoSpace), .. }) = &reply {
-                    self.complain(full.to_string());
+                match &reply {
+                    // Many programs ignore a failed allocation, and then only crash.
+                    Reply::Done(Done { outcome: Err(full @ Refusal::NoSpace), .. }) => {
+                        self.complain(full.to_string())
+                    }
+                    Reply::Done(Done { outcome: Ok(Answer::Passed { .. }), .. }) => self.stepped = now(),
+                    _ => {}
                 }
                 self.workers.send(worker, &reply);
             }
