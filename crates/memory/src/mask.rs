@@ -21,9 +21,19 @@ pub struct Bitmap(pub [u64; LINES]);
 impl Mask {
     /// The set with `bits` for the lines from `first` on.
     pub fn new(first: usize, bits: &[u64]) -> Self {
-        let Some(start) = bits.iter().position(|&word| word != 0) else { return Self::default() };
-        let end = bits.iter().rposition(|&word| word != 0).unwrap_or(start) + 1;
-        Self { first: first + start, bits: SmallVec::from_slice(&bits[start..end]) }
+        let mut mask = Self::default();
+        mask.assign(first, bits);
+        mask
+    }
+
+    /// Becomes that set, in the memory that it has.
+    pub fn assign(&mut self, first: usize, bits: &[u64]) {
+        let end = bits.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
+        let start = bits[..end].iter().position(|&word| word != 0).unwrap_or(0);
+        self.first = if end == 0 { 0 } else { first + start };
+        self.bits.clear();
+        self.bits.reserve_exact(end - start);
+        self.bits.extend_from_slice(&bits[start..end]);
     }
 
     pub fn is_empty(&self) -> bool {

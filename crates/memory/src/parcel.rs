@@ -3,11 +3,15 @@
 //! Decoded, a block's changes are some 200 allocations, and writing those to cold memory costs more than
 //! merging them. A parcel is one buffer, and each patch is decoded just before it is used.
 
-use crate::{Changes, Page, Patch, Stamp, wire};
+use crate::{Changes, Clock, Page, Patch, Stamp, wire};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
+use smallvec::SmallVec;
 use std::fmt;
+
+/// Something for each patch. Most parcels have only one.
+type Patches<T> = SmallVec<[T; 1]>;
 
 /// A [`Changes`] that can only be read. Both are encoded alike.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -15,7 +19,7 @@ pub struct Parcel {
     /// Sound patches, none of them empty.
     bytes: Vec<u8>,
     /// Ascending pages, each with the end of its patch.
-    index: Vec<(Page, usize)>,
+    index: Patches<(Page, usize)>,
     len: usize,
     latest: Stamp,
 }
@@ -23,13 +27,23 @@ pub struct Parcel {
 impl Parcel {
     /// Encodes patches for ascending pages.
     pub fn of<'a>(patches: impl Iterator<Item = (Page, &'a Patch)>) -> Self {
-        let patches: Vec<_> = patches.filter(|(_, patch)| !patch.is_empty()).collect();
+        Self::encode(patches.filter(|(_, patch)| !patch.is_empty()).map(|(page, patch)| (page, patch, None)))
+    }
+
+    /// The same for only those bytes of each patch whose clock is greater than the one beside it.
+    pub fn since<'a>(patches: impl Iterator<Item = (Page, &'a Patch, Clock)>) -> Self {
+        let newer = patches.filter(|&(_, patch, clock)| patch.clock() > clock);
+        Self::encode(newer.map(|(page, patch, clock)| (page, patch, Some(clock))))
+    }
+
+    fn encode<'a>(patches: impl Iterator<Item = (Page, &'a Patch, Option<Clock>)>) -> Self {
+        let patches: Patches<_> = patches.collect();
         assert!(patches.is_sorted_by(|a, b| a.0 < b.0));
-        let room = patches.iter().map(|(_, patch)| wire::usual_size(patch)).sum();
+        let room = patches.iter().map(|(_, patch, _)| wire::usual_size(patch)).sum();
         let mut parcel = Self { bytes: Vec::with_capacity(room), ..Self::default() };
-        for (page, patch) in patches {
-            wire::encode(patch, &mut parcel.bytes);
-            parcel.note(page, patch.len(), patch.latest());
+        for (page, patch, since) in patches {
+            let (len, latest) = wire::encode(patch, |layer| Some(layer.clock) > since, &mut parcel.bytes);
+            parcel.note(page, len, latest);
         }
         parcel
     }
@@ -59,9 +73,13 @@ impl Parcel {
         self.index.iter().map(|&(page, _)| page)
     }
 
-    /// Each page with its patch.
-    pub fn iter(&self) -> impl Iterator<Item = (Page, Patch)> {
-        self.encoded().map(|(page, bytes)| (page, wire::decode(bytes).expect("it has been checked")))
+    /// Shows `visit` each page with its patch.
+    pub fn for_each(&self, mut visit: impl FnMut(Page, &Patch)) {
+        let mut patch = Patch::default();
+        for (page, bytes) in self.encoded() {
+            wire::decode(bytes, &mut patch).expect("it has been checked");
+            visit(page, &patch);
+        }
     }
 
     fn note(&mut self, page: Page, len: usize, latest: Stamp) {
@@ -86,7 +104,9 @@ impl From<&Changes> for Parcel {
 
 impl fmt::Debug for Parcel {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_map().entries(self.iter().map(|(page, patch)| (page.0, patch))).finish()
+        let mut map = f.debug_map();
+        self.for_each(|page, patch| _ = map.entry(&page.0, patch));
+        map.finish()
     }
 }
 
@@ -116,7 +136,7 @@ impl<'de> Visitor<'de> for Inspection {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Parcel, A::Error> {
         let mut parcel = Parcel::default();
-        let mut patches = Vec::new();
+        let mut patches = Patches::new();
         while let Some(patch) = sequence.next_element::<(u64, &Bytes)>()? {
             patches.push(patch);
         }

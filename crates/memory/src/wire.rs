@@ -17,6 +17,7 @@ use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
 use std::fmt;
+use std::ops::Range;
 
 /// Room to reserve for a layer's header; a ragged one takes more.
 const USUAL_LAYER_BYTES: usize = 24;
@@ -29,37 +30,53 @@ pub(crate) fn usual_size(patch: &Patch) -> usize {
     patch.values.lines.len() * (LINE_SIZE + 8) + patch.layers() * USUAL_LAYER_BYTES
 }
 
-pub(crate) fn encode(patch: &Patch, out: &mut Vec<u8>) {
-    put(out, patch.layers() as u64);
-    let mut last = (Stamp::ZERO, Clock::ZERO);
-    for layer in &patch.layers {
+/// Encodes the layers that are `wanted`, and gives their length and their greatest stamp.
+pub(crate) fn encode(patch: &Patch, wanted: impl Fn(&Layer) -> bool, out: &mut Vec<u8>) -> (usize, Stamp) {
+    let layers = || patch.layers.iter().filter(|layer| wanted(layer));
+    put(out, layers().count() as u64);
+    let (mut last, mut present) = ((Stamp::ZERO, Clock::ZERO), Bitmap::EMPTY);
+    for layer in layers() {
         put(out, layer.stamp.0 - last.0.0);
         put(out, zigzag(layer.clock.0.wrapping_sub(last.1.0)));
         put_mask(out, &layer.mask);
+        present.add(&layer.mask);
         last = layer.order();
     }
-    let present: Bitmap = patch.masks().collect();
+    let header = out.len();
     line::pack(&patch.values.lines, &present.0[patch.values.span()], out);
+    (out.len() - header, last.0)
 }
 
-pub(crate) fn decode(bytes: &[u8]) -> Option<Patch> {
-    let (layers, present, packed) = Input(bytes).patch()?;
-    let span = hull(layers.iter().map(|layer| layer.mask.span()));
-    let values = Image { first: span.start, lines: line::unpack(packed, &present.0[span]) };
-    let clock = layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
-    Some(Patch { layers, values, clock })
+/// Decodes into the memory that `patch` has already. After a failure, it is fit only to be dropped.
+pub(crate) fn decode(bytes: &[u8], patch: &mut Patch) -> Option<()> {
+    let mut count = 0;
+    let (present, packed) = Input(bytes).patch(|(stamp, clock), first, bits| {
+        if count == patch.layers.len() {
+            patch.layers.push(Layer { stamp, clock, mask: Mask::default() });
+        }
+        let layer = &mut patch.layers[count];
+        (layer.stamp, layer.clock, count) = (stamp, clock, count + 1);
+        layer.mask.assign(first, bits);
+    })?;
+    patch.layers.truncate(count);
+    let span = hull(patch.masks().map(Mask::span));
+    patch.values.first = span.start;
+    line::unpack(packed, &present.0[span], &mut patch.values.lines);
+    patch.clock = patch.layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
+    Some(())
 }
 
 /// The length and the greatest stamp of the patch that these bytes would decode to, unless it is empty.
 pub(crate) fn inspect(bytes: &[u8]) -> Option<(usize, Stamp)> {
-    let (layers, _, packed) = Input(bytes).patch()?;
-    Some((packed.len(), layers.last()?.stamp))
+    let mut latest = None;
+    let (_, packed) = Input(bytes).patch(|(stamp, _), _, _| latest = Some(stamp))?;
+    Some((packed.len(), latest?))
 }
 
 impl Serialize for Patch {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut out = Vec::with_capacity(usual_size(self));
-        encode(self, &mut out);
+        encode(self, |_| true, &mut out);
         serializer.serialize_bytes(&out)
     }
 }
@@ -140,8 +157,8 @@ impl<'a> Input<'a> {
         usize::try_from(self.number()?).ok().filter(|&number| number <= limit)
     }
 
-    /// `scratch` is empty before, and after success.
-    fn mask(&mut self, scratch: &mut Bitmap) -> Option<Mask> {
+    /// Reads a mask into `scratch`, which is empty, and gives the lines that it may have changed.
+    fn mask(&mut self, scratch: &mut Bitmap) -> Option<Range<usize>> {
         let header = self.at_most(2 * PAGE_SIZE)?;
         let count = header / 2;
         if header % 2 == 1 {
@@ -151,7 +168,7 @@ impl<'a> Input<'a> {
                 .iter_mut()
                 .zip(words)
                 .for_each(|(bits, word)| *bits = u64::from_le_bytes(*word));
-            return Some(scratch.take(first..first + count));
+            return Some(first..first + count);
         }
         let (mut first, mut edge) = (None, 0);
         for _ in 0..count {
@@ -161,30 +178,36 @@ impl<'a> Input<'a> {
         }
         let lines = lines_of(&(first.filter(|_| count % 2 == 0)?..PAGE_SIZE.min(edge + 1)));
         scratch.fill_between_edges(lines.clone());
-        Some(scratch.take(lines))
+        Some(lines)
     }
 
-    /// All that is left, as a patch's layers, their union, and the values in address order.
-    fn patch(mut self) -> Option<(Vec<Layer>, Bitmap, &'a [u8])> {
-        let count = self.at_most(PAGE_SIZE.min(self.0.len()))?;
-        let mut layers: Vec<Layer> = Vec::with_capacity(count);
+    /// Takes all that is left as a patch. Shows `visit` each layer, with its mask's first line and bits, and gives
+    /// the union of the masks and the values in address order.
+    fn patch(mut self, mut visit: impl FnMut((Stamp, Clock), usize, &[u64])) -> Option<(Bitmap, &'a [u8])> {
         let (mut present, mut scratch) = (Bitmap::EMPTY, Bitmap::EMPTY);
-        for _ in 0..count {
-            let last = layers.last().map(Layer::order);
+        let (mut last, mut len) = (None::<(Stamp, Clock)>, 0);
+        for _ in 0..self.at_most(PAGE_SIZE)? {
             let (stamp, clock) = last.unwrap_or_default();
-            let layer = Layer {
-                stamp: Stamp(stamp.0.checked_add(self.number()?)?),
-                clock: Clock(clock.0.wrapping_add(unzigzag(self.number()?))),
-                mask: self.mask(&mut scratch)?,
-            };
-            if layer.mask.meets(&present) || layer.mask.is_empty() || Some(layer.order()) <= last {
+            let order = (
+                Stamp(stamp.0.checked_add(self.number()?)?),
+                Clock(clock.0.wrapping_add(unzigzag(self.number()?))),
+            );
+            let lines = self.mask(&mut scratch)?;
+            let bits = &mut scratch.0[lines.clone()];
+            let mut overlap = 0;
+            for (present, bits) in present.0[lines.clone()].iter_mut().zip(&*bits) {
+                overlap |= *present & bits;
+                *present |= bits;
+            }
+            let count = line::count(bits);
+            if overlap != 0 || count == 0 || Some(order) <= last {
                 return None;
             }
-            present.add(&layer.mask);
-            layers.push(layer);
+            visit(order, lines.start, bits);
+            bits.fill(0);
+            (last, len) = (Some(order), len + count);
         }
-        let len: usize = layers.iter().map(|layer| layer.mask.len()).sum();
-        (len == self.0.len()).then_some((layers, present, self.0))
+        (len == self.0.len()).then_some((present, self.0))
     }
 }
 
@@ -199,6 +222,7 @@ impl Visitor<'_> for Decode {
     }
 
     fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Patch, E> {
-        decode(bytes).ok_or_else(|| E::custom("these bytes are not a patch"))
+        let mut patch = Patch::default();
+        decode(bytes, &mut patch).map(|()| patch).ok_or_else(|| E::custom("these bytes are not a patch"))
     }
 }

@@ -71,12 +71,11 @@ operations! {
         }
     }
 
-    fn unpack(packed: &[u8], bits: &[u64]) -> Vec<Line> {
-        let (mut rest, mut lines) = (packed, Vec::with_capacity(bits.len()));
+    fn unpack(packed: &[u8], bits: &[u64], lines: &mut Vec<Line>) {
+        let mut rest = packed;
         for &bits in bits {
             // SAFETY: it reads one byte for each bit.
             lines.push(store(unsafe { _mm512_maskz_expandloadu_epi8(bits, take(&mut rest, bits).as_ptr().cast()) }));
         }
-        lines
     }
 }

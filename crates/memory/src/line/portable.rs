@@ -72,8 +72,8 @@ fn pack_line(line: &Line, mut bits: u64, out: &mut Vec<u8>) {
     out.extend_from_slice(&packed[..count]);
 }
 
-pub fn unpack(mut packed: &[u8], bits: &[u64]) -> Vec<Line> {
-    bits.iter().map(|&bits| unpack_line(take(&mut packed, bits), bits)).collect()
+pub fn unpack(mut packed: &[u8], bits: &[u64], lines: &mut Vec<Line>) {
+    lines.extend(bits.iter().map(|&bits| unpack_line(take(&mut packed, bits), bits)));
 }
 
 fn unpack_line(packed: &[u8], mut bits: u64) -> Line {

@@ -104,7 +104,7 @@ impl Agent {
     pub(super) fn send_parcel(&mut self, worker: WorkerId, block: Block, parcel: Parcel, cx: &mut Context) {
         cx.counters.published_bytes += parcel.len() as u64;
         self.cache.begin_publishing(block);
-        self.cache.merge_parcel(&parcel, worker, cx);
+        self.cache.merge_parcel(&parcel, Some(worker), cx);
         let client = self.client(worker);
         client.publishing += parcel.page_count();
         client.parts += 1;
@@ -115,7 +115,7 @@ impl Agent {
     /// A worker has come to a barrier. It can take in the halos that are at hand while it waits.
     pub(super) fn show_halos(&mut self, worker: WorkerId, cx: &mut Context) {
         if self.client(worker).exit.is_none() {
-            for block in self.cache.outdated_blocks(worker) {
+            for block in self.cache.lacking_blocks(worker) {
                 self.cache.feed(worker, block, cx);
             }
         }

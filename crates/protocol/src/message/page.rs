@@ -3,7 +3,7 @@
 use super::{Owner, Ticket};
 use crate::request::Surrender;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Changes, Clock, Page, PageSet, Parcel};
+use lockclock_memory::{Clock, Page, PageSet, Parcel};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -63,7 +63,7 @@ pub enum ToPageUser {
         /// The block's version.
         version: Clock,
         /// What the asker lacked.
-        changes: Changes,
+        changes: Parcel,
         /// Those that are lent to a lock, which may have newer bytes.
         lenders: Vec<(Page, LockId)>,
     },

@@ -2,7 +2,7 @@
 
 use super::op::{Owner, PageWrite, Seq, Source};
 use crate::{LockId, NodeId};
-use lockclock_memory::{Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
+use lockclock_memory::{Address, Block, Clock, PAGE_SIZE, Page, PageBytes, PageSet, Parcel, Patch, Stamp};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -54,13 +54,12 @@ impl Sheaf {
     }
 
     /// What a node with these versions lacks.
-    pub(crate) fn read(&self, block: Block, pages: PageSet, have: &[(Page, Clock)]) -> Changes {
+    pub(crate) fn read(&self, block: Block, pages: PageSet, have: &[(Page, Clock)]) -> Parcel {
         let version =
             |page| have.iter().find(|(had, _)| *had == page).map_or(Clock::ZERO, |&(_, version)| version);
-        block
-            .pages(pages)
-            .filter_map(|page| Some((page, self.pages.get(&page)?.since(version(page)))))
-            .collect()
+        Parcel::since(
+            block.pages(pages).filter_map(|page| Some((page, self.pages.get(&page)?, version(page)))),
+        )
     }
 
     /// What a page's owner wrote while it was exclusive.
@@ -77,17 +76,17 @@ impl Sheaf {
     pub(super) fn write(&mut self, seq: Seq, write: &PageWrite, whole: bool) -> PageSet {
         self.version = self.version.next();
         let mut changed = PageSet::NONE;
-        for (page, patch) in write.changes.iter() {
+        write.changes.for_each(|page, patch| {
             self.pages.get(&page.next()).inspect(|next| next.prefetch());
             let whole = whole && self.lender(page).is_none();
             let stored = self.pages.entry(page).or_default();
             if whole && stored.layers() > STAMPS_PER_PAGE {
                 stored.collapse(write.horizon);
             }
-            if stored.merge_at(&patch, self.version) {
+            if stored.merge_at(patch, self.version) {
                 changed |= PageSet::of(page);
             }
-        }
+        });
         for &(page, lender) in &write.lenders {
             if self.lender(page) != lender {
                 changed |= PageSet::of(page);

@@ -40,26 +40,39 @@ impl Ahead {
 impl Worker {
     /// The program, holding no lock, has reached the exclusive pages of `block`.
     pub(super) fn leave_behind(&mut self, block: Block) {
-        let mut first = block;
-        while let Some(before) = first.0.checked_sub(1).map(Block)
-            && (self.frames.opened(before) | self.writes.unsent(before)).len() >= BULK_PAGES
-            && !self.ahead.revisited.contains(&before)
-            && self.ahead.early.insert(before)
-        {
-            first = before;
-        }
-        if first < block {
-            self.steps.push_front(Step::Sweep { blocks: first..block, early: true });
+        for block in (0..block.0).rev().map(Block) {
+            if !self.is_bulky(block)
+                || self.ahead.revisited.contains(&block)
+                || !self.ahead.early.insert(block)
+            {
+                break;
+            }
+            self.steps.push_front(Step::Forward { block, early: true });
         }
     }
 
-    /// Compares the open pages of these blocks, as far as the first block with many, and sends that one's changes.
-    pub(super) fn sweep(&mut self, blocks: Range<Block>, early: bool, memory: &mut impl Memory) {
-        let Some(block) = self.first_in_bulk(&blocks) else {
-            return self.close_within(blocks, Closing::Idle, memory);
-        };
-        self.close_within(blocks.start..block.next(), Closing::Idle, memory);
-        self.steps.push_front(Step::Sweep { blocks: block.next()..blocks.end, early });
+    /// Plans the comparing of all open pages at a barrier. What the node can start on comes first.
+    pub(super) fn sweep(&mut self, memory: &impl Memory) {
+        let mut bulky = Vec::new();
+        let mut rest = EVERYWHERE;
+        while let Some(block) = self.first_bulky(rest.start) {
+            self.steps.push_front(Step::CloseIdle(rest.start..block));
+            bulky.push(block);
+            rest.start = block.next();
+        }
+        self.steps.push_front(Step::CloseIdle(rest));
+        bulky.sort_by_cached_key(|&block| {
+            self.writes.unsent(block).is_empty() && !self.frames.seems_changed(block, memory)
+        });
+        bulky
+            .into_iter()
+            .rev()
+            .for_each(|block| self.steps.push_front(Step::Forward { block, early: false }));
+    }
+
+    /// Compares a block's open pages, and sends its changes if they are many.
+    pub(super) fn forward(&mut self, block: Block, early: bool, memory: &mut impl Memory) {
+        self.close_within(block..block.next(), Closing::Idle, memory);
         if !early && !self.ahead.revisited.contains(&block) {
             self.frames.lay_tripwire(block.next(), memory);
         }
@@ -67,26 +80,23 @@ impl Worker {
         if pages < BULK_PAGES || self.ahead.pages + pages > AHEAD_PAGES {
             return;
         }
-        if !early && self.ahead.early.contains(&block) {
-            self.ahead.revisited.insert(block);
-        }
         self.ahead.pages += pages;
         self.requests.push_back(Request::Ahead(block, self.writes.pack_unsent(block)));
         if !early {
             self.writes.forget(block);
+            self.ahead.revisited.extend(self.ahead.early.get(&block));
         }
     }
 
-    /// The first of these blocks in which many pages are open or have unsent bytes.
-    fn first_in_bulk(&self, blocks: &Range<Block>) -> Option<Block> {
-        let mut from = blocks.start;
-        loop {
-            let next = [self.frames.first_open(from), self.writes.first_unpublished(from)];
-            let block = next.into_iter().flatten().min().filter(|block| blocks.contains(block))?;
-            if (self.frames.opened(block) | self.writes.unsent(block)).len() >= BULK_PAGES {
-                return Some(block);
-            }
-            from = block.next();
-        }
+    /// Whether many of a block's pages are open or have unsent bytes.
+    fn is_bulky(&self, block: Block) -> bool {
+        (self.frames.opened(block) | self.writes.unsent(block)).len() >= BULK_PAGES
+    }
+
+    fn first_bulky(&self, from: Block) -> Option<Block> {
+        let first = |from| {
+            [self.frames.first_open(from), self.writes.first_unpublished(from)].into_iter().flatten().min()
+        };
+        std::iter::successors(first(from), |block| first(block.next())).find(|&block| self.is_bulky(block))
     }
 }

@@ -14,10 +14,30 @@ use std::ops::Range;
 
 /// Blocks of exclusive pages that one fault opens: 2 MB, a huge page.
 const RUN_BLOCKS: u64 = 8;
+/// Other pages that may be opened with them, such as the edges of a grid. Each is compared at every barrier.
+const FILLER_PAGES: usize = 24;
 /// Twins kept for reuse, and twins kept across a barrier. More are freed.
 const SPARE_TWINS: usize = 4096;
 /// Barriers that a page stays open without a change. By then, comparing it has cost as much as a fault.
 const IDLE_BARRIERS: u8 = 16;
+
+/// An aligned run of [`RUN_BLOCKS`] blocks, by number.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Run(u64);
+
+impl Run {
+    fn of(page: Page) -> Self {
+        Self(page.block().0 / RUN_BLOCKS)
+    }
+
+    fn blocks(self) -> impl Iterator<Item = Block> {
+        (self.0 * RUN_BLOCKS..(self.0 + 1) * RUN_BLOCKS).map(Block)
+    }
+
+    fn pages(self) -> Range<Page> {
+        Block(self.0 * RUN_BLOCKS).start()..Block((self.0 + 1) * RUN_BLOCKS).start()
+    }
+}
 
 #[derive(Clone, Copy, Default)]
 struct Sets {
@@ -65,6 +85,8 @@ pub(super) struct Frames {
     spare: Vec<Box<PageBytes>>,
     /// Blocks with exclusive pages open, so that closing does not visit the others.
     open_blocks: BTreeSet<Block>,
+    /// The runs that were opened in one piece.
+    whole: BTreeSet<Run>,
     exclusive_pages: usize,
 }
 
@@ -170,9 +192,9 @@ impl Frames {
             Closing::NotStanding | Closing::AfterSection => self.standing.contains(page),
             Closing::Idle => few && twin.unchanged < IDLE_BARRIERS,
         };
-        let closing: Vec<Page> =
+        let mut closing: Vec<Page> =
             self.twins.range(among.clone()).filter(|&it| !stands(it)).map(|(&page, _)| page).collect();
-        protect(closing.iter().copied(), Access::Read, memory);
+        self.protect_closing(&mut closing, &among, memory);
         let mut written = Vec::new();
         for (&page, twin) in self.twins.range_mut(among) {
             let patch = twin.diff(memory.bytes(page), stamp);
@@ -186,6 +208,41 @@ impl Frames {
             self.standing.note(written.iter().filter(|(_, patch)| !patch.is_empty()).map(|&(page, _)| page));
         }
         written
+    }
+
+    /// A run that was opened in one piece is closed in one piece, which adds to `closing`.
+    fn protect_closing(&mut self, closing: &mut Vec<Page>, among: &Range<Page>, memory: &mut impl Memory) {
+        let mut whole: Vec<Run> =
+            closing.iter().map(|&page| Run::of(page)).filter(|run| self.whole.remove(run)).collect();
+        whole.retain(|&run| {
+            among.start <= run.pages().start && run.pages().end <= among.end && self.has_all(run)
+        });
+        protect(
+            closing.iter().copied().filter(|&page| whole.binary_search(&Run::of(page)).is_err()),
+            Access::Read,
+            memory,
+        );
+        for &run in &whole {
+            memory.protect(run.pages(), Access::Read);
+            run.blocks()
+                .for_each(|block| self.blocks.entry(block).or_default().exclusive_open = PageSet::NONE);
+            closing.extend(self.twins.range(run.pages()).map(|(&page, _)| page));
+        }
+        closing.sort_unstable();
+        closing.dedup();
+    }
+
+    fn has_all(&self, run: Run) -> bool {
+        run.blocks().all(|block| self.sets(block).present == PageSet::ALL)
+    }
+
+    /// Whether the middle one of a block's open pages has changed.
+    pub fn seems_changed(&self, block: Block, memory: &impl Memory) -> bool {
+        let open = self.opened(block);
+        block
+            .pages(open)
+            .nth(open.len() / 2)
+            .is_some_and(|page| *self.twins[&page].bytes != *memory.bytes(page))
     }
 
     /// Gives the changes of an open page that is about to be discarded or filled anew.
@@ -234,17 +291,29 @@ impl Frames {
         self.exclusive_pages += pages.0.count_ones() as usize;
     }
 
-    /// Opens the exclusive pages around `page`, without twins.
+    /// Opens the exclusive pages around `page`, without twins. If only a few others lie among them, those are
+    /// given twins and opened too, so that the run can be one huge page.
     pub fn open_exclusive(&mut self, page: Page, memory: &mut impl Memory) {
-        let first = page.0 / BLOCK_PAGES / RUN_BLOCKS * RUN_BLOCKS;
+        let run = Run::of(page);
+        let others: usize = run.blocks().map(|block| (!self.exclusive(block)).len()).sum();
+        let whole = others <= FILLER_PAGES && self.has_all(run);
         let mut opened = Vec::new();
-        for block in (first..first + RUN_BLOCKS).map(Block) {
+        for block in run.blocks() {
             let Some(sets) = self.blocks.get_mut(&block) else { continue };
             self.open_blocks.extend((!sets.exclusive.is_empty()).then_some(block));
-            opened.extend(block.pages(sets.exclusive & !sets.exclusive_open));
+            opened.push((block, sets.exclusive & !sets.exclusive_open));
             sets.exclusive_open = sets.exclusive;
+            if whole {
+                let fillers = !sets.exclusive & !sets.twinned;
+                block.pages(fillers).for_each(|page| self.make_twin(page, memory.bytes(page)));
+            }
         }
-        protect(opened.into_iter(), Access::Write, memory);
+        if whole {
+            self.whole.insert(run);
+            memory.protect(run.pages(), Access::Write);
+        } else {
+            protect(opened.into_iter().flat_map(|(block, pages)| block.pages(pages)), Access::Write, memory);
+        }
     }
 
     /// Closes the exclusive pages, so that a write to one under a lock is seen.

@@ -195,7 +195,9 @@ impl Worker {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
             }
             Step::Close(which) => self.close(which, memory),
-            Step::Sweep { ref blocks, early } => self.sweep(blocks.clone(), early, memory),
+            Step::Sweep => self.sweep(memory),
+            Step::Forward { block, early } => self.forward(block, early, memory),
+            Step::CloseIdle(ref blocks) => self.close_within(blocks.clone(), Closing::Idle, memory),
             Step::Abandon => self.writes.sections.clear(),
             Step::SurrenderAll => {
                 for block in self.frames.blocks() {

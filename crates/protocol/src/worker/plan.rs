@@ -1,7 +1,6 @@
 //! Each call as a list of steps. This is where the memory model's rules on publication are kept.
 
 use super::Worker;
-use super::ahead::EVERYWHERE;
 use super::frames::Closing;
 use crate::call::{Access, Barrier, Call, Question, Refusal};
 use crate::job::{Consistency, Mode};
@@ -36,11 +35,14 @@ pub(super) enum Step {
     Ask(Question),
     /// Binds what has been written so far to the locks now held.
     Close(Closing),
-    /// The same with no lock held, sending each block that has much. `early` if no publication has begun.
-    Sweep {
-        blocks: Range<Block>,
+    /// The same at a barrier with no lock held. It turns into the next two.
+    Sweep,
+    /// `early` if no publication has begun.
+    Forward {
+        block: Block,
         early: bool,
     },
+    CloseIdle(Range<Block>),
     /// Forgets the open sections, with their writes.
     Abandon,
     SurrenderAll,
@@ -131,11 +133,7 @@ impl Worker {
     fn plan_publication(&mut self, last: Step) {
         self.just_unlocked = None;
         let stepping = matches!(last, Step::Arrive(_)) && self.writes.sections.is_empty();
-        self.then(if stepping {
-            Step::Sweep { blocks: EVERYWHERE, early: false }
-        } else {
-            Step::Close(Closing::All)
-        });
+        self.then(if stepping { Step::Sweep } else { Step::Close(Closing::All) });
         // The oldest section has the writes of all, so it goes first and they are saved as one.
         let held = self.writes.sections.iter();
         self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));

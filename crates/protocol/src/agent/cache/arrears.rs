@@ -3,7 +3,6 @@
 use crate::WorkerId;
 use lockclock_memory::{Block, PageSet};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
 
 #[derive(Default)]
 struct Account {
@@ -74,9 +73,9 @@ impl Arrears {
     }
 
     /// The blocks in which a worker has fallen behind since its last barrier.
-    pub fn blocks(&mut self, worker: WorkerId) -> BTreeSet<Block> {
-        let account = self.account(worker);
-        account.blocks.iter().chain(account.discarded.keys()).copied().collect()
+    pub fn blocks(&self, worker: WorkerId) -> impl Iterator<Item = Block> {
+        let account = self.0.get(&worker).into_iter();
+        account.flat_map(|account| account.blocks.iter().chain(account.discarded.keys())).copied()
     }
 
     pub fn pass_barrier(&mut self, worker: WorkerId) {

@@ -20,7 +20,6 @@ pub(super) use show::Fault;
 
 use crate::context::Context;
 use crate::message::{Extent, ToPageHome};
-use crate::request::BULK_PAGES;
 use crate::store::STAMPS_PER_PAGE;
 use crate::{Epoch, LockId, WorkerId};
 use arrears::Arrears;
@@ -50,26 +49,21 @@ impl Cache {
         cx: &mut Context,
     ) {
         for (page, patch) in changes.iter() {
-            self.warm(page.next(), changes.page_count());
             self.merge_patch(page, patch, lock, writer, cx);
         }
     }
 
-    /// Merges a local worker's unlocked writes.
-    pub fn merge_parcel(&mut self, parcel: &Parcel, writer: WorkerId, cx: &mut Context) {
-        for (page, patch) in parcel.iter() {
-            self.warm(page.next(), parcel.page_count());
-            self.merge_patch(page, &patch, None, Some(writer), cx);
-        }
-    }
-
-    /// In a merge of so many pages, `page` is probably the next.
-    fn warm(&self, page: Page, pages: usize) {
-        if pages >= BULK_PAGES
-            && let Some(frame) = self.shelves.get(&page.block()).and_then(|shelf| shelf.frames.get(&page))
-        {
-            frame.bytes.prefetch();
-        }
+    /// The same for published bytes.
+    pub fn merge_parcel(&mut self, parcel: &Parcel, writer: Option<WorkerId>, cx: &mut Context) {
+        let mut later = parcel.pages().skip(1);
+        parcel.for_each(|page, patch| {
+            if let Some(frame) =
+                later.next().and_then(|next| self.shelves.get(&next.block())?.frames.get(&next))
+            {
+                frame.bytes.prefetch();
+            }
+            self.merge_patch(page, patch, None, writer, cx);
+        });
     }
 
     fn merge_patch(
@@ -132,11 +126,11 @@ impl Cache {
         block: Block,
         (asked, given): (PageSet, PageSet),
         version: Clock,
-        changes: &Changes,
+        changes: &Parcel,
         lenders: &[(Page, LockId)],
         cx: &mut Context,
     ) {
-        self.merge(changes, None, None, cx);
+        self.merge_parcel(changes, None, cx);
         cx.counters.pages_fetched += u64::from(given.0.count_ones());
         let shelf = self.shelves.entry(block).or_default();
         shelf.fetching &= !asked;

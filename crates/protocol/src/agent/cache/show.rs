@@ -79,9 +79,9 @@ impl Cache {
         shown
     }
 
-    /// The blocks in which a worker may lack its halo.
-    pub fn outdated_blocks(&mut self, worker: WorkerId) -> BTreeSet<Block> {
-        self.arrears.blocks(worker)
+    /// The blocks in which a worker lacks much of its halo.
+    pub fn lacking_blocks(&self, worker: WorkerId) -> BTreeSet<Block> {
+        self.arrears.blocks(worker).filter(|&block| self.hungry_workers(block).contains(&worker)).collect()
     }
 
     /// The workers that lack much of their halo in a block.
