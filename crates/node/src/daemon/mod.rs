@@ -188,7 +188,7 @@ impl<'a> Daemon<'a> {
             }
             let now = now();
             while let Some(transmit) = self.node.poll_transmit(now) {
-                self.network.send(transmit.to, Lane::Link, &transmit.bytes, now);
+                self.network.send(transmit.to, Lane::Link, transmit.bytes, now);
             }
             match self.node.poll_event(now) {
                 Some(event) => self.handle_event(event),

@@ -66,7 +66,7 @@ impl Daemon<'_> {
     pub(super) fn send_aside(&mut self, to: Slot, aside: &Aside) {
         let bytes = postcard::to_stdvec(aside).expect("an aside can be encoded");
         if bytes.len() <= MAX_PACKET {
-            self.network.send(to, Lane::Aside, &bytes, now());
+            self.network.send(to, Lane::Aside, bytes, now());
         }
     }
 

@@ -4,13 +4,18 @@ use std::io::{self, Read};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
+/// What comes before a frame of so many bytes.
+pub fn length(bytes: usize) -> [u8; LENGTH_BYTES] {
+    (bytes as u32).to_le_bytes()
+}
+
 /// Appends to `stream` the frame that `write` appends to it.
 pub fn append(stream: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
     let start = stream.len();
     stream.extend_from_slice(&[0; LENGTH_BYTES]);
     write(stream);
-    let length = (stream.len() - start - LENGTH_BYTES) as u32;
-    stream[start..][..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    let length = length(stream.len() - start - LENGTH_BYTES);
+    stream[start..][..LENGTH_BYTES].copy_from_slice(&length);
 }
 
 /// Bytes read from a stream and not yet taken as frames.

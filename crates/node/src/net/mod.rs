@@ -3,6 +3,7 @@
 //! Any packet may be lost. The first for a peer waits here for the handshake, which that packet starts.
 
 pub mod frames;
+mod outflow;
 mod sidedoor;
 mod tcp;
 mod udp;
@@ -160,7 +161,7 @@ impl Network {
     /// The counts so far.
     pub fn wire(&self) -> Wire {
         let udp::Sent { datagrams, bytes, dropped } = self.udp.sent;
-        let (bytes, dropped) = (bytes + self.tcp.wire_bytes(), dropped + self.tcp.dropped);
+        let (bytes, dropped) = (bytes + self.tcp.wire_bytes(), dropped + self.tcp.dropped());
         Wire { bytes, datagrams, dropped, refused: self.refused }
     }
 
@@ -205,7 +206,7 @@ impl Network {
 
         self.listener_ready = self.listener_ready && self.tcp.accept();
         for _ in 0..READS_PER_TURN {
-            self.tcp.receive(|packet| {
+            let was_much = self.tcp.receive(|packet| {
                 let claim = self.sealer.sender(packet);
                 let opened = claim.zip(self.sealer.open(Carrier::Stream, packet).ok());
                 self.refused += u64::from(opened.is_none());
@@ -214,6 +215,9 @@ impl Network {
                     from
                 })
             });
+            if was_much {
+                break;
+            }
         }
     }
 
@@ -257,7 +261,7 @@ impl Network {
             self.tcp.disconnect(from);
             peer.dialling = None;
             for (lane, text) in std::mem::take(&mut peer.held) {
-                self.send(from, lane, &text, now);
+                self.send(from, lane, text, now);
             }
         }
         Ok(())
@@ -272,25 +276,39 @@ impl Network {
         }
     }
 
-    /// Queues a packet of at most [`MAX_PACKET`] bytes, until [`Self::flush`].
-    pub fn send(&mut self, to: Slot, lane: Lane, text: &[u8], now: Time) {
+    /// Sends a packet of at most [`MAX_PACKET`] bytes. A datagram waits for [`Self::flush`].
+    pub fn send(&mut self, to: Slot, lane: Lane, text: Vec<u8>, now: Time) {
         assert!(text.len() <= MAX_PACKET);
         let peer = &mut self.peers[usize::from(to.0)];
         if !self.sealer.has_session(to) {
             if peer.held.len() == MAX_HELD {
                 peer.held.remove(0);
             }
-            peer.held.push((lane, text.to_vec()));
+            peer.held.push((lane, text));
             self.greet(to, now);
         } else if text.len() <= self.packet_limit {
-            self.udp.queue(to.0.into(), |out| self.sealer.seal(to, lane, Carrier::Datagram, text, out));
+            self.udp.queue(to.0.into(), |out| self.sealer.seal(to, lane, Carrier::Datagram, &text, out));
         } else {
-            if !self.tcp.is_connected(to) && self.tcp.connect(to, peer.address).is_ok() {
-                peer.dialling.get_or_insert(now);
-                self.tcp.queue(to, |out| self.sealer.seal(to, Lane::Preface, Carrier::Stream, &[], out));
+            if !self.tcp.is_connected(to) {
+                self.dial(to, now);
             }
-            self.tcp.queue(to, |out| self.sealer.seal(to, lane, Carrier::Stream, text, out));
+            self.tcp.send(to, lane, text);
         }
+    }
+
+    fn dial(&mut self, to: Slot, now: Time) {
+        // A handshake must end before its packets come.
+        self.udp.flush();
+        let (peer, outlet) =
+            (&mut self.peers[to.index()], self.sealer.outlet(to).expect("there is a session"));
+        if self.tcp.connect(to, peer.address, outlet.clone()).is_ok() {
+            peer.dialling.get_or_insert(now);
+        }
+    }
+
+    /// Leaves the writing of large packets to another thread. That takes a core.
+    pub fn hire_courier(&mut self) -> io::Result<()> {
+        self.tcp.hire_courier()
     }
 
     /// A way for another thread to send to `to`, if there is a session.
@@ -299,9 +317,8 @@ impl Network {
         Some(Sidedoor { outlet, socket, address: self.peers[to.index()].address })
     }
 
-    /// Sends what has been queued. Datagrams go first, since a handshake must end before its packets come.
+    /// Sends the datagrams that have been queued.
     pub fn flush(&mut self) {
         self.udp.flush();
-        self.tcp.flush();
     }
 }

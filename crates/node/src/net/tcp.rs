@@ -3,24 +3,26 @@
 //! A connection promises no more than a datagram does: at any trouble it is dropped with all that it
 //! holds, and the link sends again.
 
-use super::frames::{self, Frames};
-use crate::seal::OVERHEAD;
+use super::frames::Frames;
+use super::outflow::{Courier, Outflow};
+use crate::seal::{Lane, OVERHEAD, Outlet};
 use crate::source::Source;
 use lockclock_protocol::Slot;
 use mio::net::{TcpListener, TcpStream};
+use mio::unix::SourceFd;
 use mio::{Interest, Registry};
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The longest packet that TCP carries, before sealing.
 pub const MAX_PACKET: usize = 1 << 20;
-/// Bytes waiting for one peer. Beyond that, packets are dropped.
-const MAX_BACKLOG: usize = 32 << 20;
 /// Connections that have not yet shown the key. One more closes the oldest.
 const MAX_STRANGERS: usize = 256;
 /// Bytes read from one connection before other work has its turn.
@@ -30,12 +32,6 @@ const READ_BUDGET: usize = 256 << 10;
 const STALL: Duration = Duration::from_secs(3);
 /// The bytes of IPv4 and TCP headers on a segment, with the timestamp option.
 const HEADER_BYTES: u64 = 52;
-
-struct Outgoing {
-    stream: TcpStream,
-    backlog: Vec<u8>,
-    written: usize,
-}
 
 struct Incoming {
     stream: TcpStream,
@@ -49,15 +45,15 @@ pub struct Tcp {
     listener: TcpListener,
     registry: Registry,
     local: SocketAddr,
-    outgoing: FxHashMap<Slot, Outgoing>,
+    outgoing: FxHashMap<Slot, Arc<Outflow>>,
+    courier: Option<Courier>,
     incoming: FxHashMap<u32, Incoming>,
     accepted: u32,
     strangers: VecDeque<u32>,
-    unflushed: Vec<Slot>,
     unread: VecDeque<u32>,
     /// What connections that are closed by now put on the wire.
     closed_bytes: u64,
-    pub dropped: u64,
+    dropped: Arc<AtomicU64>,
 }
 
 /// What a connection has put on the wire, by the kernel's count: headers, acknowledgements and repeats too.
@@ -91,10 +87,10 @@ impl Tcp {
             incoming: FxHashMap::default(),
             accepted: 0,
             strangers: VecDeque::new(),
-            unflushed: Vec::new(),
+            courier: None,
             unread: VecDeque::new(),
             closed_bytes: 0,
-            dropped: 0,
+            dropped: Arc::default(),
         })
     }
 
@@ -104,12 +100,22 @@ impl Tcp {
         self.closed_bytes + outgoing.chain(incoming).map(wire_bytes).sum::<u64>()
     }
 
+    pub fn dropped(&self) -> u64 {
+        self.dropped.load(Relaxed)
+    }
+
+    pub fn hire_courier(&mut self) -> io::Result<()> {
+        self.courier = Some(Courier::hire()?);
+        Ok(())
+    }
+
     pub fn is_connected(&self, to: Slot) -> bool {
-        self.outgoing.contains_key(&to)
+        self.outgoing.get(&to).is_some_and(|outflow| !outflow.is_broken())
     }
 
     /// Begins to connect, from this node's own address so that firewalls see whose packets they are.
-    pub fn connect(&mut self, to: Slot, address: SocketAddr) -> io::Result<()> {
+    pub fn connect(&mut self, to: Slot, address: SocketAddr, outlet: Arc<Outlet>) -> io::Result<()> {
+        self.disconnect(to);
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
         socket.set_tcp_user_timeout(Some(STALL))?;
@@ -120,49 +126,30 @@ impl Tcp {
         }
         let mut stream = TcpStream::from_std(socket.into());
         self.registry.register(&mut stream, Source::Outgoing(to).into(), Interest::WRITABLE)?;
-        self.outgoing.insert(to, Outgoing { stream, backlog: Vec::new(), written: 0 });
+        let outflow = Outflow::new(stream, outlet, self.dropped.clone());
+        outflow.send(Lane::Preface, Vec::new());
+        self.outgoing.insert(to, Arc::new(outflow));
         Ok(())
     }
 
     pub fn disconnect(&mut self, to: Slot) {
-        self.closed_bytes += self.outgoing.remove(&to).map_or(0, |connection| wire_bytes(&connection.stream));
-    }
-
-    /// Queues the packet that `write` appends to a buffer.
-    pub fn queue(&mut self, to: Slot, write: impl FnOnce(&mut Vec<u8>)) {
-        match self.outgoing.get_mut(&to) {
-            Some(Outgoing { backlog, written, .. }) if backlog.len() - *written < MAX_BACKLOG => {
-                if backlog.is_empty() {
-                    self.unflushed.push(to);
-                }
-                frames::append(backlog, write);
-            }
-            _ => self.dropped += 1,
+        if let Some(outflow) = self.outgoing.remove(&to) {
+            self.closed_bytes += wire_bytes(&outflow.stream);
+            // The courier may keep it open a little longer, and its events must not pass for the next one's.
+            let _ = self.registry.deregister(&mut SourceFd(&outflow.stream.as_raw_fd()));
         }
     }
 
-    /// Writes what has been queued since the last call.
-    pub fn flush(&mut self) {
-        while let Some(to) = self.unflushed.pop() {
-            self.handle_writable(to);
+    pub fn send(&mut self, to: Slot, lane: Lane, text: Vec<u8>) {
+        match (self.outgoing.get(&to), &self.courier) {
+            (Some(outflow), Some(courier)) => courier.send(outflow, lane, text),
+            (Some(outflow), None) => outflow.send(lane, text),
+            (None, _) => _ = self.dropped.fetch_add(1, Relaxed),
         }
     }
 
     pub fn handle_writable(&mut self, to: Slot) {
-        let Some(Outgoing { stream, backlog, written }) = self.outgoing.get_mut(&to) else { return };
-        while *written < backlog.len() {
-            match stream.write(&backlog[*written..]) {
-                Ok(count) => *written += count,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(_) => return self.disconnect(to),
-            }
-        }
-        if *written >= backlog.len() / 2 {
-            backlog.drain(..std::mem::take(written));
-        }
-        if backlog.is_empty() {
-            backlog.shrink_to(MAX_PACKET);
-        }
+        self.outgoing.get(&to).inspect(|outflow| outflow.handle_writable());
     }
 
     /// Takes up to [`MAX_STRANGERS`] new connections, and says whether there may be more. So each is
@@ -201,9 +188,10 @@ impl Tcp {
     }
 
     /// Gives one connection its turn. `open` takes each packet, and names the sender if it is genuine.
-    pub fn receive(&mut self, open: impl FnMut(&mut [u8]) -> Option<Slot>) {
-        let Some(id) = self.unread.pop_front() else { return };
-        let Some(connection) = self.incoming.get_mut(&id) else { return };
+    /// True if the connection has used up its budget.
+    pub fn receive(&mut self, open: impl FnMut(&mut [u8]) -> Option<Slot>) -> bool {
+        let Some(id) = self.unread.pop_front() else { return false };
+        let Some(connection) = self.incoming.get_mut(&id) else { return false };
         let was_stranger = connection.peer.is_none();
         let outcome = connection.read(open);
         if was_stranger && let Some(peer) = connection.peer {
@@ -214,11 +202,12 @@ impl Tcp {
                 self.close(older);
             }
         }
-        match outcome {
+        match &outcome {
             Ok(()) => self.unread.push_back(id),
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(_) => self.close(id),
         }
+        outcome.is_ok()
     }
 
     fn close(&mut self, id: u32) {

@@ -136,14 +136,25 @@ fn nonce(lane: Lane, carrier: Carrier, number: u64) -> aead::Nonce {
 impl Outlet {
     /// Appends the sealed form of `text` to `out`.
     pub fn seal(&self, lane: Lane, carrier: Carrier, text: &[u8], out: &mut Vec<u8>) {
-        let number = self.numbers[carrier as usize].fetch_add(1, Relaxed);
-        out.extend_from_slice(&lane.label(self.me));
-        out.extend_from_slice(&(number as u32).to_le_bytes());
         let start = out.len();
+        out.extend_from_slice(&[0; HEADER_BYTES]);
         out.extend_from_slice(text);
-        let nonce = nonce(lane, carrier, number);
-        let tag = self.key.seal_in_place_separate_tag(nonce, aead::Aad::empty(), &mut out[start..]);
-        out.extend_from_slice(tag.expect("no packet is too long for AES-GCM").as_ref());
+        let (header, tag) = self.seal_in_place(lane, carrier, &mut out[start + HEADER_BYTES..]);
+        out[start..][..HEADER_BYTES].copy_from_slice(&header);
+        out.extend_from_slice(tag.as_ref());
+    }
+
+    /// Encrypts `text`, and gives what must come before and after it.
+    pub fn seal_in_place(
+        &self,
+        lane: Lane,
+        carrier: Carrier,
+        text: &mut [u8],
+    ) -> ([u8; HEADER_BYTES], aead::Tag) {
+        let number = self.numbers[carrier as usize].fetch_add(1, Relaxed);
+        let ([a, b], [c, d, e, f]) = (lane.label(self.me), (number as u32).to_le_bytes());
+        let tag = self.key.seal_in_place_separate_tag(nonce(lane, carrier, number), aead::Aad::empty(), text);
+        ([a, b, c, d, e, f], tag.expect("no packet is too long for AES-GCM"))
     }
 }
 
