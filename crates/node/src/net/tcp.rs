@@ -30,6 +30,9 @@ const READ_BUDGET: usize = 256 << 10;
 /// A connection that makes no progress for this long is dropped, rather than left to TCP's own back-off,
 /// which can outlast a partition by minutes.
 const STALL: Duration = Duration::from_secs(3);
+/// In order of preference. BBR, which some systems default to, can go on pacing at the rate of a stall for a
+/// minute after the path has recovered.
+const CONGESTION_CONTROLS: [&str; 2] = ["cubic", "reno"];
 /// The bytes of IPv4 and TCP headers on a segment, with the timestamp option.
 const HEADER_BYTES: u64 = 52;
 
@@ -118,6 +121,8 @@ impl Tcp {
         self.disconnect(to);
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
+        // Where none of them is allowed, the system's own choice must do.
+        let _ = CONGESTION_CONTROLS.iter().find(|name| socket.set_tcp_congestion(name.as_bytes()).is_ok());
         socket.set_tcp_user_timeout(Some(STALL))?;
         socket.bind(&SocketAddr::new(self.local.ip(), 0).into())?;
         match socket.connect(&address.into()) {
