@@ -31,6 +31,9 @@ impl Patch {
     /// Exactly the bytes in which `now` differs from `twin`.
     pub fn diff(twin: &PageBytes, now: &PageBytes, stamp: Stamp) -> Self {
         let mask = Mask::new(0, &line::differences(twin, now));
+        if mask.is_empty() {
+            return Self::default();
+        }
         let mut values = Image::blank(mask.span());
         line::blend(&mut values.lines, &line::of(now)[mask.span()], mask.bits());
         Self::of_one_write(mask, values, stamp)

@@ -21,6 +21,8 @@ const SPARE_TWINS: usize = 4096;
 /// Barriers that a page stays open without a change. By then, comparing it has cost as much as a fault.
 const IDLE_BARRIERS: u8 = 16;
 
+static BLANK: PageBytes = [0; PAGE_SIZE];
+
 /// An aligned run of [`RUN_BLOCKS`] blocks, by number.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Run(u64);
@@ -53,15 +55,18 @@ struct Twin {
     rewritten: Vec<Range<usize>>,
     /// Comparisons in a row that found no change.
     unchanged: u8,
+    /// Its bytes are all zero, so a comparison need not bring them into the processor's cache.
+    blank: bool,
 }
 
 impl Twin {
     fn diff(&mut self, now: &PageBytes, stamp: Stamp) -> Patch {
-        let mut patch = Patch::diff(&self.bytes, now, stamp);
+        let mut patch = Patch::diff(if self.blank { &BLANK } else { &self.bytes }, now, stamp);
         for offsets in self.rewritten.drain(..) {
             patch.merge(&Patch::written(offsets.start, &now[offsets], stamp));
         }
         self.unchanged = if patch.is_empty() { self.unchanged.saturating_add(1) } else { 0 };
+        self.blank &= patch.is_empty();
         patch
     }
 }
@@ -156,12 +161,14 @@ impl Frames {
 
     fn make_twin(&mut self, page: Page, bytes: &PageBytes) {
         if let Some(twin) = self.twins.get_mut(&page) {
+            twin.blank = false;
             return twin.bytes.copy_from_slice(bytes);
         }
         let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; PAGE_SIZE]));
         twin.copy_from_slice(bytes);
         self.blocks.entry(page.block()).or_default().twinned |= PageSet::of(page);
-        self.twins.insert(page, Twin { bytes: twin, rewritten: Vec::new(), unchanged: 0 });
+        self.twins
+            .insert(page, Twin { bytes: twin, rewritten: Vec::new(), unchanged: 0, blank: *bytes == BLANK });
     }
 
     /// Counts some bytes of an open page as written.

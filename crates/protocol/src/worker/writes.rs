@@ -87,9 +87,11 @@ impl Writes {
     }
 
     fn keep_unpublished(&mut self, page: Page, patch: Patch) {
+        if patch.is_empty() {
+            return;
+        }
         match self.unpublished.get_mut(&page) {
             Some(own) => _ = own.patch.merge(&patch),
-            None if patch.is_empty() => {}
             None => {
                 _ = self
                     .unpublished
