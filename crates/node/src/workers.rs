@@ -191,6 +191,11 @@ impl Workers {
         self.room.fits(1)
     }
 
+    /// Whether that leaves one for each worker, and for the porter and the courier.
+    pub fn leave_plenty(&self) -> bool {
+        self.room.fits(self.workers.len() + 2)
+    }
+
     /// Whether no request waits.
     pub fn are_quiet(&self) -> bool {
         self.switchboard.is_quiet()

@@ -28,7 +28,8 @@ const MAX_EVENTS: usize = 256;
 /// How long a node with a core to itself looks for more input before it sleeps.
 const SPIN: Duration = Duration::from_micros(100);
 /// The same while its workers step from barrier to barrier: a short step would otherwise end with three wake-ups.
-const STEP_SPIN: Duration = Duration::from_millis(1);
+/// The same again if its workers and threads all have cores too, since a section would begin with as many.
+const LONG_SPIN: Duration = Duration::from_millis(1);
 /// How long workers that have left may take over their exit, once the node itself is finished.
 const EXIT_GRACE: Duration = Duration::from_secs(10);
 /// The longest sleep while the node is winding down.
@@ -124,7 +125,8 @@ impl<'a> Daemon<'a> {
 
     /// Returns when there is input, or something is due.
     fn wait(&mut self, poll: &mut Poll, events: &mut Events) -> io::Result<()> {
-        let limit = if now() < self.stepped + STEP_SPIN { STEP_SPIN } else { SPIN };
+        let limit =
+            if now() < self.stepped + LONG_SPIN || self.workers.leave_plenty() { LONG_SPIN } else { SPIN };
         let has_input = || {
             let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
             polled && !(events.is_empty() && self.workers.are_quiet())
