@@ -2,7 +2,9 @@
 
 use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
+use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::job::SHARED_BASE;
 use lockclock_sim::program::Thread;
 
 const PAGE: u64 = PAGE_SIZE as u64;
@@ -128,4 +130,31 @@ fn a_halo_that_changes_after_it_was_shown_is_shown_again() {
         .does(1, async |t| t.ask(Question::Barrier(barrier_of(&[1, 2]))).await)
         .expect("nobody dies");
     stencil.story.finishes(reader);
+}
+
+#[test]
+fn a_page_that_is_opened_among_exclusive_ones_is_still_watched() {
+    const RUN_PAGES: u64 = 512;
+    let mut story = Story::new(4, 4);
+    let (start, lock) = (SHARED_BASE, LockId(after(SHARED_BASE, RUN_PAGES * PAGE)));
+    let (edge, inside) = (after(start, BLOCK_PAGES * PAGE), after(start, PAGE + 8));
+    let sweep = async move |t: Thread, step| {
+        for page in 0..RUN_PAGES {
+            let at = after(start, page * PAGE);
+            if page % BLOCK_PAGES == 0 { _ = t.get(at).await } else { t.set(at, step).await }
+        }
+    };
+    for step in 1..=STEADY {
+        story.does(1, async move |t| sweep(t, step).await);
+        story.meet(&[1]);
+    }
+    story.does(1, async move |t| t.set(edge, 7).await);
+    story.meet(&[1]);
+    story.does(1, async move |t| sweep(t, 0).await);
+    story.writes(1, lock, inside, 9);
+    story.writes(1, lock, after(edge, 8), 8);
+    assert_eq!([after(edge, 8), inside].map(|at| story.reads(2, lock, at)), [8, 9]);
+
+    story.meet(&[1, 2]);
+    assert_eq!(story.does(2, async move |t| t.get(edge).await), 7);
 }
