@@ -3,6 +3,7 @@
 mod bench;
 mod chaos;
 mod doctor;
+mod heap;
 mod launch;
 mod manual;
 mod options;

@@ -39,7 +39,7 @@ const SIGSYS: i32 = 31;
 #[derive(Default)]
 pub(crate) struct Agent {
     clients: FxHashMap<WorkerId, Client>,
-    tokens: FxHashMap<LockId, Token>,
+    tokens: FxHashMap<LockId, Box<Token>>,
     /// Locks whose releases may be waiting for the end of their token's visit.
     holding_back: FxHashSet<LockId>,
     beside: sections::Beside,

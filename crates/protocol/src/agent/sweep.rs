@@ -35,7 +35,8 @@ impl Agent {
     /// Gives the bytes that the entries take, and settles when to look again. Those that are in use cannot be
     /// forgotten, so the more there are, the later.
     fn measure(&mut self, half_share: u64, cx: &Context) -> u64 {
-        let bytes = (self.tokens.values().map(Token::cost).sum::<usize>() + self.cache.entries_cost()) as u64;
+        let bytes = (self.tokens.values().map(|token| token.cost()).sum::<usize>()
+            + self.cache.entries_cost()) as u64;
         self.sweep.due = self.intake(cx) + half_share.max(bytes / 2);
         bytes
     }

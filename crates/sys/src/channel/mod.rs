@@ -21,6 +21,12 @@ pub use switchboard::{LineId, Plug, Switchboard};
 /// The environment variable that names a worker's inherited descriptors.
 pub const LINE_VARIABLE: &str = "LOCKCLOCK_LINE";
 
+/// Whether [`LINE_VARIABLE`] is set. This does not allocate.
+pub fn has_line() -> bool {
+    // SAFETY: `std::env` would allocate. The name ends in a zero, and the value is not looked at.
+    !unsafe { libc::getenv(c"LOCKCLOCK_LINE".as_ptr()) }.is_null()
+}
+
 /// What a worker shows of its latest call, for `status` and `top`. No answer depends on it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Hints {

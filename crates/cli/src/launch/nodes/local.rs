@@ -38,6 +38,7 @@ impl NodeOptions {
         // SAFETY: only a number can cross `exec`. It is open, and this process has opened nothing itself.
         let connection = unsafe { UnixStream::from_raw_fd(self.connection) };
         fcntl_setfd(&connection, FdFlags::CLOEXEC)?;
+        crate::heap::send_scout();
         lockclock_node::serve(Slot(self.slot), connection, &self.program)?;
         Ok(0)
     }
