@@ -60,7 +60,6 @@ pub struct Udp {
     /// Each one's peer and length.
     waiting: Vec<(usize, usize)>,
     pub sent: Sent,
-    courier: Option<std::sync::mpsc::Sender<(Vec<u8>, Vec<(usize, usize)>)>>,
 }
 
 fn message(data: &mut libc::iovec) -> libc::mmsghdr {
@@ -77,36 +76,14 @@ impl Udp {
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
         socket.bind(&address.into())?;
-        let mut this = Self {
-            courier: None,
+        Ok(Self {
             socket: Arc::new(socket),
             peers: peers.iter().map(|&peer| peer.into()).collect(),
             header_bytes: header_bytes(address),
             backlog: Vec::new(),
             waiting: Vec::new(),
             sent: Sent::default(),
-        };
-        if std::env::var_os("COURIER").is_some() {
-            let (socket, peers) = (this.socket.clone(), this.peers.clone());
-            let mut twin =
-                Self { socket, peers, courier: None, backlog: Vec::new(), waiting: Vec::new(), ..this };
-            let (courier, batches) = std::sync::mpsc::channel();
-            this.courier = Some(courier);
-            std::thread::spawn(move || {
-                let mut spinner = lockclock_sys::spin::Spinner::default();
-                loop {
-                    let mut batch = None;
-                    spinner.spin(std::time::Duration::from_micros(500), || {
-                        batch = batches.try_recv().ok();
-                        batch.is_some()
-                    });
-                    let Some(batch) = batch.or_else(|| batches.recv().ok()) else { return };
-                    (twin.backlog, twin.waiting) = batch;
-                    twin.flush();
-                }
-            });
-        }
-        Ok(this)
+        })
     }
 
     pub fn socket(&self) -> &Arc<Socket> {
@@ -153,9 +130,6 @@ impl Udp {
 
     /// Sends as much as the kernel takes.
     pub fn flush(&mut self) {
-        if let Some(courier) = self.courier.as_ref().filter(|_| !self.waiting.is_empty()) {
-            courier.send((self.backlog.drain(..).collect(), self.waiting.drain(..).collect())).unwrap();
-        }
         let (mut done, mut offset) = (0, 0);
         while done < self.waiting.len() {
             let batch = &self.waiting[done..self.waiting.len().min(done + BATCH)];
