@@ -7,7 +7,6 @@
 
 use super::Agent;
 use super::cache::ENTRIES_SHARE;
-use super::token::Token;
 use crate::context::Context;
 use crate::{LockId, WorkerId};
 use lockclock_memory::Clock;

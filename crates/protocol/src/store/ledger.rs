@@ -1,7 +1,7 @@
 //! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
 
 use super::news::{Extent, News, Span};
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Patch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
@@ -19,7 +19,8 @@ pub struct Ledger {
     /// Bytes in the last release.
     section: usize,
     changes: Changes,
-    /// Pages by their last change, so that a grant costs only what has changed.
+    /// Pages by their last change, so that a grant costs only what has changed. Empty while there is
+    /// only one page, as for most locks, which then have no tree to miss the cache on.
     #[serde(skip)]
     recent: BTreeSet<(Clock, Page)>,
 }
@@ -68,33 +69,44 @@ impl Ledger {
 
     fn merge(&mut self, changes: &Changes) {
         for (page, patch) in changes.iter() {
-            if let Some(old) = self.changes.get(page) {
-                self.recent.remove(&(old.clock(), page));
-            }
+            let old = self.changes.get(page).map(Patch::clock);
             self.changes.add(page, patch);
-            self.recent.extend(self.changes.get(page).map(|new| (new.clock(), page)));
+            if !self.recent.is_empty() {
+                old.inspect(|&old| _ = self.recent.remove(&(old, page)));
+                self.recent.extend(self.changes.get(page).map(|new| (new.clock(), page)));
+            } else if self.changes.page_count() > 1 {
+                self.recent.extend(self.changes.iter().map(|(page, patch)| (patch.clock(), page)));
+            }
         }
+    }
+
+    /// The pages that changed after `since`, in order of their last change.
+    fn changed_after(&self, since: Clock) -> impl Iterator<Item = (Clock, Page)> {
+        let only =
+            self.changes.iter().take(self.recent.is_empty().into()).map(|(page, it)| (it.clock(), page));
+        only.filter(move |&(clock, _)| clock > since)
+            .chain(self.recent.range((since.next(), Page(0))..).copied())
     }
 
     pub(super) fn forget(&mut self, through: Clock) {
         self.folded = self.folded.max(through);
         self.changes.forget_through(self.folded);
-        self.recent.retain(|&(clock, _)| clock > self.folded);
+        self.recent.retain(|&(clock, _)| clock > self.folded && self.changes.page_count() > 1);
     }
 
     /// What changed after `since`: the bytes if they are few, else only where they are.
     pub(crate) fn news(&self, since: Clock) -> News {
         let mut news = News { since, saved: self.clock, clock: self.clock, ..News::default() };
-        let changed = || self.recent.range((since.next(), Page(0))..);
+        let changed = || self.changed_after(since);
         let patch = |page| self.changes.get(page).expect("recent pages have bytes");
         let room = News::push_limit(self.section);
         if changed()
-            .try_fold(room, |room, &(_, page)| room.checked_sub(patch(page).len_since(since)))
+            .try_fold(room, |room, (_, page)| room.checked_sub(patch(page).len_since(since)))
             .is_some()
         {
-            news.changes = changed().map(|&(_, page)| (page, patch(page).since(since))).collect();
+            news.changes = changed().map(|(_, page)| (page, patch(page).since(since))).collect();
         } else {
-            news.lazy = Extent::join(changed().map(|&(clock, page)| Extent::of(page, clock)).collect());
+            news.lazy = Extent::join(changed().map(|(clock, page)| Extent::of(page, clock)).collect());
         }
         news
     }
