@@ -1,6 +1,8 @@
 //! Machines that live on but are not heard: pauses, and cuts between network namespaces.
 
-use crate::stage::{CONTINUE, Stage, TIMEOUT, together};
+use crate::stage::{CONTINUE, HANG, Stage, TIMEOUT, together};
+use lockclock_tests::eventually;
+use std::time::Instant;
 
 #[test]
 fn a_pause_shorter_than_the_timeout_kills_nobody() {
@@ -73,8 +75,15 @@ fn with_no_majority_anywhere_all_wait_and_then_all_go_on() {
 fn of_two_machines_that_reach_all_but_each_other_one_is_dropped() {
     let (mut stage, [_others @ .., last]) = Stage::isolated::<5>(CONTINUE);
     stage.cluster.network().cut([(0, 1), (1, 0)]).unwrap();
+    let began = Instant::now();
     assert_eq!(last.ask("deposit 1"), 1);
+    // A detour may have got that through, but a cut that lasts must still cost one of the two.
+    let living = || last.ask("alive 0") + last.ask("alive 1");
+    eventually("one of them to be dropped", || {
+        assert!(began.elapsed() < HANG, "neither was dropped");
+        (living() < 2).then_some(())
+    });
     stage.heal();
     stage.await_repair();
-    assert_eq!(last.ask("alive 0") + last.ask("alive 1"), 1);
+    assert_eq!(living(), 1);
 }

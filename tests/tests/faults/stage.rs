@@ -14,7 +14,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(2);
 /// The options of a job that outlives failures, with that timeout.
 pub const CONTINUE: &str = "--on-failure continue --failure-timeout 2s";
 /// How long a puppet may take before that counts as a hang.
-const HANG: Duration = Duration::from_secs(120);
+pub const HANG: Duration = Duration::from_secs(120);
 
 pub const EBUSY: i64 = 16;
 pub const EOWNERDEAD: i64 = 130;
