@@ -1,11 +1,13 @@
 /* A client that steps like a stencil: it rewrites its slab unlocked, meets its team, and checks its neighbours' edges.
  *
- *     halos edge=8192 interior=0 team=0 gap=1 outsiders=0 locks=0 recall=0
+ *     halos edge=8192 interior=0 team=0 gap=1 outsiders=0 locks=0 rest_ms=0 recall=0
  *
  * A worker has two slabs, used in turn, of `edge` bytes that others read and `interior` bytes that they do not,
  * unless `recall`. Workers `gap` apart sit side by side, in teams with a barrier each; with team=0 all ranks are
- * one team, which goes on after deaths. With `locks`, some steps write under a busy lock, as do all workers without
- * a team. In the end every edge is audited, the dead's too, by workers that never had a copy of it. A resumed
+ * one team, which goes on after deaths. With `locks`, workers without a team write under a lock, and so do some
+ * steps, unless `rest_ms` makes those writes rare.
+ *
+ * In the end every edge is audited, the dead's too, by workers that never had a copy of it. A resumed
  * job, whose `first` is not 0, starts with that audit of the run before it.
  *
  * Progress is told through the lengths of files, which publish nothing, so all workers need the same folder.
@@ -14,7 +16,7 @@
 #include "client.h"
 #include <sys/stat.h>
 
-enum { MOST = 256, PHASE_STEPS = 25, PAGE_WORDS = PAGE / 8, LOCKED_WORDS = 700, DIARY_WORDS = 1 << 24 };
+enum { MOST = 256, IDLE_MS = 10, PHASE_STEPS = 25, PAGE_WORDS = PAGE / 8, LOCKED_WORDS = 700, DIARY_WORDS = 1 << 24 };
 enum phase { ALL, STILL_ALL, SOME_PAGES, SOME_WORDS, BESIDE_LOCKS, UNDER_A_LOCK, PHASES };
 
 static struct stage {
@@ -32,7 +34,7 @@ struct member {
 
 static uint64_t *slabs;
 static long edge, words;
-static int present_run, team, gap, seats, one_team, locks, recall;
+static int present_run, team, gap, seats, one_team, locks, rest_ms, recall;
 
 static int seat_of(int index) { return index % gap * (workers / gap) + index / gap; }
 static uint64_t *slab(int seat, long step) { return slabs + (2 * seat + (step & 1)) * words; }
@@ -109,14 +111,15 @@ static void read_diary(struct member *me, long saved) {
 
 static void rewrite(struct member *me, long step) {
     uint64_t *own = slab(me->seat, step);
-    long locked = locks && phase(step) == UNDER_A_LOCK ? (edge < LOCKED_WORDS ? edge : LOCKED_WORDS) : 0;
+    int busy = locks && !rest_ms;
+    long locked = busy && phase(step) == UNDER_A_LOCK ? (edge < LOCKED_WORDS ? edge : LOCKED_WORDS) : 0;
     expect_slab(&me->worker, me->seat, step - 2, words);
     if (locked) acquire(&me->worker, &stage->lock);
     for (long at = 0; at < words; at++) {
         if (changes(me->seat, at, step)) own[at] = value(me->seat, at, step);
         if (at + 1 == locked) release(&me->worker, &stage->lock);
     }
-    if (locks && phase(step) == BESIDE_LOCKS && draw(&me->worker, 2)) write_diary(me);
+    if (busy && phase(step) == BESIDE_LOCKS && draw(&me->worker, 2)) write_diary(me);
 }
 
 static int neighbour(const struct member *me, int direction) {
@@ -178,7 +181,10 @@ static void work(struct member *me) {
     if (me->seat < seats) meet(&me->worker, team_barrier(me), me->first_seat);
     meet(&me->worker, &stage->everyone, -2);
     for (long step = 1; me->seat < seats && take_step(me, step);) step++;
-    while (!tick(&me->worker)) locks ? write_diary(me) : (void)usleep(10000);
+    while (!tick(&me->worker)) {
+        if (locks) write_diary(me);
+        if (!locks || rest_ms) usleep(1000 * (locks ? draw(&me->worker, 2 * rest_ms) : IDLE_MS));
+    }
 }
 
 /* Each run has its own slabs and files, named by its first worker. */
@@ -235,7 +241,8 @@ int main(int count, char **arguments) {
     edge = atol(setting("edge", "8192")) / 8, words = edge + atol(setting("interior", "0")) / 8;
     team = atoi(setting("team", "0")), one_team = RANKS && !team, team = team ? team : workers;
     gap = atoi(setting("gap", "1")), seats = workers - atoi(setting("outsiders", "0"));
-    locks = atoi(setting("locks", "0")), recall = atoi(setting("recall", "0"));
+    locks = atoi(setting("locks", "0")), rest_ms = atoi(setting("rest_ms", "0"));
+    recall = atoi(setting("recall", "0"));
     if (workers > MOST || workers % gap || seats % team || team < 2) return fputs("the teams do not fit\n", stderr), 2;
     stage = shared("stage", sizeof *stage, 0);
     turn_to(first_worker);

@@ -55,6 +55,9 @@ LOADS = {
     "peak-lent": {"client": peak(locks=6, round_ms=20), "workers": 48, "options": PAIRS},
     "peak-lent-cache": {"client": peak(locks=2000, stride=4096, skew=0.99, round_ms=50), "options": SMALL_CACHE},
     "halos-copies": {"client": halos(edge=8192, team=2), "workers": 12, "options": ("--copies", 3)},
+    "halos-rare-locks": {"client": halos(edge=8192, team=2, outsiders=2, locks=1, rest_ms=150), "workers": 8},
+    "halos-quartets": {"client": halos(edge=4096, team=4), "workers": 12, "options": PAIRS},
+    "halos-pairs-cache": {"client": halos(edge=32768, interior=2 << 20, team=2), "workers": 6, "options": SMALL_CACHE},
 }
 for number, (name, load) in enumerate(LOADS.items()):
     for turn in range(2):
@@ -63,9 +66,10 @@ for number, (name, load) in enumerate(LOADS.items()):
         FULL.append(Scenario(f"{name}-{turn}", 100 + 3 * number + turn, faults, **load))
     FULL.append(Scenario(f"{name}-storm", 102 + 3 * number, **STORM, **load))
 FULL += [
-    Scenario("halos-disks", 200, blackouts=DISK_STATES, client=halos(edge=8192, interior=32768, team=2), workers=12),
-    Scenario("halos-large-disks", 201, ("kill",), DISK_STATES[:2], client=halos(edge=1 << 20, locks=1), workers=6),
+    Scenario("halos-disks", 80, blackouts=DISK_STATES, client=halos(edge=8192, interior=32768, team=2), workers=12),
+    Scenario("halos-large-disks", 81, ("kill",), DISK_STATES[:2], client=halos(edge=1 << 20, locks=1), workers=6),
     Scenario("parcels-deaths", 75, ("kill-worker",) * 16 + ("kill",), client=parcels(hoard=1), threads=True),
+    Scenario("halos-two-at-once", 82, ("cut-two",) * 3, client=halos(edge=8192, team=2), options=("--copies", 3)),
     Scenario("ledger-storm", 70, **STORM),
     Scenario("halos-recall-storm", 71, **STORM, client=halos(edge=8192, interior=1 << 20, recall=1), workers=6),
     Scenario("halos-recall-pairs-storm", 72, **STORM, client=halos(edge=4096, interior=32768, recall=1, team=2)),

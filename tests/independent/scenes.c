@@ -2,6 +2,7 @@
 #include "scene.h"
 
 #include "scenes_deaths.h"
+#include "scenes_steps.h"
 #include "scenes_sharing.h"
 #ifdef THREADS
 #include "scenes_threads.h"

@@ -42,6 +42,7 @@ RULES = {
     "exclusive_page_dies": Rule(options=GO_ON, may_stop=True, says="lost"),
     "a_death_stops_the_job": Rule(ends=NOT_ZERO, says=r"(rank|thread) \d.*(KILL|signal 9)"),
     "roamer_stays_within_the_cache": Rule(options=("--cache", "8M"), slow=True),
+    "steps_outlive_both_workers": Rule(options=GO_ON),
     "deadlock": Rule(ends=STOPPED, says="deadlock", slow=True),
     "death_is_told_once": Rule(options=GO_ON, finishes_with=9),
     "writers_machine_dies": Rule(options=GO_ON),
@@ -50,6 +51,7 @@ RULES = {
     "first_machine_dies_too": Rule(options=GO_ON),
     "two_machines_die": Rule(options=(*GO_ON, "--nodes", "5"), may_stop=True, says="lost"),
     "two_machines_die+copies": Rule(options=(*GO_ON, "--nodes", "5", "--copies", "3")),
+    "steps_outlive_two_machines": Rule(options=(*GO_ON, "--nodes", "5", "--copies", "3")),
     "paused_holder_is_fenced": Rule(options=GO_ON),
     "free_in_a_dead_section": Rule(options=GO_ON),
     "lost_pages_are_not_dealt_again": Rule(options=GO_ON),
@@ -62,7 +64,8 @@ RULES = {
     "mains_machine_dies": Rule(options=GO_ON, ends=NOT_ZERO, says="main"),
     "thread_calls_exit": Rule(ends=42, says="last words"),
 }
-FILES = {"sharing": ("ranks", "threads"), "deaths": ("ranks", "threads"), "ranks": ("ranks",), "threads": ("threads",)}
+BOTH = ("ranks", "threads")
+FILES = {"sharing": BOTH, "deaths": BOTH, "steps": BOTH, "ranks": ("ranks",), "threads": ("threads",)}
 
 
 def injure(folder, name, nodes):
@@ -126,7 +129,7 @@ def settings(file, rule, full):
     """The short round plays a scene one way. The full one tries each consistency, and roles that share a node."""
     consistencies = rule.consistencies if full and not rule.slow else rule.consistencies[:1]
     yield from ((consistency, ("--consistency", consistency)) for consistency in consistencies)
-    if full and file in ("sharing", "deaths") and not rule.slow:
+    if full and FILES[file] == BOTH and not rule.slow:
         yield from ((name, ("--consistency", consistencies[0], *options)) for name, options in LAYOUTS.items())
 
 

@@ -145,3 +145,11 @@ SCENE(roamer_stays_within_the_cache) {
     EXPECT(most_resident_bytes() < PIECES / 2 * PIECE, 1);
     meet();
 }
+
+/* With three copies, the pair's last step outlives both its machines at once. */
+SCENE(steps_outlive_two_machines) {
+    int step = step_on(role, 0, VISITS);
+    if (role) tell(numbered("passed", role)), hear("never");
+    hear("passed1"), hear("passed2"), tell("kill-1-2"), hear("did-kill-1-2"), await_death(1), await_death(2);
+    expect_bulk(slab_of(1, step), SLAB, step), expect_bulk(slab_of(2, step), SLAB, step);
+}
