@@ -30,14 +30,42 @@ impl Fleeting {
             Op::Register(asks) => {
                 asks.iter().all(|ask| matches!(ask, Ask::Question(_, _, Question::Barrier(_))))
             }
-            // A surrender may change nothing but the owner of its pages.
+            // A surrender may change nothing but the owner of its pages, and a loan nothing but their lender.
             Op::Write(write) => {
                 let surrendered =
                     if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
-                write.changes.pages().chain(write.block.pages(surrendered)).all(|page| self.has(page))
+                let lent = write.lenders.iter().map(|&(page, _)| page);
+                write
+                    .changes
+                    .pages()
+                    .chain(write.block.pages(surrendered))
+                    .chain(lent)
+                    .all(|page| self.has(page))
             }
             Op::Own(block, pages, _) => block.pages(*pages).all(|page| self.has(page)),
             Op::Save(..) | Op::Forget(_) | Op::Mark => false,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LockId;
+    use crate::store::PageWrite;
+    use lockclock_memory::Stamp;
+
+    /// Without it, replay would merge the page's stamps over bytes that the lock has yet to fold in.
+    #[test]
+    fn a_loan_that_changes_no_byte_is_kept() {
+        let page = Page(1);
+        let loan = PageWrite {
+            block: page.block(),
+            changes: Default::default(),
+            source: Source::Fold,
+            lenders: vec![(page, Some(LockId(page.start())))],
+            horizon: Stamp::ZERO,
+        };
+        assert!(!Fleeting::default().covers(&Op::Write(loan.into())));
     }
 }
