@@ -1,9 +1,10 @@
 /* A client lean enough for a cluster's peak traffic, which still records every section, for digest.py.
  *
- *     peak folder=. seconds=60 locks=20000 skew=0.5 stride=266240 round_ms=5000 linger_every=256
+ *     peak folder=. seconds=60 locks=20000 skew=0.5 stride=266240 round_ms=5000 linger_every=256 margin_every=0
  *
  * Each lock guards 320 bytes, `stride` apart, that all follow from their head. Nearly every section rewrites
- * them. Some only look, and a few rewrite two under nested locks. Beside the lines of client.h it records:
+ * them. Some only look, and a few rewrite two under nested locks. Every `margin_every` rounds, the word after
+ * them is written unlocked. Beside the lines of client.h it records:
  *
  *     A time (lock version writer section mark new_mark)...    what it saw; the two marks are equal in a look
  *     U  (the unlock begins)     S time  (it has returned)     P round posts_seen
@@ -33,7 +34,7 @@ static pthread_mutex_t *mutexes;
 static pthread_barrier_t *barrier;
 static char *entries;
 static uint16_t *posts; /* written unlocked: twice the round, and one more to ask for the end */
-static int locks, stride, round_ms, linger_every;
+static int locks, stride, round_ms, linger_every, margin_every;
 static double skew;
 
 static struct entry *entry(int lock) { return (struct entry *)(entries + (size_t)lock * stride); }
@@ -97,6 +98,18 @@ static void work_a_round(struct clerk *clerk, int round) {
     record(me, "C %d\n", round);
 }
 
+static int posted(int index, int round) { return posts[index] / 2 == (uint16_t)(2 * round) / 2; }
+
+/* Returns whether the margin is as it was last written, if its writer has lived to publish it. */
+static int keep_margin(int lock, int round) {
+    uint64_t *margin = (uint64_t *)(entry(lock) + 1);
+    int last = (round - 1) / margin_every * margin_every;
+    int writer = (lock % workers + workers - last / 2 % workers) % workers;
+    int kept = !last || !posted(writer, round) || *margin == mix(first_worker, last);
+    if (round % margin_every == 0) *margin = mix(first_worker, round);
+    return kept;
+}
+
 /* Between two barriers each lock has one user, who reads it unlocked and then rewrites it. The rewrite takes its
  * place in the lock's line, so what it found was the latest. Returns a lock whose glance differed, or -1. */
 static int glance(struct clerk *clerk, int round) {
@@ -104,6 +117,7 @@ static int glance(struct clerk *clerk, int round) {
     for (int i = 0; i < GLANCES && lock < locks; i++, lock += workers) {
         struct entry unlocked = *entry(lock);
         if (!same(unlocked, entry_of(lock, section(clerk, &lock, 1, 1)))) differs = lock;
+        if (margin_every && !keep_margin(lock, round)) differs = lock;
     }
     return differs;
 }
@@ -120,13 +134,13 @@ static struct roll call_the_roll(struct clerk *clerk, int round) {
     int died = meet(me, barrier, 2 * round);
     if (died && !RANKS) return (struct roll){.broken = 1};
     for (int i = 0; i < workers; i++) {
-        if (posts[i] / 2 != (uint16_t)(2 * round) / 2) continue;
+        if (!posted(i, round)) continue;
         roll.present++, roll.place += i < me->index, roll.ending |= posts[i] % 2;
     }
     int differs = glance(clerk, round);
     died |= meet(me, barrier, 2 * round + 1);
     if (died && !RANKS) return (struct roll){.broken = 1};
-    REQUIRE(me, differs < 0, "4 after barrier %d, lock %d showed more than memory did", 2 * round, differs);
+    REQUIRE(me, differs < 0, "4 after barrier %d, lock %d or its margin was old", 2 * round, differs);
     record(me, "P %d %d\n", round, roll.present);
     roll.ending &= !died;
     return roll;
@@ -192,7 +206,9 @@ int main(int count, char **arguments) {
     round_ms = atoi(setting("round_ms", "5000"));
     linger_every = atoi(setting("linger_every", "256"));
     skew = atof(setting("skew", "0.5"));
-    if (skew == 1 || stride < (int)sizeof(struct entry) || stride % 8) return fputs("bad skew or stride\n", stderr), 2;
+    margin_every = atoi(setting("margin_every", "0"));
+    if (skew == 1 || stride < (int)sizeof(struct entry) + !!margin_every || stride % 8)
+        return fputs("bad skew or stride\n", stderr), 2;
     mutexes = shared("mutexes", locks * sizeof *mutexes, 1);
     entries = shared("entries", (size_t)locks * stride, 1);
     posts = shared("posts", workers * sizeof *posts, 0);

@@ -58,6 +58,7 @@ LOADS = {
     "halos-rare-locks": {"client": halos(edge=8192, team=2, outsiders=2, locks=1, rest_ms=150), "workers": 8},
     "halos-quartets": {"client": halos(edge=4096, team=4), "workers": 12, "options": PAIRS},
     "halos-pairs-cache": {"client": halos(edge=32768, interior=2 << 20, team=2), "workers": 6, "options": SMALL_CACHE},
+    "peak-margins": {"client": peak(locks=8, round_ms=15, margin_every=7), "workers": 24},
 }
 for number, (name, load) in enumerate(LOADS.items()):
     for turn in range(2):
@@ -70,6 +71,9 @@ FULL += [
     Scenario("halos-large-disks", 81, ("kill",), DISK_STATES[:2], client=halos(edge=1 << 20, locks=1), workers=6),
     Scenario("parcels-deaths", 75, ("kill-worker",) * 16 + ("kill",), client=parcels(hoard=1), threads=True),
     Scenario("halos-two-at-once", 82, ("cut-two",) * 3, client=halos(edge=8192, team=2), options=("--copies", 3)),
+    Scenario("peak-lent-disks", 83, ("hiccup",), DISK_STATES * 2, client=peak(locks=6, round_ms=20), workers=24),
+    Scenario("peak-packed-disks", 84, ("hiccup",), DISK_STATES * 2, client=peak(locks=40, stride=1400, skew=0.9)),
+    Scenario("peak-margins-disks", 85, ("hiccup",), DISK_STATES * 2, client=peak(locks=4, round_ms=10, margin_every=3)),
     Scenario("ledger-storm", 70, **STORM),
     Scenario("halos-recall-storm", 71, **STORM, client=halos(edge=8192, interior=1 << 20, recall=1), workers=6),
     Scenario("halos-recall-pairs-storm", 72, **STORM, client=halos(edge=4096, interior=32768, recall=1, team=2)),
