@@ -104,30 +104,30 @@ mod tests {
     use proptest::prelude::*;
 
     proptest! {
-            #[test]
-            fn the_fastest_way_agrees_with_the_portable_one(
-                one: [u8; 64], other: [u8; 64], ragged: u64, shifts in (0..=64u32, 0..=64u32), index in 0..LINES,
-            ) {
-                let run = u64::MAX.unbounded_shl(shifts.0).unbounded_shr(shifts.1);
-                let bits = [ragged, run, ragged & run];
-                prop_assert_eq!(count(&bits), portable::count(&bits));
+        #[test]
+        fn the_fastest_way_agrees_with_the_portable_one(
+            one: [u8; 64], other: [u8; 64], ragged: u64, shifts in (0..=64u32, 0..=64u32), index in 0..LINES,
+        ) {
+            let run = u64::MAX.unbounded_shl(shifts.0).unbounded_shr(shifts.1);
+            let bits = [ragged, run, ragged & run];
+            prop_assert_eq!(count(&bits), portable::count(&bits));
 
-                let mut before = [0; PAGE_SIZE];
-                of_mut(&mut before)[index..].fill(one);
-                let (mut fast, mut slow) = (before, before);
-                blend(&mut of_mut(&mut fast)[index..], &[other; 3], &bits);
-                portable::blend(&mut of_mut(&mut slow)[index..], &[other; 3], &bits);
-                prop_assert_eq!(fast, slow);
-                prop_assert_eq!(differences(&before, &fast), portable::differences(&before, &fast));
+            let mut before = [0; PAGE_SIZE];
+            of_mut(&mut before)[index..].fill(one);
+            let (mut fast, mut slow) = (before, before);
+            blend(&mut of_mut(&mut fast)[index..], &[other; 3], &bits);
+            portable::blend(&mut of_mut(&mut slow)[index..], &[other; 3], &bits);
+            prop_assert_eq!(fast, slow);
+            prop_assert_eq!(differences(&before, &fast), portable::differences(&before, &fast));
 
-                let (mut fast, mut slow) = (vec![7], vec![7]);
-                pack(&[one, other, one], &bits, &mut fast);
-                portable::pack(&[one, other, one], &bits, &mut slow);
-                prop_assert_eq!(&fast, &slow);
-                let (packed, mut fast, mut slow) = (&fast[1..], Vec::new(), Vec::new());
-    unpack(packed, &bits, &mut fast);
-    portable::unpack(packed, &bits, &mut slow);
-    prop_assert_eq!(fast, slow);
-            }
+            let (mut fast, mut slow) = (vec![7], vec![7]);
+            pack(&[one, other, one], &bits, &mut fast);
+            portable::pack(&[one, other, one], &bits, &mut slow);
+            prop_assert_eq!(&fast, &slow);
+            let (packed, mut fast, mut slow) = (&fast[1..], Vec::new(), Vec::new());
+            unpack(packed, &bits, &mut fast);
+            portable::unpack(packed, &bits, &mut slow);
+            prop_assert_eq!(fast, slow);
         }
+    }
 }

@@ -1,11 +1,9 @@
 //! What an agent keeps for each of its workers.
 
 use super::cache::Fault;
-use super::circles::Habit;
 use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::job::Exit;
-use crate::message::Meeting;
-use crate::registry::Ask;
+use crate::registry::{Ask, CircleId, Meeting};
 use crate::request::{AHEAD_PAGES, Part, Request};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Patch, Stamp};
@@ -74,6 +72,17 @@ pub(super) enum Queued {
     Joining(CondId),
     In(CondId),
     Woken,
+}
+
+/// One worker's way into a circle.
+#[derive(Default)]
+pub(super) struct Habit {
+    /// The barrier that it has been stepping at, and how many times.
+    pub steps: Option<(Barrier, u8)>,
+    /// The question with which it wished for a circle, unless a recess was called since.
+    pub wished: Option<u64>,
+    /// Its circle, which counts as one of its errands.
+    pub circle: Option<CircleId>,
 }
 
 #[derive(Default)]

@@ -13,7 +13,7 @@ mod pages;
 use crate::context::Context;
 use crate::disk::{Kept, Scribe, Sequel};
 use crate::message::{Message, Op, Ticket, ToCondHome, ToCopy, ToLockHome, ToPageHome, ToSteward};
-use crate::registry::Steward;
+use crate::registry::steward::Steward;
 use crate::store::Effect;
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use chain::{Applied, Chains};

@@ -1,14 +1,11 @@
 //! The messages of a circle: a small team that meets at its barrier without the registry.
 
 use crate::call::Barrier;
-use crate::{Epoch, NodeId, WorkerId};
+use crate::registry::CircleId;
+use crate::{NodeId, WorkerId};
 use lockclock_memory::Changes;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-
-/// Names a circle. Later circles have greater names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct CircleId(pub Epoch, pub u64);
 
 /// A member of a circle.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,15 +42,4 @@ pub enum ToCircle {
     Adjourned,
     /// All that I brought is at its pages' homes. This is my last word.
     Homed,
-}
-
-/// A meeting that a worker was waiting at when its node adjourned. The registry rules on it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Meeting {
-    /// The circle, and which of its meetings.
-    pub number: (CircleId, u32),
-    /// The members, the serial one first.
-    pub members: Vec<WorkerId>,
-    /// The node had every arrival, and their writes are now at their homes.
-    pub complete: bool,
 }

@@ -11,7 +11,7 @@ mod page;
 mod purpose;
 
 pub use crate::store::{Extent, News, Op, Owner, PageWrite, Piece, Seq, Source, Span};
-pub use circle::{Charter, CircleId, Meeting, Seat, ToCircle};
+pub use circle::{Charter, Seat, ToCircle};
 pub use copy::ToCopy;
 pub use keeper::ToKeeper;
 pub use lock::{Bid, Follower, ToLockHome, ToLockUser, Visit};
@@ -19,7 +19,7 @@ pub use page::{ToPageHome, ToPageUser};
 pub use purpose::Purpose;
 
 use crate::call::{Barrier, Outcome};
-use crate::registry::{Ask, Fact};
+use crate::registry::{Ask, CircleId, Fact};
 use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};
 use serde::{Deserialize, Serialize};

@@ -4,19 +4,14 @@
 //! answer is given only from confirmed state. Each worker numbers its questions, and the last answer is
 //! kept, so a question that is put again after a failure gets the same answer and has no second effect.
 
-mod arrivals;
 mod barriers;
-mod charters;
-mod lull;
-mod steward;
+mod rulings;
+pub(crate) mod steward;
 
-pub(crate) use charters::may_form_circle;
-pub(crate) use lull::Stir;
-pub(crate) use steward::Steward;
+pub use rulings::{CircleId, Meeting};
 
 use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::job::{Consistency, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
-use crate::message::{CircleId, Meeting};
 use crate::{LockId, NodeId, WorkerId};
 use barriers::Barriers;
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};

@@ -52,7 +52,7 @@ impl Worker {
     }
 
     /// Plans the comparing of all open pages at a barrier. What the node can start on comes first.
-    pub(super) fn sweep(&mut self, memory: &impl Memory) {
+    pub(super) fn close_bulk_first(&mut self, memory: &impl Memory) {
         let mut bulky = Vec::new();
         let mut rest = EVERYWHERE;
         while let Some(block) = self.first_bulky(rest.start) {

@@ -195,7 +195,7 @@ impl Worker {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
             }
             Step::Close(which) => self.close(which, memory),
-            Step::Sweep => self.sweep(memory),
+            Step::CloseBulkFirst => self.close_bulk_first(memory),
             Step::Forward { block, early } => self.forward(block, early, memory),
             Step::CloseIdle(ref blocks) => self.close_within(blocks.clone(), Closing::Idle, memory),
             Step::Abandon => self.writes.sections.clear(),

@@ -36,7 +36,7 @@ pub(super) enum Step {
     /// Binds what has been written so far to the locks now held.
     Close(Closing),
     /// The same at a barrier with no lock held. It turns into the next two.
-    Sweep,
+    CloseBulkFirst,
     /// `early` if no publication has begun.
     Forward {
         block: Block,
@@ -133,7 +133,7 @@ impl Worker {
     fn plan_publication(&mut self, last: Step) {
         self.just_unlocked = None;
         let stepping = matches!(last, Step::Arrive(_)) && self.writes.sections.is_empty();
-        self.then(if stepping { Step::Sweep } else { Step::Close(Closing::All) });
+        self.then(if stepping { Step::CloseBulkFirst } else { Step::Close(Closing::All) });
         // The oldest section has the writes of all, so it goes first and they are saved as one.
         let held = self.writes.sections.iter();
         self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));

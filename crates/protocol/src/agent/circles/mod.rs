@@ -17,8 +17,9 @@ use super::Agent;
 use super::client::Task;
 use crate::call::{Answer, Barrier, Question};
 use crate::context::Context;
-use crate::message::{Charter, CircleId, Message, Seat, Ticket, ToCircle, ToSteward};
-use crate::registry::may_form_circle;
+use crate::message::{Charter, Message, Seat, Ticket, ToCircle, ToSteward};
+use crate::registry::CircleId;
+use crate::registry::steward::may_form_circle;
 use crate::{NodeId, WorkerId};
 use circle::Circle;
 use lockclock_memory::{Changes, Stamp};
@@ -38,17 +39,6 @@ pub(super) struct Circles {
     /// Nodes that wait until no circle is left here.
     recessing: Vec<NodeId>,
     pledge: Pledge,
-}
-
-/// One worker's way into a circle.
-#[derive(Default)]
-pub(super) struct Habit {
-    /// The barrier that it has been stepping at, and how many times.
-    steps: Option<(Barrier, u8)>,
-    /// The question with which it wished for a circle, unless a recess was called since.
-    wished: Option<u64>,
-    /// Its circle, which counts as one of its errands.
-    circle: Option<CircleId>,
 }
 
 impl Circles {

@@ -2,19 +2,26 @@
 //!
 //! Why it is safe. A barrier's waiters are answered only after a round that began after the last of them
 //! arrived, and in a round every lock folds what it has saved, or has its lent pages doubted; or else
-//! in a [lull](super::lull). A death is logged only after a round too. The steward keeps nothing that
+//! in a [lull]. A death is logged only after a round too. The steward keeps nothing that
 //! matters: a new epoch has a new one, and agents ask again.
 
-use super::arrivals::{Arrivals, RoundNumber};
-use super::charters::Wishes;
-use super::lull::Lull;
+mod arrivals;
+mod charters;
+mod lull;
+
+pub(crate) use charters::may_form_circle;
+pub(crate) use lull::Stir;
+
 use super::{Ask, Fact, Life, Registry};
 use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::context::{Context, TICK};
 use crate::job::Exit;
 use crate::message::{Bulletin, Charter, Message, ToSteward};
 use crate::{NodeId, WorkerId};
+use arrivals::{Arrivals, RoundNumber};
+use charters::Wishes;
 use lockclock_memory::Stamp;
+use lull::Lull;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;

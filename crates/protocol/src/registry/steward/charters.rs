@@ -1,16 +1,12 @@
-//! Which teams may meet as [circles](crate::agent), and the registry's ruling on a meeting that was cut short.
+//! Which teams may meet as [circles](crate::agent).
 //!
 //! Why it is safe. A circle is proposed with a round that begins after its members' last arrival, and chartered
 //! only if every node was quiet in that round, and so has pledged to end it before its next lock call.
-//!
-//! A node lets its members pass a meeting only when every node of the circle has had every arrival. So one node's
-//! word is enough for a ruling: if it lacked an arrival, nobody has passed; if it had them all, everybody may. The
-//! first word to be logged holds for all the members.
 
-use super::Registry;
-use crate::call::{Answer, Barrier};
+use crate::call::Barrier;
 use crate::context::Context;
-use crate::message::{Charter, CircleId, Meeting, Seat};
+use crate::message::{Charter, Seat};
+use crate::registry::CircleId;
 use crate::{NodeId, WorkerId};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -75,29 +71,4 @@ fn with_witnesses(mut nodes: Vec<NodeId>, cx: &Context) -> Option<Vec<NodeId>> {
         nodes.push(others.find(|&node| machines.insert(machine(node)))?);
     }
     Some(nodes)
-}
-
-impl Registry {
-    /// A worker comes from a meeting that its circle did not finish.
-    pub(super) fn resume(&mut self, worker: WorkerId, barrier: Barrier, meeting: &Meeting) {
-        let met = match self.record(worker).ruling {
-            // Somebody went on to a later meeting, and so has passed this one.
-            Some((ruled, met)) if ruled >= meeting.number => met || ruled > meeting.number,
-            _ => {
-                for &member in &meeting.members {
-                    self.record(member).ruling = Some((meeting.number, meeting.complete));
-                }
-                meeting.complete
-            }
-        };
-        if met {
-            self.answer(
-                worker,
-                Ok(Answer::Passed { serial: meeting.members.first() == Some(&worker) }),
-                true,
-            );
-        } else {
-            self.arrive(worker, barrier);
-        }
-    }
 }
