@@ -11,8 +11,9 @@ impl Cache {
     /// Counts again what a block costs.
     pub(super) fn recharge(&mut self, block: Block, cx: &Context) {
         let Some(shelf) = cx.job.cache.and(self.shelves.get_mut(&block)) else { return };
+        let borrowed: usize = shelf.readers.iter().map(|reader| reader.borrowed()).sum();
         let charge =
-            1 + shelf.frames.len() + shelf.readers.iter().map(|reader| reader.borrowed()).sum::<usize>();
+            (1 + borrowed) * PAGE_SIZE + shelf.frames.values().map(|frame| frame.cost()).sum::<usize>();
         if shelf.charge == 0 {
             self.charged.push_back(block);
             shelf.evicted = false;
@@ -24,7 +25,7 @@ impl Cache {
     pub fn trim(&mut self, cx: &mut Context) {
         let Some(limit) = cx.job.cache.map(|cache| cache - cache / ENTRIES_SHARE) else { return };
         for _ in 0..2 * self.charged.len() {
-            if (self.charge * PAGE_SIZE) as u64 <= limit || self.charged.len() <= LEAST_BLOCKS {
+            if self.charge as u64 <= limit || self.charged.len() <= LEAST_BLOCKS {
                 return;
             }
             let Some(block) = self.charged.pop_front() else { return };

@@ -7,9 +7,12 @@ use crate::context::Context;
 use crate::message::{ToLockHome, ToPageHome};
 use crate::request::Contents;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Block, Clock, Page, PageSet, Patch};
+use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageSet, Patch};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
+
+/// What each layer of a page is charged. Most of it is for the room that merging leaves unused.
+const LAYER_BYTES: usize = 512;
 
 #[derive(Default)]
 pub(super) struct Frame {
@@ -18,6 +21,13 @@ pub(super) struct Frame {
     pub version: Clock,
     /// The locks whose bytes are merged in, in order, each with the last such clock.
     pub locks: SmallVec<[(LockId, Clock); 1]>,
+}
+
+impl Frame {
+    /// The bytes that it counts as.
+    pub fn cost(&self) -> usize {
+        PAGE_SIZE + self.bytes.layers() * LAYER_BYTES + size_of_val(&self.locks[..])
+    }
 }
 
 /// Pages that lack what changed under a lock between two clocks.
@@ -44,7 +54,7 @@ pub(super) struct Shelf {
     pub waiters: Vec<WorkerId>,
     /// Publications on their way. Their home will send this node no notice, so their bytes must stay.
     pub publishing: u32,
-    /// Pages that count against `--cache`, and whether it was used since eviction last passed.
+    /// Bytes that count against `--cache`, and whether it was used since eviction last passed.
     pub charge: usize,
     pub used: bool,
     /// It was evicted, and has had no charge since.
