@@ -34,7 +34,7 @@ freeing and reuse had hidden rank 0's. 76e8067 makes `may_be_lost` look at the l
 **The stop is allowed**, in the judgement of someone who wrote neither the oracle nor the change. In the trace, rank 0
 rewrote the page barrier after barrier, nobody else had fetched it, and it held no saved write. The memory model says that
 touching such a page stops the job, and makes no exception for `free`. It is still a trap, since a program cannot choose
-what `malloc` deals it: see [LIMITS.md](../docs/LIMITS.md).
+what `malloc` deals it. This, and the gap in the oracle below, have [since been closed](53-lost-pages-and-malloc.md).
 
 **The changed oracle is not as strict as the memory model, and nor was the old one.** The change only carries the old
 excuse across `free` and reuse. The stop must still name a page that a worker waited for, and a saved write on that page
