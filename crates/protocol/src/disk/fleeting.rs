@@ -66,6 +66,6 @@ mod tests {
             lenders: vec![(page, Some(LockId(page.start())))],
             horizon: Stamp::ZERO,
         };
-        assert!(!Fleeting::default().covers(&Op::Write(loan.into())));
+        assert!(!Fleeting::default().covers(&Op::Write(loan)));
     }
 }
