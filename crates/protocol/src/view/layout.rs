@@ -89,11 +89,13 @@ impl View {
         self.shard_of(cond.0.0)
     }
 
-    /// The shard that keeps a block's pages. Neighbouring blocks go to neighbouring shards, and so to different
-    /// nodes: a barrier waits for the node that has most of a halo.
+    /// The shard that keeps a block's pages. Neighbouring blocks are dealt round the shards, since a barrier
+    /// waits for the node that has most of a halo.
     pub fn shard_of_block(&self, block: Block) -> ShardId {
+        /// A prime above any number of shards, so a round misses none. It steps over a machine's other nodes.
+        const STRIDE: u64 = 65_557;
         let shards = self.chains.len() as u64;
-        ShardId(((u64::from(self.shard_of(block.0 / shards).0) + block.0 % shards) % shards) as u16)
+        ShardId(((u64::from(self.shard_of(block.0 / shards).0) + block.0 % shards * STRIDE) % shards) as u16)
     }
 
     fn shard_of(&self, key: u64) -> ShardId {
