@@ -46,14 +46,11 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), source::Source::Thread.into())?);
     let launcher = Launcher::new(connection, waker.clone())?;
-    let (plan, mut network, mut program, folder) = prepare(slot, command, &launcher, &poll)?;
+    let (plan, network, mut program, folder) = prepare(slot, command, &launcher, &poll)?;
     let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;
     let room = room::Room::take(slot, &plan);
     if room.is_crowded() && !plan.random_addresses {
         program.lay_out_alike();
-    }
-    if room.fits(2) {
-        network.hire_courier()?;
     }
     let workers = Workers::new(program, room, poll.registry(), waker)?;
     let mut daemon = Daemon::new(slot, plan, network, workers, disk, &launcher);

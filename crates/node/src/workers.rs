@@ -191,7 +191,7 @@ impl Workers {
         self.room.fits(1)
     }
 
-    /// Whether that leaves one for each worker, and for the porter and the courier.
+    /// Whether that leaves one for each worker, and two to spare.
     pub fn leave_plenty(&self) -> bool {
         self.room.fits(self.workers.len() + 2)
     }

@@ -161,7 +161,7 @@ impl Network {
     /// The counts so far.
     pub fn wire(&self) -> Wire {
         let udp::Sent { datagrams, bytes, dropped } = self.udp.sent;
-        let (bytes, dropped) = (bytes + self.tcp.wire_bytes(), dropped + self.tcp.dropped());
+        let (bytes, dropped) = (bytes + self.tcp.wire_bytes(), dropped + self.tcp.dropped);
         Wire { bytes, datagrams, dropped, refused: self.refused }
     }
 
@@ -277,7 +277,7 @@ impl Network {
     }
 
     /// Sends a packet of at most [`MAX_PACKET`] bytes. A datagram waits for [`Self::flush`].
-    pub fn send(&mut self, to: Slot, lane: Lane, text: Vec<u8>, now: Time) {
+    pub fn send(&mut self, to: Slot, lane: Lane, mut text: Vec<u8>, now: Time) {
         assert!(text.len() <= MAX_PACKET);
         let peer = &mut self.peers[usize::from(to.0)];
         if !self.sealer.has_session(to) {
@@ -292,7 +292,7 @@ impl Network {
             if !self.tcp.is_connected(to) {
                 self.dial(to, now);
             }
-            self.tcp.send(to, lane, text);
+            self.tcp.send(to, lane, &mut text);
         }
     }
 
@@ -301,14 +301,9 @@ impl Network {
         self.udp.flush();
         let (peer, outlet) =
             (&mut self.peers[to.index()], self.sealer.outlet(to).expect("there is a session"));
-        if self.tcp.connect(to, peer.address, outlet.clone()).is_ok() {
-            peer.dialling.get_or_insert(now);
-        }
-    }
-
-    /// Leaves the writing of large packets to another thread. That takes a core.
-    pub fn hire_courier(&mut self) -> io::Result<()> {
-        self.tcp.hire_courier()
+        peer.dialling.get_or_insert(now);
+        // After a failure there is no connection, and the next packet tries again.
+        let _ = self.tcp.connect(to, peer.address, outlet.clone());
     }
 
     /// A way for another thread to send to `to`, if there is a session.

@@ -4,12 +4,11 @@
 //! holds, and the link sends again.
 
 use super::frames::Frames;
-use super::outflow::{Courier, Outflow};
+use super::outflow::Outflow;
 use crate::seal::{Lane, OVERHEAD, Outlet};
 use crate::source::Source;
 use lockclock_protocol::Slot;
 use mio::net::{TcpListener, TcpStream};
-use mio::unix::SourceFd;
 use mio::{Interest, Registry};
 use rustc_hash::FxHashMap;
 use socket2::{Domain, Socket, Type};
@@ -18,7 +17,6 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// The longest packet that TCP carries, before sealing.
@@ -48,15 +46,14 @@ pub struct Tcp {
     listener: TcpListener,
     registry: Registry,
     local: SocketAddr,
-    outgoing: FxHashMap<Slot, Arc<Outflow>>,
-    courier: Option<Courier>,
+    outgoing: FxHashMap<Slot, Outflow>,
     incoming: FxHashMap<u32, Incoming>,
     accepted: u32,
     strangers: VecDeque<u32>,
     unread: VecDeque<u32>,
     /// What connections that are closed by now put on the wire.
     closed_bytes: u64,
-    dropped: Arc<AtomicU64>,
+    pub dropped: u64,
 }
 
 /// What a connection has put on the wire, by the kernel's count: headers, acknowledgements and repeats too.
@@ -90,10 +87,9 @@ impl Tcp {
             incoming: FxHashMap::default(),
             accepted: 0,
             strangers: VecDeque::new(),
-            courier: None,
             unread: VecDeque::new(),
             closed_bytes: 0,
-            dropped: Arc::default(),
+            dropped: 0,
         })
     }
 
@@ -103,22 +99,12 @@ impl Tcp {
         self.closed_bytes + outgoing.chain(incoming).map(wire_bytes).sum::<u64>()
     }
 
-    pub fn dropped(&self) -> u64 {
-        self.dropped.load(Relaxed)
-    }
-
-    pub fn hire_courier(&mut self) -> io::Result<()> {
-        self.courier = Some(Courier::hire()?);
-        Ok(())
-    }
-
     pub fn is_connected(&self, to: Slot) -> bool {
-        self.outgoing.get(&to).is_some_and(|outflow| !outflow.is_broken())
+        self.outgoing.contains_key(&to)
     }
 
     /// Begins to connect, from this node's own address so that firewalls see whose packets they are.
     pub fn connect(&mut self, to: Slot, address: SocketAddr, outlet: Arc<Outlet>) -> io::Result<()> {
-        self.disconnect(to);
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_tcp_nodelay(true)?;
         // Where none of them is allowed, the system's own choice must do.
@@ -131,30 +117,33 @@ impl Tcp {
         }
         let mut stream = TcpStream::from_std(socket.into());
         self.registry.register(&mut stream, Source::Outgoing(to).into(), Interest::WRITABLE)?;
-        let outflow = Outflow::new(stream, outlet, self.dropped.clone());
-        outflow.send(Lane::Preface, Vec::new());
-        self.outgoing.insert(to, Arc::new(outflow));
+        let mut outflow = Outflow::new(stream, outlet);
+        outflow.send(Lane::Preface, &mut [])?;
+        self.outgoing.insert(to, outflow);
         Ok(())
     }
 
     pub fn disconnect(&mut self, to: Slot) {
-        if let Some(outflow) = self.outgoing.remove(&to) {
-            self.closed_bytes += wire_bytes(&outflow.stream);
-            // The courier may keep it open a little longer, and its events must not pass for the next one's.
-            let _ = self.registry.deregister(&mut SourceFd(&outflow.stream.as_raw_fd()));
-        }
+        self.closed_bytes += self.outgoing.remove(&to).map_or(0, |outflow| wire_bytes(&outflow.stream));
     }
 
-    pub fn send(&mut self, to: Slot, lane: Lane, text: Vec<u8>) {
-        match (self.outgoing.get(&to), &self.courier) {
-            (Some(outflow), Some(courier)) => courier.send(outflow, lane, text),
-            (Some(outflow), None) => outflow.send(lane, text),
-            (None, _) => _ = self.dropped.fetch_add(1, Relaxed),
+    pub fn send(&mut self, to: Slot, lane: Lane, text: &mut [u8]) {
+        match self
+            .outgoing
+            .get_mut(&to)
+            .filter(|outflow| outflow.has_room())
+            .map(|outflow| outflow.send(lane, text))
+        {
+            Some(Ok(())) => {}
+            Some(Err(_)) => self.disconnect(to),
+            None => self.dropped += 1,
         }
     }
 
     pub fn handle_writable(&mut self, to: Slot) {
-        self.outgoing.get(&to).inspect(|outflow| outflow.handle_writable());
+        if self.outgoing.get_mut(&to).is_some_and(|outflow| outflow.handle_writable().is_err()) {
+            self.disconnect(to);
+        }
     }
 
     /// Takes up to [`MAX_STRANGERS`] new connections, and says whether there may be more. So each is
