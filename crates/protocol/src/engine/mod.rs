@@ -210,7 +210,7 @@ impl Engine {
             Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
             Message::Steward(message) => home.handle_steward(message, cx),
             Message::PageUser(_, ToPageUser::Folded(lent)) => home.handle_folded(&lent),
-            Message::PageUser(_, ToPageUser::Lendable(lock)) => home.handle_lendable(lock),
+            Message::PageUser(_, ToPageUser::Lendable(lock)) => home.handle_lendable(lock, cx),
             Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
             Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
             Message::Wake(worker) => agent.handle_wake(worker, cx),

@@ -61,6 +61,12 @@ impl Folder {
         self.next.push(occasion);
     }
 
+    pub fn handle_lendable(&mut self, lock: LockId, clock: Clock) {
+        if !self.borrowers.extend(lock, clock) {
+            self.ask(Occasion::Loan(lock));
+        }
+    }
+
     pub fn handle_acknowledged(&mut self, lent: &[(Page, LockId)]) {
         lent.iter().for_each(|&(page, lock)| self.borrowers.handle_lent(page, lock));
         self.batch.as_mut().expect("only a batch is acknowledged").outstanding -= 1;
@@ -76,7 +82,11 @@ impl Folder {
             batch.forget_sent(chains, cx);
             batch.send_window(&mut self.borrowers, chains, cx);
         }
-        self.batch.take_if(|batch| batch.outstanding == 0).map(|batch| batch.occasions)
+        let occasions = self.batch.take_if(|batch| batch.outstanding == 0)?.occasions;
+        if occasions.contains(&Occasion::Round) {
+            self.borrowers.ask_to_extend(chains, cx);
+        }
+        Some(occasions)
     }
 }
 

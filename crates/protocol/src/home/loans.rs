@@ -8,6 +8,7 @@
 //! A lock asks in a round if it was busy in an earlier one too. It also asks once when it is young, while few nodes
 //! have its pages, so that a job's first round does not make every node fetch every page again.
 
+use super::chain::Chains;
 use crate::LockId;
 use crate::context::Context;
 use crate::message::{Op, Span, ToPageHome};
@@ -19,7 +20,8 @@ use std::collections::BTreeMap;
 
 /// The most pages that a lock borrows. One with more folds them all.
 const MOST_PAGES: usize = 4;
-/// Rounds after which a lock asks again, so that a loan ends once the lock is idle or the page is shared.
+/// Rounds after which a lock folds and asks again, so that a loan ends once the lock is idle or the page is shared.
+/// If it is neither halfway through, the term starts afresh: the fold would make every node fetch the page again.
 const TERM: u64 = 64;
 /// The release at which a lock tells its pages' homes that it writes them, and that at which it asks for them.
 /// In between, its neighbours have time to do the first.
@@ -38,7 +40,7 @@ pub(super) fn announce(lock: LockId, span: &Span, store: &Store, cx: &mut Contex
 
 struct Loan {
     pages: SmallVec<[Page; 2]>,
-    /// The round in which the lock last folded, and its clock then.
+    /// The round in which the term began, and the lock's clock then.
     round: u64,
     clock: Clock,
 }
@@ -68,6 +70,22 @@ impl Borrowers {
         self.round += 1;
         self.loans.retain(|_, loan| !loan.pages.is_empty() || loan.round + TERM > self.round);
         self.loans.iter().filter(|(_, loan)| loan.round + TERM <= self.round).map(|(&lock, _)| lock).collect()
+    }
+
+    /// Asks for a fresh term for the busy locks that are halfway through theirs.
+    pub fn ask_to_extend(&self, chains: &Chains, cx: &mut Context) {
+        for (&lock, loan) in self.loans.iter().filter(|(_, loan)| loan.round + TERM / 2 == self.round) {
+            let is_busy = loan.clock < chains.store(cx.view.shard_of_lock(lock)).ledger(lock).clock();
+            for &page in loan.pages.iter().filter(|_| is_busy) {
+                cx.tell_page_home(page.block(), ToPageHome::Written { page, lock, asks: true });
+            }
+        }
+    }
+
+    /// Starts a fresh term, and tells whether there was a loan to extend.
+    pub fn extend(&mut self, lock: LockId, clock: Clock) -> bool {
+        let loan = self.loans.get_mut(&lock).filter(|loan| !loan.pages.is_empty());
+        loan.map(|loan| (loan.round, loan.clock) = (self.round, clock)).is_some()
     }
 
     /// Whether a round may leave this lock unfolded.

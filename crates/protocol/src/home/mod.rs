@@ -139,8 +139,9 @@ impl Home {
         self.folder.handle_acknowledged(lent);
     }
 
-    pub fn handle_lendable(&mut self, lock: LockId) {
-        self.folder.ask(Occasion::Loan(lock));
+    pub fn handle_lendable(&mut self, lock: LockId, cx: &Context) {
+        self.folder
+            .handle_lendable(lock, self.chains.store(cx.view.shard_of_lock(lock)).ledger(lock).clock());
     }
 
     pub fn begin_round(&mut self) {

@@ -94,7 +94,7 @@ pub enum ToPageUser {
     },
     /// The same for a fold, with the loans granted.
     Folded(Vec<(Page, LockId)>),
-    /// This lock would be lent its page, if it asked.
+    /// This lock may have its page lent to it, or keep it.
     Lendable(LockId),
     /// Pages that you once fetched could become exclusive. Answered by [`ToPageHome::Using`].
     Inquiry,

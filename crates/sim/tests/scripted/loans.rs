@@ -50,6 +50,17 @@ fn a_busy_lock_borrows_before_any_round_and_keeps_the_loan_through_a_death() {
 }
 
 #[test]
+fn a_lock_that_stays_busy_never_folds() {
+    let (mut story, lock, x) = lent();
+    let before = folded_bytes(&story);
+    for value in 5..3 * TERM {
+        story.writes(1, lock, x, value);
+        assert_eq!(looks(&mut story, x), value);
+    }
+    assert_eq!(folded_bytes(&story), before);
+}
+
+#[test]
 fn neighbours_borrow_nothing() {
     let mut story = Story::new(5, 8);
     let x = story.page_at(&[4, 0]);

@@ -134,7 +134,8 @@ impl Pages {
                 (write(changes, Source::Fold, lenders), answer(ToPageUser::Folded(lent)))
             }
             ToPageHome::Written { page, lock, asks } => {
-                if self.folders.is_alone(page, lock) && asks && sheaf.lender(page).is_none() {
+                let is_free = sheaf.lender(page).is_none_or(|lender| lender == lock);
+                if self.folders.is_alone(page, lock) && asks && is_free {
                     cx.tell_page_user(from, block, ToPageUser::Lendable(lock));
                 }
                 return;
