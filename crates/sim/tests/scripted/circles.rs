@@ -1,5 +1,6 @@
 //! Teams that meet without the registry, and what can cut a meeting short.
 
+use crate::golden::golden;
 use crate::story::{Errand, Story, TIMEOUT, after, barrier_of, read};
 use lockclock_memory::Address;
 use lockclock_protocol::WorkerId;
@@ -58,6 +59,13 @@ impl Team {
 
 fn meetings(story: &Story) -> u64 {
     story.world.nodes().filter_map(|(_, node)| Some(node.engine()?.counters().meetings)).sum()
+}
+
+#[test]
+fn the_golden_meeting() {
+    let mut story = Story::with(4, 4, |setup| setup.mortal = false);
+    let mut team = Team::form(&mut story, &[2, 3]);
+    golden("circle", &mut story, |story| team.step(story));
 }
 
 #[test]

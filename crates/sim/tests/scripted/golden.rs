@@ -17,7 +17,7 @@ fn stage() -> Story {
 }
 
 /// Compares what programs do and nodes hear during `scene` with the file of that name.
-fn golden(name: &str, story: &mut Story, scene: impl FnOnce(&mut Story)) {
+pub fn golden(name: &str, story: &mut Story, scene: impl FnOnce(&mut Story)) {
     story.settle();
     let (start, account) = (story.world.now(), Rc::new(RefCell::new(String::new())));
     let sink = account.clone();
