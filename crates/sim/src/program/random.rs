@@ -165,6 +165,11 @@ impl RandomProgram {
             mix.thread.unlock(lock).await;
         }
         _ = mix.thread.ask(Question::Barrier(self.everyone)).await;
+        for stage in &self.stages {
+            if let Stage::Steps(steps) = stage {
+                steps.review(mix).await;
+            }
+        }
         self.inherit(mix).await;
         if mix.dice.chance(50) {
             self.survey(mix).await;

@@ -90,13 +90,17 @@ impl Steps {
         }
     }
 
-    /// A dead member's cell may have been exclusive to it.
+    /// Long after, when the nodes that had the cells may be gone.
+    pub async fn review(&self, mix: &mut Mix<'_>) {
+        for step in 0..2 {
+            self.read(step, mix).await;
+        }
+    }
+
+    /// The cell of a dead worker that stepped alone may have been exclusive to it.
     async fn read(&self, step: u64, mix: &mut Mix<'_>) {
         for (member, &worker) in self.members.iter().enumerate() {
-            if self.cell < PAGE_SIZE as u64
-                || !mix.thread.oracle.borrow().is_dead(worker)
-                || mix.dice.chance(5)
-            {
+            if self.members.len() > 1 || !mix.thread.oracle.borrow().is_dead(worker) || mix.dice.chance(5) {
                 mix.thread.load(self.cell(step, member)).await;
             }
         }
