@@ -19,10 +19,11 @@ use std::time::Duration;
 pub type Target = fn(&[u8]);
 
 /// Every target, by name. The first two face anyone on the network, and the last two face the program.
-pub const TARGETS: [(&str, Target); 9] = [
+pub const TARGETS: [(&str, Target); 10] = [
     ("sealed", sealed),
     ("frames", frames),
-    ("link", |input| decoders::link(&job(Mode::Threads), pieces(input))),
+    ("link", |input| decoders::links(&job(Mode::Threads), pieces(input))),
+    ("paths", |input| decoders::links(&Job { machines: 3, ..job(Mode::Threads) }, pieces(input))),
     ("note", decoders::note),
     ("message", round_trip::<Message>),
     ("aside", round_trip::<Aside>),

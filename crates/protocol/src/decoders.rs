@@ -13,17 +13,17 @@ pub fn note(packet: &[u8]) {
     }
 }
 
-/// Gives packets to one end of a link that has something to send itself.
-pub fn link<'a>(job: &Job, packets: impl Iterator<Item = &'a [u8]>) {
+/// Gives packets to a node that has something to send itself, from each of the job's other nodes in turn.
+pub fn links<'a>(job: &Job, packets: impl Iterator<Item = &'a [u8]>) {
     const PACKET_LIMIT: usize = 64;
     const MICROS_APART: u64 = 5_000;
     let mut links = Links::new(NodeId(0), job, PACKET_LIMIT);
-    links.set_members([NodeId(0), NodeId(1)].into_iter());
-    for (index, packet) in (1..).zip(packets) {
+    links.set_members((0..job.slots()).map(|slot| job.node_in(Slot(slot), 0)));
+    for ((index, packet), peer) in (1..).zip(packets).zip((1..job.slots()).cycle().map(Slot)) {
         let now = Time(index * MICROS_APART);
-        links.send(NodeId(1), packet);
+        links.send(job.node_in(peer, 0), packet);
         links.handle_timeout(now);
         while links.poll_transmit(now).is_some() {}
-        let _ = links.handle_packet(Slot(1), packet, now, |_, _| {});
+        let _ = links.handle_packet(peer, packet, now, |_, _| {});
     }
 }
