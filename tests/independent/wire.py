@@ -1,6 +1,7 @@
-"""What SECURITY.md promises against someone on the network, who can read every frame."""
+"""What can be seen of a job from the network: its frames, and the state of its connections."""
 
 import os
+import re
 import select
 import subprocess
 import sys
@@ -40,6 +41,23 @@ def nothing_in_the_clear(build, folder):
     require(secret.encode() not in heard and key not in heard, "the job's memory or key crossed in the clear")
 
 
+def bulk_keeps_from_bbr(build, folder):
+    """After a stall and some loss, BBR can crawl until a healthy machine is dropped. That comes too seldom for a
+    fault to find it reliably, so this looks for the cause. It can fail only where BBR is the kernel's default."""
+    (folder / "key").write_bytes(os.urandom(32))
+    with cluster(2, folder, isolated=True) as machines:
+        options = ["--hosts", ",".join(each.address for each in machines), "--key-file", folder / "key", "--ranks", 2]
+        for machine in machines:
+            machine.start(options, [build / "halos", f"folder={folder}", "edge=1000000", "seconds=3600"], None)
+
+        def busy_connections():
+            listing = subprocess.check_output([*machines[0].enter, "ss", "--tcp", "--info"], text=True)
+            return re.findall(r".*bytes_sent:\d{7}.*", listing)
+
+        require(not any("bbr" in each for each in wait_until("bulk flows", busy_connections)), "bulk goes by BBR")
+
+
 def checks(build, full):
     if full and os.environ.get("CHECK_ISOLATED"):
-        yield "wire-nothing_in_the_clear", partial(nothing_in_the_clear, build)
+        for check in nothing_in_the_clear, bulk_keeps_from_bbr:
+            yield f"wire-{check.__name__}", partial(check, build)
