@@ -41,13 +41,13 @@ struct Batch {
 }
 
 #[derive(Default)]
-pub(super) struct Folder {
+pub(super) struct Folds {
     batch: Option<Batch>,
     next: Vec<Occasion>,
     borrowers: Borrowers,
 }
 
-impl Folder {
+impl Folds {
     /// Whoever waited for a fold asks again. Loans hold in any epoch.
     pub fn enter(&mut self, previous: Epoch, cx: &Context) {
         (self.batch, self.next) = Default::default();

@@ -117,9 +117,9 @@ impl Borrowers {
 
 /// The page's side: for each page, the one lock that is known to write it, or none if several are.
 #[derive(Default)]
-pub(super) struct Folders(FxHashMap<Page, Option<LockId>>);
+pub(super) struct Writers(FxHashMap<Page, Option<LockId>>);
 
-impl Folders {
+impl Writers {
     /// The changes of lender that these wishes bring, after those in `sheaf` and those `logged`. No page is
     /// lent while it is `away` with a worker.
     pub fn decide<'a>(

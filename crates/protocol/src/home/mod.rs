@@ -18,7 +18,7 @@ use crate::store::Effect;
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use chain::{Applied, Chains};
 use conds::Conds;
-use fold::{Folder, Occasion};
+use fold::{Folds, Occasion};
 use lockclock_memory::{Block, Page};
 use locks::Locks;
 use pages::Pages;
@@ -51,7 +51,7 @@ pub(crate) struct Home {
     locks: Locks,
     pages: Pages,
     conds: Conds,
-    folder: Folder,
+    folds: Folds,
     /// Idle, except at the registry's primary.
     steward: Steward,
     round_finished: bool,
@@ -65,7 +65,7 @@ impl Home {
             locks: Locks::default(),
             pages: Pages::default(),
             conds: Conds::default(),
-            folder: Folder::default(),
+            folds: Folds::default(),
             steward: Steward::default(),
             round_finished: false,
         }
@@ -79,7 +79,7 @@ impl Home {
         self.chains.enter(cx);
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
-        self.folder.enter(previous, cx);
+        self.folds.enter(previous, cx);
         (self.conds, self.steward) = Default::default();
     }
 
@@ -103,7 +103,7 @@ impl Home {
     fn confirming(&mut self, shards: usize) {
         self.stage = if shards > 0 { Stage::Confirming(shards) } else { Stage::Serving };
         if shards == 0 {
-            self.folder.ask(Occasion::Recovery);
+            self.folds.ask(Occasion::Recovery);
         }
     }
 
@@ -132,20 +132,19 @@ impl Home {
     }
 
     pub fn handle_fold(&mut self, from: NodeId, ticket: Ticket, locks: Vec<LockId>) {
-        self.folder.ask(Occasion::Publisher(from, ticket, locks));
+        self.folds.ask(Occasion::Publisher(from, ticket, locks));
     }
 
     pub fn handle_folded(&mut self, lent: &[(Page, LockId)]) {
-        self.folder.handle_acknowledged(lent);
+        self.folds.handle_acknowledged(lent);
     }
 
     pub fn handle_lendable(&mut self, lock: LockId, cx: &Context) {
-        self.folder
-            .handle_lendable(lock, self.chains.store(cx.view.shard_of_lock(lock)).ledger(lock).clock());
+        self.folds.handle_lendable(lock, self.chains.store(cx.view.shard_of_lock(lock)).ledger(lock).clock());
     }
 
     pub fn begin_round(&mut self) {
-        self.folder.ask(Occasion::Round);
+        self.folds.ask(Occasion::Round);
     }
 
     pub fn take_finished_round(&mut self) -> bool {
@@ -191,7 +190,7 @@ impl Home {
             if let Some(asks) = self.steward.poll_asks() {
                 self.chains.append(ShardId::REGISTRY, Op::Register(Arc::new(asks)), None, cx);
             }
-            if let Some(occasions) = self.folder.advance(&mut self.chains, cx) {
+            if let Some(occasions) = self.folds.advance(&mut self.chains, cx) {
                 occasions.into_iter().for_each(|occasion| self.finish_fold(occasion, cx));
             } else if let Some(applied) = self.chains.poll_applied(cx) {
                 self.act(applied, cx);
@@ -225,7 +224,7 @@ impl Home {
         }
         match (then, self.stage) {
             (Some(Then::Send(node, message)), _) => cx.send(node, message),
-            (Some(Then::Fold), _) => self.folder.handle_acknowledged(&[]),
+            (Some(Then::Fold), _) => self.folds.handle_acknowledged(&[]),
             (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1),
             _ => {}
         }

@@ -12,7 +12,7 @@ mod waves;
 
 use super::Then;
 use super::chain::Chains;
-use super::loans::Folders;
+use super::loans::Writers;
 use crate::NodeId;
 use crate::context::Context;
 use crate::message::{Message, Op, Owner, PageWrite, Source, ToPageHome, ToPageUser};
@@ -46,7 +46,7 @@ struct Coming {
 pub(super) struct Pages {
     desks: FxHashMap<Block, Desk>,
     pub waves: Waves,
-    folders: Folders,
+    writers: Writers,
 }
 
 impl Pages {
@@ -129,13 +129,13 @@ impl Pages {
             }
             ToPageHome::Fold(changes, wishes) => {
                 let lenders =
-                    self.folders.decide(&wishes, sheaf, desk.away(sheaf), chains.unconfirmed(shard));
+                    self.writers.decide(&wishes, sheaf, desk.away(sheaf), chains.unconfirmed(shard));
                 let lent = lenders.iter().filter_map(|&(page, lender)| Some((page, lender?))).collect();
                 (write(changes, Source::Fold, lenders), answer(ToPageUser::Folded(lent)))
             }
             ToPageHome::Written { page, lock, asks } => {
                 let is_free = sheaf.lender(page).is_none_or(|lender| lender == lock);
-                if self.folders.is_alone(page, lock) && asks && is_free {
+                if self.writers.is_alone(page, lock) && asks && is_free {
                     cx.tell_page_user(from, block, ToPageUser::Lendable(lock));
                 }
                 return;
