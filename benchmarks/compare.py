@@ -172,7 +172,7 @@ def cases(baseline):
     return {
         "uniform": ("sections_per_s", Traffic(64, 20_000, 0), {"floor": floor, **locks, "mpi": mpi}),
         "zipf": ("sections_per_s", Traffic(64, 20_000, 0.99), {**locks, "mpi": mpi}),
-        "hot": ("sections_per_s", Traffic(500, 1, 0), locks),
+        "hot": ("sections_per_s", Traffic(500, 1, 0), {**locks, "mpi": mpi}),
         "stencil": ("step_p50_us", 8, stencils),
         "rtm": ("wall_s", 8, imagers),
     }
