@@ -13,6 +13,7 @@ use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, Switchboard};
 use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::process::Process;
+use lockclock_sys::spin::Manner;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::FxHashMap;
@@ -194,6 +195,11 @@ impl Workers {
     /// Whether that leaves one for each worker, and two to spare.
     pub fn leave_plenty(&self) -> bool {
         self.room.fits(self.workers.len() + 2)
+    }
+
+    /// Whether the workers take turns on the spare cores while they wait, so that no core is idle.
+    pub fn take_turns(&self) -> bool {
+        self.room.manner(self.workers.len()) == Manner::Yield
     }
 
     /// Whether no request waits.
