@@ -132,9 +132,13 @@ impl<'a> Daemon<'a> {
             polled && !(events.is_empty() && self.workers.are_quiet())
         };
         let may_spin = self.workers.leave_room() && self.network.due().is_none();
-        static M: std::sync::LazyLock<u8> = std::sync::LazyLock::new(|| std::env::var("M").map_or(0, |m| m.parse().unwrap()));
-        let y = self.workers.take_turns();
-        if may_spin && if y && *M == 1 { self.spinner.take_turns(LONG_SPIN, has_input) } else { self.spinner.spin(if y && *M == 2 { LONG_SPIN } else { limit }, has_input) } {
+        let came = match may_spin {
+            // No core is idle then, so a node that slept would be woken on the core of the node that woke it.
+            true if self.workers.take_turns() => self.spinner.take_turns(LONG_SPIN, has_input),
+            true => self.spinner.spin(limit, has_input),
+            false => false,
+        };
+        if came {
             return Ok(());
         }
         // After a stop, the wait is interrupted. What has arrived must be seen before any timeout.
