@@ -55,6 +55,23 @@ each node and more ranks than nodes (`--bind`). The last two rows are within the
 
 With four cores to each node binding lost 10% on `records` (77,600 against 86,300, medians of three), so there it is off.
 
+## Inside a node: the turns come first
+
+Bound to one core, a turn still took 400 µs at Zipf 0.7, on a machine that was 80% idle. (One rotation of some 7,500 waiters
+took 3 s.) The core was the one place that was not idle. Each worker whose unlock returned went straight on to its next
+sections, on the core that the remaining turns needed, while the rest of the cluster waited for the token.
+
+So while both local workers and another node are waiting, releases are held back, and go as one when the visit ends
+(4b18332). A tick sends them anyway, since an unlock must not wait for the end of a later section.
+
+| Alternately on one machine: Zipf 0.99, 32 nodes, 1,024 workers | sections/s | p99 acquire, ms | p99 unlock, ms |
+|---|---|---|---|
+| unlocks return during the visit | 9,000; 23,100; 22,700 | 1,794; 502; 500 | 7.8; 1.7; 1.8 |
+| after it | 71,000; 71,400; 70,500 | 157; 157; 161 | 4.8; 4.4; 4.4 |
+
+With cores to spare it gains nothing: `hot` on 8 nodes gave 12,400 and 13,000 before, 12,200 and 12,800 after. There the median
+unlock grew from 0.09 to 1.3 ms, beside a wait of 37, and the wire carried 0.2 bytes for each changed instead of 2.6.
+
 ## What is left
 
 At 300,000 sections a second and Zipf 0.5, the busiest lock must move 1,065 times a second and the fifth 476 times. A

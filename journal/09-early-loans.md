@@ -5,7 +5,7 @@
 After a machine lost power, the rate on 64 machines took 3.7 and 5.9 s to return to 90%. The plot showed a second standstill
 just after the first, and then a slow curve. I had put that down to the 2 GB being copied. But the curve's time constant was
 about 12 s, which is how long a node takes to meet 20,000 locks again. A death is announced after a round, that was the
-job's first round, and so every lock folded: five million notices, and then five million fetches.
+job's first round, and so every lock folded: up to five million notices, and then as many fetches.
 
 [Loans](06-loans.md) exist to avoid just that, but a lock earned one only in its second round, and forgot it in a new epoch.
 
@@ -28,12 +28,21 @@ loans, on 32 machines. Loans also outlive epochs now.
 | 32 nodes on one machine, in steps of 0.3 s: without early loans | 228 | 4, 15, 207, 204, 205, 204 |
 | the same, with them | 240 | 3, 87, 291, 264, 254, 263 |
 
+On a machine of its own that last comparison showed nothing. Over the 3 s after a kill, three runs each kept 0.66, 0.27 and 0.45
+of the earlier rate without early loans, and 0.45, 0.54 and 0.43 with them; the rate drifted too much in both. With 32 nodes
+there is little to fetch again. [PERFORMANCE.md](../docs/PERFORMANCE.md) has the runs with 256.
+
 ## The same trap, once a term
 
 With a barrier every 100 ms, the rate on 32 machines climbed to 176,000, fell to 67,000, and climbed again, every 6.4 s. That
 is the loans' term of 64 rounds: all folded in the same round, and every node fetched everything again, in less time than
 it takes to warm up. Now a lock that is busy halfway through its term asks whether it is still alone on its page, and if so
-the term starts afresh (e7e3c81).
+the term starts afresh (e7e3c81). On one machine, with 32 nodes and 1,024 workers, alternately:
+
+| | sections/s | wire bytes per changed byte |
+|---|---|---|
+| a fold each term | 154,100; 202,400; 206,400 | 4.77; 4.65; 4.64 |
+| terms extended | 201,900; 218,100; 221,400 | 4.16; 4.15; 4.15 |
 
 ## A lost write
 
