@@ -57,3 +57,6 @@ no faster on it than 500.
 
 Two more tries gave nothing, each in three runs against the commit before: thin link-time optimisation (median 89,700 against
 100,200, on a contended host), and letting the next three waiters spin for a whole millisecond (`hot` 3,050 against 3,300).
+
+Yielding was later made to pay after all ([56](56-taking-turns.md)), and the waits of a time slice had another cause too
+([58](58-fresh-huge-pages.md)).
