@@ -1,5 +1,7 @@
 # What a stencil's step costs
 
+Later notes overturn two of its conclusions: on [sending early](60-halos-ahead.md), and on [huge pages](62-sections-in-a-stencil.md).
+
 All figures here come from a 32-core virtual machine that was fully loaded by other work. Wall times on it varied
 by a factor of two, so the comparisons are of processor time, with both sides run together or in turn.
 `docs/PERFORMANCE.md` has the wall times.
