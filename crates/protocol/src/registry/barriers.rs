@@ -85,7 +85,9 @@ impl Registry {
             let gathering = &self.barriers.some[barrier];
             // More threads may yet be created, but there will be no more ranks.
             let too_few = job.mode != Mode::Threads && self.living < count(*barrier);
-            let missing = if too_few { self.deaths } else { gathering.dead };
+            // Once all its users are known, the death of any other worker says nothing about who will come.
+            let has_strangers = gathering.users.len() + gathering.dead < count(*barrier);
+            let missing = if too_few && has_strangers { self.deaths } else { gathering.dead };
             gathering.waiting.len() + missing >= count(*barrier)
                 || (gathering.given_up && self.living < count(*barrier))
         };

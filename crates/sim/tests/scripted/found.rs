@@ -1,7 +1,7 @@
 //! Bugs that random seeds found. A seed's meaning changes with the protocol, so each is kept as a story.
 
 use crate::story::{Story, TIMEOUT, after, barrier_of, read, write};
-use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::call::{Call, Question, Refusal};
 use lockclock_protocol::{Epoch, WorkerId};
 use lockclock_sim::program::Thread;
 use std::time::Duration;
@@ -88,4 +88,20 @@ fn a_token_that_came_back_ahead_of_a_lost_release_waits_for_recovery() {
     story.settle();
     story.world.mend();
     assert_eq!(story.finishes(reader), 1, "what was saved through B is seen through A too");
+}
+
+#[test]
+fn a_broken_barrier_waits_for_all_its_survivors_though_an_outsider_died_too() {
+    let mut story = Story::new(5, 5);
+    let (x, barrier) = (story.page_at(&[0]), barrier_of(&[0, 1, 2, 3]));
+    story.meet(&[0, 1, 2, 3]);
+    [3, 4].into_iter().for_each(|worker| story.world.kill(WorkerId(worker)));
+    story.settle();
+    let meet = async move |t: Thread| (t.ask(Question::Barrier(barrier)).await, t.get(x).await);
+    let early = [0, 1].map(|worker| story.blocks(worker, meet));
+    story.does(2, async move |t| t.set(x, 7).await);
+    let last = story.starts(2, meet);
+    for errand in early.into_iter().chain([last]) {
+        assert_eq!(story.finishes(errand), (Err(Refusal::OwnerDead), 7));
+    }
 }
