@@ -67,8 +67,8 @@ for number, (name, load) in enumerate(LOADS.items()):
         FULL.append(Scenario(f"{name}-{turn}", 100 + 3 * number + turn, faults, **load))
     FULL.append(Scenario(f"{name}-storm", 102 + 3 * number, **STORM, **load))
 FULL += [
-    Scenario("halos-disks", 80, blackouts=DISK_STATES, client=halos(edge=8192, interior=32768, team=2), workers=12),
-    Scenario("halos-large-disks", 81, ("kill",), DISK_STATES[:2], client=halos(edge=1 << 20, locks=1), workers=6),
+    Scenario("halos-disks", 200, blackouts=DISK_STATES, client=halos(edge=8192, interior=32768, team=2), workers=12),
+    Scenario("halos-large-disks", 201, ("kill",), DISK_STATES[:2], client=halos(edge=1 << 20, locks=1), workers=6),
     Scenario("parcels-deaths", 75, ("kill-worker",) * 16 + ("kill",), client=parcels(hoard=1), threads=True),
     Scenario("halos-two-at-once", 82, ("cut-two",) * 3, client=halos(edge=8192, team=2), options=("--copies", 3)),
     Scenario("peak-lent-disks", 83, ("hiccup",), DISK_STATES * 2, client=peak(locks=6, round_ms=20), workers=24),
