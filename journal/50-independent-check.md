@@ -6,16 +6,17 @@ their checker.
 
 ## The last run
 
-`tests/independent/run.py --full --at-once 7`, on four shared cores, in 11 minutes.
+`tests/independent/run.py --full --explore 3000 --at-once 8`, on four shared cores, in under 7 minutes.
 
 | | |
 |---|---|
-| Commit checked | e6820fc |
-| Verdict | 765 checks, none failed |
-| Sections | 606,611 under faults, each checked on the spot; 111,952 barriers; 28,204 parcels; 626 scenes |
-| Faults | 544 (116 kills, 170 pauses, 258 cuts), 312 spells of bad weather on a link, 303 rejoins, and 62 blackouts |
-| Caught in the act | 18 holders died in mid-section, and 150 workers in a barrier; 280 unlocks were in doubt, and 194 of those were kept |
-| The short round | at 95557d3: 125 checks, none failed, in 31 s on two cores |
+| Commit checked | f10c6c6 |
+| Verdict | 766 checks, none failed |
+| Sections | 1,054,373 under faults, each checked on the spot; 189,014 barriers; 48,392 parcels; 626 scenes |
+| Faults | 546 (118 kills, 170 pauses, 258 cuts), 312 spells of bad weather on a link, 295 rejoins, and 62 blackouts |
+| Caught in the act | 23 holders died in mid-section, and 132 workers in a barrier; 304 unlocks were in doubt, and 202 of those were kept |
+| With the usual seeds | at the earlier e6820fc: 765 checks, none failed; 606,611 sections |
+| The short round | at 8506711: 137 checks, none failed, in 31 s on two cores |
 
 ## An earlier run, with the ledger and the scenes alone
 
@@ -170,6 +171,7 @@ every setting that applies.
 
 It **missed** one that the simulator found: with `--data`, an early loan was not logged, and a saved write could be lost at a
 resume (fixed in 0a59625). Three jobs of blackouts amid busy locks were added for it, and they too pass on the faulty code.
+Nor did it find that an outsider's death could make a broken barrier leave a survivor behind (found by reading; fixed in 8506711).
 
 ## Where the check itself was wrong
 
@@ -195,6 +197,9 @@ Each was judged by someone who had not written the change.
 | The smaller split | as strict for its purpose |
 | Two of the simulator's excuses | loosened, and [since restored](52-reading-the-fast-paths.md#excuses-that-had-grown) |
 | `may_be_lost`, in 76e8067 | right for its seed, but [looser than the model](#the-simulator-at-that-commit), as it was before |
+
+d6197cb renumbered the seeds of `halos-disks` and `halos-large-disks`, which had passed, to keep them apart from generated ones.
+It should not have, and they are back. Both jobs pass with either.
 
 ## Not tested
 
