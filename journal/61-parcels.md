@@ -41,4 +41,4 @@ at about 10 GB/s here, warm or not. Two more could go, from the encoder's buffer
 the packet, for about 1 each.
 
 The set-up phase sends each slab whole four or five times before its pages are exclusive, so it follows the same costs.
-It fell from 5 to 7 s to 3 to 4 s, and nothing was done for it alone.
+In runs made in turn it fell from 6.8 and 5.6 s to 4.7 and 4.5. Nothing was done for it alone.
