@@ -13,7 +13,8 @@ const SHARERS: usize = 4;
 #[derive(Clone, Copy)]
 pub struct Room {
     cores: usize,
-    ranks: usize,
+    /// Whether the machine has more ranks than cores.
+    crowded: bool,
 }
 
 impl Room {
@@ -25,10 +26,10 @@ impl Room {
     pub fn take(slot: Slot, plan: &Plan) -> Self {
         let nodes = usize::from(if plan.apart { plan.job.nodes_per_host } else { plan.job.slots() });
         let ranks = if let Mode::Ranks(ranks) = plan.job.mode { ranks as usize } else { 0 };
-        let room = Self {
-            cores: std::thread::available_parallelism().map_or(1, usize::from) / nodes,
-            ranks: ranks.div_ceil(plan.job.slots().into()),
-        };
+        let is_here = |node| !plan.apart || plan.job.machine_of_node(node) == plan.job.machine_of(slot);
+        let ranks_here = plan.job.first_workers().filter(|&(_, node)| is_here(node)).count();
+        let usable = std::thread::available_parallelism().map_or(1, usize::from);
+        let room = Self { cores: usable / nodes, crowded: ranks_here > usable };
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let share = cores.len() / nodes;
@@ -53,7 +54,7 @@ impl Room {
 
     /// Whether ranks must take turns on the cores.
     pub fn is_crowded(self) -> bool {
-        self.ranks > self.cores.max(1)
+        self.crowded
     }
 
     /// How so many workers may wait.
