@@ -8,13 +8,15 @@ A write moves its lock from one mark to the next, and marks are hashes. If the c
 zero to the final audit, their moves add up to the final mark, and their number is the final version. If one is
 lost, doubled or made on stale data, they do not, but for a chance of one in two thousand million. So a machine
 sends only a count and a sum for each lock, and each worker's last section if that did not finish. Such a section
-is confirmed if something confirmed saw it. No machine's records may be missing.
+is confirmed if something confirmed saw it. No machine's records may be missing. A thread may have none only if its
+joiner was told that it died and nobody saw a write of its: it was dealt to a machine that had just failed.
 
 A look moves nothing, so it is judged by time: exactly within a machine, and between machines for the busiest
 locks, if the clocks agree to within a slice.
 """
 
 import bisect
+import errno
 import json
 import lzma
 import sys
@@ -162,7 +164,14 @@ class Verdict:
             self.figures.update(digest["figures"])
             self.per_second.update(dict(digest["per_second"]))
         self.figures.update(sections=sum(self.per_second.values()))
-        checks = self.all("complaints"), self.unfinished(), self.lines(), self.freshness(), self.barriers()
+        checks = (
+            self.all("complaints"),
+            self.unfinished(),
+            self.absent(),
+            self.lines(),
+            self.freshness(),
+            self.barriers(),
+        )
         self.violations = [tuple(violation) for check in checks for violation in check]
 
     def all(self, name):
@@ -170,11 +179,6 @@ class Verdict:
 
     def unfinished(self):
         """Confirms the sections in doubt that were seen, and then those that they saw."""
-        expected = set()
-        for run, workers in {(run, workers) for _, run, workers, *_ in self.all("workers")}:
-            expected.update(range(run, run + workers))
-        if missing := expected - {worker for worker, *_ in self.all("workers")}:
-            yield "records", f"{len(missing)} workers' records are missing, such as {min(missing)}'s"
         for _, _, writer, section, _ in self.all("finals"):
             self.sums.witness(writer, section)
         pending = {(worker, last): held for worker, _, _, last, began, held in self.all("workers") if held and began}
@@ -188,6 +192,20 @@ class Verdict:
             self.figures.update(died_holding=holding)
             if self.sums.witnessed[worker] > last - holding:
                 yield "3", f"worker {worker}'s section {self.sums.witnessed[worker]} was seen, but never unlocked"
+
+    def absent(self):
+        expected = set()
+        for run, workers in {(run, workers) for _, run, workers, *_ in self.all("workers")}:
+            expected.update(range(run, run + workers))
+        absent = expected - {worker for worker, *_ in self.all("workers")}
+        dead = {~number for _, number, result, _ in self.all("barriers") if number < 0 and result == errno.EOWNERDEAD}
+        seen = {writer for writer, section in self.sums.witnessed.items() if section}
+        held = (Step(*step) for *_, last_steps in self.all("workers") for step in last_steps)
+        seen.update(step.writer for step in held if step.section)
+        unborn = absent & (dead - seen)
+        self.figures.update(never_started=len(unborn))
+        if missing := absent - unborn:
+            yield "records", f"{len(missing)} workers' records are missing, such as {min(missing)}'s"
 
     def lines(self):
         finals = [(lock, version, mark) for lock, version, _, _, mark in self.all("finals")]
@@ -214,7 +232,7 @@ class Verdict:
         for run, number, result, count in self.all("barriers"):
             results[run, number].add(result)
             passed[run, number] += count
-        self.figures.update(barriers=len(results))
+        self.figures.update(barriers=sum(number >= 0 for _, number in results))
         for (_, number), found in results.items():
             if len(found) > 1:
                 yield "death", f"barrier {number} gave different results: {found}"

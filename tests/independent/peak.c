@@ -9,6 +9,7 @@
  *     A time (lock version writer section mark new_mark)...    what it saw; the two marks are equal in a look
  *     U  (the unlock begins)     S time  (it has returned)     P round posts_seen
  *     F lock version writer section mark  (the final audit)
+ *     B ~thread result  (a join that failed, as a barrier with a negative number)
  */
 #include "client.h"
 #include <math.h>
@@ -180,7 +181,10 @@ static void *thread(void *argument) {
 static void run_threads(struct worker *me, int from, int count) {
     pthread_t threads[count];
     for (int i = 0; i < count; i++) threads[i] = start(me, thread, from + i);
-    for (int i = 0; i < count; i++) pthread_join(threads[i], NULL);
+    for (int i = 0; i < count; i++) {
+        int result = pthread_join(threads[i], NULL);
+        if (result) record(me, "B %d %d\n", ~(first_worker + from + i), result);
+    }
 }
 
 static void run(void) {

@@ -46,6 +46,7 @@ FORGERIES = {
 WROTE = "A 1 0 0 0 0 0 7;U;S 2"  # in peak.c's words: worker 1 moves lock 0 from mark 0 to mark 7
 NESTED = "A 1 1 0 0 0 0 9 0 0 0 0 0 7;U"  # and here lock 1 to mark 9 as well, in doubt
 AT_7, AT_0, LATER = "F 0 1 1 1 7", "F 0 0 0 0 0", 600_000
+DIED = f"B {~1} 130;"  # joining worker 1 gave EOWNERDEAD
 
 # The same for digest.py, where the two workers are on different machines.
 DIGEST_FORGERIES = {
@@ -71,6 +72,13 @@ DIGEST_FORGERIES = {
     "a rank runs twice": ("rejoin", "W 1 1 2 0", AT_0),
     "a lock is not audited": ("progress", WROTE, "F 1 0 0 0 0"),
     "a machine's records are missing": ("records", None, AT_0),
+    "a thread died before it began": (None, None, DIED + AT_0),
+    "no record, and another thread died": ("records", None, f"B {~3} 130;" + AT_0),
+    "no record, and the join failed otherwise": ("records", None, f"B {~1} 22;" + AT_0),
+    "no record, and a barrier broke": ("records", None, "B 1 130;" + AT_0),
+    "no record of a dead thread whose write is kept": ("records", None, DIED + AT_7),
+    "no record of one whose write was looked at": ("records", None, DIED + "A 3 0 1 1 1 7 7;U;S 4;" + AT_0),
+    "no record of one whose write a holder saw": ("records", None, DIED + AT_0 + ";A 3 0 1 1 1 7 8"),
 }
 
 
