@@ -11,6 +11,7 @@ from pathlib import Path
 from machines import HANG_S, LOCKCLOCK, Violation, family, status, wait_until
 
 BENCH_FIELDS = "ok sections_per_s acquire_p50_us acquire_p99_us unlock_p99_us changed_bytes wire_bytes"
+ADDR_NO_RANDOMIZE = 0x40000
 BAD_OPTIONS = (
     "--nodes 0",
     "--ranks 0",
@@ -90,6 +91,25 @@ def ended_by(number, build, folder):
     require(not os.listdir(folder), os.listdir(folder))
 
 
+def is_randomised(pid):
+    return not int(Path(f"/proc/{pid}/personality").read_text(), 16) & ADDR_NO_RANDOMIZE
+
+
+def randomisation(options, wanted, build, folder):
+    """On one core, so that two ranks outnumber the cores. Rank 0, or main, waits for its input."""
+    name, core = f"{os.getpid()}-{folder.name}", str(min(os.sched_getaffinity(0)))
+    command = ["taskset", "-c", core, LOCKCLOCK, "run", "--name", name, *options.split(), "--", build / "echo", "0"]
+    with subprocess.Popen(command, cwd=folder, stdin=subprocess.PIPE, stderr=subprocess.DEVNULL) as job:
+
+        def workers():
+            pids = seen["nodes"][0]["workers"] if (seen := status(name)) else []
+            return [pid for pid in pids if Path(f"/proc/{pid}/comm").read_text() == "echo\n"]
+
+        require(is_randomised(wait_until("a worker runs", workers)[0]) == wanted, f"randomised is not {wanted}")
+        require(all(is_randomised(node["pid"]) for node in status(name)["nodes"]), "a node is not randomised")
+    require(job.returncode == 0, job)
+
+
 def disk_refusals(build, folder):
     def ledger(*options, first=0):
         return lockclock(folder, "run", "--data", "data", *options, "--", build / "ledger", ".", 0, 100, 50, first)
@@ -131,4 +151,6 @@ def checks(build, full):
         "stencil",
     )
     found |= {f"bench{at}": partial(bench, workload) for at, workload in enumerate(workloads) if full}
+    layouts = {"": False, "--ranks 1": True, "--ranks 2": False, "--ranks 2 --random-addresses": True}
+    found |= {f"addresses{at}": partial(randomisation, *each) for at, each in enumerate(layouts.items()) if full}
     return ((f"command-{name}", partial(check, build)) for name, check in found.items())

@@ -21,6 +21,7 @@ DISK_STATES = ("good", "empty", "old", "damaged")
 REPAIR_S, RESUME_S = 0.4, 0.3  # about how long these take, for blackouts that are to interrupt them
 AIM_S = 0.5  # how long a fault waits for a worker to be in a section
 WEATHER_S = 0.1, 2
+DETOUR = "cut-for-a-detour"
 
 
 def open_records(pids):
@@ -134,6 +135,18 @@ class Job:
         time.sleep(0 if self.scenario.harmless else self.scenario.timeout_s / 2)
         self.recover()
 
+    def force_detour(self, kind):
+        """One link stays cut until the workers have gone on, which takes a detour or costs a machine."""
+        one, other = self.random.sample(self.machines, 2)
+        links = [(one, other), (other, one)][: self.random.randint(1, 2)]
+        self.note(f"{kind} {one.index} ({other.index}) {len(links)} ways")
+        for sender, receiver in links:
+            sender.silence_towards([receiver])
+        self.see_progress()
+        one.reconnect(), other.reconnect()
+        self.tally[kind] += 1
+        self.recover()
+
     def inflict(self, kind):
         exposed = [machine for machine in self.machines if machine not in self.spared]
         victim, partner = self.random.sample(exposed, 2)
@@ -234,13 +247,14 @@ class Job:
         time.sleep(0.5)
 
     def run(self, isolated):
-        faults = [kind for kind in self.scenario.faults if isolated or kind not in (*CUTS, *FATES)]
+        faults = [kind for kind in self.scenario.faults if isolated or kind not in (*CUTS, *FATES, DETOUR)]
+        ways = {DETOUR: self.force_detour, **dict.fromkeys(FATES, self.spoil_link)}
         for state in (*self.scenario.blackouts, None):
             for machine in self.machines:
                 self.start(machine)
             self.recover()
             for kind in faults:
-                (self.spoil_link if kind in FATES else self.inflict)(kind)
+                ways.get(kind, self.inflict)(kind)
             if state:
                 self.black_out(state)
         (self.folder / "stop").touch()

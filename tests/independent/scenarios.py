@@ -1,7 +1,7 @@
 """The jobs of the short and the full round: a client, a cluster, and the faults that it suffers."""
 
 from clients import halos, parcels, peak
-from faults import DISK_STATES, KINDS, Scenario
+from faults import DETOUR, DISK_STATES, KINDS, Scenario
 from weather import FORGERY, WEATHERS
 
 LIGHT = {"machines": 4, "workers": 8, "timeout_s": 2}
@@ -29,6 +29,7 @@ FULL = [
 # A machine that is dropped takes its ranks for good, so these jobs are many and short, and each starts otherwise.
 DROPS = ("kill", "mute", "pause", "kill-node", "cut", "kill-worker", "cut-link-one-way", "deafen", "cut-link")
 STORM = {"faults": (*WEATHERS, "hiccup", *WEATHERS, "blink"), "harmless": True, "timeout_s": 10}
+DETOURS = {"machines": 4, "workers": 4, "harmless": True, "timeout_s": 30}  # too little traffic to go in bulk
 SMALL_CACHE, PAIRS = ("--cache", "2M"), ("--nodes-per-host", 2)
 LOADS = {
     "peak": {"client": peak(), "workers": 36},
@@ -82,6 +83,8 @@ FULL += [
     Scenario("halos-forged", 78, (FORGERY,) * 4, harmless=True, timeout_s=10, client=halos(edge=1 << 17), workers=6),
     Scenario("peak-disks", 73, ("kill",), blackouts=("old", "empty"), client=peak()),
     Scenario("peak-busy-disks", 74, ("mute",), blackouts=("empty", "good"), client=peak(locks=4), workers=48),
+    Scenario("peak-detours", 86, (DETOUR,) * 8, client=peak(locks=4, stride=320), **DETOURS),
+    Scenario("halos-detours", 87, (DETOUR,) * 8, client=halos(edge=200), **DETOURS),
 ]
 SHORT += [
     Scenario("short-peak", 4, ("stall", "kill"), client=peak(locks=50, stride=320), **LIGHT),
