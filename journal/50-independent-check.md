@@ -6,76 +6,57 @@ their checker.
 
 ## The last run
 
-`tests/independent/run.py --full --explore 3000 --at-once 8`, on four shared cores, in under 7 minutes.
+It checked **975a7a8**, the last change to the system's code, on one shared machine of 32 cores. Each round was run once.
 
-| | |
+| `tests/independent/run.py` | `--full --at-once 12` | and with `--explore 7100` |
+|---|---|---|
+| Verdict | 772 checks, none failed | 772 checks, none failed |
+| Sections under faults, each checked on the spot | 1,195,809 | 1,272,424 |
+| Barriers; parcels; scenes | 356,308; 52,288; 626 | 357,435; 54,620; 626 |
+| Faults, in 121 jobs | 934: 116 kills, 170 pauses, 274 cuts, 312 spells of weather, 62 blackouts | the same kinds and numbers |
+| Rejoins | 286 | 287 |
+| Died in mid-section; in a barrier | 38; 146 | 18; 142 |
+| Unlocks in doubt; of those, kept | 267; 165 | 259; 177 |
+
+The short round passed too: 137 checks. These rounds used the checker as it was before f2c9b98 (below). With that change, the short
+round and the 45 checks that start with `peak` or `selftest` were run again, and passed.
+
+The round before, at 8506711, failed one check of 772, in 1,339,203 sections: bug 4.
+
+## On 64 machines
+
+Peak ran as 8,192 workers on 256 nodes, with 20,000 locks, a barrier every 10 s and a failure timeout of 1 s. Every section was
+recorded. The rates are of all seconds, those with barriers and faults included.
+
+| Job | Faults, one after another |
 |---|---|
-| Commit checked | f10c6c6 |
-| Verdict | 766 checks, none failed |
-| Sections | 1,054,373 under faults, each checked on the spot; 189,014 barriers; 48,392 parcels; 626 scenes |
-| Faults | 546 (118 kills, 170 pauses, 258 cuts), 312 spells of bad weather on a link, 295 rejoins, and 62 blackouts |
-| Caught in the act | 23 holders died in mid-section, and 132 workers in a barrier; 304 unlocks were in doubt, and 202 of those were kept |
-| With the usual seeds | at the earlier e6820fc: 765 checks, none failed; 606,611 sections |
-| The short round | at 8506711: 137 checks, none failed, in 31 s on two cores |
+| Ranks | a power loss and a restart; pauses of 0.3 s and 3 s; a cut both ways, and one outwards; one link cut for 0.7 s, and one for 5 s; the first machine killed and restarted |
+| Disks: ranks with `--data` | a power loss, restarted with an old disk; another, with an empty disk; power lost on all 64, and `--resume` with one disk wiped |
+| Threads | while `main` was creating them: a power loss, a cut inwards, and a pause of 3 s |
 
-## An earlier run, with the ledger and the scenes alone
+| Commit | Job | Sections | A second: median; best | In doubt; kept | Verdict |
+|---|---|---|---|---|---|
+| 8506711 | ranks | 19,524,465 | 193,000; 241,000 | 98; 75 | no violation |
+| | disks | 8,867,164 | 139,000; 189,000 | 93; 75 | no violation |
+| | threads | 11,835,298 | 112,000; 154,000 | 26; 26 | **one complaint** |
 
-`tests/independent/run.py --full --at-once 14`, on one shared machine of 32 cores, in 80 s.
+**300,000 a second was not reached at 8506711.** Those hosts were slow: `bench records`, which records nothing, did 316,000 on them.
 
-| | |
-|---|---|
-| Commit checked | 3d25339, and again at 6ecb273 (see below) |
-| Verdict | 593 checks, none failed |
-| Sections | 1,101,830 checked on the spot; 326,902 recorded, with 76,105 transfers; 1,827 barriers |
-| Faults | 209 (44 kills, 37 pauses, 128 cuts), 131 rejoins, and 20 blackouts |
-| Caught in the act | 31 holders died in mid-section; 59 unlocks were in doubt, and 40 of those were kept |
-| The short round | at the earlier b2d7712: 121 checks, none failed, in 31 s on two cores as an ordinary user |
-| Real machines | two ledger jobs on 64 machines as 256 nodes, at the same commit: no violation (see below) |
+**The threads job at 8506711 is not proved.** The checker complained that 12 threads had left no record. They form three groups of four,
+each just where the deal reached one of the three failed machines. Nobody saw a write of theirs, and all 20,000 locks add up. So
+they were very probably dealt to machines that had failed and were not yet dropped, which the contract allows if their joiner is told.
+But peak threw away what `pthread_join` returned, so the records cannot show that, and the complaint stands for that run.
 
-## The simulator at that commit
+Since f2c9b98 peak records it, and the checker excuses a missing record only if the join gave `EOWNERDEAD` *and* nobody saw a write
+of that thread. On six local machines, killing one while `main` created threads left one thread without a record, and its join did
+give `EOWNERDEAD`. The old checker rejects that job, and the new one accepts it.
 
-| Seeds | Result |
-|---|---|
-| 10,000 without faults, from 7000000 | passed |
-| 3,000 with `--disks`, from 7100000 | passed |
-| `--faults`, from 7200000 | **seed 7263254 failed**, after 63,269 had passed |
-| 100,000 with `--faults`, from 7200000, with the oracle of 76e8067 | all passed: 78,726 finished, and 19,786 stopped and 1,488 blocked with an excuse; 297,970 faults, 22,058,987 sections |
+A first reduction of that job gave 1,968 violations. It is void: it was made some 50 s before the job ended, so each record was cut off
+at a different moment, and there was no final audit. The same records, reduced after the end, give only the complaint above.
 
-**The failure.** A page was exclusive to rank 0, and its block was freed. Rank 0's machine died, rank 7 reused the block,
-and the job stopped for a lost page. The oracle called that needless: it looked only at each byte's latest write, and
-freeing and reuse had hidden rank 0's. 76e8067 makes `may_be_lost` look at the last values stored too.
-
-**The stop is allowed**, in the judgement of someone who wrote neither the oracle nor the change. In the trace, rank 0
-rewrote the page barrier after barrier, nobody else had fetched it, and it held no saved write. The memory model says that
-touching such a page stops the job, and makes no exception for `free`. It is still a trap, since a program cannot choose
-what `malloc` deals it. This, and the gap in the oracle below, have [since been closed](53-lost-pages-and-malloc.md).
-
-**The changed oracle is not as strict as the memory model, and nor was the old one.** The change only carries the old
-excuse across `free` and reuse. The stop must still name a page that a worker waited for, and a saved write on that page
-still forbids it, now even after `free`. But neither version asks that the page was rewritten barrier after barrier, or
-that nobody else used it: one unlocked write by a dead worker is enough. So seeds would not notice a needless stop for a
-page that a dead worker had published only once, or had shared, and that gap now takes in freed pages too. This comes from
-reading the code; no such stop was seen. The scene `published_outlives_its_writer` and the stories in
-`crates/sim/tests/scripted/exclusive.rs` test particular cases of those two conditions.
-
-### One fix later
-
-A scripted fault test then failed once, under load: a lost machine's rank was reported as killed by a signal. A node whose launcher
-dies kills its workers, and could report one of those deaths before it exited. Killing only the launcher showed that in 15 jobs of
-16, and in none of 16 after the fix, **6ecb273**. Earlier tests missed it because they
-freeze a machine before they kill it. At that commit `--full --at-once 12` passed again: 593 checks, none failed, 983,096 sections.
-The runs on separate machines, the long chaos runs and the benchmarks were not repeated.
-
-### On 64 machines
-
-| Ranks | Faults, one machine at a time | Sections; recorded | Violations |
-|---|---|---|---|
-| 512 | the first machine killed and restarted; a pause; cuts both ways, one way, and of one link | 168,518; 45,229 | 0 |
-| 1,024, with `--data` | two kills, restarted with an old and an empty disk; a pause; the same three cuts | 249,172; 42,693 | 0 |
-
-The ledger itself falls far short of peak traffic. So the second ran beside another job on the same machines, `bench records`
-paced at 300,000 a second, which suffered the same faults, averaged 205,900 and had every answer right. That ledger job took 83 s
-for its 40. No record was kept of a single job at 300,000 a second, which is why `peak.c` was written.
+The logs agree with [FAILURES.md](../docs/FAILURES.md): the pause of 0.3 s and the link cut for 0.7 s dropped nobody, the link cut for 5 s
+cost the later of its two machines, and those that were dropped alive said so and exited with 70. They are not complete, though. When the
+first machine was killed, only one of its four nodes was reported dropped, and no line told of its return.
 
 ## How it checks
 
@@ -111,44 +92,49 @@ threads, in each consistency, on one, two and three nodes, and with a small cach
 
 **The checker can fail.** It names the right promise for 18 forged histories and accepts 4 legal ones. The ledger passes on
 libc's mutexes and fails on mutexes that exclude nobody. A scene that needs `release` fails under `entry`. The digests
-are judged rightly in 17 forged histories and 5 legal ones. The other three clients pass on libc alone, and fail without
+are judged rightly in 23 forged histories and 6 legal ones. The other three clients pass on libc alone, and fail without
 mutexes, without barriers, on a heap that deals twice, or when told of a step or a write that never was. Peak and halos notice
 when all disks are rolled back. The checks for bug 3 and for lost pages fail on the commits before their fixes.
 
 ## The promises
 
-"Ledger", "peak", "halos" and "parcels" mean all that client's jobs and faults in the last run, above. The other names are scenes, each played in
-every setting that applies.
+"Ledger", "peak", "halos" and "parcels" mean all that client's jobs in the last run's two full rounds. The third column adds up the
+jobs that a row names, in thousands (k) of sections unless it says otherwise. It counts all their work and faults, not only what touched that
+promise. The other names are scenes, each played in every setting that applies: 1,252 plays in all.
 
-| Promise | How it was tested | Verdict |
-|---|---|---|
-| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; peak: the same for every section, on 1 to 20,000 locks; `writers_machine_dies`, `first_machine_dies_too` | held |
-| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; peak: the moves add up; `hand_over_hand` | held |
-| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; peak: likewise; `holder_dies_beside_a_neighbour` | held |
-| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; peak: barriers amid busy locks; halos: outsiders' writes; `barrier_shows_outsiders_writes`, `steps_show_outsiders_writes` | held, after bug 2 |
-| 5. Never stale | ledger: an acquire shows all saved before it began; peak: the same, and across machines for 128 locks; `alone_is_not_stale` | held |
-| Neighbours | ledger's packed 15-byte heads; peak's unlocked margins beside busy locks; halos' packed edges; `neighbours`, `word_rule_spares_neighbours` | held |
-| Nested locks, and the word rule | ledger's transfers; peak's nested sections; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | held |
-| Condition wait | parcels' queue; `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | held |
-| Writes outside any lock | ledger's and peak's posts; halos: every byte at every step; `steps_are_passed_on`, `steps_end_in_a_wider_barrier`, `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | held |
-| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | held |
-| After unlock | parcels; `readable_after_unlock` | held |
-| Changing lock | parcels; halos' locked steps; `steps_outrank_an_old_lock`, `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | held |
-| `free` in a section | parcels; `free_in_a_dead_section` | held |
-| `malloc` after a death | parcels: no block is dealt twice, and `calloc` gives zeroes; `lost_pages_are_not_dealt_again` | held |
-| Safety of unlocked writes | halos' audit of the dead, with two copies and three; `steps_outlive_*`, `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | held |
-| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | held |
-| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | held |
-| A fault shorter than the timeout drops nobody | a storm for each client and setting | held, after bug 3 |
-| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | held |
-| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | held, after bug 1 |
-| The header; kinds of mutex | `regions`, with bad names and sizes; `mutex_kinds`; `read_into_a_section` | held |
-| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | held, after bug 2 |
-| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | held |
-| `--data`, `--resume` | blackouts of ledger, peak and halos: all saved and published writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | held |
-| The command | statuses and signals, streams, `--tag-output`, 20 bad options, `--report`, `status --json`, deadlock, nothing left after Ctrl-C or `kill -9`, `bench`'s fields | held |
-| `mprotect`, `--cache`, `--nodes-per-host` | ledger jobs with each, under every kind of fault; the other clients with a cache of 2 MB; `roamer_stays_within_the_cache` | held |
-| Sealed against the network | neither the key nor `main`'s arguments are in any frame; replayed and altered frames change no answer | held |
+| Promise | How it was tested | Work; faults | Verdict |
+|---|---|---|---|
+| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; peak: the same for every section, on 1 to 20,000 locks; `writers_machine_dies`, `first_machine_dies_too` | 2,468k; 1,035 | held |
+| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; peak: the moves add up; `hand_over_hand` | 2,468k; 1,035 | held |
+| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; peak: likewise; `holder_dies_beside_a_neighbour` | 2,468k; 1,035, with 56 holders dead in mid-section | held |
+| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; peak: barriers amid busy locks; halos: outsiders' writes; `barrier_shows_outsiders_writes`, `steps_show_outsiders_writes` | 2,468k, 714k barriers; 1,714 | held, after bug 2 |
+| 5. Never stale | ledger: an acquire shows all saved before it began; peak: the same, and across machines for 128 locks; `alone_is_not_stale` | 2,468k; 1,035 | held |
+| Neighbours | ledger's packed 15-byte heads; peak's unlocked margins beside busy locks; halos' packed edges; `neighbours`, `word_rule_spares_neighbours` | 2,468k, 714k barriers; 1,714 | held |
+| Nested locks, and the word rule | ledger's transfers; peak's nested sections; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | 75k transfers, 9k nested sections; 1,035 | held |
+| Condition wait | parcels' queue; `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | 107k parcels; 154 | held |
+| Writes outside any lock | ledger's and peak's posts; halos: every byte at every step; `steps_are_passed_on`, `steps_end_in_a_wider_barrier`, `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | 714k barriers; 1,714 | held |
+| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | part of the ledger's 946k; 492 | held |
+| After unlock | parcels; `readable_after_unlock` | 107k parcels; 154 | held |
+| Changing lock | parcels; halos' locked steps; `steps_outrank_an_old_lock`, `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | 107k parcels; 154 | held |
+| `free` in a section | parcels; `free_in_a_dead_section` | 107k parcels; 154 | held |
+| `malloc` after a death | parcels: no block is dealt twice, and `calloc` gives zeroes; `lost_pages_are_not_dealt_again` | 107k parcels; 154 | held |
+| Safety of unlocked writes | halos' audit of the dead, with two copies and three; `steps_outlive_*`, `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | 702k barriers; 679 | held |
+| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | 526 in doubt with peak's, 342 of them kept; 1,035 | held |
+| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | 946k; 258 cuts, 76 pauses | held |
+| A fault shorter than the timeout drops nobody | a storm for each client and setting | 550k, 387k barriers; 620 | held, after bug 3 |
+| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | 22k, 7k barriers; 18 double cuts, with halos' | held |
+| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | 946k; 492 | held, after bug 1 |
+| The header; kinds of mutex | `regions`, with bad names and sizes; `mutex_kinds`; `read_into_a_section` | scenes only | held |
+| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | part of the ledger's 946k; 492 | held, after bug 2 |
+| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | 573 rejoins, of all clients | held |
+| `--data`, `--resume` | blackouts of ledger, peak and halos: all saved and published writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | 351k; 236, with 124 blackouts | held |
+| The command | statuses and signals, streams, `--tag-output`, 20 bad options, `--report`, `status --json`, deadlock, nothing left after Ctrl-C or `kill -9`, `bench`'s fields | no load | held |
+| `mprotect`, `--nodes-per-host` | ledger jobs with each, under every kind of fault; peak and halos with two nodes to a machine | with `mprotect`, 80k; 45 | held |
+| Sealed against the network | neither the key nor `main`'s arguments are in any frame; replayed and altered frames change no answer | 64k; 16 spells of forgery | held |
+| `--cache`: a node that sweeps away locks and blocks loses nothing | each client with a cache of 2 or 8 MB, and peak over 20,000 locks; `roamer_stays_within_the_cache`. No check sees the sweep itself | 347k, 37k parcels; 221 | held; the bound on a node was not measured |
+| [Circles](64-circles.md): a small team's barrier keeps the same promises | halos' teams of two to four, with outsiders who lock now and then; `steps_*`. `--report` showed their meetings at e6820fc, but no check insists on them | 678k barriers; 452, with 110 deaths in a barrier | held |
+| [Detours](08-detours.md): small packets go round a dead link | peak and halos must go on, and lose no worker, while one link stays cut, one way or both | 26k, 3k barriers; 32 | held |
+| Address randomisation is off only for threads, and for ranks that outnumber the cores | on one core: threads, one rank, two, and two with `--random-addresses`; nodes always have it. Once by hand: on for 31 and 32 ranks on 32 cores, off for 33 | no load | held, after bug 4 |
 
 ## Bugs found
 
@@ -168,10 +154,18 @@ every setting that applies.
    No answer was wrong. A drop comes too seldom for a fault test to show it reliably (seven jobs of 16 tries each did not), so
    `wire-bulk_keeps_from_bbr` looks for the cause. Earlier tests missed it because they only cut links whole, and the simulator
    has no kernel.
+4. **Ranks lost address randomisation although they did not outnumber the cores** (`command-addresses2`, at 8506711; fixed in 975a7a8).
+   It went by each node's share of the cores, not by the machine's as the documents say: it was off for 31 ranks on 32 cores, and
+   on for two ranks on one. No answer depends on it, so no check of answers could notice, and until then none here looked at it.
+   `command-addresses*` are its regression tests.
 
-It **missed** one that the simulator found: with `--data`, an early loan was not logged, and a saved write could be lost at a
+## What it missed
+
+The simulator found that with `--data`, an early loan was not logged, and a saved write could be lost at a
 resume (fixed in 0a59625). Three jobs of blackouts amid busy locks were added for it, and they too pass on the faulty code.
-Nor did it find that an outsider's death could make a broken barrier leave a survivor behind (found by reading; fixed in 8506711).
+Nor did this check find that an outsider's death could make a broken barrier leave a survivor behind (found by reading; fixed in 8506711),
+or that `trylock` can fail on a free mutex (found by another test, under load; not fixed, and now in [LIMITS.md](../docs/LIMITS.md)).
+Two more are under [Earlier runs](#earlier-runs): the stop for a freed and lost page, and a lost rank reported as killed.
 
 ## Where the check itself was wrong
 
@@ -183,6 +177,7 @@ Nor did it find that an outsider's death could make a broken barrier leave a sur
 - Three scenes killed their worker by a timer, which a slow machine could outrun. Dying in a signal handler instead left
   two threads scenes deadlocked, probably by the limit on handlers in THREADS.md. Now another role kills it.
 - A new scene hung as threads, because it kept its cues' names in a global, which threads share.
+- It took every thread that was created to have run: see [On 64 machines](#on-64-machines).
 
 ## Fault tests that were changed
 
@@ -197,16 +192,84 @@ Each was judged by someone who had not written the change.
 | The smaller split | as strict for its purpose |
 | Two of the simulator's excuses | loosened, and [since restored](52-reading-the-fast-paths.md#excuses-that-had-grown) |
 | `may_be_lost`, in 76e8067 | right for its seed, but [looser than the model](#the-simulator-at-that-commit), as it was before |
+| The simulator's changes in cc23d47 and 557b3a0, and its stage of steps | accepted |
+| The cut between two machines, in 835804b | accepted |
+| This check's jobs, from 70c0ae0 to 8506711 | each earlier one keeps its seed and strictness |
+| The excuse for a thread that never began, in f2c9b98 | not yet judged |
 
 d6197cb renumbered the seeds of `halos-disks` and `halos-large-disks`, which had passed, to keep them apart from generated ones.
 It should not have, and they are back. Both jobs pass with either.
 
 ## Not tested
 
-- Real power cuts: a killed process's unsynced writes survive here. Full or slow disks.
+- Real power cuts. On one machine a killed process's unsynced writes survive; on the 64, a simulated power loss dropped those in the data folder. Full or slow disks.
+- On 64 machines: halos, parcels, circles and weather. Peak's threads use no barrier once one of them has died.
 - Bad weather on several links at once, or together with a death. Clocks that run at different rates.
 - Losing most voters for good. The times in FAILURES.md: only a wait of two minutes counts as a hang.
 - ssh, Slurm, `doctor`, `top`, `metrics`, the Rust crate, C++, and most of SECURITY.md.
 - That `--cache` bounds a node's memory, or a worker's closely, that `bench` runs the workloads described, and any figure of speed.
 - In THREADS.md: files that are mapped, keys, random numbers, child programs, the warnings, and most refusals.
 - A single lost wake-up while machines fail, which parcels' next broadcast would hide. A threads team's steps after its first death.
+
+## Earlier runs
+
+Full rounds passed at e6820fc (765 checks, 606,611 sections) and, with `--explore 3000`, at f10c6c6 (766 checks, 1,054,373 sections).
+
+### With the ledger and the scenes alone
+
+`tests/independent/run.py --full --at-once 14`, on one shared machine of 32 cores, in 80 s.
+
+| | |
+|---|---|
+| Commit checked | 3d25339, and again at 6ecb273 (see below) |
+| Verdict | 593 checks, none failed |
+| Sections | 1,101,830 checked on the spot; 326,902 recorded, with 76,105 transfers; 1,827 barriers |
+| Faults | 209 (44 kills, 37 pauses, 128 cuts), 131 rejoins, and 20 blackouts |
+| Caught in the act | 31 holders died in mid-section; 59 unlocks were in doubt, and 40 of those were kept |
+| The short round | at the earlier b2d7712: 121 checks, none failed, in 31 s on two cores as an ordinary user |
+| Real machines | two ledger jobs on 64 machines as 256 nodes, at the same commit: no violation (see below) |
+
+### The simulator at that commit
+
+| Seeds | Result |
+|---|---|
+| 10,000 without faults, from 7000000 | passed |
+| 3,000 with `--disks`, from 7100000 | passed |
+| `--faults`, from 7200000 | **seed 7263254 failed**, after 63,269 had passed |
+| 100,000 with `--faults`, from 7200000, with the oracle of 76e8067 | all passed: 78,726 finished, and 19,786 stopped and 1,488 blocked with an excuse; 297,970 faults, 22,058,987 sections |
+
+**The failure.** A page was exclusive to rank 0, and its block was freed. Rank 0's machine died, rank 7 reused the block,
+and the job stopped for a lost page. The oracle called that needless: it looked only at each byte's latest write, and
+freeing and reuse had hidden rank 0's. 76e8067 makes `may_be_lost` look at the last values stored too.
+
+**The stop is allowed**, in the judgement of someone who wrote neither the oracle nor the change. In the trace, rank 0
+rewrote the page barrier after barrier, nobody else had fetched it, and it held no saved write. The memory model says that
+touching such a page stops the job, and makes no exception for `free`. It is still a trap, since a program cannot choose
+what `malloc` deals it. This, and the gap in the oracle below, have [since been closed](53-lost-pages-and-malloc.md).
+
+**The changed oracle is not as strict as the memory model, and nor was the old one.** The change only carries the old
+excuse across `free` and reuse. The stop must still name a page that a worker waited for, and a saved write on that page
+still forbids it, now even after `free`. But neither version asks that the page was rewritten barrier after barrier, or
+that nobody else used it: one unlocked write by a dead worker is enough. So seeds would not notice a needless stop for a
+page that a dead worker had published only once, or had shared, and that gap now takes in freed pages too. This comes from
+reading the code; no such stop was seen. The scene `published_outlives_its_writer` and the stories in
+`crates/sim/tests/scripted/exclusive.rs` test particular cases of those two conditions.
+
+### One fix later
+
+A scripted fault test then failed once, under load: a lost machine's rank was reported as killed by a signal. A node whose launcher
+dies kills its workers, and could report one of those deaths before it exited. Killing only the launcher showed that in 15 jobs of
+16, and in none of 16 after the fix, **6ecb273**. Earlier tests missed it because they
+freeze a machine before they kill it. At that commit `--full --at-once 12` passed again: 593 checks, none failed, 983,096 sections.
+The runs on separate machines, the long chaos runs and the benchmarks were not repeated.
+
+### The ledger on 64 machines
+
+| Ranks | Faults, one machine at a time | Sections; recorded | Violations |
+|---|---|---|---|
+| 512 | the first machine killed and restarted; a pause; cuts both ways, one way, and of one link | 168,518; 45,229 | 0 |
+| 1,024, with `--data` | two kills, restarted with an old and an empty disk; a pause; the same three cuts | 249,172; 42,693 | 0 |
+
+The ledger itself falls far short of peak traffic. So the second ran beside another job on the same machines, `bench records`
+paced at 300,000 a second, which suffered the same faults, averaged 205,900 and had every answer right. That ledger job took 83 s
+for its 40. No record was kept of a single job at 300,000 a second, which is why `peak.c` was written.
