@@ -25,38 +25,51 @@ The round before, at 8506711, failed one check of 772, in 1,339,203 sections: bu
 
 ## On 64 machines
 
-Peak ran as 8,192 workers on 256 nodes, with 20,000 locks, a barrier every 10 s and a failure timeout of 1 s. Every section was
-recorded. The rates are of all seconds, those with barriers and faults included.
+Peak ran on 256 nodes, with 20,000 locks and a failure timeout of 1 s: three jobs at 8506711, and three on other hosts at
+975a7a8. Every section was recorded. The rates are of all seconds, those with barriers and faults included.
 
 | Job | Faults, one after another |
 |---|---|
-| Ranks | a power loss and a restart; pauses of 0.3 s and 3 s; a cut both ways, and one outwards; one link cut for 0.7 s, and one for 5 s; the first machine killed and restarted |
+| Ranks | a power loss and a restart; pauses of 0.3 s and 3 s; a cut both ways, and one outwards; one link cut for 0.7 s, and one for 4 or 5 s; the first machine killed and restarted |
 | Disks: ranks with `--data` | a power loss, restarted with an old disk; another, with an empty disk; power lost on all 64, and `--resume` with one disk wiped |
-| Threads | while `main` was creating them: a power loss, a cut inwards, and a pause of 3 s |
+| Threads | a power loss, a cut inwards, and a pause of 3 s |
 
 | Commit | Job | Sections | A second: median; best | In doubt; kept | Verdict |
 |---|---|---|---|---|---|
+| **975a7a8** | ranks | 15,080,903 | 155,000; 202,000 | 144; 114 | no violation |
+| | disks | 5,196,992 | 114,000; 163,000 | 3,352; 2,526 | no violation |
+| | threads | 3,286,233 | 69,000; 123,000 | 35; 33 | no violation |
 | 8506711 | ranks | 19,524,465 | 193,000; 241,000 | 98; 75 | no violation |
 | | disks | 8,867,164 | 139,000; 189,000 | 93; 75 | no violation |
 | | threads | 11,835,298 | 112,000; 154,000 | 26; 26 | **one complaint** |
 
-**300,000 a second was not reached at 8506711.** Those hosts were slow: `bench records`, which records nothing, did 316,000 on them.
+The jobs had 8,192 workers and rounds of 10 s between barriers (5 s once resumed), with two exceptions at 975a7a8. The ranks had
+rounds of 20 s and lingered in a sixteenth as many sections, in the hope of a higher rate. The threads were 2,048, with rounds
+of 3 s.
 
-**The threads job at 8506711 is not proved.** The checker complained that 12 threads had left no record. They form three groups of four,
-each just where the deal reached one of the three failed machines. Nobody saw a write of theirs, and all 20,000 locks add up. So
-they were very probably dealt to machines that had failed and were not yet dropped, which the contract allows if their joiner is told.
-But peak threw away what `pthread_join` returned, so the records cannot show that, and the complaint stands for that run.
+**No second of any job reached 300,000 sections**, so the promises are not checked at that rate. On the first hosts `bench
+records`, which records nothing, did 316,000. Few holders died in mid-section, since these faults were not aimed: four at
+975a7a8, and one before.
 
-Since f2c9b98 peak records it, and the checker excuses a missing record only if the join gave `EOWNERDEAD` *and* nobody saw a write
-of that thread. On six local machines, killing one while `main` created threads left one thread without a record, and its join did
-give `EOWNERDEAD`. The old checker rejects that job, and the new one accepts it.
+**The threads job at 8506711 is not proved.** Its faults came while `main` was still creating threads, and 12 left no record.
+They form three groups of four, each just where the deal reached one of the three failed machines. Nobody saw a write of theirs,
+and all 20,000 locks add up. So they were very probably dealt to machines that had failed and were not yet dropped, which the
+contract allows if their joiner is told. But peak threw away what `pthread_join` returned, so the records cannot show that, and
+the complaint stands for that run.
 
-A first reduction of that job gave 1,968 violations. It is void: it was made some 50 s before the job ended, so each record was cut off
-at a different moment, and there was no final audit. The same records, reduced after the end, give only the complaint above.
+Since f2c9b98 peak records it, and the checker excuses a missing record only if the join gave `EOWNERDEAD` *and* nobody saw a
+write of that thread. On six local machines, killing one while `main` created threads left one thread without a record, and its
+join did give `EOWNERDEAD`. The old checker rejects that job, and the new one accepts it. The threads job at 975a7a8 needed no
+excuse: all its threads left records. So it is a lighter job, and does not repeat that case on 64 machines.
 
-The logs agree with [FAILURES.md](../docs/FAILURES.md): the pause of 0.3 s and the link cut for 0.7 s dropped nobody, the link cut for 5 s
-cost the later of its two machines, and those that were dropped alive said so and exited with 70. They are not complete, though. When the
-first machine was killed, only one of its four nodes was reported dropped, and no line told of its return.
+A first reduction of that job gave 1,968 violations. It is void: it was made some 50 s before the job ended, so each record was
+cut off at a different moment, and there was no final audit. The same records, reduced after the end, give only the complaint
+above.
+
+The logs of both sets agree with [FAILURES.md](../docs/FAILURES.md): the pause of 0.3 s and the link cut for 0.7 s dropped
+nobody, the link cut for longer cost the later of its two machines, and those that were dropped alive said so and exited with
+70. They are not complete, though. When the first machine was killed, only one of its four nodes was reported dropped, and no
+line told of its return: only its exit with 0 suggests that it rejoined.
 
 ## How it checks
 
@@ -195,7 +208,7 @@ Each was judged by someone who had not written the change.
 | The simulator's changes in cc23d47 and 557b3a0, and its stage of steps | accepted |
 | The cut between two machines, in 835804b | accepted |
 | This check's jobs, from 70c0ae0 to 8506711 | each earlier one keeps its seed and strictness |
-| The excuse for a thread that never began, in f2c9b98 | not yet judged |
+| The excuse for a thread that never began, in f2c9b98 | accepted: it needs both conditions, and the other checks are unchanged |
 
 d6197cb renumbered the seeds of `halos-disks` and `halos-large-disks`, which had passed, to keep them apart from generated ones.
 It should not have, and they are back. Both jobs pass with either.
