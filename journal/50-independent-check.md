@@ -47,7 +47,7 @@ The jobs had 8,192 workers and rounds of 10 s between barriers (5 s once resumed
 rounds of 20 s and lingered in a sixteenth as many sections, in the hope of a higher rate. The threads were 2,048, with rounds
 of 3 s.
 
-**No second of any job reached 300,000 sections**, so the promises are not checked at that rate. On the first hosts `bench
+**No second of any job reached 300,000 sections**, so the promises are not checked at that rate. On the hosts of 8506711 `bench
 records`, which records nothing, did 316,000. Few holders died in mid-section, since these faults were not aimed: four at
 975a7a8, and one before.
 
@@ -60,9 +60,10 @@ the complaint stands for that run.
 Since f2c9b98 peak records it, and the checker excuses a missing record only if the join gave `EOWNERDEAD` *and* nobody saw a
 write of that thread. On six local machines, killing one while `main` created threads left one thread without a record, and its
 join did give `EOWNERDEAD`. The old checker rejects that job, and the new one accepts it. The threads job at 975a7a8 needed no
-excuse: all its threads left records. So it is a lighter job, and does not repeat that case on 64 machines.
+excuse: all its threads left records. It is a lighter job, and does not repeat that case on 64 machines.
 
-A first reduction of that job gave 1,968 violations. It is void: it was made some 50 s before the job ended, so each record was
+A first reduction of the threads job at 8506711 gave 1,968 violations.
+It is void: it was made some 50 s before the job ended, so each record was
 cut off at a different moment, and there was no final audit. The same records, reduced after the end, give only the complaint
 above.
 
