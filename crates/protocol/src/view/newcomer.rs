@@ -75,10 +75,12 @@ impl Newcomer {
         }
         self.knock_at = now + self.interval;
         self.knocks = self.knocks.wrapping_add(1);
-        // Any door may be a dead one, so each time it also tries another machine.
+        // Any door may be a dead one, so each time it also tries another machine. And any may not have heard that
+        // the job has formed, so each time round the machines it tries another of their nodes.
         let job = roster.job();
-        let other = (usize::from(self.knocks) * usize::from(job.nodes_per_host) + self.slot.index())
-            % usize::from(job.slots());
+        let each = usize::from(job.nodes_per_host);
+        let (knocks, laps) = (usize::from(self.knocks), usize::from(self.knocks / job.machines));
+        let other = (self.slot.index() + knocks * each + laps % each) % usize::from(job.slots());
         let mut doors = BTreeSet::from([COORDINATOR, Slot(other as u16)]);
         if self.running.is_some() {
             doors.extend(roster.voters().iter().map(|&voter| job.slot_of(voter)));
@@ -212,4 +214,23 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
         theirs.machine_of(slot).0,
         differences.join(", ")
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::view::testing::job;
+
+    /// Slot 0 may die just as it has told some that the job has formed, and they can be any.
+    #[test]
+    fn it_knocks_at_every_door_in_time() {
+        let job = job(3, 2, 2);
+        let (timing, roster) = (Timing::new(job.failure_timeout), Roster::new(&job));
+        let (mut newcomer, mut outbox) = (Newcomer::new(Slot(2), 7, timing, Time(0)), Outbox::default());
+        for _ in 0..2 * job.slots() {
+            newcomer.handle_timeout(&roster, newcomer.poll_timeout(), &mut outbox);
+        }
+        let doors: BTreeSet<Slot> = outbox.into_iter().map(|(door, _)| door).collect();
+        assert_eq!(doors.len(), job.slots().into());
+    }
 }
