@@ -6,27 +6,26 @@ their checker.
 
 ## The last run
 
-It checked **975a7a8**, the last change to the system's code, on one shared machine of 32 cores. Each round was run once.
+It checked **71a5012**, the last change to the system's code, on one shared machine of 32 cores. Each round was run once.
 
-| `tests/independent/run.py` | `--full --at-once 12` | and with `--explore 7100` |
-|---|---|---|
-| Verdict | 772 checks, none failed | 772 checks, none failed |
-| Sections under faults, each checked on the spot | 1,195,809 | 1,272,424 |
-| Barriers; parcels; scenes | 356,308; 52,288; 626 | 357,435; 54,620; 626 |
-| Faults, in 121 jobs | 934: 116 kills, 170 pauses, 274 cuts, 312 spells of weather, 62 blackouts | the same kinds and numbers |
-| Rejoins | 286 | 287 |
-| Died in mid-section; in a barrier | 38; 146 | 18; 142 |
-| Unlocks in doubt; of those, kept | 267; 165 | 259; 177 |
+| `tests/independent/run.py` | `--full --at-once 12` |
+|---|---|
+| Verdict | 772 checks, none failed |
+| Sections under faults, each checked on the spot | 885,274 |
+| Barriers; parcels; scenes | 282,387; 37,296; 626 |
+| Faults, in 121 jobs | 934: 116 kills, 170 pauses, 274 cuts, 312 spells of weather, 62 blackouts |
+| Rejoins | 286 |
+| Died in mid-section; in a barrier | 25; 156 |
+| Unlocks in doubt; of those, kept | 224; 149 |
 
-The short round passed too: 137 checks. These rounds used the checker as it was before f2c9b98 (below). With that change, the short
-round and the 45 checks that start with `peak` or `selftest` were run again, and passed.
-
-The round before, at 8506711, failed one check of 772, in 1,339,203 sections: bug 4.
+The short round passed too: 137 checks. The round with `--explore` was not repeated. This run shows that the last fix broke
+nothing that is checked here, but not that the fix works: see [What it missed](#what-it-missed).
 
 ## On 64 machines
 
 Peak ran on 256 nodes, with 20,000 locks and a failure timeout of 1 s: three jobs at 8506711, and three on other hosts at
 975a7a8. Every section was recorded. The rates are of all seconds, those with barriers and faults included.
+**The disks and threads jobs were not repeated after the last fix, 71a5012.**
 
 | Job | Faults, one after another |
 |---|---|
@@ -36,7 +35,7 @@ Peak ran on 256 nodes, with 20,000 locks and a failure timeout of 1 s: three job
 
 | Commit | Job | Sections | A second: median; best | In doubt; kept | Verdict |
 |---|---|---|---|---|---|
-| **975a7a8** | ranks | 15,080,903 | 155,000; 202,000 | 144; 114 | no violation |
+| 975a7a8 | ranks | 15,080,903 | 155,000; 202,000 | 144; 114 | no violation |
 | | disks | 5,196,992 | 114,000; 163,000 | 3,352; 2,526 | no violation |
 | | threads | 3,286,233 | 69,000; 123,000 | 35; 33 | no violation |
 | 8506711 | ranks | 19,524,465 | 193,000; 241,000 | 98; 75 | no violation |
@@ -112,7 +111,8 @@ when all disks are rolled back. The checks for bug 3 and for lost pages fail on 
 
 ## The promises
 
-"Ledger", "peak", "halos" and "parcels" mean all that client's jobs in the last run's two full rounds. The third column adds up the
+"Ledger", "peak", "halos" and "parcels" mean all that client's jobs in the two full rounds [at 975a7a8](#at-975a7a8). The last run's full round
+gave the same verdicts, and its work is not added in. The third column adds up the
 jobs that a row names, in thousands (k) of sections unless it says otherwise. It counts all their work and faults, not only what touched that
 promise. The other names are scenes, each played in every setting that applies: 1,252 plays in all.
 
@@ -181,6 +181,11 @@ Nor did this check find that an outsider's death could make a broken barrier lea
 or that `trylock` can fail on a free mutex (found by another test, under load; not fixed, and now in [LIMITS.md](../docs/LIMITS.md)).
 Two more are under [Earlier runs](#earlier-runs): the stop for a freed and lost page, and a lost rank reported as killed.
 
+After this check had passed at 975a7a8, the simulator's seed 9247983 (`--faults`) found one more, fixed in 71a5012. If the first
+machine fell silent in the millisecond after the job formed, with several nodes to a host and lost packets, nodes of healthy
+machines never heard that it had formed, and were dropped. No answer was wrong. This check missed it because it injects no fault
+before the job runs, and it still injects none.
+
 ## Where the check itself was wrong
 
 - A three-way split was meant to leave no majority, but of nine machines one side had three of the five voters. It dropped
@@ -218,6 +223,7 @@ It should not have, and they are back. Both jobs pass with either.
 
 - Real power cuts. On one machine a killed process's unsynced writes survive; on the 64, a simulated power loss dropped those in the data folder. Full or slow disks.
 - On 64 machines: halos, parcels, circles and weather. Peak's threads use no barrier once one of them has died.
+- Faults while a job forms.
 - Bad weather on several links at once, or together with a death. Clocks that run at different rates.
 - Losing most voters for good. The times in FAILURES.md: only a wait of two minutes counts as a hang.
 - ssh, Slurm, `doctor`, `top`, `metrics`, the Rust crate, C++, and most of SECURITY.md.
@@ -228,6 +234,25 @@ It should not have, and they are back. Both jobs pass with either.
 ## Earlier runs
 
 Full rounds passed at e6820fc (765 checks, 606,611 sections) and, with `--explore 3000`, at f10c6c6 (766 checks, 1,054,373 sections).
+
+### At 975a7a8
+
+One fix before the last run, on the same machine. Each round was run once.
+
+| `tests/independent/run.py` | `--full --at-once 12` | and with `--explore 7100` |
+|---|---|---|
+| Verdict | 772 checks, none failed | 772 checks, none failed |
+| Sections under faults, each checked on the spot | 1,195,809 | 1,272,424 |
+| Barriers; parcels; scenes | 356,308; 52,288; 626 | 357,435; 54,620; 626 |
+| Faults, in 121 jobs | 934: 116 kills, 170 pauses, 274 cuts, 312 spells of weather, 62 blackouts | the same kinds and numbers |
+| Rejoins | 286 | 287 |
+| Died in mid-section; in a barrier | 38; 146 | 18; 142 |
+| Unlocks in doubt; of those, kept | 267; 165 | 259; 177 |
+
+The short round passed too: 137 checks. These rounds used the checker as it was before f2c9b98 (above). With that change, the short
+round and the 45 checks that start with `peak` or `selftest` were run again, and passed.
+
+The round before, at 8506711, failed one check of 772, in 1,339,203 sections: bug 4.
 
 ### With the ledger and the scenes alone
 
