@@ -23,18 +23,20 @@ nothing that is checked here, but not that the fix works: see [What it missed](#
 
 ## On 64 machines
 
-Peak ran on 256 nodes, with 20,000 locks and a failure timeout of 1 s: three jobs at 8506711, and three on other hosts at
-975a7a8. Every section was recorded. The rates are of all seconds, those with barriers and faults included.
+Peak ran on 256 nodes, with 20,000 locks and a failure timeout of 1 s: three jobs at 8506711, and on other hosts three at
+975a7a8 and one at 71a5012. Every section was recorded. The rates are of all seconds, those with barriers and faults included.
 **The disks and threads jobs were not repeated after the last fix, 71a5012.**
 
 | Job | Faults, one after another |
 |---|---|
 | Ranks | a power loss and a restart; pauses of 0.3 s and 3 s; a cut both ways, and one outwards; one link cut for 0.7 s, and one for 4 or 5 s; the first machine killed and restarted |
+| Ranks at 71a5012 | a power loss and a restart; a pause of 3 s; a cut both ways, and one outwards; one link cut for 4 s. The first machine was not killed |
 | Disks: ranks with `--data` | a power loss, restarted with an old disk; another, with an empty disk; power lost on all 64, and `--resume` with one disk wiped |
 | Threads | a power loss, a cut inwards, and a pause of 3 s |
 
 | Commit | Job | Sections | A second: median; best | In doubt; kept | Verdict |
 |---|---|---|---|---|---|
+| **71a5012** | ranks | 7,893,811 | 147,000; 212,000 | 150; 108 | no violation |
 | 975a7a8 | ranks | 15,080,903 | 155,000; 202,000 | 144; 114 | no violation |
 | | disks | 5,196,992 | 114,000; 163,000 | 3,352; 2,526 | no violation |
 | | threads | 3,286,233 | 69,000; 123,000 | 35; 33 | no violation |
@@ -44,11 +46,11 @@ Peak ran on 256 nodes, with 20,000 locks and a failure timeout of 1 s: three job
 
 The jobs had 8,192 workers and rounds of 10 s between barriers (5 s once resumed), with two exceptions at 975a7a8. The ranks had
 rounds of 20 s and lingered in a sixteenth as many sections, in the hope of a higher rate. The threads were 2,048, with rounds
-of 3 s.
+of 3 s. The ranks at 71a5012 lingered as seldom, with rounds of 10 s.
 
 **No second of any job reached 300,000 sections**, so the promises are not checked at that rate. On the hosts of 8506711 `bench
-records`, which records nothing, did 316,000. Few holders died in mid-section, since these faults were not aimed: four at
-975a7a8, and one before.
+records`, which records nothing, did 316,000. Few holders died in mid-section, since these faults were not aimed: none at
+71a5012, four at 975a7a8, and one before.
 
 **The threads job at 8506711 is not proved.** Its faults came while `main` was still creating threads, and 12 left no record.
 They form three groups of four, each just where the deal reached one of the three failed machines. Nobody saw a write of theirs,
@@ -66,10 +68,11 @@ It is void: it was made some 50 s before the job ended, so each record was
 cut off at a different moment, and there was no final audit. The same records, reduced after the end, give only the complaint
 above.
 
-The logs of both sets agree with [FAILURES.md](../docs/FAILURES.md): the pause of 0.3 s and the link cut for 0.7 s dropped
+The logs of the two earlier sets agree with [FAILURES.md](../docs/FAILURES.md): the pause of 0.3 s and the link cut for 0.7 s dropped
 nobody, the link cut for longer cost the later of its two machines, and those that were dropped alive said so and exited with
 70. They are not complete, though. When the first machine was killed, only one of its four nodes was reported dropped, and no
-line told of its return: only its exit with 0 suggests that it rejoined.
+line told of its return: only its exit with 0 suggests that it rejoined. At 71a5012 the logs show five machines dropped, one for each
+fault, and no other. The restarted one rejoined, and the other four exited with 70.
 
 ## How it checks
 
