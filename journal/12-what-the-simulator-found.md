@@ -15,6 +15,10 @@ The protocol ran real programs correctly before the simulator first ran it. Ever
 
 The first four are stories in `scripted/found.rs`, and each story fails with its fix taken out. The fifth has no story.
 
+Much later, one of 100,000 new faulty seeds (9247983) dropped nodes of healthy machines. Slot 0 fell silent a millisecond after
+forming the job, and they had missed its word. They knocked only at the node in their own place on each machine, and those had missed
+it too. Now they try every node in time (71a5012).
+
 ## Making the rare less rare
 
 - **Programs are short beside timeouts.** A program lasts a fraction of a simulated second and a failure takes more than
