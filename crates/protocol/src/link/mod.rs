@@ -152,15 +152,12 @@ impl Links {
         now: Time,
         deliver: impl FnMut(NodeId, &[u8]),
     ) -> Result<(), Refusal> {
-        let me = self.job.slot_of(self.me);
         let (from, relay, bytes) = match Signal::decode(bytes) {
-            Some(Signal::Detour { from: origin, to, .. })
-                if !self.is_peer(from) || !self.is_peer(origin) || to != me =>
-            {
-                if origin == from && self.is_peer(from) && self.is_peer(to) {
-                    self.overhead.resent_bytes += bytes.len() as u64;
-                    self.signals.push_back(Transmit { to, bytes: bytes.to_vec() });
-                }
+            Some(Signal::Detour { from: origin, .. }) if !self.is_peer(from) || !self.is_peer(origin) => {
+                return Ok(());
+            }
+            Some(Signal::Detour { from: origin, to, .. }) if to != self.job.slot_of(self.me) => {
+                self.forward(from, origin, to, bytes);
                 return Ok(());
             }
             Some(Signal::Detour { from: origin, packet, .. }) => (origin, Some(from), packet),
@@ -182,6 +179,14 @@ impl Links {
 
     fn is_peer(&self, slot: Slot) -> bool {
         self.by_slot.get(slot.index()).is_some_and(Option::is_some)
+    }
+
+    /// Acts as a relay, but never as a second one.
+    fn forward(&mut self, from: Slot, origin: Slot, to: Slot, detour: &[u8]) {
+        if from == origin && self.is_peer(to) {
+            self.overhead.resent_bytes += detour.len() as u64;
+            self.signals.push_back(Transmit { to, bytes: detour.to_vec() });
+        }
     }
 
     fn signal(&mut self, to: Slot, relay: Option<Slot>, signal: Signal) {

@@ -66,21 +66,31 @@ impl Paths {
         }
     }
 
+    /// The place in `by_machine` of the path that leads to a slot.
+    fn index(&self, to: Slot) -> usize {
+        self.job.machine_of(to).0.into()
+    }
+
+    fn doubt_of(&self, to: Slot) -> Option<Doubt> {
+        self.by_machine[self.index(to)].doubt
+    }
+
     /// Nothing, where no third machine could help.
     fn path(&mut self, to: Slot) -> Option<&mut Path> {
-        let machine = self.job.machine_of(to);
-        (machine != self.home && self.job.machines > 2).then(|| &mut self.by_machine[usize::from(machine.0)])
+        let index = self.index(to);
+        (self.job.machine_of(to) != self.home && self.job.machines > 2).then(|| &mut self.by_machine[index])
     }
 
     /// The member that packets for `to` also go through.
     pub fn relay(&self, to: Slot) -> Option<Slot> {
-        self.by_machine[usize::from(self.job.machine_of(to).0)].doubt?.relay
+        self.doubt_of(to)?.relay
     }
 
     /// For how long a detour to `to` has hidden from its link that the path is dead.
     pub fn detoured(&self, to: Slot) -> Duration {
-        let doubt = self.by_machine[usize::from(self.job.machine_of(to).0)].doubt;
-        doubt.filter(|doubt| doubt.relay.is_some()).map_or(Duration::ZERO, |doubt| doubt.unanswered)
+        self.doubt_of(to)
+            .filter(|doubt| doubt.relay.is_some())
+            .map_or(Duration::ZERO, |doubt| doubt.unanswered)
     }
 
     /// A segment leaves.
@@ -129,7 +139,8 @@ impl Paths {
     fn doubt(&mut self, to: Slot, since: Time, due: Time) {
         self.alarm = Some(self.alarm.map_or(due, |alarm| alarm.min(due)));
         let doubt = Doubt { since, due, pings: 0, unanswered: Duration::ZERO, relay: None };
-        self.by_machine[usize::from(self.job.machine_of(to).0)].doubt = Some(doubt);
+        let index = self.index(to);
+        self.by_machine[index].doubt = Some(doubt);
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
@@ -156,18 +167,18 @@ impl Paths {
         pace: &Pace,
         is_peer: impl Fn(Slot) -> bool,
     ) -> Option<Step> {
-        let mut doubt = self.by_machine[usize::from(machine.0)].doubt.take_if(|doubt| doubt.due <= now)?;
+        let index = usize::from(machine.0);
+        let mut doubt = self.by_machine[index].doubt.take_if(|doubt| doubt.due <= now)?;
         self.turn += 1;
         let ping = self.choose(self.job.slots_on(machine), &is_peer)?;
         let is_clear = |slot| {
-            let via = self.job.machine_of(slot);
-            let doubt = self.by_machine[usize::from(via.0)].doubt;
+            let (via, doubt) = (self.job.machine_of(slot), self.doubt_of(slot));
             via != machine && via != self.home && is_peer(slot) && doubt.is_none_or(|doubt| doubt.pings == 0)
         };
         let scout = if doubt.pings > 0 { self.choose(0..self.job.slots(), is_clear) } else { None };
         let wait = pace.backoff(doubt.pings).max(SHORTEST_WAIT);
         (doubt.due, doubt.pings, doubt.unanswered) = (now + wait, doubt.pings + 1, doubt.unanswered + wait);
-        self.by_machine[usize::from(machine.0)].doubt = Some(doubt);
+        self.by_machine[index].doubt = Some(doubt);
         Some(Step { ping, scout })
     }
 
