@@ -21,6 +21,14 @@ fn bench(arguments: &str) -> Value {
     report
 }
 
+/// A node's process, once its two workers have started.
+fn busy_node(sandbox: &Sandbox, slot: usize) -> u32 {
+    eventually("the workers to start", || {
+        let node = &sandbox.status()?["nodes"][slot];
+        (node["workers"].as_array()?.len() == 2).then_some(node["pid"].as_u64()? as u32)
+    })
+}
+
 #[test]
 fn records_packed_and_spread() {
     bench("records --workers 8 --skew 0.99");
@@ -57,11 +65,19 @@ fn the_survivors_report_when_the_first_machine_dies() {
     let job = sandbox.start(&format!(
         "bench records --nodes 4 --workers 8 --seconds 6 --on-failure continue --name {name} --json"
     ));
-    let node = eventually("the workers to start", || {
-        let node = &sandbox.status()?["nodes"][0];
-        (node["workers"].as_array()?.len() == 2).then_some(node["pid"].as_u64()?)
-    });
-    signal(node as u32, Signal::KILL);
+    signal(busy_node(&sandbox, 0), Signal::KILL);
+    assert_eq!(parse_right(&job.finish().success())["dead_workers"], 2);
+}
+
+#[test]
+fn the_survivors_finish_the_filling_of_the_dead() {
+    let sandbox = Sandbox::new();
+    let name = sandbox.job_name();
+    let job = sandbox.start(&format!(
+        "bench records --layout spread --fill --locks 128 --nodes 4 --workers 8 --seconds 6 \
+         --on-failure continue --name {name} --json"
+    ));
+    signal(busy_node(&sandbox, 1), Signal::KILL);
     assert_eq!(parse_right(&job.finish().success())["dead_workers"], 2);
 }
 

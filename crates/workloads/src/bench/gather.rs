@@ -41,7 +41,7 @@ pub fn audit_and_pool(sections: &Sections, tally: &Tally) -> Result<Option<Tally
     let mut attempt = 0;
     loop {
         attempt += 1;
-        let Some(roll) = Roll::call(attempt, tally.all_sections)? else { continue };
+        let Some(roll) = Roll::call(&format!("audit {attempt}"), tally.all_sections)? else { continue };
         let mut mine = Tally { workers: 1, ..tally.clone() };
         mine.audited_sections = mine.note(sections.guarded.audit(&roll)).unwrap_or(0);
 

@@ -1,4 +1,4 @@
-//! The roll call at the end of a benchmark, by which the living share out the audit.
+//! The roll call, by which the living share out the audit, and work that the dead have left undone.
 
 use super::Error;
 use std::cell::Cell;
@@ -7,18 +7,17 @@ use std::ops::Range;
 /// A number of sections.
 pub type Count = u64;
 
-/// The workers that are alive at the end, in the order of their ranks, and the sections that each ran.
+/// The workers that are alive, in the order of their ranks, and the sections that each ran.
 pub struct Roll {
     living: Vec<(u32, Count)>,
     mine: usize,
 }
 
 impl Roll {
-    /// Includes a barrier. Gives nothing if a worker died since the last one.
-    pub fn call(attempt: u32, sections: Count) -> Result<Option<Self>, Error> {
+    /// Includes a barrier. Gives nothing if a worker died since the last one. Each call needs a new name.
+    pub fn call(name: &str, sections: Count) -> Result<Option<Self>, Error> {
         let (rank, ranks) = (lockclock::rank(), lockclock::ranks());
-        let answers: &[Cell<u64>] =
-            lockclock::shared_slice(&format!("bench roll {attempt}"), ranks as usize)?;
+        let answers: &[Cell<u64>] = lockclock::shared_slice(&format!("bench roll {name}"), ranks as usize)?;
         answers[rank as usize].set(sections + 1);
         if lockclock::barrier().is_err() {
             return Ok(None);

@@ -4,7 +4,7 @@ use super::record::{Record, Version, Wrong};
 use super::roll::{Count, Roll};
 use super::sections::Guarded;
 use super::traffic::Choice;
-use super::{Settings, Workload};
+use super::{Error, Settings, Workload};
 use lockclock::RawMutex;
 use std::cell::Cell;
 use zerocopy::FromBytes;
@@ -37,13 +37,28 @@ pub struct Table<const RECORDS: usize> {
 }
 
 impl<const RECORDS: usize> Table<RECORDS> {
-    pub fn open(settings: &Settings) -> Result<Self, lockclock::Error> {
+    pub fn open(settings: &Settings) -> Result<Self, Error> {
         let filled = matches!(settings.workload, Workload::Records { filled: true, .. });
         let table = Self { rows: rows(settings)?, saved: vec![0; settings.locks as usize], filled };
-        for lock in (lockclock::rank() as usize..table.rows.len()).step_by(lockclock::ranks() as usize) {
-            table.ballast(lock).for_each(|(place, cell)| cell.set(Record::new(place, BALLAST)));
+        if filled {
+            table.fill()?;
         }
         Ok(table)
+    }
+
+    /// Returns once all the ballast is published, so that the audit can excuse none. A worker that dies
+    /// before then has promised nothing, and the living write its rows again.
+    fn fill(&self) -> Result<(), Error> {
+        let (rank, ranks) = (lockclock::rank() as usize, lockclock::ranks() as usize);
+        let write = |lock| self.ballast(lock).for_each(|(place, cell)| cell.set(Record::new(place, BALLAST)));
+        (rank..self.rows.len()).step_by(ranks).for_each(write);
+        let mut attempts = (1..).map(|attempt| Roll::call(&format!("fill {attempt}"), 0));
+        while lockclock::barrier().is_err() {
+            let roll = attempts.find_map(Result::transpose).expect("attempts never end")?;
+            let is_orphan = |lock: &usize| !roll.answered((lock % ranks) as u32);
+            roll.my_share(self.rows.len()).filter(is_orphan).for_each(write);
+        }
+        Ok(())
     }
 
     fn ballast(&self, lock: usize) -> impl Iterator<Item = (u64, &Cell<Record>)> {
