@@ -2,7 +2,9 @@
  *
  * Settings are given as NAME=VALUE. All take folder= for their records, first= for the number of their first
  * worker, threads= and seconds=, and end early once FOLDER/stop exists. A line of the record is written before
- * the worker goes on, so a killed worker's record is whole. These lines mean the same in all:
+ * the worker goes on, so a killed worker's record is whole. With mapped=1, ranks store their lines in a mapping of
+ * the file, which costs no system call and outlives them as well; the file then ends in zeroes. These lines mean
+ * the same in all:
  *
  *     W worker first workers epoch   (time + epoch is the wall clock, in microseconds)
  *     B barrier result     C round     X promise complaint     E  (a good end)
@@ -16,6 +18,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/mman.h>
 #include <time.h>
 #include <unistd.h>
 #ifdef THREADS
@@ -26,11 +29,13 @@ enum { RANKS = 1 };
 #endif
 
 enum { PAGE = 4096, LINE = 512, US_PER_S = 1000000 };
+enum { MOST_MAPPED = 1 << 30, GROWTH = 4 * PAGE };
 
 struct worker {
     int id, index, file, ticks, stopping;
     long deadline, next_tick;
     uint64_t random;
+    char *next, *end; /* the unused part of a mapped record */
 };
 
 static char **settings;
@@ -69,13 +74,50 @@ static inline uint64_t mix(uint64_t one, uint64_t other) {
 
 static inline int draw(struct worker *me, int below) { return mix(me->id + 1, ++me->random) % below; }
 
+/* Call it before taking a lock, so that the next few lines cost nothing. */
+static inline void make_room(struct worker *me) {
+    static const char zeroes[GROWTH];
+    if (!me->next || me->end - me->next >= 2 * LINE) return;
+    if (write(me->file, zeroes, GROWTH) != GROWTH) abort();
+    for (int at = 0; at < GROWTH; at += PAGE) ((volatile char *)me->end)[at] = 0;
+    me->end += GROWTH;
+}
+
+/* A line counts once it has its newline, which is therefore stored last. */
+static inline void append(struct worker *me, const char *line, int length) {
+    if (!me->next) {
+        if (write(me->file, line, length) != length) abort();
+        return;
+    }
+    if (me->end - me->next < length) make_room(me);
+    memcpy(me->next, line, length - 1);
+    me->next += length;
+    __atomic_signal_fence(__ATOMIC_SEQ_CST);
+    me->next[-1] = '\n';
+    __atomic_signal_fence(__ATOMIC_SEQ_CST);
+}
+
 __attribute__((format(printf, 2, 3))) static inline void record(struct worker *me, const char *format, ...) {
     char line[LINE];
     va_list arguments;
     va_start(arguments, format);
     int length = vsnprintf(line, sizeof line, format, arguments);
     va_end(arguments);
-    if (write(me->file, line, length) != length) abort();
+    append(me, line, length);
+}
+
+/* Like `record`, but without the cost of printf. */
+static inline void record_numbers(struct worker *me, char kind, const uint64_t *numbers, int count) {
+    char line[LINE], *first = line + LINE;
+    *--first = '\n';
+    while (count--) {
+        uint64_t rest = numbers[count];
+        do *--first = '0' + rest % 10;
+        while (rest /= 10);
+        *--first = ' ';
+    }
+    *--first = kind;
+    append(me, first, line + LINE - first);
 }
 
 /* A complaint starts with the promise that is broken. */
@@ -84,13 +126,22 @@ __attribute__((format(printf, 2, 3))) static inline void record(struct worker *m
         if (!(holds)) record(me, "X " complaint "\n", ##__VA_ARGS__), exit(3); \
     } while (0)
 
+/* A record that is there already stays as it is, so that a rank which runs twice is found out. */
+static inline void map_record(struct worker *me) {
+    if (lseek(me->file, 0, SEEK_END)) return;
+    me->next = me->end = mmap(NULL, MOST_MAPPED, PROT_READ | PROT_WRITE, MAP_SHARED, me->file, 0);
+    if (me->next == MAP_FAILED) perror("mmap"), exit(2);
+    madvise(me->next, MOST_MAPPED, MADV_RANDOM);
+}
+
 static inline struct worker enrol(int index) {
     char path[PAGE];
     struct worker me = {.id = first_worker + index, .index = index, .random = now()};
     me.deadline = now() + atof(setting("seconds", "60")) * US_PER_S;
     snprintf(path, sizeof path, "%s/%d.record", setting("folder", "."), me.id);
-    me.file = open(path, O_WRONLY | O_CREAT | O_APPEND, 0644);
+    me.file = open(path, O_RDWR | O_CREAT | O_APPEND, 0644);
     if (me.file < 0) perror(path), exit(2);
+    if (RANKS && atoi(setting("mapped", "0"))) map_record(&me);
     record(&me, "W %d %d %d %ld\n", me.id, first_worker, workers, microseconds(CLOCK_REALTIME) - now());
     return me;
 }

@@ -242,8 +242,8 @@ class Verdict:
 
 
 def reduce(records, file):
-    texts = (path.read_text() for path in Path(records).glob("*.record"))
-    digest = Machine(text for text in texts if text).digest()
+    texts = (path.read_text().replace("\0", "") for path in Path(records).glob("*.record"))
+    digest = Machine(text for text in texts if "\n" in text).digest()
     Path(file).write_bytes(lzma.compress(json.dumps(digest, separators=(",", ":")).encode(), preset=1))
 
 

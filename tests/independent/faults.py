@@ -21,6 +21,7 @@ DISK_STATES = ("good", "empty", "old", "damaged")
 REPAIR_S, RESUME_S = 0.4, 0.3  # about how long these take, for blackouts that are to interrupt them
 AIM_S = 0.5  # how long a fault waits for a worker to be in a section
 WEATHER_S = 0.1, 2
+TAIL = 20_000  # bytes that hold a record's last line, even before the zeroes of a mapped one
 DETOUR = "cut-for-a-detour"
 
 
@@ -33,8 +34,8 @@ def open_records(pids):
 
 def last_line(path):
     with path.open("rb") as file:
-        file.seek(max(0, path.stat().st_size - 200))
-        return file.read().rstrip().rpartition(b"\n")[2]
+        file.seek(max(0, path.stat().st_size - TAIL))
+        return file.read().rstrip(b"\0\n").rpartition(b"\n")[2]
 
 
 @dataclass

@@ -1,10 +1,18 @@
 /* A client lean enough for a cluster's peak traffic, which still records every section, for digest.py.
  *
- *     peak folder=. seconds=60 locks=20000 skew=0.5 stride=266240 round_ms=5000 linger_every=256 margin_every=0
+ *     peak folder=. seconds=60 locks=20000 skew=0.5 stride=266240 round_ms=5000 margin_every=0
+ *          linger_every=256 linger_us=2000 spared=0 first_glance=1
  *
  * Each lock guards 320 bytes, `stride` apart, that all follow from their head. Nearly every section rewrites
  * them. Some only look, and a few rewrite two under nested locks. Every `margin_every` rounds, the word after
- * them is written unlocked. Beside the lines of client.h it records:
+ * them is written unlocked. The `spared` busiest locks are neither nested nor lingered in, since at peak traffic
+ * all workers would soon queue for them.
+ *
+ * Each round starts with two barriers, and from round `first_glance` on, with a glance between them. Once a barrier
+ * has followed a write, each node that meets that lock fetches its page in mid-section, which slows all that follows.
+ * With round_ms=0, one round lasts for all the `seconds`.
+ *
+ * Beside the lines of client.h it records:
  *
  *     A time (lock version writer section mark new_mark)...    what it saw; the two marks are equal in a look
  *     U  (the unlock begins)     S time  (it has returned)     P round posts_seen
@@ -14,7 +22,7 @@
 #include "client.h"
 #include <math.h>
 
-enum { BODY_WORDS = 38, LOOK_EVERY = 16, NEST_EVERY = 128, LINGER_US = 2000 };
+enum { BODY_WORDS = 38, STEP_NUMBERS = 6, LOOK_EVERY = 16, NEST_EVERY = 128 };
 enum { GLANCES = 8, AUDITORS = 256, FINE = 1 << 30 };
 
 struct head {
@@ -35,8 +43,8 @@ static pthread_mutex_t *mutexes;
 static pthread_barrier_t *barrier;
 static char *entries;
 static uint16_t *posts; /* written unlocked: twice the round, and one more to ask for the end */
-static int locks, stride, round_ms, linger_every, margin_every;
-static double skew;
+static int locks, stride, round_ms, linger_every, linger_us, spared, first_glance, margin_every;
+static double skew, lowest, highest;
 
 static struct entry *entry(int lock) { return (struct entry *)(entries + (size_t)lock * stride); }
 
@@ -51,8 +59,9 @@ static int same(struct entry one, struct entry other) { return !memcmp(&one, &ot
 
 /* Zipf's law, by inverting its integral. Lock 0 is the busiest. */
 static int choose(struct worker *me) {
-    double power = 1 - skew, low = pow(0.5, power), high = pow(locks + 0.5, power);
-    return fmin(pow(low + (high - low) * draw(me, FINE) / FINE, 1 / power) - 0.5, locks - 1);
+    double drawn = lowest + (highest - lowest) * draw(me, FINE) / FINE;
+    int lock = (skew == 0.5 ? drawn * drawn : pow(drawn, 1 / (1 - skew))) - 0.5;
+    return lock < locks ? lock : locks - 1;
 }
 
 static struct head take(struct worker *me, int lock) {
@@ -66,33 +75,35 @@ static struct head take(struct worker *me, int lock) {
 static struct head section(struct clerk *clerk, const int *held, int count, int writes) {
     struct worker *me = &clerk->worker;
     struct head saw[2], wrote[2];
-    char seen[LINE / 2], *end = seen;
-    long began = now();
+    make_room(me);
+    uint64_t seen[1 + 2 * STEP_NUMBERS] = {now()};
     clerk->sections++;
     for (int i = 0; i < count; i++) {
         struct head head = saw[i] = take(me, held[i]);
         uint32_t mark = head.mark + (writes ? (uint32_t)mix(mix(head.mark, me->id), clerk->sections) | 1 : 0);
         wrote[i] = (struct head){head.version + 1, me->id, clerk->sections, mark};
-        end += sprintf(end, " %d %u %u %u %u %u", held[i], head.version, head.writer, head.section, head.mark, mark);
+        uint64_t step[STEP_NUMBERS] = {held[i], head.version, head.writer, head.section, head.mark, mark};
+        memcpy(seen + 1 + i * STEP_NUMBERS, step, sizeof step);
     }
-    record(me, "A %ld%s\n", began, seen);
+    record_numbers(me, 'A', seen, 1 + count * STEP_NUMBERS);
     for (int i = 0; i < count && writes; i++) {
         entry(held[i])->head = wrote[i];
-        if (!draw(me, linger_every)) usleep(LINGER_US); /* so that faults find sections half made */
+        if (!draw(me, linger_every) && held[i] >= spared) usleep(linger_us); /* for faults to find it half made */
         *entry(held[i]) = entry_of(held[i], wrote[i]);
     }
-    record(me, "U\n");
+    record_numbers(me, 'U', NULL, 0);
     int first = draw(me, count);
     release(me, &mutexes[held[first]]);
-    record(me, "S %ld\n", now());
+    record_numbers(me, 'S', &(uint64_t){now()}, 1);
     if (count == 2) release(me, &mutexes[held[!first]]);
     return saw[0];
 }
 
 static void work_a_round(struct clerk *clerk, int round) {
     struct worker *me = &clerk->worker;
-    for (long end = now() + round_ms * 1000L; now() < end;) {
+    for (long end = round_ms ? now() + round_ms * 1000L : me->deadline; now() < end;) {
         int one = choose(me), other = draw(me, NEST_EVERY) ? one : choose(me);
+        if (one < spared || other < spared) other = one;
         int busiest_last[2] = {one > other ? one : other, one > other ? other : one};
         section(clerk, busiest_last, one == other ? 1 : 2, draw(me, LOOK_EVERY) > 0);
     }
@@ -138,7 +149,7 @@ static struct roll call_the_roll(struct clerk *clerk, int round) {
         if (!posted(i, round)) continue;
         roll.present++, roll.place += i < me->index, roll.ending |= posts[i] % 2;
     }
-    int differs = glance(clerk, round);
+    int differs = round < first_glance ? -1 : glance(clerk, round);
     died |= meet(me, barrier, 2 * round + 1);
     if (died && !RANKS) return (struct roll){.broken = 1};
     REQUIRE(me, differs < 0, "4 after barrier %d, lock %d or its margin was old", 2 * round, differs);
@@ -209,7 +220,11 @@ int main(int count, char **arguments) {
     stride = atoi(setting("stride", "266240"));
     round_ms = atoi(setting("round_ms", "5000"));
     linger_every = atoi(setting("linger_every", "256"));
+    linger_us = atoi(setting("linger_us", "2000"));
+    spared = atoi(setting("spared", "0"));
+    first_glance = atoi(setting("first_glance", "1"));
     skew = atof(setting("skew", "0.5"));
+    lowest = pow(0.5, 1 - skew), highest = pow(locks + 0.5, 1 - skew);
     margin_every = atoi(setting("margin_every", "0"));
     if (skew == 1 || stride < (int)sizeof(struct entry) + !!margin_every || stride % 8)
         return fputs("bad skew or stride\n", stderr), 2;

@@ -60,6 +60,7 @@ LOADS = {
     "halos-quartets": {"client": halos(edge=4096, team=4), "workers": 12, "options": PAIRS},
     "halos-pairs-cache": {"client": halos(edge=32768, interior=2 << 20, team=2), "workers": 6, "options": SMALL_CACHE},
     "peak-margins": {"client": peak(locks=8, round_ms=15, margin_every=7), "workers": 24},
+    "peak-lean": {"client": peak(mapped=1, first_glance=2, spared=2000, linger_us=50000, round_ms=500), "workers": 96},
 }
 for number, (name, load) in enumerate(LOADS.items()):
     for turn in range(2):
