@@ -30,6 +30,8 @@ tally! {
     blocked,
     /// Unlocks that returned.
     sections,
+    /// Tries that failed.
+    tries_failed,
     /// Condition waits that returned.
     waits,
     /// Barriers that completed.

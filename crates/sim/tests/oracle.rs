@@ -1,7 +1,7 @@
 //! The oracle must refuse a breach of each promise, and accept what the memory model leaves open.
 
 use lockclock_memory::Address;
-use lockclock_protocol::call::{Access, Answer, Barrier, Call, Question};
+use lockclock_protocol::call::{Access, Answer, Barrier, Call, Question, Refusal};
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use lockclock_sim::Oracle;
@@ -58,6 +58,35 @@ fn bob_finds(oracle: &mut Oracle, lock: LockId, mark: u64) {
 #[should_panic(expected = "two holders")]
 fn a_lock_has_one_holder() {
     call(&mut ann_wrote_under(&[A]), BOB, Call::Lock(A));
+}
+
+#[test]
+#[should_panic(expected = "which nobody held or waited for")]
+fn a_waiter_that_has_given_up_is_no_cause_for_a_try_to_fail() {
+    let mut oracle = oracle();
+    oracle.begin(ANN, &Call::Lock(A));
+    oracle.end(ANN, Err(Refusal::TimedOut));
+    oracle.begin(BOB, &Call::TryLock(A));
+    oracle.end(BOB, Err(Refusal::Busy));
+}
+
+/// Ann and Bob are both trying a free lock, and Bob has failed.
+fn bob_lost_a_race() -> Oracle {
+    let mut oracle = oracle();
+    [ANN, BOB].into_iter().for_each(|worker| oracle.begin(worker, &Call::TryLock(A)));
+    oracle.end(BOB, Err(Refusal::Busy));
+    oracle
+}
+
+#[test]
+fn a_try_may_fail_before_its_rival_hears_that_it_has_won() {
+    bob_lost_a_race().end(ANN, Ok(Answer::Done));
+}
+
+#[test]
+#[should_panic(expected = "which nobody held or waited for")]
+fn one_of_two_tries_gets_a_free_lock() {
+    bob_lost_a_race().end(ANN, Err(Refusal::Busy));
 }
 
 #[test]

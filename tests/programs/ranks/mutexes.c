@@ -46,12 +46,7 @@ static void refuse_while_held(void) {
     }
     EQUAL(pthread_mutex_trylock(mutex), EBUSY);
     BARRIER();
-    if (rank == 0) {
-        OK(pthread_mutex_unlock(mutex));
-        /* The lock now visits the nodes of the waiters that gave up, and cannot be tried until it has. */
-        OK(pthread_mutex_lock(mutex));
-        OK(pthread_mutex_unlock(mutex));
-    }
+    if (rank == 0) OK(pthread_mutex_unlock(mutex));
     /* A free mutex is taken, however late it is, and whichever node had it last. */
     for (int turn = 0; turn < 20 * ranks; turn++) {
         BARRIER();

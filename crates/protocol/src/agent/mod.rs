@@ -1,7 +1,7 @@
 //! The agent: a node acting for its own workers.
 //!
 //! Each worker has one [`Task`] at a time, and [`Agent::advance`] takes it as far as it can go. The locks
-//! are in [`token`] and [`sections`], the pages in [`cache`] and [`publication`].
+//! are in [`token`], [`tries`] and [`sections`], the pages in [`cache`] and [`publication`].
 
 mod cache;
 mod circles;
@@ -12,6 +12,7 @@ mod questions;
 mod sections;
 mod sweep;
 mod token;
+mod tries;
 
 pub use sections::LockStatus;
 

@@ -60,10 +60,10 @@ impl Agent {
             ToLockUser::CatchUp(news) => token.handle_catch_up(lock, news, &mut self.cache, cx),
             ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
             ToLockUser::Follow(visit, follower) => token.handle_follow(visit, follower),
-            ToLockUser::Probe(visit, node, bid) => token.handle_probe(lock, visit, node, bid, cx),
-            ToLockUser::Busy => {
-                token.handle_busy();
-                self.refuse_triers(lock, cx);
+            ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
+            ToLockUser::Busy(visit) => {
+                let refused = token.handle_busy(visit);
+                self.refuse(refused, cx);
             }
             ToLockUser::Checked(page, round, changes) => {
                 cx.counters.received_bytes += changes.len() as u64;
@@ -88,10 +88,10 @@ impl Agent {
         let token = self.tokens.entry(lock).or_default();
         if wait {
             token.waiters.push_back(worker);
-        } else if token.is_in_demand() || !token.triers.is_empty() {
+        } else if token.is_in_demand() {
             return self.reply(worker, Err(Refusal::Busy).into(), cx);
         } else {
-            token.triers.push(worker);
+            token.tries.add(worker);
         }
         if token.clock() == Clock::ZERO && token.predicted.is_empty() && self.beside.is_likely() {
             token.predicted.push(lock.0.page());
@@ -107,18 +107,28 @@ impl Agent {
     pub(super) fn withdraw(&mut self, worker: WorkerId, lock: LockId) {
         let token = self.token(lock);
         token.waiters.retain(|&waiter| waiter != worker);
-        token.triers.retain(|&trier| trier != worker);
+        token.tries.withdraw(worker);
     }
 
-    fn refuse_triers(&mut self, lock: LockId, cx: &mut Context) {
-        for worker in std::mem::take(&mut self.token(lock).triers) {
+    fn refuse(&mut self, triers: Vec<WorkerId>, cx: &mut Context) {
+        for worker in triers {
             self.reply(worker, Err(Refusal::Busy).into(), cx);
         }
     }
 
     pub(super) fn advance_token(&mut self, lock: LockId, cx: &mut Context) {
         let token = self.token(lock);
-        let Some(worker) = token.advance(lock, cx) else { return };
+        let turn = token.advance(lock, cx);
+        token.resume_probes(lock, cx);
+        if let Some(worker) = turn {
+            let losers = token.tries.take_losers();
+            self.grant(worker, lock, cx);
+            self.refuse(losers, cx);
+        }
+    }
+
+    fn grant(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) {
+        let token = self.token(lock);
         let (shown, predicted) = (token.clock(), token.predicted.to_vec());
         let publishing = cx.job.consistency == Consistency::Release || self.publishing.contains(&lock);
         let client = self.client(worker);

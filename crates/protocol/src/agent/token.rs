@@ -5,9 +5,10 @@
 //! epoch. So the next holder can start before a release is saved: if the releaser dies, it is saved anyway.
 
 use super::cache::Cache;
+use super::tries::Tries;
 use crate::context::Context;
-use crate::message::{Bid, Follower, News, Span, ToLockHome, ToLockUser, Visit};
-use crate::{LockId, NodeId, WorkerId};
+use crate::message::{Bid, Follower, News, Probe, Span, ToLockHome, ToLockUser, Trier, Visit};
+use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -54,8 +55,7 @@ pub(super) struct Token {
     section: usize,
     pub holder: Option<WorkerId>,
     pub waiters: VecDeque<WorkerId>,
-    /// Workers that want the lock only if it is free.
-    pub triers: Vec<WorkerId>,
+    pub tries: Tries,
     /// Workers that wait for a clock to be saved.
     pub watchers: SmallVec<[WorkerId; 2]>,
     /// Where the next section will probably write.
@@ -79,9 +79,18 @@ impl Token {
         clock <= self.news.saved
     }
 
-    /// Whether a worker that tries the lock should fail without asking the home.
+    /// Whether a worker here holds the lock or waits for it, so that a try must fail.
     pub fn is_in_demand(&self) -> bool {
-        self.holder.is_some() || self.follower.is_some() || self.whereabouts == Whereabouts::Asked
+        self.holder.is_some() || !self.waiters.is_empty()
+    }
+
+    fn is_coming(&self) -> bool {
+        matches!(self.whereabouts, Whereabouts::Asked | Whereabouts::Tried)
+    }
+
+    /// Whether word of a visit is about one that has not ended.
+    fn is_current(&self, visit: Visit) -> bool {
+        visit == self.visit && self.whereabouts != Whereabouts::Away
     }
 
     /// The bytes that it takes. A table may be half empty, and a patch of one byte takes some lines.
@@ -92,8 +101,8 @@ impl Token {
 
     /// Whether nobody here has a use for it, and all that it has shown is in the pages.
     pub fn is_spent(&self) -> bool {
-        let is_wanted = self.is_in_demand() || self.whereabouts == Whereabouts::Tried;
-        let is_awaited = !(self.waiters.is_empty() && self.triers.is_empty() && self.watchers.is_empty());
+        let is_wanted = self.is_in_demand() || self.follower.is_some() || self.is_coming();
+        let is_awaited = !(self.tries.is_empty() && self.watchers.is_empty());
         !is_wanted && !is_awaited && self.news.clock <= self.news.saved.min(self.folded)
     }
 
@@ -122,7 +131,7 @@ impl Token {
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
         if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
             if (self.keep && self.follower.is_none()) || self.turns < TURNS_PER_VISIT {
-                self.holder = self.triers.pop().or_else(|| self.waiters.pop_front());
+                self.holder = self.tries.take_winner().or_else(|| self.waiters.pop_front());
             }
             if self.holder.is_some() {
                 self.turns = self.turns.saturating_add(1);
@@ -134,8 +143,10 @@ impl Token {
                 None => {}
             }
         }
-        if self.whereabouts == Whereabouts::Away && !(self.waiters.is_empty() && self.triers.is_empty()) {
-            self.ask(lock, cx);
+        match self.whereabouts {
+            Whereabouts::Away if !(self.waiters.is_empty() && self.tries.is_empty()) => self.ask(lock, cx),
+            Whereabouts::Asked if self.tries.begin_asking() => self.send_try(lock, cx),
+            _ => {}
         }
         None
     }
@@ -151,10 +162,22 @@ impl Token {
         let visits = if cx.job.cache.is_some() { &mut cx.visits } else { &mut self.visit };
         visits.0 = visits.0.wrapping_add(1);
         self.visit = *visits;
-        let bid = Bid { visit: self.visit, known: self.news.clock };
-        let trying = !self.triers.is_empty();
-        self.whereabouts = if trying { Whereabouts::Tried } else { Whereabouts::Asked };
-        cx.tell_lock_home(lock, if trying { ToLockHome::Try(cx.me, bid) } else { ToLockHome::Acquire(bid) });
+        if self.tries.begin_asking() {
+            self.whereabouts = Whereabouts::Tried;
+            self.send_try(lock, cx);
+        } else {
+            self.whereabouts = Whereabouts::Asked;
+            cx.tell_lock_home(lock, ToLockHome::Acquire(self.bid()));
+        }
+    }
+
+    fn bid(&self) -> Bid {
+        Bid { visit: self.visit, known: self.news.clock }
+    }
+
+    fn send_try(&self, lock: LockId, cx: &mut Context) {
+        let is_in_line = self.whereabouts == Whereabouts::Asked;
+        cx.tell_lock_home(lock, ToLockHome::Try(Trier { node: cx.me, bid: self.bid(), is_in_line }));
     }
 
     fn pass(&mut self, lock: LockId, follower: Follower, cx: &mut Context) {
@@ -272,7 +295,7 @@ impl Token {
             self.early = Some(Box::new(news));
             return;
         }
-        assert!(matches!(self.whereabouts, Whereabouts::Asked | Whereabouts::Tried), "a token came unasked");
+        assert!(self.is_coming(), "a token came unasked");
         assert!(news.clock >= self.news.clock, "the clock of {lock:?} went back");
         if !news.changes.is_empty() || !news.lazy.is_empty() {
             self.predict(&news.changes);
@@ -281,6 +304,7 @@ impl Token {
             self.predicted.clear();
         }
         (self.whereabouts, self.keep, self.turns) = (Whereabouts::Here, keep, 0);
+        self.tries.end_asking();
         cx.counters.tokens += 1;
         self.learn(lock, news, cache, cx);
     }
@@ -322,24 +346,43 @@ impl Token {
     }
 
     pub fn handle_follow(&mut self, visit: Visit, follower: Follower) {
-        if visit == self.visit && self.whereabouts != Whereabouts::Away {
+        if self.is_current(visit) {
             self.follower = Some(follower);
         }
     }
 
-    pub fn handle_probe(&mut self, lock: LockId, visit: Visit, node: NodeId, bid: Bid, cx: &mut Context) {
-        let current = visit == self.visit && self.whereabouts != Whereabouts::Away;
-        if current && (self.whereabouts != Whereabouts::Here || self.holder.is_some()) {
-            return cx.tell_lock_user(node, lock, ToLockUser::Busy);
-        }
-        if current {
+    pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
+        let Probe { trier, visit, is_first } = probe;
+        if self.is_in_demand() {
+            cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.bid.visit));
+        } else if !self.is_current(visit) {
+            cx.tell_lock_home(lock, ToLockHome::Passed(visit, trier));
+        } else if self.whereabouts == Whereabouts::Here {
             self.give_back(lock, cx);
+            cx.tell_lock_home(lock, ToLockHome::Try(trier));
+        } else if is_first {
+            self.tries.parked.push(probe);
+        } else {
+            cx.tell_lock_home(lock, ToLockHome::Vacant(trier));
         }
-        cx.tell_lock_home(lock, ToLockHome::Try(node, bid));
     }
 
-    pub fn handle_busy(&mut self) {
-        self.whereabouts = Whereabouts::Away;
+    /// Looks again at the probes that wait here, once this node's own workers have had their chance.
+    pub fn resume_probes(&mut self, lock: LockId, cx: &mut Context) {
+        for probe in std::mem::take(&mut self.tries.parked) {
+            self.handle_probe(lock, probe, cx);
+        }
+    }
+
+    /// Gives the workers whose tries have failed.
+    pub fn handle_busy(&mut self, visit: Visit) -> Vec<WorkerId> {
+        if !self.is_current(visit) {
+            return Vec::new();
+        }
+        if self.whereabouts == Whereabouts::Tried {
+            self.whereabouts = Whereabouts::Away;
+        }
+        self.tries.take_refused()
     }
 
     /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
@@ -348,6 +391,8 @@ impl Token {
             self.gathered = Some(self.news.unsaved());
             self.submit(lock, cx);
         }
+        self.tries.end_asking();
+        self.tries.parked.clear();
         if self.holder.is_some() {
             (self.keep, self.follower) = (false, None);
             cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.news.since });

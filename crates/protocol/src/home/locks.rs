@@ -6,7 +6,7 @@
 
 use super::chain::Chains;
 use crate::context::Context;
-use crate::message::{Bid, Follower, Op, Span, ToLockHome, ToLockUser, Visit};
+use crate::message::{Bid, Follower, Op, Probe, Span, ToLockHome, ToLockUser, Trier, Visit};
 use crate::{LockId, NodeId, ShardId};
 use lockclock_memory::Clock;
 use rustc_hash::FxHashMap;
@@ -26,6 +26,14 @@ struct Place {
     visit: Visit,
     /// Its token brings the changes after this clock. Never less than that of the place before.
     since: Clock,
+}
+
+/// An end of a line. A busy lock nearly always has a waiter at the last place, while the home's word of the first
+/// is stale. But only the first leads to a holder whose followers have all given up.
+#[derive(Clone, Copy)]
+enum End {
+    First,
+    Last,
 }
 
 #[derive(Default)]
@@ -106,10 +114,19 @@ impl Locks {
                 line.forget_through(from);
                 line.pool.push_back((from, bid));
             }
-            ToLockHome::Try(node, bid) => line.try_join(lock, node, bid, chains, cx),
+            ToLockHome::Try(trier) => {
+                if !trier.is_in_line {
+                    line.forget_through(trier.node);
+                }
+                line.probe(lock, End::Last, trier, chains, cx);
+            }
+            ToLockHome::Vacant(trier) => line.probe(lock, End::First, trier, chains, cx),
+            ToLockHome::Passed(visit, trier) => {
+                line.places.drain(..line.position(from, visit).map_or(0, |index| index + 1));
+                line.probe(lock, End::Last, trier, chains, cx);
+            }
             ToLockHome::Return(visit, clock) => {
-                let returner =
-                    line.places.iter().position(|place| (place.node, place.visit) == (from, visit));
+                let returner = line.position(from, visit);
                 line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
                 (line.out, line.due) = (false, clock);
                 line.debtor = (line.logged(saved) < clock).then_some(from);
@@ -186,6 +203,10 @@ impl Line {
         }
     }
 
+    fn position(&self, node: NodeId, visit: Visit) -> Option<usize> {
+        self.places.iter().position(|place| (place.node, place.visit) == (node, visit))
+    }
+
     /// A node that asks again has passed the token on, and so have all before it.
     fn forget_through(&mut self, node: NodeId) {
         if let Some(index) = self.places.iter().position(|place| place.node == node) {
@@ -238,11 +259,18 @@ impl Line {
         self.places.push_back(Place { node, visit: bid.visit, since });
     }
 
-    fn try_join(&mut self, lock: LockId, node: NodeId, bid: Bid, chains: &Chains, cx: &mut Context) {
-        self.forget_through(node);
-        match self.places.back() {
-            None => self.join(lock, node, bid, chains, cx),
-            Some(last) => cx.tell_lock_user(last.node, lock, ToLockUser::Probe(last.visit, node, bid)),
+    /// Takes a try a step further. It joins only an empty line, where it has nobody to wait for.
+    fn probe(&mut self, lock: LockId, end: End, trier: Trier, chains: &Chains, cx: &mut Context) {
+        let index = match end {
+            End::First => 0,
+            End::Last => self.places.len().saturating_sub(1),
+        };
+        match self.places.get(index) {
+            Some(&Place { node, visit, .. }) => {
+                cx.tell_lock_user(node, lock, ToLockUser::Probe(Probe { trier, visit, is_first: index == 0 }))
+            }
+            None if trier.is_in_line => {}
+            None => self.join(lock, trier.node, trier.bid, chains, cx),
         }
     }
 

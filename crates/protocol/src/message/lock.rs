@@ -19,13 +19,40 @@ pub struct Bid {
     pub known: Clock,
 }
 
+/// A node whose workers want a lock only if it is free.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trier {
+    /// Who.
+    pub node: NodeId,
+    /// Its request.
+    pub bid: Bid,
+    /// It has made that request before, for waiters that gave up, and is in line already.
+    pub is_in_line: bool,
+}
+
+/// Asks a node in a lock's line whether a try must fail.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Probe {
+    /// Whose try.
+    pub trier: Trier,
+    /// The place of the node that is asked.
+    pub visit: Visit,
+    /// No place comes before it.
+    pub is_first: bool,
+}
+
 /// To a lock's home.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToLockHome {
     /// Send me the token.
     Acquire(Bid),
-    /// Send this node the token if nobody is using it. From that node, or from one that was probed for it.
-    Try(NodeId, Bid),
+    /// Send this node the token if nobody holds the lock or waits for it. From that node, or from one that was
+    /// probed for it and has just returned the token.
+    Try(Trier),
+    /// In answer to a probe: nobody waits here, but the token has yet to come.
+    Vacant(Trier),
+    /// In answer to a probe: nobody waits here, and the token of that visit has gone on.
+    Passed(Visit, Trier),
     /// Save these releases. Answered by [`ToLockUser::Saved`].
     Submit(Arc<Span>),
     /// Tell me when this clock, which another node has submitted, is saved.
@@ -75,11 +102,10 @@ pub enum ToLockUser {
     CatchUp(News),
     /// Pass the token of this visit on when you are done.
     Follow(Visit, Follower),
-    /// This node is trying the lock. If the token of this visit is in use tell it so, else return the
-    /// token and have the home try again.
-    Probe(Visit, NodeId, Bid),
-    /// The answer to a [`ToLockHome::Try`] that failed.
-    Busy,
+    /// If a worker of yours holds the lock or waits for it, tell the trier. Otherwise tell the home.
+    Probe(Probe),
+    /// The answer to a [`ToLockHome::Try`] that failed, with the visit of its bid.
+    Busy(Visit),
     /// Every release through this clock is on all copies.
     Saved(Clock),
     /// The answer to [`ToLockHome::Check`], with its page and round.

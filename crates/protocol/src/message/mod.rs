@@ -14,7 +14,7 @@ pub use crate::store::{Extent, News, Op, Owner, PageWrite, Piece, Seq, Source, S
 pub use circle::{Charter, Seat, ToCircle};
 pub use copy::ToCopy;
 pub use keeper::ToKeeper;
-pub use lock::{Bid, Follower, ToLockHome, ToLockUser, Visit};
+pub use lock::{Bid, Follower, Probe, ToLockHome, ToLockUser, Trier, Visit};
 pub use page::{ToPageHome, ToPageUser};
 pub use purpose::Purpose;
 

@@ -11,6 +11,7 @@ mod history;
 mod resume;
 mod sections;
 mod tenure;
+mod tries;
 
 use crate::Tally;
 use barriers::Barriers;
@@ -23,6 +24,7 @@ use sections::{Lock, Release, ReleaseId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use tenure::Tenures;
+use tries::Tries;
 
 /// The judge of one job.
 pub struct Oracle {
@@ -33,6 +35,7 @@ pub struct Oracle {
     releases: Vec<Release>,
     barriers: Barriers,
     tenures: Tenures,
+    tries: Tries,
     /// Batches whose unlock has returned.
     saved: Knowledge,
     /// What completed publications have passed on: any later acquire shows it.
@@ -105,6 +108,7 @@ impl Oracle {
             releases: Vec::new(),
             barriers: Barriers::default(),
             tenures: Tenures::default(),
+            tries: Tries::default(),
             saved: Knowledge::default(),
             published: Knowledge::default(),
             wakeups: BTreeMap::new(),
@@ -260,6 +264,7 @@ impl Oracle {
         let pending =
             Pending { call: call.clone(), begun_alive, published: self.published.clone(), publishes };
         self.worker_mut(id).call = Some(pending);
+        self.note_claim(id, call);
         if !begun_alive {
             return;
         }
@@ -292,8 +297,13 @@ impl Oracle {
         self.extend_tenures(id, &pending.call);
         let just_unlocked = self.worker_mut(id).just_unlocked.take();
         match (&pending.call, outcome) {
-            (&(Call::Lock(lock) | Call::TryLock(lock)), Ok(Answer::Done)) => self.acquire(id, lock, &pending),
-            (Call::Lock(_), Err(Refusal::TimedOut)) | (Call::TryLock(_), Err(Refusal::Busy)) => {}
+            (&Call::Lock(lock), Ok(Answer::Done)) => self.acquire(id, lock, &pending),
+            (Call::Lock(_), Err(Refusal::TimedOut)) => {}
+            (&Call::TryLock(lock), Ok(Answer::Done)) => {
+                self.try_succeeded(id, lock);
+                self.acquire(id, lock, &pending);
+            }
+            (&Call::TryLock(lock), Err(Refusal::Busy)) => self.try_failed(id, lock),
             (&Call::Unlock(lock), Ok(Answer::Done)) => {
                 self.confirm(id);
                 self.worker_mut(id).just_unlocked = Some(lock);

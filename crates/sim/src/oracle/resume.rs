@@ -17,6 +17,7 @@ impl Oracle {
         self.published.learn(&self.saved);
         self.workers.fill_with(|| Worker { known: self.published.clone(), ..Worker::default() });
         (self.barriers, self.wakeups, self.troubled, self.lost_a_node, self.tally) = Default::default();
+        self.tries = Default::default();
         self.earlier_runs += 1;
     }
 }

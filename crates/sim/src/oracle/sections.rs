@@ -230,6 +230,7 @@ impl Oracle {
     }
 
     pub(super) fn discard_sections(&mut self, id: WorkerId) {
+        self.orphan_locks(id);
         let worker = &mut self.workers[id.0 as usize];
         worker.open.drain(..).for_each(|batch| self.history.batches[batch].fate = Fate::Lost);
         for lock in std::mem::take(&mut worker.held).into_keys() {

@@ -10,4 +10,5 @@ mod halos;
 mod loans;
 mod races;
 mod story;
+mod tries;
 mod turns;
