@@ -1,10 +1,10 @@
-/* What peak.c, halos.c and parcels.c share. Each is a program of ranks, or with -DTHREADS a plain threads program.
+/* What the clients share. Each is a program of ranks, or with -DTHREADS a plain threads program.
  *
  * Settings are given as NAME=VALUE. All take folder= for their records, first= for the number of their first
  * worker, threads= and seconds=, and end early once FOLDER/stop exists. A line of the record is written before
  * the worker goes on, so a killed worker's record is whole. With mapped=1, ranks store their lines in a mapping of
  * the file, which costs no system call and outlives them as well; the file then ends in zeroes. These lines mean
- * the same in all:
+ * the same in all but ledger.c:
  *
  *     W worker first workers epoch   (time + epoch is the wall clock, in microseconds)
  *     B barrier result     C round     X promise complaint     E  (a good end)
@@ -134,7 +134,7 @@ static inline void map_record(struct worker *me) {
     madvise(me->next, MOST_MAPPED, MADV_RANDOM);
 }
 
-static inline struct worker enrol(int index) {
+static inline struct worker open_record(int index) {
     char path[PAGE];
     struct worker me = {.id = first_worker + index, .index = index, .random = now()};
     me.deadline = now() + atof(setting("seconds", "60")) * US_PER_S;
@@ -142,6 +142,11 @@ static inline struct worker enrol(int index) {
     me.file = open(path, O_RDWR | O_CREAT | O_APPEND, 0644);
     if (me.file < 0) perror(path), exit(2);
     if (RANKS && atoi(setting("mapped", "0"))) map_record(&me);
+    return me;
+}
+
+static inline struct worker enrol(int index) {
+    struct worker me = open_record(index);
     record(&me, "W %d %d %d %ld\n", me.id, first_worker, workers, microseconds(CLOCK_REALTIME) - now());
     return me;
 }

@@ -12,7 +12,7 @@ from pathlib import Path
 from history import History, load
 from machines import Violation
 
-RECORDED_PER_S, ROUND_MS, FOREVER_S = 300, 150, 3600
+FOREVER_S = 3600
 DIGEST = [sys.executable, Path(__file__).with_name("digest.py")]
 
 
@@ -22,10 +22,6 @@ class Client:
     arguments: Callable  # of the records' folder, the first worker's number, and the number of workers
     judge: Callable  # of the folder: returns figures, or raises Violation
     aimed: float  # the share of faults that wait for a worker to be in a section
-
-
-def ledger_arguments(folder, first, workers):
-    return [folder, FOREVER_S, RECORDED_PER_S, ROUND_MS, first, workers]
 
 
 def named_arguments(settings, folder, first, workers):
@@ -69,7 +65,7 @@ def judge_complaints(folder):
     return figures + Counter(barriers=len(results))
 
 
-LEDGER = Client("ledger", ledger_arguments, judge_history, aimed=0.7)
+LEDGER = Client("ledger", partial(named_arguments, {}), judge_history, aimed=0.7)
 
 
 def peak(**settings):

@@ -112,7 +112,8 @@ def randomisation(options, wanted, build, folder):
 
 def disk_refusals(build, folder):
     def ledger(*options, first=0):
-        return lockclock(folder, "run", "--data", "data", *options, "--", build / "ledger", ".", 0, 100, 50, first)
+        settings = "seconds=0", "recorded_per_s=100", "round_ms=50", f"first={first}"
+        return lockclock(folder, "run", "--data", "data", *options, "--", build / "ledger", *settings)
 
     def contents():
         return {path: path.read_bytes() for path in (folder / "data").rglob("*") if path.is_file()}

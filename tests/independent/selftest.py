@@ -103,7 +103,8 @@ def native_mutexes(build, folder):
     for program, good in (("ledger_threads", True), ("ledger_no_locks", False)):
         records = folder / program
         records.mkdir()
-        subprocess.run([build / program, records, "1", "100000", "50", "0", "16"], timeout=HANG_S, check=False)
+        settings = [f"folder={records}", "seconds=1", "recorded_per_s=100000", "round_ms=50", "threads=16"]
+        subprocess.run([build / program, *settings], timeout=HANG_S, check=False)
         found = broken_by(load(records))
         require(not found if good else found & {"1", "2"}, f"{program}: the checker found {found}")
 
