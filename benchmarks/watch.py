@@ -6,7 +6,8 @@
 Prints the benchmark's JSON with more keys. `loopback_bytes` is what the loopback interface carried from the
 job's start to its end; in a network namespace of its own, as above, nothing else is counted. `node_mib`,
 `least_node_mib` and `worker_mib` are the resident memory of the largest node, the smallest node and the
-largest worker, once a second. With --kill, that node's process is killed on the way.
+largest worker, once a second, and `page_tables_mib` is the most that the kernel keeps beside that for a
+worker. With --kill, that node's process is killed on the way.
 """
 
 import argparse
@@ -28,21 +29,21 @@ def loopback_bytes():
     return next(int(line.split(":")[1].split()[0]) for line in lines if line.strip().startswith("lo:"))
 
 
-def resident_mib(pid):
+def mib(pid, key):
     try:
-        pages = int(pathlib.Path(f"/proc/{pid}/statm").read_text().split()[1])
+        lines = pathlib.Path(f"/proc/{pid}/status").read_text().splitlines()
     except OSError:
         return 0
-    return round(pages * os.sysconf("SC_PAGESIZE") / 2**20, 1)
+    return next((round(int(line.split()[1]) / 1024, 1) for line in lines if line.startswith(key)), 0)
 
 
 def note_memory(nodes, watched):
-    sizes = [resident_mib(node["pid"]) for node in nodes]
+    sizes = [mib(node["pid"], "VmRSS") for node in nodes]
+    workers = [pid for node in nodes for pid in node["workers"]]
     watched["node_mib"].append(max(sizes, default=0))
     watched["least_node_mib"].append(min(sizes, default=0))
-    watched["worker_mib"].append(
-        max((resident_mib(pid) for node in nodes for pid in node["workers"]), default=0)
-    )
+    watched["worker_mib"].append(max((mib(pid, "VmRSS") for pid in workers), default=0))
+    watched["page_tables_mib"].append(max((mib(pid, "VmPTE") for pid in workers), default=0))
 
 
 def job_nodes():
