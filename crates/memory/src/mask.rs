@@ -44,6 +44,11 @@ impl Mask {
         line::count(&self.bits)
     }
 
+    /// The bytes that it has on the heap.
+    pub fn footprint(&self) -> usize {
+        if self.bits.spilled() { self.bits.capacity() * size_of::<u64>() } else { 0 }
+    }
+
     /// The lines from the first member's to the last's.
     pub fn span(&self) -> Range<usize> {
         self.first..self.first + self.bits.len()

@@ -74,6 +74,12 @@ impl Patch {
         self.layers.len()
     }
 
+    /// The bytes that it has on the heap.
+    pub fn footprint(&self) -> usize {
+        let masks: usize = self.masks().map(Mask::footprint).sum();
+        self.values.lines.capacity() * LINE_SIZE + self.layers.capacity() * size_of::<Layer>() + masks
+    }
+
     /// The greatest stamp, or zero.
     pub fn latest(&self) -> Stamp {
         self.layers.last().map_or(Stamp::ZERO, |layer| layer.stamp)

@@ -207,6 +207,9 @@ pub trait Memory {
     /// Makes present pages absent.
     fn discard(&mut self, pages: Range<Page>);
 
+    /// All the pages of one page table are now absent, so the table is of no use.
+    fn vacate(&mut self, pages: Range<Page>);
+
     /// Whether so many scattered pages are present that all should be discarded before another comes.
     fn crowded(&self) -> bool;
 }

@@ -22,6 +22,13 @@ pub fn overlaps_shared(start: usize, length: usize) -> bool {
         .any(|[low, high]| start.max(low.load(Acquire)) < end.min(high.load(Acquire)))
 }
 
+/// Whether one shared range has all of these addresses.
+pub(super) fn holds(range: Range<usize>) -> bool {
+    RANGES[..COUNT.load(Acquire)]
+        .iter()
+        .any(|[low, high]| low.load(Acquire) <= range.start && range.end <= high.load(Acquire))
+}
+
 /// Called by one thread at a time.
 pub(super) fn add(range: &Range<usize>) {
     let count = COUNT.load(Acquire);

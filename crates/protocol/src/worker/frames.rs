@@ -12,7 +12,7 @@ use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-/// Blocks of exclusive pages that one fault opens: 2 MB, a huge page.
+/// Blocks of exclusive pages that one fault opens: 2 MB, which is a huge page, or what one page table maps.
 const RUN_BLOCKS: u64 = 8;
 /// Other pages that may be opened with them, such as the edges of a grid. Each is compared at every barrier.
 const FILLER_PAGES: usize = 24;
@@ -281,10 +281,14 @@ impl Frames {
         let Some(sets) = self.blocks.get_mut(&block) else { return };
         let pages = pages & sets.present & !sets.exclusive;
         sets.present &= !pages;
+        runs(block.pages(pages)).for_each(|run| memory.discard(run));
         if sets.present.is_empty() {
             self.blocks.remove(&block);
+            let run = Run::of(block.start());
+            if !run.blocks().any(|block| self.blocks.contains_key(&block)) {
+                memory.vacate(run.pages());
+            }
         }
-        runs(block.pages(pages)).for_each(|run| memory.discard(run));
     }
 
     /// Makes pages exclusive. One that is open needs its twin no more, since its home has the same.

@@ -54,6 +54,10 @@ impl Memory for Pages {
         each(pages).for_each(|page| _ = self.present.remove(&page).expect("the page discarded is present"));
     }
 
+    fn vacate(&mut self, pages: Range<Page>) {
+        assert!(self.present.range(pages).next().is_none(), "a page table in use was freed");
+    }
+
     fn crowded(&self) -> bool {
         self.present.len() >= self.room
     }

@@ -2,18 +2,18 @@
 
 use super::{Cache, ENTRIES_SHARE};
 use crate::context::Context;
-use lockclock_memory::{Block, Clock, PAGE_SIZE, PageSet};
+use lockclock_memory::{Block, Clock, PageSet};
 
 /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
 const LEAST_BLOCKS: usize = 4;
+/// One part in this many of `--cache` is left spare: a heap grows by huge pages, and gives memory back late.
+const SPARE_SHARE: u64 = 4;
 
 impl Cache {
     /// Counts again what a block costs.
     pub(super) fn recharge(&mut self, block: Block, cx: &Context) {
         let Some(shelf) = cx.job.cache.and(self.shelves.get_mut(&block)) else { return };
-        let borrowed: usize = shelf.readers.iter().map(|reader| reader.borrowed()).sum();
-        let charge =
-            (1 + borrowed) * PAGE_SIZE + shelf.frames.values().map(|frame| frame.cost()).sum::<usize>();
+        let charge = shelf.cost();
         if shelf.charge == 0 {
             self.charged.push_back(block);
             shelf.evicted = false;
@@ -23,7 +23,7 @@ impl Cache {
 
     /// Evicts blocks until the pages of the node and its workers are within their share. A used one gets a second chance.
     pub fn trim(&mut self, cx: &mut Context) {
-        let Some(limit) = cx.job.cache.map(|cache| cache - cache / ENTRIES_SHARE) else { return };
+        let Some(limit) = cx.job.cache.map(pages_share) else { return };
         for _ in 0..2 * self.charged.len() {
             if self.charge as u64 <= limit || self.charged.len() <= LEAST_BLOCKS {
                 return;
@@ -58,4 +58,8 @@ impl Cache {
             self.arrears.press(reader.worker);
         }
     }
+}
+
+fn pages_share(cache: u64) -> u64 {
+    cache - cache / ENTRIES_SHARE - cache / SPARE_SHARE
 }

@@ -8,7 +8,7 @@ use crate::message::ToPageHome;
 use lockclock_memory::{Block, Clock};
 use std::collections::BTreeMap;
 
-/// One part in this many of `--cache` is for entries, and the rest for pages.
+/// One part in this many of `--cache` is for entries.
 pub const ENTRIES_SHARE: u64 = 8;
 
 impl Cache {

@@ -85,7 +85,11 @@ impl Cache {
             frame.bytes.collapse(cx.horizon);
         }
         cx.time = cx.time.max(patch.latest());
-        if frame.bytes.merge_at(patch, Clock::ZERO) {
+        let has_changed = frame.bytes.merge_at(patch, Clock::ZERO);
+        if cx.job.cache.is_some() {
+            frame.weigh();
+        }
+        if has_changed {
             shelf.outdate(page.block(), PageSet::of(page), writer, &mut self.arrears);
         }
         self.recharge(page.block(), cx);

@@ -8,7 +8,7 @@
 //! changes, and shown with the barrier's answer. That hides its reads too, so the favour runs out.
 
 use crate::WorkerId;
-use lockclock_memory::{BLOCK_PAGES, Page, PageSet};
+use lockclock_memory::{BLOCK_PAGES, PAGE_SIZE, Page, PageSet};
 
 const FULL_WINDOW: u8 = BLOCK_PAGES as u8;
 /// Pages are a halo if they are faulted on again within this many barriers: two buffers take turns.
@@ -91,9 +91,10 @@ impl Reader {
         !(self.held | self.behind | self.exclusive).is_empty()
     }
 
-    /// Pages that it keeps which are stored elsewhere.
-    pub fn borrowed(&self) -> usize {
-        (self.held & !self.exclusive).0.count_ones() as usize
+    /// The bytes that it keeps of pages stored elsewhere. They may have a page table to themselves.
+    pub fn cost(&self) -> usize {
+        let pages = (self.held & !self.exclusive).len();
+        (pages + usize::from(pages > 0)) * PAGE_SIZE
     }
 
     /// `before` is the same worker in the block before, from which a sequential read carries on.

@@ -11,8 +11,8 @@ use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageSet, Patch};
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
-/// What each layer of a page is charged. Most of it is for the room that merging leaves unused.
-const LAYER_BYTES: usize = 512;
+/// Bytes that the heap takes for each in use. A page's buffers grow with every merge, and leave holes behind.
+const HEAP_FACTOR: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Frame {
@@ -21,12 +21,14 @@ pub(super) struct Frame {
     pub version: Clock,
     /// The locks whose bytes are merged in, in order, each with the last such clock.
     pub locks: SmallVec<[(LockId, Clock); 1]>,
+    /// The bytes that it counts as, since it last grew.
+    cost: usize,
 }
 
 impl Frame {
-    /// The bytes that it counts as.
-    pub fn cost(&self) -> usize {
-        PAGE_SIZE + self.bytes.layers() * LAYER_BYTES + size_of_val(&self.locks[..])
+    pub fn weigh(&mut self) {
+        let locks = self.locks.capacity() * size_of::<(LockId, Clock)>();
+        self.cost = HEAP_FACTOR * (size_of::<Self>() + self.bytes.footprint() + locks);
     }
 }
 
@@ -70,6 +72,12 @@ impl Shelf {
             self.readers.len() - 1
         });
         &mut self.readers[index]
+    }
+
+    /// The bytes that it counts as: its frames, the workers' copies, and a page for itself.
+    pub fn cost(&self) -> usize {
+        let frames: usize = self.frames.values().map(|frame| frame.cost).sum();
+        frames + self.readers.iter().map(Reader::cost).sum::<usize>() + PAGE_SIZE
     }
 
     /// The pages that a worker is to discard. An evicted block then forgets a reader that has no others.
