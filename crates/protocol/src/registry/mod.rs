@@ -58,6 +58,20 @@ pub enum Fact {
     Ended(Ending),
 }
 
+impl Fact {
+    fn concerns(&self, node: NodeId) -> bool {
+        !matches!(*self, Self::Spawned(_, at, _) if at != node)
+    }
+
+    /// Without what this node has no use for.
+    fn for_node(&self, node: NodeId) -> Self {
+        match *self {
+            Self::Spawned(worker, at, _) if at != node => Self::Spawned(worker, at, Vec::new()),
+            _ => self.clone(),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Life {
     Living,

@@ -12,7 +12,7 @@ mod lull;
 pub(crate) use charters::may_form_circle;
 pub(crate) use lull::Stir;
 
-use super::{Ask, Fact, Life, Registry};
+use super::{Ask, Life, Registry};
 use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::context::{Context, TICK};
 use crate::job::Exit;
@@ -57,9 +57,9 @@ struct Round {
 
 #[derive(Default)]
 pub(crate) struct Steward {
-    /// How many facts each node has, and how many all have.
+    /// How many facts each node has, and of how many all have what concerns them.
     told: BTreeMap<NodeId, usize>,
-    told_all: Option<usize>,
+    weighed: usize,
     recovered: usize,
     begun: RoundNumber,
     round: Option<Round>,
@@ -209,19 +209,18 @@ impl Steward {
         cx.broadcast(&Message::Bulletin(Bulletin::Settled));
     }
 
+    /// A node hears of threads that start elsewhere only with the next fact that concerns it.
     fn tell_facts(&mut self, registry: &Registry, cx: &mut Context) {
         let count = registry.facts.len();
-        if self.told_all.replace(count) == Some(count) {
+        let weighed = std::mem::replace(&mut self.weighed, count);
+        if weighed == count {
             return;
         }
         for node in cx.view.nodes().collect::<Vec<_>>() {
-            let told = self.told.insert(node, count).unwrap_or(0);
-            let for_node = |fact: &Fact| match *fact {
-                Fact::Spawned(worker, at, _) if at != node => Fact::Spawned(worker, at, Vec::new()),
-                _ => fact.clone(),
-            };
-            if told < count {
-                let facts = registry.facts[told..].iter().map(for_node).collect();
+            let told = self.told.entry(node).or_default();
+            if registry.facts.iter().skip(weighed.max(*told)).any(|fact| fact.concerns(node)) {
+                let untold = &registry.facts[std::mem::replace(told, count)..];
+                let facts = untold.iter().map(|fact| fact.for_node(node)).collect();
                 cx.send(node, Message::Bulletin(Bulletin::Facts { facts, time: cx.time }));
             }
         }
