@@ -82,7 +82,7 @@ impl Activity {
             }
             Request::Sleep => self.queue.map_or(Wait::Answer, Wait::Signal),
             Request::Fetch { .. } => Wait::Page,
-            Request::Publish { .. } => Wait::Publication,
+            Request::Publish { .. } | Request::Spawn { .. } => Wait::Publication,
             Request::Arrive { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,

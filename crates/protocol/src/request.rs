@@ -73,6 +73,15 @@ pub enum Request {
         /// As in [`Request::Ask`].
         oldest: Option<Stamp>,
     },
+    /// End my publication with these writes, and then start a thread.
+    Spawn {
+        /// The writes.
+        changes: Changes,
+        /// What to hand to the thread.
+        start: Vec<u8>,
+        /// As in [`Request::Ask`].
+        oldest: Option<Stamp>,
+    },
     /// Put this question to the registry.
     Ask {
         /// The question.
@@ -112,9 +121,10 @@ impl Request {
         match self {
             Self::Fetch { page, own, .. } => own_fits(*page, own),
             Self::Acquire { standing, .. } => standing.iter().all(|(page, own)| own_fits(*page, own)),
-            Self::Release { changes, .. } | Self::Publish { changes, .. } | Self::Arrive { changes, .. } => {
-                changes.iter().all(|(page, patch)| fits(page, patch))
-            }
+            Self::Release { changes, .. }
+            | Self::Publish { changes, .. }
+            | Self::Arrive { changes, .. }
+            | Self::Spawn { changes, .. } => changes.iter().all(|(page, patch)| fits(page, patch)),
             Self::Ahead(block, parcel) => {
                 *block <= LAST_PAGE.block()
                     && parcel.pages().all(|page| page.block() == *block)

@@ -38,7 +38,7 @@ pub(super) enum Task {
     Room,
     /// For them to be acknowledged, before it claims pages.
     Claim,
-    /// For its errands, after which it is answered, or goes on to its barrier.
+    /// For its errands, after which it is answered, or goes on to the registry.
     Errands,
     Sleep,
     /// For its errands, one of which takes it out of a condition variable's queue.
@@ -115,8 +115,9 @@ pub(super) struct Client {
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
-    /// The barrier that it will arrive at once its publication is complete, and those that it has passed.
-    pub bound_for: Option<Barrier>,
+    /// What it will ask the registry once its publication is complete.
+    pub bound_for: Option<Question>,
+    /// The barriers that it has passed.
     pub barriers: u64,
     pub habit: Habit,
     /// The meeting that its arrival comes from, if its circle left one unfinished.
@@ -151,7 +152,7 @@ impl Client {
     pub fn is_at_barrier(&self) -> bool {
         self.exit.is_none()
             && match self.task {
-                Task::Claim | Task::Errands => self.bound_for.is_some(),
+                Task::Claim | Task::Errands => matches!(self.bound_for, Some(Question::Barrier(_))),
                 Task::Answer { question: Question::Barrier(_), .. } => true,
                 _ => false,
             }

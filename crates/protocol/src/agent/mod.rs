@@ -22,7 +22,7 @@ use crate::job::Exit;
 use crate::message::{Message, Ticket, ToCondHome, ToPageHome, ToSteward};
 use crate::registry::Ask;
 use crate::registry::steward::Stir;
-use crate::request::{Done, Reply, Request};
+use crate::request::{Done, Part, Reply, Request};
 use crate::{CondId, Epoch, LockId, NodeId, WorkerId};
 use cache::{Cache, Fault};
 use circles::Circles;
@@ -132,6 +132,10 @@ impl Agent {
             Request::Arrive { changes, barrier, oldest } => {
                 client.oldest = oldest;
                 self.arrive(worker, barrier, changes, cx);
+            }
+            Request::Spawn { changes, start, oldest } => {
+                (client.oldest, client.bound_for) = (oldest, Some(Question::Spawn { start }));
+                client.task = Task::Publish(changes, Part::Last { except: None });
             }
             Request::Ask { question, oldest } => {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
@@ -305,7 +309,7 @@ impl Agent {
             Task::Errands if errands == 0 => {
                 self.client(worker).offers.clear();
                 match self.client(worker).bound_for.take().filter(|_| exit.is_none()) {
-                    Some(barrier) => return Continue(Task::Question(Question::Barrier(barrier))),
+                    Some(question) => return Continue(Task::Question(question)),
                     None => Done::default(),
                 }
             }

@@ -13,7 +13,7 @@ mod show;
 mod standing;
 mod writes;
 
-use crate::call::{Access, Answer, Barrier, Call, Memory, Outcome, Refusal};
+use crate::call::{Access, Answer, Call, Memory, Outcome, Refusal};
 use crate::job::{Consistency, Job, Mode};
 use crate::request::{Done, Part, Reply, Request};
 use crate::{LockId, WorkerId};
@@ -189,7 +189,21 @@ impl Worker {
             }
             Step::Release { lock, keep } => return Some(self.release(lock, keep)),
             Step::Publish(except) => return self.publish(except),
-            Step::Arrive(barrier) => return Some(self.arrive(barrier)),
+            Step::Arrive(barrier) => {
+                return Some(self.publish_all(step, |changes, oldest| Request::Arrive {
+                    changes,
+                    barrier,
+                    oldest,
+                }));
+            }
+            Step::Spawn(ref start) => {
+                let start = start.clone();
+                return Some(self.publish_all(step, |changes, oldest| Request::Spawn {
+                    changes,
+                    start,
+                    oldest,
+                }));
+            }
             Step::Sleep => return Some(Request::Sleep),
             Step::Ask(ref question) => {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
@@ -305,14 +319,15 @@ impl Worker {
             .then_some(Request::Publish { changes, part: Part::Last { except } })
     }
 
-    fn arrive(&mut self, barrier: Barrier) -> Request {
+    /// A publication whose `last` part also asks the registry something, so that the worker need not wake between.
+    fn publish_all(&mut self, step: &Step, last: impl FnOnce(Changes, Option<Stamp>) -> Request) -> Request {
         let changes = self.writes.take_unpublished();
         if self.writes.has_unpublished() {
-            return self.publish_more(changes, Step::Arrive(barrier));
+            return self.publish_more(changes, step.clone());
         }
         self.used = Used::None;
         self.ahead.finish();
-        Request::Arrive { changes, barrier, oldest: self.writes.oldest() }
+        last(changes, self.writes.oldest())
     }
 
     fn publish_more(&mut self, changes: Changes, again: Step) -> Request {

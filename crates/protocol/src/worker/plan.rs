@@ -31,6 +31,7 @@ pub(super) enum Step {
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
     Arrive(Barrier),
+    Spawn(Vec<u8>),
     Sleep,
     Ask(Question),
     /// Binds what has been written so far to the locks now held.
@@ -143,7 +144,7 @@ impl Worker {
     fn plan_question(&mut self, question: Question) {
         match question {
             Question::Barrier(barrier) => return self.plan_publication(Step::Arrive(barrier)),
-            Question::Spawn { .. } => self.plan_publication(Step::Publish(None)),
+            Question::Spawn { start } => return self.plan_publication(Step::Spawn(start)),
             Question::Leave { .. } => {
                 self.steps.extend([Step::Close(Closing::All), Step::Abandon]);
                 if self.mode == Mode::Threads {

@@ -83,7 +83,7 @@ impl Agent {
         }
         self.leave_circle(worker, cx);
         let client = self.client(worker);
-        (client.bound_for, client.task) = (Some(barrier), Task::Arrive(changes));
+        (client.bound_for, client.task) = (Some(Question::Barrier(barrier)), Task::Arrive(changes));
     }
 
     /// A worker does something other than step.
