@@ -28,7 +28,7 @@ pub use fault::explain_faults;
 pub use inside::{inside, privately};
 pub use join::{joined, welcome};
 pub use lockclock_sys::futex::Deadline;
-pub use signals::adopt_thread;
+pub use signals::{action_of, adopt_thread};
 pub use site::called_from;
 pub use space::{is_shared, overlaps_shared};
 

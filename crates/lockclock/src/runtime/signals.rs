@@ -92,8 +92,9 @@ fn has_handler(action: &sigaction) -> bool {
     ![SIG_DFL, SIG_IGN].contains(&action.sa_sigaction)
 }
 
-fn action_of(signal: c_int) -> sigaction {
-    privately(|| ACTIONS.lock().expect("never poisoned")[signal as usize])
+/// The disposition that the program has asked for. It takes no system call.
+pub fn action_of(signal: c_int) -> sigaction {
+    super::on_private_stack(move || privately(|| ACTIONS.lock().expect("never poisoned")[signal as usize]))
 }
 
 /// Whether the program has a handler for `signal`.

@@ -4,7 +4,7 @@ use super::program::{environ, program};
 use super::signals::Signals;
 use super::{in_program, output, stop};
 use libc::{c_int, c_long, sigaction};
-use lockclock::next;
+use lockclock::{next, runtime};
 use serde::{Deserialize, Serialize};
 use std::arch::asm;
 use std::ffi::{CStr, CString};
@@ -96,13 +96,7 @@ impl Surroundings {
 
 impl Handler {
     fn of(signal: c_int) -> Option<Self> {
-        // SAFETY: all zeroes is the default action, and this only reads the one in force.
-        let action = unsafe {
-            let mut action: sigaction = zeroed();
-            libc::sigaction(signal, null(), &mut action);
-            action
-        };
-        let sigaction { sa_sigaction: function, sa_flags: flags, sa_mask, .. } = action;
+        let sigaction { sa_sigaction: function, sa_flags: flags, sa_mask, .. } = runtime::action_of(signal);
         (function != libc::SIG_DFL).then(|| Self { signal, function, flags, blocked: sa_mask.into() })
     }
 }
