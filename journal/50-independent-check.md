@@ -71,7 +71,8 @@ above.
 The logs of the two earlier sets agree with [FAILURES.md](../docs/FAILURES.md): the pause of 0.3 s and the link cut for 0.7 s dropped
 nobody, the link cut for longer cost the later of its two machines, and those that were dropped alive said so and exited with
 70. They are not complete, though. When the first machine was killed, only one of its four nodes was reported dropped, and no
-line told of its return: only its exit with 0 suggests that it rejoined. At 71a5012 the logs show five machines dropped, one for each
+line told of its return: only its exit with 0 suggests that it rejoined. (The second machine had left the telling to the first
+for as long as any node of that was thought to be left. That has since been mended.) At 71a5012 the logs show five machines dropped, one for each
 fault, and no other. The restarted one rejoined, and the other four exited with 70.
 
 ## How it checks

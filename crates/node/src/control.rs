@@ -7,6 +7,7 @@ use crate::net::frames;
 use crate::plan::Plan;
 use crate::snapshot::Snapshot;
 use lockclock_protocol::job::{Ending, Exit};
+use lockclock_protocol::view::Member;
 use lockclock_protocol::{Slot, WorkerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -63,10 +64,10 @@ pub enum Notice {
     },
     /// The job has new members or chains, or this node is a member for the first time.
     Changed {
-        /// The slots whose nodes were dropped.
-        lost: Vec<Slot>,
-        /// The slots whose nodes came back.
-        joined: Vec<Slot>,
+        /// The nodes that were dropped.
+        lost: Vec<Member>,
+        /// The nodes that have taken the slots of such.
+        joined: Vec<Member>,
     },
     /// Its own state, or another node's.
     Snapshot(Box<Snapshot>),

@@ -66,6 +66,27 @@ fn the_same_command_rejoins_and_runs_no_rank_again() {
 }
 
 #[test]
+fn the_second_machine_tells_of_every_node_of_the_first_as_it_goes_and_returns() {
+    let (sandbox, port) = (furnished(), free_ports());
+    let rest = "--key-file key --nodes-per-host 3 --ranks 9 --on-failure continue -- ./counter stop";
+    let start = |index| machine(&sandbox, port, index, rest);
+    let [first, second, third] = [0, 1, 2].map(start);
+    await_workers(&sandbox, 9);
+    signal(first.pid(), Signal::KILL);
+    drop(first);
+    let told = |job: &Running, news| job.stderr().matches(news).count();
+    eventually("word of the losses", || (told(&second, "was dropped") >= 3).then_some(()));
+    let again = start(0);
+    eventually("word of the returns", || (told(&second, "has rejoined") >= 3).then_some(()));
+    await_workers(&sandbox, 6);
+    for news in ["was dropped", "has rejoined"] {
+        assert_eq!([&again, &second, &third].map(|job| told(job, news)), [0, 3, 0], "{}", second.stderr());
+    }
+    stop(&sandbox);
+    [again, second, third].into_iter().for_each(|job| drop(job.finish().success()));
+}
+
+#[test]
 fn a_wrong_key_or_other_options_are_named_on_every_machine() {
     let sandboxes = [furnished(), furnished()];
     let mistakes = [("--key-file counter", "--key-file"), ("--key-file key --copies 3", "same command")];

@@ -234,10 +234,7 @@ impl<'a> Daemon<'a> {
             }
             Event::Start { .. } => {}
             Event::Warning(text) => self.launcher.tell(Notice::Warning(text)),
-            Event::NewView { lost, joined, .. } => {
-                let [lost, joined] = [lost, joined].map(|nodes| nodes.iter().map(|node| node.slot).collect());
-                self.launcher.tell(Notice::Changed { lost, joined });
-            }
+            Event::NewView { lost, joined, .. } => self.launcher.tell(Notice::Changed { lost, joined }),
             Event::Ended(_) if self.phase != Phase::Running => {}
             Event::Ended(ending) => {
                 self.phase = Phase::Ended;

@@ -17,7 +17,8 @@ use crate::terminal::say;
 use forming::{Forming, Obstacle};
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::job::{Ending, Exit, Mode, OnFailure};
-use lockclock_protocol::{Slot, WorkerId};
+use lockclock_protocol::view::Member;
+use lockclock_protocol::{NodeId, Slot, WorkerId};
 use painter::Painter;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -56,6 +57,9 @@ pub struct Supervisor<'a> {
     warnings: BTreeSet<String>,
     /// Slots that the user has been told are lost.
     lost: BTreeSet<Slot>,
+    /// Nodes whose going, and whose coming, has been reported.
+    dropped: BTreeSet<NodeId>,
+    admitted: BTreeSet<NodeId>,
     ending: Option<(Ending, Instant)>,
     /// Whether to leave without waiting for the nodes.
     hurried: bool,
@@ -77,6 +81,8 @@ impl<'a> Supervisor<'a> {
             queued: Vec::new(),
             warnings: BTreeSet::new(),
             lost: BTreeSet::new(),
+            dropped: BTreeSet::new(),
+            admitted: BTreeSet::new(),
             ending: None,
             hurried: false,
         }
@@ -185,25 +191,30 @@ impl<'a> Supervisor<'a> {
         );
     }
 
-    fn handle_change(&mut self, lost: &[Slot], joined: &[Slot]) {
-        for &slot in lost {
-            if self.lost.insert(slot) && self.ending.is_none() {
+    /// Each of the launcher's nodes reports each change, in its own time.
+    fn handle_change(&mut self, lost: &[Member], joined: &[Member]) {
+        for &Member { id, slot } in lost {
+            if self.dropped.insert(id) && self.lost.insert(slot) && self.ending.is_none() {
                 let what = format!("{} went silent, and was dropped from the job", self.setting.node(slot));
-                self.announce(&what);
+                self.announce(slot, &what);
                 self.record_failure(slot, None, what);
             }
         }
-        for slot in joined {
-            if self.lost.remove(slot) {
-                self.announce(&format!("{} has rejoined the job", self.setting.node(*slot)));
+        for &Member { id, slot } in joined {
+            if self.admitted.insert(id) {
+                self.lost.remove(&slot);
+                self.announce(slot, &format!("{} has rejoined the job", self.setting.node(slot)));
             }
         }
     }
 
-    /// Tells the user what every launcher of the job learns, unless another launcher will.
-    fn announce(&self, news: &str) {
-        let first = (0..self.setting.job.slots()).find(|&slot| !self.lost.contains(&Slot(slot)));
-        if first.is_some_and(|first| self.setting.own_slots().contains(&first)) {
+    /// Tells the user what every launcher of the job learns of a node, unless another launcher will. That falls
+    /// to the first machine that is left besides the node's own, whose other nodes may be about to follow it.
+    fn announce(&self, subject: Slot, news: &str) {
+        let job = &self.setting.job;
+        let left = (0..job.slots()).map(Slot).filter(|slot| !self.lost.contains(slot));
+        let teller = left.min_by_key(|&slot| job.machine_of(slot) == job.machine_of(subject));
+        if teller.is_some_and(|teller| self.setting.own_slots().contains(&teller.0)) {
             say(news);
         }
     }
