@@ -2,7 +2,6 @@
 
 use crate::plan::Plan;
 use lockclock_protocol::Slot;
-use lockclock_protocol::job::Mode;
 use lockclock_sys::spin::Manner;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -25,26 +24,18 @@ impl Room {
     /// to whichever core is idle, which costs an interrupt and a cold cache.
     pub fn take(slot: Slot, plan: &Plan) -> Self {
         let nodes = usize::from(if plan.apart { plan.job.nodes_per_host } else { plan.job.slots() });
-        let ranks = if let Mode::Ranks(ranks) = plan.job.mode { ranks as usize } else { 0 };
         let is_here = |node| !plan.apart || plan.job.machine_of_node(node) == plan.job.machine_of(slot);
-        let ranks_here = plan.job.first_workers().filter(|&(_, node)| is_here(node)).count();
+        let (here, elsewhere): (Vec<_>, Vec<_>) =
+            plan.job.first_workers().partition(|&(_, node)| is_here(node));
         let usable = std::thread::available_parallelism().map_or(1, usize::from);
-        let room = Self { cores: usable / nodes, crowded: ranks_here > usable };
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let share = cores.len() / nodes;
-        let one_each = cores.len() == nodes && ranks > usize::from(plan.job.slots());
+        let one_each = cores.len() == nodes && here.len() + elsewhere.len() > usize::from(plan.job.slots());
         if share > 0 && plan.bind.unwrap_or(one_each) {
-            let mut mine = CpuSet::new();
-            cores
-                .iter()
-                .skip(usize::from(slot.0) % nodes * share)
-                .take(share)
-                .for_each(|&core| mine.set(core));
-            // Where this is not allowed, the job is only slower.
-            let _ = sched_setaffinity(None, &mine);
+            keep_to(&cores[usize::from(slot.0) % nodes * share..][..share]);
         }
-        room
+        Self { cores: usable / nodes, crowded: here.len() > usable }
     }
 
     /// Whether the node can spin and still leave a core to so many workers each.
@@ -67,4 +58,11 @@ impl Room {
             Manner::Sleep
         }
     }
+}
+
+fn keep_to(cores: &[usize]) {
+    let mut mine = CpuSet::new();
+    cores.iter().for_each(|&core| mine.set(core));
+    // Where this is not allowed, the job is only slower.
+    let _ = sched_setaffinity(None, &mine);
 }

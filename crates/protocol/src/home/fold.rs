@@ -53,7 +53,7 @@ impl Folds {
         (self.batch, self.next) = Default::default();
         self.borrowers.retain(|lock| {
             let shard = cx.view.shard_of_lock(lock);
-            cx.is_primary(shard) && cx.view.chain(shard).primary_since <= previous
+            cx.is_primary(shard) && !cx.view.has_new_primary(shard, previous)
         });
     }
 

@@ -72,8 +72,7 @@ impl Home {
     }
 
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
-        let inherited =
-            |&shard: &ShardId| cx.is_primary(shard) && cx.view.chain(shard).primary_since > previous;
+        let inherited = |&shard: &ShardId| cx.is_primary(shard) && cx.view.has_new_primary(shard, previous);
         let inherited: Vec<ShardId> = cx.view.shards().filter(inherited).collect();
         self.stage = Stage::Gathering(cx.view.members.len());
         self.chains.enter(cx);

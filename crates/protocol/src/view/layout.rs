@@ -79,6 +79,11 @@ impl View {
         self.chain(shard).copies[0].node
     }
 
+    /// Whether a shard has had a change of primary since an earlier epoch.
+    pub fn has_new_primary(&self, shard: ShardId, since: Epoch) -> bool {
+        self.chain(shard).primary_since > since
+    }
+
     /// The shard that keeps a lock.
     pub fn shard_of_lock(&self, lock: LockId) -> ShardId {
         self.shard_of(lock.0.0)

@@ -190,7 +190,7 @@ impl Cache {
 
     /// Requests of the last epoch are void, and a new primary does not know who caches or uses its pages.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
-        let has_moved = |block| cx.view.chain(cx.view.shard_of_block(block)).primary_since > previous;
+        let has_moved = |block| cx.view.has_new_primary(cx.view.shard_of_block(block), previous);
         let mut moved: BTreeSet<Block> =
             self.arrears.discarded_blocks().filter(|&block| has_moved(block)).collect();
         for (&block, shelf) in &mut self.shelves {
