@@ -3,8 +3,9 @@
 //! A signal handler can interrupt a sleeping call and make one of its own, if only by faulting. It then
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up.
 
+use super::fatal::warn;
 use super::memory::SharedMemory;
-use super::{service, site, warn};
+use super::site;
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::worker::Worker;
@@ -81,6 +82,13 @@ impl Driver {
         self.current.is_some()
     }
 
+    /// True once: when the worker first has pages that its node may ask for at any time.
+    pub fn take_need_of_service(&mut self) -> bool {
+        let is_needed = !self.has_service && self.worker.has_exclusive_pages();
+        self.has_service |= is_needed;
+        is_needed
+    }
+
     /// Takes a call as far as it can go without sleeping.
     pub fn advance(&mut self, turn: &mut Turn) -> Progress {
         // The ticket comes last, so that the node makes no system call for a worker that is awake.
@@ -154,10 +162,6 @@ impl Driver {
         {
             self.worker.handle_deadline();
             self.collect()?;
-        }
-        if !self.has_service && self.worker.has_exclusive_pages() {
-            self.has_service = true;
-            service::start();
         }
         self.line.flush()
     }

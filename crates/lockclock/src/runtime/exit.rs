@@ -1,7 +1,9 @@
 //! A worker's end. A rank that exits with status 0 leaves the job in good order; any other end is a death.
 
-use super::join::runtime;
-use super::{at_once, call, joined, on_private_stack, with_driver};
+use super::calls;
+use super::fatal::at_once;
+use super::inside::inside;
+use super::state::{joined, on_private_stack, runtime, with_driver};
 use libc::{c_int, c_void};
 use lockclock_protocol::call::{Call, Question};
 use std::sync::OnceLock;
@@ -18,9 +20,8 @@ pub fn at_exit(farewell: fn(i32)) {
     FAREWELL.get_or_init(|| farewell);
 }
 
-/// Publishes, and tells the job that this worker has finished. Shared memory must not be used afterwards.
-pub fn leave(value: u64) {
-    call(Call::Ask(Question::Leave { value })).expect("leaving is never refused");
+pub(super) fn leave(value: u64) {
+    calls::make(Call::Ask(Question::Leave { value }), None).expect("leaving is never refused");
 }
 
 pub(super) fn watch() {
@@ -50,7 +51,7 @@ static LAST_DESTRUCTOR: extern "C" fn() = {
 };
 
 fn part(status: c_int) {
-    if !joined() || super::inside() || rustix::process::getpid() != runtime().process {
+    if !joined() || inside() || rustix::process::getpid() != runtime().process {
         return;
     }
     // A signal handler may exit in the middle of a call that never ends.

@@ -1,21 +1,18 @@
 //! The fault handler: tells a touch of shared memory from a real fault, and makes the first a call.
 
-use super::join::runtime;
-use super::{call, fatal, is_shared, signals};
+use super::fatal::fatal;
+use super::space::is_shared;
+use super::state::{may_fault, runtime};
+use super::{calls, signals};
 use libc::{SIGBUS, SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
-use lockclock_protocol::call::{Access, Answer, Call, Question};
-use lockclock_protocol::job::SHARED_BASE;
+use lockclock_protocol::call::{Access, Call};
 use lockclock_sys::pages::Mechanism;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
 const SEGV_MAPERR: c_int = 1;
-
-/// The job's address space is known to have been dealt out up to here.
-static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
 
 static EXPLAIN: OnceLock<fn(usize)> = OnceLock::new();
 
@@ -34,12 +31,12 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
         EXPLAIN.get().filter(|_| !was_sent).inspect(|explain| explain(address.addr()));
         return signals::pass_on_fault(signal, info, context);
     };
-    if !super::may_fault() {
+    if !may_fault() {
         fatal(format_args!("the runtime itself touched shared memory, at {address:p}; this is a bug"));
     }
     let page = Address(address.addr() as u64).page();
-    if is_dealt(page.start()) {
-        call(Call::Touch { page, access }).expect("a touch is never refused");
+    if calls::is_dealt(page.start()) {
+        calls::make(Call::Touch { page, access }, None).expect("a touch is never refused");
         return;
     }
     if !signals::is_handled(SIGSEGV) {
@@ -55,20 +52,6 @@ fn signal_of(mechanism: Mechanism) -> c_int {
         Mechanism::Userfaultfd => SIGBUS,
         Mechanism::Mprotect => SIGSEGV,
     }
-}
-
-/// Whether a shared address belongs to anything. It may lie in a region that only other workers have named.
-fn is_dealt(Address(address): Address) -> bool {
-    let space_ends = SHARED_BASE.0 + runtime().welcome.job.memory;
-    if !(FRONTIER.load(Relaxed)..space_ends).contains(&address) {
-        return true;
-    }
-    matches!(call(Call::Ask(Question::Frontier)), Ok(Answer::Address(frontier)) if address < frontier.0)
-}
-
-/// Records that the address space is dealt out at least up to `end`, which spares a question.
-pub(super) fn note_dealt(end: Address) {
-    FRONTIER.fetch_max(end.0, Relaxed);
 }
 
 /// What the faulting instruction needed. `None` if it was itself fetched from there, which is never allowed.

@@ -1,45 +1,23 @@
 //! How a process becomes a worker: at its first call, it takes up the line that its node left for it.
 
 use super::driver::Driver;
+use super::fatal::fatal;
+use super::inside::privately;
 use super::memory::SharedMemory;
-use super::{exit, fatal, privately, signals, space};
+use super::state::{RUNTIME, Runtime, disown};
+use super::{exit, fault, signals};
 use lockclock_protocol::job::Welcome;
 use lockclock_sys::channel::{LINE_VARIABLE, Line};
-use lockclock_sys::pages::Mechanism;
 use lockclock_sys::stack::Stack;
-use rustix::process::{Pid, Signal, getpid, set_parent_process_death_signal};
+use rustix::process::{Signal, getpid, set_parent_process_death_signal};
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, OnceLock};
+use std::sync::Mutex;
 
-pub(super) struct Runtime {
-    pub welcome: Welcome,
-    pub driver: Mutex<Driver>,
-    pub mechanism: Mechanism,
-    /// For calls made on a shared stack.
-    pub stack: Stack,
-    /// Tells the worker from a child of `vfork`, which has the same memory.
-    pub process: Pid,
-}
-
-static RUNTIME: OnceLock<Runtime> = OnceLock::new();
-static FORKED: AtomicBool = AtomicBool::new(false);
-
-/// What the node told this worker. Joins the job, if this process has not yet.
-pub fn welcome() -> &'static Welcome {
-    &runtime().welcome
-}
-
-/// Whether this process is a worker. Until it is, the runtime leaves it entirely alone.
-pub fn joined() -> bool {
-    RUNTIME.get().is_some() && !FORKED.load(Relaxed)
-}
-
-pub(super) fn runtime() -> &'static Runtime {
-    if FORKED.load(Relaxed) {
-        fatal(format_args!("a child made by fork is no part of the job, and cannot use its shared memory"));
+/// Joins the job, if this process has not yet.
+pub(super) fn ensure() {
+    if RUNTIME.get().is_none() {
+        privately(|| RUNTIME.get_or_init(join));
     }
-    RUNTIME.get().unwrap_or_else(|| privately(|| RUNTIME.get_or_init(join)))
 }
 
 fn join() -> Runtime {
@@ -63,7 +41,7 @@ fn set_up(description: &str) -> io::Result<Runtime> {
         }
     };
     let memory = SharedMemory::new(&welcome.job)?;
-    signals::take_over()?;
+    signals::take_over(fault::handle)?;
     exit::watch();
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(disown)) };
@@ -74,9 +52,4 @@ fn set_up(description: &str) -> io::Result<Runtime> {
         stack: Stack::new()?,
         process: getpid(),
     })
-}
-
-extern "C" fn disown() {
-    FORKED.store(true, Relaxed);
-    space::clear();
 }

@@ -1,7 +1,10 @@
 //! The thread that gives up exclusive pages while the program computes. It sleeps at all other times,
 //! and a worker without such pages never has one.
 
-use super::{fatal, mask, privately, with_driver};
+use super::fatal::fatal;
+use super::inside::privately;
+use super::mask;
+use super::state::with_driver;
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use std::ptr::{null, null_mut};
 

@@ -4,9 +4,9 @@
 //! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
 //! and never while the thread is inside the runtime. The program sees the dispositions that it set.
 
-use super::fault;
 use super::inside::{defer, inside, privately};
 use super::mask::{FAULTS, SIGNALS, change_mask};
+use super::state::on_private_stack;
 use crate::next;
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::Stack;
@@ -14,7 +14,7 @@ use std::cell::Cell;
 use std::io;
 use std::mem::{transmute, zeroed};
 use std::ptr::null;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 
@@ -22,6 +22,8 @@ type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut c_void);
 const DEFAULT: sigaction = unsafe { zeroed() };
 /// What the program asked for.
 static ACTIONS: Mutex<[sigaction; SIGNALS]> = Mutex::new([DEFAULT; SIGNALS]);
+/// What the kernel is to call for faults, whatever the program asks for.
+static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 
 thread_local! {
     /// The alternate stack that the program believes this thread has, if it really has the runtime's.
@@ -41,7 +43,8 @@ pub fn adopt_thread() -> io::Result<()> {
 }
 
 /// Puts the runtime in front of the handlers that the process has so far.
-pub(super) fn take_over() -> io::Result<()> {
+pub(super) fn take_over(on_fault: Handler) -> io::Result<()> {
+    ON_FAULT.get_or_init(|| on_fault);
     adopt_thread()?;
     for signal in 1..SIGNALS as c_int {
         if let Some(action) = kernel_action(signal, None) {
@@ -54,7 +57,7 @@ pub(super) fn take_over() -> io::Result<()> {
 
 /// `sigaction` for the program: gives the old disposition, or `None` if the signal cannot have this one.
 pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<sigaction> {
-    super::on_private_stack(move || {
+    on_private_stack(move || {
         privately(|| {
             let mut actions = ACTIONS.lock().expect("never poisoned");
             let action = actions.get_mut(signal as usize)?;
@@ -67,12 +70,8 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
 /// What the kernel is told when the program asks for `action`.
 fn stand_in(signal: c_int, action: sigaction) -> sigaction {
     let flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-    if FAULTS.contains(&signal) {
-        sigaction {
-            sa_sigaction: fault::handle as Handler as usize,
-            sa_flags: flags | libc::SA_NODEFER,
-            ..DEFAULT
-        }
+    if let Some(&on_fault) = ON_FAULT.get().filter(|_| FAULTS.contains(&signal)) {
+        sigaction { sa_sigaction: on_fault as usize, sa_flags: flags | libc::SA_NODEFER, ..DEFAULT }
     } else if has_handler(&action) {
         let sa_flags = action.sa_flags & !libc::SA_RESETHAND | flags;
         sigaction { sa_sigaction: relay as Handler as usize, sa_flags, ..action }

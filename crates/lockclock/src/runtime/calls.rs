@@ -1,0 +1,68 @@
+//! Sees a call through, for the program or for one of the runtime's handlers.
+
+use super::driver::{Progress, Turn};
+use super::service;
+use super::state::{on_private_stack, runtime, with_driver};
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
+use lockclock_protocol::job::SHARED_BASE;
+use lockclock_sys::futex::Deadline;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// The least time that a timed lock allows for learning whether its mutex is free.
+const REACH_TIME: Duration = Duration::from_secs(1);
+
+/// The job's address space is known to have been dealt out up to here.
+static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
+
+pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
+    on_private_stack(move || {
+        let size = match call {
+            Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
+            _ => 0,
+        };
+        let outcome = match (call, deadline) {
+            (Call::Lock(lock), Some(deadline)) if deadline.left() < REACH_TIME => lock_soon(lock, deadline),
+            (call, _) => see_through(Turn::Waiting(call, deadline)),
+        };
+        if let Ok(Answer::Address(start)) = outcome {
+            FRONTIER.fetch_max(start.0 + size, Relaxed);
+        }
+        outcome
+    })
+}
+
+/// Whether a shared address belongs to anything. It may lie in a region that only other workers have named.
+pub(super) fn is_dealt(Address(address): Address) -> bool {
+    let space_ends = SHARED_BASE.0 + runtime().welcome.job.memory;
+    if !(FRONTIER.load(Relaxed)..space_ends).contains(&address) {
+        return true;
+    }
+    matches!(make(Call::Ask(Question::Frontier), None), Ok(Answer::Address(frontier)) if address < frontier.0)
+}
+
+/// A free mutex must be taken however near the deadline is, though that may take a few messages.
+fn lock_soon(lock: LockId, deadline: Deadline) -> Outcome {
+    match see_through(Turn::Waiting(Call::TryLock(lock), Some(Deadline::after(REACH_TIME)))) {
+        Err(Refusal::Busy) => see_through(Turn::Waiting(Call::Lock(lock), Some(deadline))),
+        outcome => outcome,
+    }
+}
+
+fn see_through(mut turn: Turn) -> Outcome {
+    loop {
+        let progress = with_driver(|driver| {
+            let progress = driver.advance(&mut turn);
+            if driver.take_need_of_service() {
+                service::start();
+            }
+            progress
+        });
+        match progress {
+            Progress::Done(outcome) => return outcome,
+            Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
+        }
+    }
+}

@@ -1,0 +1,77 @@
+//! What a process has once it is a worker, and the turns that its threads take with that.
+
+use super::driver::Driver;
+use super::fatal::fatal;
+use super::inside::privately;
+use super::space::{self, is_shared};
+use lockclock_protocol::job::Welcome;
+use lockclock_sys::pages::Mechanism;
+use lockclock_sys::stack::{self, Stack};
+use rustix::process::Pid;
+use std::cell::Cell;
+use std::hint::black_box;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
+
+pub(super) struct Runtime {
+    pub welcome: Welcome,
+    pub driver: Mutex<Driver>,
+    pub mechanism: Mechanism,
+    /// For calls made on a shared stack.
+    pub stack: Stack,
+    /// Tells the worker from a child of `vfork`, which has the same memory.
+    pub process: Pid,
+}
+
+pub(super) static RUNTIME: OnceLock<Runtime> = OnceLock::new();
+static FORKED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    /// Whether this thread has the driver, and so could not serve a fault of its own.
+    static DRIVING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread could serve a fault now. If not, it is running code that uses no shared memory.
+pub fn may_fault() -> bool {
+    !DRIVING.get()
+}
+
+/// Whether this process is a worker. Until it is, the runtime leaves it entirely alone.
+pub fn joined() -> bool {
+    RUNTIME.get().is_some() && !FORKED.load(Relaxed)
+}
+
+/// For a process that has joined the job, or has a thread that is joining it.
+pub(super) fn runtime() -> &'static Runtime {
+    if FORKED.load(Relaxed) {
+        fatal(format_args!("a child made by fork is no part of the job, and cannot use its shared memory"));
+    }
+    RUNTIME.get().unwrap_or_else(|| privately(|| RUNTIME.wait()))
+}
+
+/// Runs in a child made by `fork`.
+pub(super) extern "C" fn disown() {
+    FORKED.store(true, Relaxed);
+    space::clear();
+}
+
+/// Runs `work` on a stack that is not shared: the caller's own, if that will do.
+pub fn on_private_stack<T>(work: impl FnOnce() -> T) -> T {
+    if !is_shared(stack::pointer()) {
+        return work();
+    }
+    // SAFETY: only the one user thread can have a shared stack, and it is on that stack, not on ours.
+    // Panics abort wherever stacks are shared.
+    // The two black boxes keep the compiler from using the closure and its result where they lie.
+    unsafe { runtime().stack.run(|| black_box(black_box(work)())) }
+}
+
+pub(super) fn with_driver<T>(work: impl FnOnce(&mut Driver) -> T) -> T {
+    let driver = &runtime().driver;
+    privately(|| {
+        DRIVING.set(true);
+        let result = work(&mut driver.lock().expect("a panic in the runtime aborts"));
+        DRIVING.set(false);
+        result
+    })
+}
