@@ -21,8 +21,8 @@ When the entries outgrow an eighth of the cache, the node folds all its locks at
 and the idle tokens that the fold covered. Homes are told to stop listing it. The worker that set this off waits for it at its next
 unlock, so it cannot outrun the sweep. A job without `--cache` pays nothing.
 
-A forgotten token cannot count its own visits, and a late `Follow` might be taken for a new one's. So with `--cache` one count
-serves all of a node's tokens.
+A forgotten token cannot count its own visits, and a late `Follow` might be taken for a new one's. So one count
+serves all of a node's tokens. At first that was only with `--cache`, which saved two bytes in each request and each return.
 
 ## Results
 

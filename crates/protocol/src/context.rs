@@ -105,8 +105,8 @@ pub(crate) struct Context {
     /// Every write earlier than this is at its page's home, unless the page is lent, and every cache of it has had a notice.
     pub horizon: Stamp,
     pub counters: Counters,
-    /// With `--cache`: the last request for any token.
-    pub visits: Visit,
+    /// The last request for any token. A token cannot count its own, since it may be forgotten.
+    visit: Visit,
     /// With `--data`.
     pub scribe: Option<Box<Scribe>>,
     pub outputs: VecDeque<Output>,
@@ -123,11 +123,16 @@ impl Context {
             time: Stamp::ZERO,
             horizon: Stamp::ZERO,
             counters: Counters::default(),
-            visits: Visit::default(),
+            visit: Visit::default(),
             scribe: None,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
         }
+    }
+
+    pub fn next_visit(&mut self) -> Visit {
+        self.visit.0 = self.visit.0.wrapping_add(1);
+        self.visit
     }
 
     pub fn emit(&mut self, output: Output) {

@@ -158,10 +158,7 @@ impl Token {
     }
 
     fn ask(&mut self, lock: LockId, cx: &mut Context) {
-        // A token that may be forgotten cannot count its own visits.
-        let visits = if cx.job.cache.is_some() { &mut cx.visits } else { &mut self.visit };
-        visits.0 = visits.0.wrapping_add(1);
-        self.visit = *visits;
+        self.visit = cx.next_visit();
         if self.tries.begin_asking() {
             self.whereabouts = Whereabouts::Tried;
             self.send_try(lock, cx);

@@ -6,7 +6,8 @@ use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
-/// Counts a node's requests for one lock's token, so that word of an earlier one is recognised.
+/// Counts a node's requests for tokens, so that word of an earlier one is recognised. It takes three bytes on the
+/// wire up to two million, and never more than five.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Visit(pub u32);
 
