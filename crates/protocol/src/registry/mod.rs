@@ -41,7 +41,7 @@ pub enum Ask {
     Resume(WorkerId, u64, Barrier, Meeting),
 }
 
-/// Something that every node is told, once and in order.
+/// Something that every node is told, once and in order, and at once if it concerns that node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Fact {
     /// A thread is to start on this node, with what its creator handed to it.

@@ -1,0 +1,84 @@
+# The journal
+
+Mostly one entry for each decision: the problem, what was tried with its numbers, and why one option won. An entry describes the code
+as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is. The numbers are only names, and have gaps.
+
+## Start here
+
+- [The baseline](01-baseline.md)
+- [Reliable links, and one recovery path](02-one-recovery-path.md)
+- [The node merges; the worker only diffs](03-one-copy-of-each-page.md)
+- [Patches: layers of masks over one buffer](10-patches.md)
+- [Stamps only where they matter](23-stamps-for-rivals-only.md)
+
+## Locks
+
+- [Handing on a busy lock](04-busy-locks.md)
+- [Three rivals on the wire](05-rivals-on-the-wire.md)
+- [Lending a page to the one lock that writes it](06-loans.md)
+- [Loans from the start, and for good](09-early-loans.md)
+- [A store that changes nothing](59-stores-that-change-nothing.md)
+- [A `trylock` that fails must have had to](65-tries-that-must-fail.md)
+
+## Barriers and stencils
+
+- [What a stencil's step costs](22-halos-and-huge-pages.md)
+- [The main job is a race of small barriers](32-a-small-barrier.md)
+- [A halo need not wait for its barrier](60-halos-ahead.md)
+- [What a node spends on a page of halo](61-parcels.md)
+- [Sections between a stencil's planes](62-sections-in-a-stencil.md)
+- [A barrier in two hops](64-circles.md)
+
+## Pages and memory
+
+- [An old copy of a page can still be written](51-old-copies.md)
+- [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md)
+- [Forgetting locks and blocks](54-forgetting.md)
+- [Fresh huge pages](58-fresh-huge-pages.md)
+
+## Failures and the network
+
+- [Going round a stalled path](08-detours.md)
+- [Acknowledge lazily, until loss is proven](15-lazy-acknowledgements.md)
+- [Leases come from a majority of the voters, not from their leader](16-leases-from-a-majority.md)
+- [Send decrees, and let every node compute the view](17-decrees-not-views.md)
+- [A second thread says that a busy node is alive](18-busy-is-not-dead.md)
+- [Sealing: a three-hello handshake and 22 bytes a packet](25-sealing.md)
+- [Hostile input, and what a killed launcher leaves](29-hostile-input.md)
+
+## Workers and their machine
+
+- [What a wake-up costs on one machine](07-waking.md)
+- [The line between a worker and its node](20-the-line.md)
+- [Living in somebody else's process](21-faults-and-system-calls.md)
+- [Starting workers without forking the node](26-starting-workers.md)
+- [One socket for a machine's output, not a pipe for each worker](27-one-output-socket.md)
+- [A launcher that is on no path, and never has the last word on safety](28-the-launcher.md)
+- [Waiting workers take turns on the spare cores](56-taking-turns.md)
+- [Ranks that share cores get the same addresses](57-one-layout.md)
+
+## Threads programs
+
+- [Seeing every system call of a threads program](40-trapping-system-calls.md)
+- [A heap without headers](41-the-shared-heap.md)
+- [Read-write locks from plain ones](42-read-write-locks.md)
+- [Workers' own counters beside each other](43-counters-in-the-heap.md)
+- [Two known traps, judged against the memory model](55-two-traps.md)
+
+## Disks
+
+- [A checksummed log, not a storage library](45-a-log-not-a-tree.md)
+- [What waits for the disk](46-syncing-side-by-side.md)
+- [Which disk is right](47-which-disk-is-right.md)
+
+## Checking
+
+- [An oracle that makes programs race-free](11-the-oracle.md)
+- [What the simulator found, and what it took](12-what-the-simulator-found.md)
+- [The imaging job, and how it outlives a machine](30-imaging-job.md)
+- [Checking every answer without slowing the benchmark](31-checking-benchmarks.md)
+- [Checking records that may be missing](35-checking-records.md)
+- [Aiming the faults](36-aiming-faults.md)
+- [Runs of `lockclock chaos`](37-fault-runs.md)
+- [The independent check](50-independent-check.md)
+- [Reading the fast paths again](52-reading-the-fast-paths.md)
