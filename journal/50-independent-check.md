@@ -95,6 +95,34 @@ violation names the lock but not the section.
 teams are all ranks, or two to four workers on one node or several. In the end, workers that never had a copy read what the dead
 last published. **Parcels** passes heap blocks through locks and a condition variable, and replaces each thread that dies.
 
+**Lean peak** is a mix of peak's settings, for the rate of `bench records`. The usual mix stayed at about 0.6 of that on 64
+machines. `--report` showed a cause: seven times the bytes of fetches for each section. Peak began by rewriting every lock between
+two barriers, and after a barrier each node that first meets a lock fetches its page, in mid-section. Without that opening, the
+bytes were the benchmark's. So this mix has barriers only at its start and end. It also stores its record in a mapped file, with
+no system call and no `printf` in a section, and spares the 2,000 busiest locks from nesting and lingering. Under the others it
+lingers for 50 ms in one section of 32: killing a machine of 128 ranks caught 8 in mid-section. The checker is the same. On one
+shared and noisy machine, in thousands of sections a second, with peak's as the mean of its whole seconds (which favours it a little, since
+the benchmark's include its start):
+
+| Nodes; ranks; cores | `bench records` | Lean peak | The usual mix, seldom lingering |
+|---|---|---|---|
+| 4; 128; 4 | 68; 67 | 64; 65 | 61; 51 |
+| 16; 512; 4 | 38 | 39 | 34 (lingering as usual) |
+| 32; 1,024; 32 | 174; 135 | 189; 119 | 90; not measured |
+| 256; 8,192; 32 | 105 | 111 | 89 |
+
+**Flood** has its ranks rewrite 288 MB unlocked between barriers, and pass their slabs on. Each byte tells its place and its wave.
+It must be of the last wave whose barrier its writer is known to have entered, or of a later one whose writer died in it. Faults
+fall anywhere in a wave. The *cramped* jobs rewrite 512 MB on two cores, with a timeout of 1 s and no fault, and must drop nobody.
+
+**Onset** kills, pauses or cuts off one machine of a flood, the first or another: while it waits for the last machine, within 30 ms
+of that one's start, within 5 ms of the first rank's, or in the first wave. Once a rank of another machine has begun, the job must
+finish with all the other machines and their ranks. Before that it may fail, as [LIMITS.md](../docs/LIMITS.md) says, but not hang,
+nor exit with 0, nor fail for a fault shorter than the timeout.
+
+**Turns** lets timed waiters give up on a held mutex, before or while its holder unlocks. Once all those calls have returned, as a
+barrier or a file tells, one worker or all try the mutex, and exactly one must get it. It runs in storms and on one core.
+
 **Weather** spoils one link for 0.1 to 2 s: its frames are held back, lost (30%), jumbled and doubled, replayed, or have bits
 flipped. A *storm* is a job with a timeout of 10 s and only such short faults, in which no worker may be lost.
 
@@ -111,7 +139,11 @@ threads, in each consistency, on one, two and three nodes, and with a small cach
 libc's mutexes and fails on mutexes that exclude nobody. A scene that needs `release` fails under `entry`. The digests
 are judged rightly in 23 forged histories and 6 legal ones. The other three clients pass on libc alone, and fail without
 mutexes, without barriers, on a heap that deals twice, or when told of a step or a write that never was. Peak and halos notice
-when all disks are rolled back. The checks for bug 3 and for lost pages fail on the commits before their fixes.
+when all disks are rolled back. Flood notices one wrong byte from a dead writer, and one old byte from a writer said to have
+passed its barrier, and accepts that old byte otherwise. Onset and the cramped jobs notice a lost machine, and onset a job that ends
+for want of a second copy. Turns notices a `trylock` that fails for nothing. All its five jobs failed at 21f27ae,
+within 244 rounds, and passed with 9bae8fb.
+The checks for bug 3 and for lost pages fail on the commits before their fixes.
 
 ## The promises
 
@@ -182,13 +214,13 @@ promise. The other names are scenes, each played in every setting that applies: 
 The simulator found that with `--data`, an early loan was not logged, and a saved write could be lost at a
 resume (fixed in 0a59625). Three jobs of blackouts amid busy locks were added for it, and they too pass on the faulty code.
 Nor did this check find that an outsider's death could make a broken barrier leave a survivor behind (found by reading; fixed in 8506711),
-or that `trylock` can fail on a free mutex (found by another test, under load; not fixed, and now in [LIMITS.md](../docs/LIMITS.md)).
+or that `trylock` can fail on a free mutex (found by another test, under load; fixed in 9bae8fb, and turns now looks for it).
 Two more are under [Earlier runs](#earlier-runs): the stop for a freed and lost page, and a lost rank reported as killed.
 
 After this check had passed at 975a7a8, the simulator's seed 9247983 (`--faults`) found one more, fixed in 71a5012. If the first
 machine fell silent in the millisecond after the job formed, with several nodes to a host and lost packets, nodes of healthy
-machines never heard that it had formed, and were dropped. No answer was wrong. This check missed it because it injects no fault
-before the job runs, and it still injects none.
+machines never heard that it had formed, and were dropped. No answer was wrong. This check missed it because it injected no fault
+before the job ran. Onset now does, but loses no packets meanwhile, and has not been shown to find that bug.
 
 ## Where the check itself was wrong
 
@@ -200,6 +232,8 @@ before the job runs, and it still injects none.
 - Three scenes killed their worker by a timer, which a slow machine could outrun. Dying in a signal handler instead left
   two threads scenes deadlocked, probably by the limit on handlers in THREADS.md. Now another role kills it.
 - A new scene hung as threads, because it kept its cues' names in a global, which threads share.
+- A new rule that no worker runs twice was first applied to parcels too, whose replacements share the dead thread's record. It is
+  now flood's alone.
 - It took every thread that was created to have run: see [On 64 machines](#on-64-machines).
 
 ## Fault tests that were changed
@@ -227,7 +261,7 @@ It should not have, and they are back. Both jobs pass with either.
 
 - Real power cuts. On one machine a killed process's unsynced writes survive; on the 64, a simulated power loss dropped those in the data folder. Full or slow disks.
 - On 64 machines: halos, parcels, circles and weather. Peak's threads use no barrier once one of them has died.
-- Faults while a job forms.
+- Two faults while a job forms, or one amid lost packets. Threads in a flood or at its onset. `trylock` after a death.
 - Bad weather on several links at once, or together with a death. Clocks that run at different rates.
 - Losing most voters for good. The times in FAILURES.md: only a wait of two minutes counts as a hang.
 - ssh, Slurm, `doctor`, `top`, `metrics`, the Rust crate, C++, and most of SECURITY.md.

@@ -19,6 +19,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
 #ifdef THREADS
@@ -164,6 +165,22 @@ static inline int tick(struct worker *me) {
     me->next_tick = now() + US_PER_S / 10;
     record(me, "C %d\n", ++me->ticks);
     return me->stopping |= wants_to_stop(me);
+}
+
+/* A count that lockclock cannot see, kept as the length of a file. */
+static inline int tally(const char *name, int number) {
+    char path[PAGE];
+    snprintf(path, sizeof path, "%s/%d.%s", setting("folder", "."), number, name);
+    return open(path, O_WRONLY | O_CREAT | O_APPEND, 0644);
+}
+
+static inline long length(int file) {
+    struct stat about;
+    return fstat(file, &about) ? abort(), 0 : about.st_size;
+}
+
+static inline void notch(int file) {
+    if (write(file, "|", 1) != 1) abort();
 }
 
 static inline void acquire(struct worker *me, pthread_mutex_t *lock) {

@@ -65,6 +65,14 @@ def judge_complaints(folder):
     return figures + Counter(barriers=len(results))
 
 
+def judge_flood(folder):
+    """A machine that is started again while the job forms must not run a rank a second time."""
+    for path in folder.glob("*.record"):
+        if "\nW " in path.read_text():
+            raise Violation(f"promise rejoin: worker {path.stem} ran twice")
+    return judge_complaints(folder)
+
+
 LEDGER = Client("ledger", partial(named_arguments, {}), judge_history, aimed=0.7)
 
 
@@ -76,6 +84,14 @@ def peak(**settings):
 def halos(**settings):
     """Unaimed: stopping a worker first would let the barrier's messages drain before the fault."""
     return Client("halos", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def flood(**settings):
+    return Client("flood", partial(named_arguments, settings), judge_flood, aimed=0)
+
+
+def turns(**settings):
+    return Client("turns", partial(named_arguments, settings), judge_complaints, aimed=0)
 
 
 def parcels(**settings):

@@ -22,7 +22,7 @@ REPAIR_S, RESUME_S = 0.4, 0.3  # about how long these take, for blackouts that a
 AIM_S = 0.5  # how long a fault waits for a worker to be in a section
 WEATHER_S = 0.1, 2
 TAIL = 20_000  # bytes that hold a record's last line, even before the zeroes of a mapped one
-DETOUR = "cut-for-a-detour"
+DETOUR, CALM = "cut-for-a-detour", "calm"
 
 
 def open_records(pids):
@@ -52,6 +52,8 @@ class Scenario:
     detection: str = None
     client: Client = LEDGER
     harmless: bool = False  # every fault is far shorter than the timeout, so no worker may be lost
+    dither_s: float = 0  # each fault waits for up to this long, so as to fall anywhere in a long step
+    cores: int = 0  # all machines share so few
 
 
 class Job:
@@ -76,7 +78,7 @@ class Job:
         options += ["--resume"] if self.first_worker else []
         program = self.build / (scenario.client.name + "_threads" * scenario.threads)
         arguments = scenario.client.arguments(self.folder, self.first_worker, scenario.workers)
-        machine.start(options, [program, *arguments], scenario.detection)
+        machine.start(options, [program, *arguments], scenario.detection, scenario.cores)
 
     def expect_running(self):
         if not all(machine.running() for machine in self.spared):
@@ -155,6 +157,8 @@ class Job:
         lasts = self.scenario.timeout_s * (0.3 if brief else self.random.uniform(0.9, 3.2))
         voters = [node["host"] for node in wait_until("the job is whole", self.nodes) if node["voter"]]
         self.note(f"{kind} {victim.index} ({partner.index}) {lasts:.2f} s {voters}")
+        if self.scenario.dither_s:
+            time.sleep(self.random.uniform(0, self.scenario.dither_s))
         holder = self.catch_holder(victim) if self.random.random() < self.scenario.client.aimed else []
         if kind in CUTS:
             self.cut(kind, victim, partner, lasts, holder)
@@ -191,7 +195,7 @@ class Job:
         crash(pids)
         return pids
 
-    def cut(self, kind, victim, partner, lasts, holder):
+    def cut(self, kind, victim, partner, lasts, holder, meanwhile=lambda: None):
         sides = (len(self.machines) + 1) // 2  # of two machines at most, so that none has three of five voters
         lost = {
             "mute": lambda sender, receiver: sender is victim,
@@ -206,6 +210,7 @@ class Job:
         for sender in self.machines:
             sender.silence_towards([each for each in self.machines if each is not sender and lost(sender, each)])
         send(holder, signal.SIGCONT)
+        meanwhile()
         time.sleep(lasts)
         for machine in self.machines:
             machine.reconnect()
@@ -249,7 +254,7 @@ class Job:
 
     def run(self, isolated):
         faults = [kind for kind in self.scenario.faults if isolated or kind not in (*CUTS, *FATES, DETOUR)]
-        ways = {DETOUR: self.force_detour, **dict.fromkeys(FATES, self.spoil_link)}
+        ways = {DETOUR: self.force_detour, CALM: lambda _: self.recover(), **dict.fromkeys(FATES, self.spoil_link)}
         for state in (*self.scenario.blackouts, None):
             for machine in self.machines:
                 self.start(machine)
@@ -258,11 +263,22 @@ class Job:
                 ways.get(kind, self.inflict)(kind)
             if state:
                 self.black_out(state)
+        self.finish()
+
+    def finish(self):
         (self.folder / "stop").touch()
         wait_until("the job ends", lambda: not any(machine.running() for machine in self.machines))
         statuses = [machine.launcher.returncode for machine in self.spared]
         if any(statuses):
             raise Violation(f"the launchers exited with {statuses}")
+
+    def judge(self):
+        figures = self.scenario.client.judge(self.folder)
+        if self.scenario.harmless and figures["workers_ended_early"]:
+            raise Violation("workers were lost to faults that were shorter than the timeout")
+        if self.scenario.harmless and self.tally["rejoin"]:
+            raise Violation("machines were lost to faults that were shorter than the timeout")
+        return figures + self.tally
 
 
 def run(scenario, folder, build, isolated):
@@ -270,7 +286,4 @@ def run(scenario, folder, build, isolated):
     with cluster(scenario.machines, folder, isolated) as machines:
         job = Job(scenario, machines, folder, build)
         job.run(isolated)
-    figures = scenario.client.judge(folder)
-    if scenario.harmless and figures["workers_ended_early"]:
-        raise Violation("workers were lost to faults that were shorter than the timeout")
-    return figures + job.tally
+    return job.judge()

@@ -14,7 +14,6 @@
  * U in the record means that the worker enters a barrier.
  */
 #include "client.h"
-#include <sys/stat.h>
 
 enum { MOST = 256, IDLE_MS = 10, PHASE_STEPS = 25, PAGE_WORDS = PAGE / 8, LOCKED_WORDS = 700, DIARY_WORDS = 1 << 24 };
 enum phase { ALL, STILL_ALL, SOME_PAGES, SOME_WORDS, BESIDE_LOCKS, UNDER_A_LOCK, PHASES };
@@ -50,21 +49,6 @@ static uint64_t value(int seat, long at, long step) {
     return step > 0 ? mix(seat, at) << 24 ^ step * 0x10001 : 0;
 }
 
-static int tally(const char *name, int number) {
-    char path[PAGE];
-    snprintf(path, sizeof path, "%s/%d.%s", setting("folder", "."), present_run + number, name);
-    return open(path, O_WRONLY | O_CREAT | O_APPEND, 0644);
-}
-
-static long length(int file) {
-    struct stat about;
-    return fstat(file, &about) ? abort(), 0 : about.st_size;
-}
-
-static void notch(int file) {
-    if (write(file, "|", 1) != 1) abort();
-}
-
 static void expect_slab(struct worker *me, int seat, long step, long count) {
     const uint64_t *seen = slab(seat, step);
     for (long at = 0; at < count; at++)
@@ -89,7 +73,7 @@ static long steps_passed(const struct member *me, int seat) {
     long most = one_team ? me->last_met[seat] : 0;
     int from = one_team ? seat : seat / team * team;
     for (int other = from; other < from + (one_team ? 1 : team); other++) {
-        int file = tally("passed", other);
+        int file = tally("passed", present_run + other);
         if (length(file) > most) most = length(file);
         close(file);
     }
@@ -171,8 +155,8 @@ static int take_step(struct member *me, long step) {
 }
 
 static void join_in(struct member *me, int index) {
-    *me = (struct member){.worker = enrol(index), .seat = seat_of(index), .told = tally("told", 0)};
-    me->first_seat = me->seat / team * team, me->passed = tally("passed", me->seat);
+    *me = (struct member){.worker = enrol(index), .seat = seat_of(index), .told = tally("told", present_run)};
+    me->first_seat = me->seat / team * team, me->passed = tally("passed", present_run + me->seat);
     memset(me->last_met, -1, sizeof me->last_met);
 }
 
@@ -220,7 +204,7 @@ static void *thread(void *index) {
 
 static void run(struct member *me) {
     pthread_t threads[MOST];
-    *me = (struct member){.worker = enrol(workers), .told = tally("told", 0)};
+    *me = (struct member){.worker = enrol(workers), .told = tally("told", present_run)};
     set_stage();
     for (int i = 0; i < workers; i++) threads[i] = start(&me->worker, thread, i);
     for (int i = 0; i < workers; i++) pthread_join(threads[i], NULL);

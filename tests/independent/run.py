@@ -18,6 +18,7 @@ sys.dont_write_bytecode = True
 
 import command
 import faults
+import onset
 import scenes
 import selftest
 import wire
@@ -25,6 +26,7 @@ from machines import RELEASE, ROOT, Violation, ip
 from scenarios import FULL, SHORT
 
 HERE = Path(__file__).resolve().parent
+WRAP_RANKS = "-Wl,--wrap=lockclock_barrier,--wrap=lockclock_region"
 ISOLATE = ["unshare", "--user", "--map-root-user", "--net"]
 
 
@@ -39,6 +41,11 @@ def compile_clients(build):
         "halos": ["halos.c", *ranks],
         "halos_threads": ["halos.c", "-DTHREADS"],
         "parcels_threads": ["parcels.c", "-DTHREADS"],
+        "flood": ["flood.c", *ranks],
+        "turns": ["turns.c", *ranks],
+        "turns_threads": ["turns.c", "-DTHREADS"],
+        "turns_no_trylock": ["turns.c", "no_trylock.c", "-DTHREADS", "-Wl,--wrap=pthread_mutex_trylock"],
+        "flood_no_publication": ["flood.c", "no_publication.c", *ranks, WRAP_RANKS],
         "peak_no_locks": ["peak.c", "no_locks.c", "-DTHREADS", "-lm"],
         "halos_no_barriers": ["halos.c", "no_barriers.c", "-DTHREADS"],
         "parcels_no_heap": ["parcels.c", "no_heap.c", "-DTHREADS", "-Wl,--wrap=malloc,--wrap=free"],
@@ -94,6 +101,7 @@ def main():
     compile_clients(build)
     scenarios = [replace(each, seed=each.seed + arguments.explore) for each in (FULL if arguments.full else SHORT)]
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
+    checks.update(onset.checks(build, arguments.full, isolated, arguments.explore))
     for module in selftest, command, wire, scenes:
         checks.update(module.checks(build, arguments.full))
     names = [name for name in checks if name.startswith(tuple(arguments.only) or "")]

@@ -1,7 +1,7 @@
 """The jobs of the short and the full round: a client, a cluster, and the faults that it suffers."""
 
-from clients import halos, parcels, peak
-from faults import DETOUR, DISK_STATES, KINDS, Scenario
+from clients import flood, halos, parcels, peak, turns
+from faults import CALM, DETOUR, DISK_STATES, KINDS, Scenario
 from weather import FORGERY, WEATHERS
 
 LIGHT = {"machines": 4, "workers": 8, "timeout_s": 2}
@@ -87,7 +87,27 @@ FULL += [
     Scenario("peak-detours", 86, (DETOUR,) * 8, client=peak(locks=4, stride=320), **DETOURS),
     Scenario("halos-detours", 87, (DETOUR,) * 8, client=halos(edge=200), **DETOURS),
 ]
+
+FLOOD = {"client": flood(megabytes=288), "workers": 12, "dither_s": 1}
+CRAMPED = {"faults": (CALM,) * 2, "harmless": True, "cores": 2}  # with the default timeout, of 1 s
+for at in range(0, len(DROPS), 3):
+    FULL.append(Scenario(f"flood-{at}", 210 + at, ("hiccup", *DROPS[at : at + 3]), **FLOOD))
+FULL += [
+    Scenario("flood-kills", 220, ("kill-worker",) * 3 + ("kill",) * 2, **FLOOD, options=PAIRS),
+    Scenario("flood-cache", 221, ("kill", "cut", "kill-worker"), **FLOOD, options=("--cache", "8M")),
+    Scenario("flood-storm", 222, **STORM, **FLOOD),
+    Scenario("cramped", 223, **CRAMPED, client=flood(megabytes=512), workers=12),
+    Scenario("cramped-crowd", 224, **CRAMPED, client=flood(megabytes=512), workers=64, machines=4, options=PAIRS),
+]
+FULL += [
+    Scenario("turns-storm", 230, **STORM, client=turns(), workers=6),
+    Scenario("turns-pairs-storm", 231, **STORM, client=turns(), workers=16, machines=4, options=PAIRS),
+    Scenario("turns-threads-storm", 232, **STORM, client=turns(), workers=8, threads=True),
+    Scenario("turns-cramped", 233, (CALM,) * 20, harmless=True, timeout_s=10, cores=1, client=turns(), workers=12),
+    Scenario("turns-hasty", 234, (CALM,) * 20, harmless=True, timeout_s=10, client=turns(patience_us=200), workers=6),
+]
 SHORT += [
+    Scenario("short-turns", 6, ("stall", CALM), harmless=True, timeout_s=10, client=turns(), machines=4, workers=6),
     Scenario("short-peak", 4, ("stall", "kill"), client=peak(locks=50, stride=320), **LIGHT),
     Scenario("short-halos", 5, ("loss", "kill"), client=halos(edge=8192, team=2), **LIGHT),
 ]

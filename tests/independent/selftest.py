@@ -4,11 +4,13 @@ import json
 import re
 import shutil
 import subprocess
+from dataclasses import replace
 from functools import partial
 
 import faults
+import onset
 import scenes
-from clients import judge_complaints, judge_digest
+from clients import flood, judge_complaints, judge_digest, judge_flood
 from command import require
 from digest import Machine, Verdict
 from history import History, load, parse
@@ -132,6 +134,8 @@ def wrong_systems(build, folder):
         ((), "peak_threads", None, None),
         ((), "halos_threads", None, None),
         ((), "parcels_threads", None, None),
+        ((), "turns_threads", None, None),
+        ((), "turns_no_trylock", None, "promise trylock .* 0 got the free mutex"),
         ((), "peak_no_locks", None, "VIOLATION of promise [124]"),
         ((), "halos_no_barriers", None, "promise publication"),
         ((), "halos_threads", "3.passed", "promise publication"),
@@ -149,6 +153,37 @@ def wrong_systems(build, folder):
         subprocess.run([*launcher, build / program, *settings], timeout=HANG_S, capture_output=True, check=False)
         said = objection(judge_digest if "peak" in program else judge_complaints, records)
         require(re.search(wanted, said) if wanted else not said, f"{records.name}: the checker said: {said}")
+
+
+def dying_writers(build, folder):
+    """What a dead writer had not published may be there in part, but not as garbage. What it had must be there."""
+    trials = {"old": (1, "", None), "garbled": (7, "", "promise safety"), "boastful": (1, "|", "promise publication")}
+    for death, (wave, boast, wanted) in trials.items():
+        records = folder / death
+        records.mkdir()
+        (records / "1.passed").write_text(boast)
+        program = [build / "flood_no_publication", f"folder={records}", "megabytes=3", "seconds=3"]
+        command = ["env", f"LAST_BYTE={wave}", LOCKCLOCK, "run", "--ranks", "3", *scenes.GO_ON, "--", *program]
+        subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
+        said = objection(judge_flood, records)
+        require(wanted in said if wanted else not said, f"{death}: the checker said: {said}")
+    (folder / "old" / "1.record").write_text("W 1 0 3 0\n" * 2)
+    require("ran twice" in objection(judge_flood, folder / "old"), "a rank that ran twice was not noticed")
+
+
+def harmful_floods(build, folder):
+    """A machine that is really dropped from a heavy job, or at its onset, is noticed, and so is a job that ends."""
+    job = {"machines": 4, "workers": 4, "client": flood(megabytes=16), "harmless": True}
+    scenario = faults.Scenario("harmful-flood", 1, ("kill",), **job, cores=2)
+    fragile = replace(scenario, harmless=False, options=("--copies", 1))
+    trials = {
+        "cramped": (partial(faults.run, scenario, build=build, isolated=False), "were lost"),
+        "onset": (partial(onset.run, scenario, "first-wave", 1, build, False), "were lost"),
+        "one-copy": (partial(onset.run, fragile, "first-wave", 1, build, False), "the job ended"),
+    }
+    for name, (trial, wanted) in trials.items():
+        (folder / name).mkdir()
+        require(wanted in objection(trial, folder / name), f"{name}: the loss was not noticed")
 
 
 def rolled_back_disks(build, folder):
@@ -193,5 +228,5 @@ def weaker_consistency(build, folder):
 
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency
-    chosen = short + (rolled_back_disks, no_cache_limit, harmful_fault) * full
+    chosen = short + (rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
