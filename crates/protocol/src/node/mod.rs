@@ -141,7 +141,12 @@ impl Node {
     fn handle_link_packet(&mut self, from: Slot, bytes: &[u8]) -> bool {
         let Some(service) = &mut self.service else { return false };
         match service.handle_packet(from, bytes, self.now) {
-            Ok(()) => return true,
+            Ok(()) => {
+                if bytes.len() > self.packet_limit {
+                    self.membership.handle_bulk(from);
+                }
+                return true;
+            }
             Err(Trouble::Refused(Refusal::Stranger(node))) => self.membership.handle_stranger(node),
             Err(Trouble::Refused(_)) => {}
             Err(trouble @ Trouble::Unreadable(_)) => self.stop(Event::GaveUp(trouble.to_string())),

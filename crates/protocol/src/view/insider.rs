@@ -9,7 +9,7 @@ use super::note::{Beat, Formation, Grant, Knock, NOTE_ENTRIES, News, Note, Outbo
 use super::roster::{Decree, Roster, first_voters};
 use super::timing::{LATE_TICKS, Timing};
 use super::watch::Watch;
-use crate::{Epoch, NodeId, ShardId, Slot, Time};
+use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -42,6 +42,7 @@ pub struct Insider {
     /// The decrees that it has acted on.
     followed: usize,
     filled: BTreeSet<(Epoch, ShardId)>,
+    bulk_from: BTreeSet<Machine>,
     out_of_reach: Vec<NodeId>,
     watch: Option<Watch>,
     /// Kept for life once made, even by a former voter: Raft must never forget a vote.
@@ -64,6 +65,7 @@ impl Insider {
             leader: None,
             followed: roster.decrees().len(),
             filled: BTreeSet::new(),
+            bulk_from: BTreeSet::new(),
             out_of_reach: Vec::new(),
             watch: roster.voters().contains(&me).then(|| Watch::new(timing, roster, now)),
             council: first_voters(job).contains(&me).then(|| Box::new(Council::new(me, job))),
@@ -106,6 +108,10 @@ impl Insider {
         self.filled.insert((epoch, shard));
     }
 
+    pub fn handle_bulk(&mut self, from: Machine) {
+        self.bulk_from.insert(from);
+    }
+
     pub fn poll_timeout(&self) -> Time {
         self.tick_at.min(self.beat_at)
     }
@@ -129,7 +135,10 @@ impl Insider {
         self.lease.handle_tick();
         self.council.iter_mut().for_each(|council| council.handle_tick());
         self.chair.iter_mut().for_each(Chair::handle_tick);
-        self.watch.iter_mut().for_each(|watch| watch.handle_tick(leased));
+        if let Some(watch) = &mut self.watch {
+            watch.handle_tick(leased);
+            watch.excuse_the_flooded(step.roster);
+        }
         self.report(step);
     }
 
@@ -137,6 +146,7 @@ impl Insider {
         for (voter, deaf) in self.lease.voters() {
             self.beat_to(voter, deaf, step);
         }
+        self.bulk_from.clear();
         if self.lease.holds(step.now) {
             self.beat_at = step.now + self.timing.beat();
             self.retry = FIRST_RETRY;
@@ -160,6 +170,8 @@ impl Insider {
             sent: step.now,
             known: step.roster.decrees().len(),
             deaf,
+            leased: self.lease.holds(step.now),
+            bulk_from: self.bulk_from.iter().copied().take(NOTE_ENTRIES).collect(),
             out_of_reach: self.out_of_reach.clone(),
             filled: filled.take(NOTE_ENTRIES).collect(),
             epoch,
@@ -212,7 +224,7 @@ impl Insider {
             step.send(beat.from, Note::News(News::after(beat.known, step.roster)));
         }
         if let Some(watch) = self.watch.as_mut().filter(|_| step.roster.is_in(beat.from)) {
-            watch.handle_beat(beat, step.now);
+            watch.handle_beat(beat, step.roster, step.now);
             self.chair.iter_mut().for_each(|chair| chair.handle_beat(beat));
             let (session, leads) = (step.roster.session(), self.chair.is_some());
             step.send(

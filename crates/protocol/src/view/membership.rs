@@ -103,6 +103,16 @@ impl Membership {
         }
     }
 
+    /// A link has taken a bulk packet from this slot.
+    pub fn handle_bulk(&mut self, from: Slot) {
+        let [sender, mine] = [from, self.slot].map(|slot| self.roster.job().machine_of(slot));
+        if let Stage::Insider(insider) = &mut self.stage
+            && sender != mine
+        {
+            insider.handle_bulk(sender);
+        }
+    }
+
     /// This node's copy of `shard` became whole in `epoch`.
     pub fn handle_filled(&mut self, shard: ShardId, epoch: Epoch) {
         if let Stage::Insider(insider) = &mut self.stage {

@@ -3,7 +3,7 @@
 
 use super::roster::{Decree, Roster, Session};
 use crate::job::{Ending, Job};
-use crate::{Epoch, NodeId, ShardId, Slot, Time};
+use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 
@@ -74,6 +74,10 @@ pub struct Beat {
     pub known: usize,
     /// Its ticks since it last heard the receiver. To be heard is not enough: a deaf node has failed too.
     pub deaf: u32,
+    /// Whether it has a lease. Without one, its packets may be slow on every link.
+    pub leased: bool,
+    /// Machines whose bulk has reached it since its last heartbeat.
+    pub bulk_from: Vec<Machine>,
     /// Members that do not answer on their links.
     pub out_of_reach: Vec<NodeId>,
     /// Copies that it filled in `epoch`, and has not seen decreed.

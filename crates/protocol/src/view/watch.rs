@@ -7,14 +7,14 @@
 use super::note::{Beat, NOTE_ENTRIES, Report};
 use super::roster::{Roster, Session};
 use super::timing::{BEAT_TICKS, LATE_TICKS, Timing};
-use crate::{NodeId, Time};
-use std::collections::BTreeMap;
+use crate::{Machine, NodeId, Time};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Default)]
 struct Watched {
     /// Ticks since it and this voter last heard each other.
     silence: u32,
-    /// Ticks since it was long silent, or this voter had no lease. Until then complaints may be stale.
+    /// Ticks since it was long silent, or it or this voter had no lease. Until then complaints may be stale.
     steady: u32,
     promised: Option<Time>,
     resigned: bool,
@@ -28,12 +28,15 @@ pub struct Watch {
     /// When all leases from earlier sessions have run out.
     inherited: Time,
     members: BTreeMap<NodeId, Watched>,
+    /// Machines that heartbeats since the last tick have shown to be sending or receiving bulk.
+    hauling: BTreeSet<Machine>,
 }
 
 impl Watch {
     pub fn new(timing: Timing, roster: &Roster, now: Time) -> Self {
         let members = roster.view().nodes().map(|node| (node, Watched::default())).collect();
-        Self { timing, session: roster.session(), inherited: now + timing.promise(), members }
+        let inherited = now + timing.promise();
+        Self { timing, session: roster.session(), inherited, members, hauling: BTreeSet::new() }
     }
 
     pub fn follow(&mut self, roster: &Roster, now: Time) {
@@ -48,11 +51,25 @@ impl Watch {
     }
 
     /// Promises a lease to the sender, which must be a member and not condemned.
-    pub fn handle_beat(&mut self, beat: &Beat, now: Time) {
+    pub fn handle_beat(&mut self, beat: &Beat, roster: &Roster, now: Time) {
         let watched = self.members.get_mut(&beat.from).expect("every member is watched");
         watched.promised = Some(now + self.timing.promise());
         watched.silence = watched.silence.min(beat.deaf.saturating_sub(BEAT_TICKS + 1));
+        watched.steady = if beat.leased { watched.steady } else { 0 };
         watched.out_of_reach.clone_from(&beat.out_of_reach);
+        self.hauling.extend(&beat.bulk_from);
+        self.hauling.extend(beat.bulk_from.first().map(|_| roster.job().machine_of_node(beat.from)));
+    }
+
+    /// Bulk moves only on a connection that works both ways, so a machine at either end lives. If all its nodes
+    /// are late, their heartbeats are queued behind that bulk. If only some are, the queue is no excuse.
+    pub fn excuse_the_flooded(&mut self, roster: &Roster) {
+        for machine in std::mem::take(&mut self.hauling) {
+            let is_late = |node| self.members.get(&node).is_some_and(|watched| watched.silence > LATE_TICKS);
+            if roster.nodes_on(machine).all(is_late) {
+                roster.nodes_on(machine).for_each(|node| self.handle_busy(node));
+            }
+        }
     }
 
     /// It is not silent, but nor does it answer on its links, so complaints about it mean nothing.

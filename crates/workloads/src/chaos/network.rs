@@ -83,9 +83,29 @@ impl Network {
         self.in_router(&format!("ip -batch - <<END\n{}END", String::from_iter(pairs.into_iter().map(rule))))
     }
 
+    /// Gives all links jumbo frames, with which each new connection starts in a burst.
+    pub fn use_jumbo_frames(&self) -> io::Result<()> {
+        (0..self.addresses.len())
+            .try_for_each(|machine| self.at_both_ends(machine, |link| format!("ip link set {link} mtu 9000")))
+    }
+
+    /// Limits a machine to so many megabits a second each way, behind queues that hold seconds of that.
+    pub fn narrow(&self, machine: usize, megabits: u32) -> io::Result<()> {
+        self.at_both_ends(machine, |link| {
+            format!("tc qdisc add dev {link} root tbf rate {megabits}mbit burst 128k latency 4s")
+        })
+    }
+
     /// Ends all cuts.
     pub fn heal(&self) -> io::Result<()> {
         self.in_router("ip rule flush pref 100")
+    }
+
+    /// Runs a script for a machine's link, in the router and on the machine.
+    fn at_both_ends(&self, machine: usize, script: impl Fn(&str) -> String) -> io::Result<()> {
+        self.in_router(&script(&format!("m{machine}")))?;
+        let namespaces = self.namespaces.as_ref().expect("there is a router");
+        namespaces.machines[machine].shell(&self.starter, &script("eth0"))
     }
 
     fn in_router(&self, script: &str) -> io::Result<()> {

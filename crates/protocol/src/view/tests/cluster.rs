@@ -30,6 +30,8 @@ pub struct Cluster {
     pub processes: Vec<Option<Process>>,
     /// Machines of which the first cannot send to the second.
     pub cuts: BTreeSet<(u16, u16)>,
+    /// What a machine's packets wait in its queues, each way.
+    pub queues: BTreeMap<u16, Duration>,
     pub loss: u64,
     /// The most steps that a packet takes beyond the first.
     pub jitter: u64,
@@ -92,11 +94,12 @@ impl Cluster {
     /// No process has started yet.
     pub fn empty(job: Job, seed: u64) -> Self {
         let processes = (0..job.slots()).map(|_| None).collect();
-        let (cuts, flight) = Default::default();
+        let (cuts, queues, flight) = Default::default();
         Self {
             job,
             processes,
             cuts,
+            queues,
             loss: 0,
             jitter: 0,
             drift: 0,
@@ -175,6 +178,16 @@ impl Cluster {
         }
     }
 
+    /// For so long, bulk from one machine's first node keeps reaching another's.
+    pub fn haul(&mut self, from: u16, to: u16, span: Duration) {
+        let (end, nodes) = (self.now + span, self.job.nodes_per_host);
+        while self.now < end {
+            let receiver = self.processes[usize::from(to * nodes)].as_mut().expect("it was started");
+            receiver.membership.handle_bulk(Slot(from * nodes));
+            self.step();
+        }
+    }
+
     pub fn on(&self, machine: u16) -> &Process {
         self.processes[usize::from(machine * self.job.nodes_per_host)].as_ref().expect("it was started")
     }
@@ -249,7 +262,9 @@ impl Cluster {
                 let path = (self.job.machine_of(from).0, self.job.machine_of(transmit.to).0);
                 if !self.cuts.contains(&path) && !self.dice.chance(self.loss) {
                     self.serial += 1;
-                    let delay = STEP * self.dice.below(self.jitter + 1) as u32;
+                    let queues = [path.0, path.1].into_iter().filter_map(|end| self.queues.get(&end));
+                    let queued = queues.filter(|_| path.0 != path.1).sum::<Duration>();
+                    let delay = queued + STEP * self.dice.below(self.jitter + 1) as u32;
                     self.flight.insert((self.now + delay, self.serial), (from, transmit));
                 }
             }

@@ -158,6 +158,30 @@ fn a_busy_node_loses_its_lease_but_not_its_place() {
 }
 
 #[test]
+fn a_machine_whose_heartbeats_queue_behind_bulk_loses_its_lease_but_not_its_place() {
+    for flooded in [0, 6] {
+        let mut cluster = Cluster::formed(job(7, 2, 2));
+        cluster.run(TIMEOUT * 2);
+        cluster.queues.insert(flooded, TIMEOUT * 2);
+        cluster.chatter();
+        cluster.haul(flooded, 5, TIMEOUT * 10);
+        assert!(!cluster.is_leased(cluster.on(flooded)));
+        cluster.queues.clear();
+        cluster.haul(flooded, 5, TIMEOUT * 2);
+        cluster.run(TIMEOUT * 3);
+        assert_eq!(cluster.roster().view().epoch, Epoch::FIRST);
+    }
+}
+
+#[test]
+fn its_neighbours_bulk_does_not_excuse_a_dead_node() {
+    let mut cluster = Cluster::formed(job(4, 2, 2));
+    cluster.processes[3] = None;
+    cluster.haul(1, 2, TIMEOUT * 13 / 10);
+    assert_eq!(cluster.machines(), [0, 2, 3]);
+}
+
+#[test]
 fn a_long_pause_ends_in_expulsion() {
     let mut cluster = Cluster::formed(job(3, 1, 2));
     cluster.pause(0, true);
