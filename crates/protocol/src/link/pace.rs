@@ -1,13 +1,19 @@
 //! How soon a node expects acknowledgements: one estimate for all its links, since each alone is too quiet to learn.
 
+use crate::Time;
 use std::time::Duration;
 
 /// How long an acknowledgement waits for a packet to ride on.
 pub const ACK_DELAY: Duration = Duration::from_millis(200);
 /// How long a segment that did not ask for an acknowledgement waits for one, on top of the round trip.
 pub const UNASKED_WAIT: Duration = Duration::from_millis(250);
-/// How long a bulk segment may be on its way before it is first sent again.
-pub const BULK_WAIT: Duration = Duration::from_millis(500);
+
+/// How long a bulk segment may be on its way before it is sent again, at least and at most.
+const BULK_WAIT: Duration = Duration::from_millis(500);
+const BULK_DOUBLINGS: u32 = 3;
+/// Slow bulk is nearly always queued, not lost, and sending it again only lengthens the queue. So one that
+/// arrives makes the node wait so many times as long for the others, and ever less as that time passes.
+const BULK_MARGIN: u32 = 4;
 
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(10);
 const SHORTEST_RETRY: Duration = Duration::from_millis(3);
@@ -26,6 +32,7 @@ pub struct Pace {
     deviation: Duration,
     longest_backoff: Duration,
     asks: usize,
+    bulk_slow_until: Time,
     /// The job is ending: speed matters now, and packets no longer do.
     pub hurried: bool,
 }
@@ -37,6 +44,7 @@ impl Pace {
             deviation: FIRST_ROUND_TRIP / 2,
             longest_backoff: (failure_timeout / RETRIES_PER_TIMEOUT).min(LONGEST_RETRY),
             asks: 0,
+            bulk_slow_until: Time(0),
             hurried: false,
         }
     }
@@ -45,6 +53,11 @@ impl Pace {
         let sample = sample.min(LONGEST_RETRY);
         self.deviation = (self.deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (self.round_trip * 7 + sample) / 8;
+    }
+
+    /// A bulk segment has arrived at its first sending.
+    pub fn handle_bulk_trip(&mut self, sent: Time, now: Time) {
+        self.bulk_slow_until = self.bulk_slow_until.max(now + (now - sent) * BULK_MARGIN);
     }
 
     pub fn handle_loss(&mut self) {
@@ -66,6 +79,13 @@ impl Pace {
     /// How long the answer to an ask may take.
     pub fn retry(&self) -> Duration {
         (self.round_trip + self.deviation * 4).clamp(SHORTEST_RETRY, LONGEST_RETRY)
+    }
+
+    /// How long a bulk segment may take, having been sent again so many times.
+    pub fn bulk_retry(&self, resends: u32, now: Time) -> Duration {
+        let [least, most] =
+            [resends.min(BULK_DOUBLINGS), BULK_DOUBLINGS].map(|times| BULK_WAIT * (1 << times));
+        (self.bulk_slow_until - now).clamp(least, most)
     }
 
     /// How long to wait after so many retries in vain.

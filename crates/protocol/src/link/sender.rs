@@ -1,7 +1,7 @@
 //! The sending half of a link: cuts the stream into segments, and keeps each until it is acknowledged.
 
 use super::LARGEST_PACKET;
-use super::pace::{BULK_WAIT, Pace, UNASKED_WAIT};
+use super::pace::{Pace, UNASKED_WAIT};
 use super::packet::{Ack, Flags, HEADER_ROOM, LONGEST_NUMBER, put_number};
 use crate::Time;
 use std::collections::VecDeque;
@@ -16,7 +16,6 @@ const SMALL_BURST: usize = 4;
 const RESEND_BURST: usize = 32;
 /// After so many sendings of one bulk segment the peer counts as out of reach, though small packets pass.
 const BULK_TRIES: u32 = 10;
-const BULK_DOUBLINGS: u32 = 3;
 
 #[derive(Debug)]
 struct Segment {
@@ -31,8 +30,8 @@ struct Segment {
 }
 
 impl Segment {
-    fn patience(&self, pace: &Pace) -> Duration {
-        if self.bulk { BULK_WAIT * (1 << self.resends.min(BULK_DOUBLINGS)) } else { pace.retry() }
+    fn patience(&self, now: Time, pace: &Pace) -> Duration {
+        if self.bulk { pace.bulk_retry(self.resends, now) } else { pace.retry() }
     }
 }
 
@@ -122,8 +121,11 @@ impl Sender {
         sent
     }
 
-    fn retire(&mut self, count: usize, now: Time, pace: &Pace) {
+    fn retire(&mut self, count: usize, now: Time, pace: &mut Pace) {
         for segment in self.flight.drain(..count) {
+            if segment.bulk && segment.resends == 0 {
+                pace.handle_bulk_trip(segment.first_sent, now);
+            }
             self.flight_bytes -= segment.bytes.len();
             self.flight_bulks -= usize::from(segment.bulk);
         }
@@ -142,7 +144,7 @@ impl Sender {
             self.unanswered = Duration::ZERO;
         }
         let since = self.last_progress.map_or(front.last_sent, |progress| progress.max(front.last_sent));
-        if front.bulk && now - since > front.patience(pace) {
+        if front.bulk && now - since > front.patience(now, pace) {
             self.resend(0, now);
         }
     }
@@ -162,7 +164,7 @@ impl Sender {
     fn resend_overdue(&mut self, now: Time, pace: &Pace) {
         for index in 0..self.flight.len().min(RESEND_BURST) {
             let segment = &self.flight[index];
-            if !segment.arrived && now - segment.last_sent > segment.patience(pace) {
+            if !segment.arrived && now - segment.last_sent > segment.patience(now, pace) {
                 self.resend(index, now);
             }
         }
