@@ -99,6 +99,9 @@ impl<'a> Daemon<'a> {
         let mut pulse = Pulse::start(self.node.heartbeat_interval())?;
         loop {
             pulse.visit(&self.node, &self.network, now());
+            if self.node.view().is_some() {
+                self.network.meet_another(now());
+            }
             self.transmit();
             if self.is_done() {
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));

@@ -1,6 +1,6 @@
 //! Sealed packets to and from the job's other nodes: small ones by UDP, large ones by TCP.
 //!
-//! Any packet may be lost. The first for a peer waits here for the handshake, which that packet starts.
+//! Any packet may be lost. The first for a peer waits here for the handshake, which that packet starts if need be.
 
 pub mod frames;
 mod outflow;
@@ -105,6 +105,8 @@ pub struct Network {
     /// Absent only while its datagrams are being handled.
     inbox: Option<Inbox>,
     peers: Vec<Peer>,
+    /// Those that it falls to this node to greet unasked: the half of all slots that follow its own.
+    to_meet: Vec<Slot>,
     packet_limit: usize,
     datagrams_ready: bool,
     listener_ready: bool,
@@ -114,7 +116,7 @@ pub struct Network {
 impl Network {
     /// Listens as the node in slot `me`.
     pub fn bind(me: Slot, plan: &Plan, registry: &Registry) -> io::Result<Self> {
-        let addresses = &plan.addresses[..];
+        let (addresses, slots) = (&plan.addresses[..], plan.job.slots());
         let local = listening_address(addresses[usize::from(me.0)], addresses);
         let machines = addresses.iter().step_by(plan.job.nodes_per_host.into());
         let mtu = plan.mtu.or_else(|| machines.map(|&peer| route_mtu(peer).unwrap_or(COMMON_MTU)).min());
@@ -129,11 +131,12 @@ impl Network {
             dialling: None,
         };
         Ok(Self {
-            sealer: Sealer::new(me, plan.job.slots(), plan.key.clone(), plan.identity),
+            sealer: Sealer::new(me, slots, plan.key.clone(), plan.identity),
             udp,
             tcp: Tcp::bind(local, registry)?,
             inbox: Some(Inbox::new()),
             peers: addresses.iter().map(peer).collect(),
+            to_meet: (0..slots).cycle().skip(me.index() + 1).take(usize::from(slots / 2)).map(Slot).collect(),
             packet_limit: mtu.unwrap_or(COMMON_MTU).min(MAX_MTU) - udp::header_bytes(local) - seal::OVERHEAD,
             datagrams_ready: false,
             listener_ready: false,
@@ -273,6 +276,15 @@ impl Network {
         if now >= peer.next_hello {
             peer.next_hello = now + HELLO_GAP;
             self.udp.queue(to.0.into(), |out| out.extend(self.sealer.hello(to)));
+        }
+    }
+
+    /// Greets one more node ahead of need, so that no lock has to wait for that handshake.
+    pub fn meet_another(&mut self, now: Time) {
+        if let Some(peer) =
+            std::iter::from_fn(|| self.to_meet.pop()).find(|&peer| !self.sealer.has_session(peer))
+        {
+            self.greet(peer, now);
         }
     }
 
