@@ -72,6 +72,20 @@ So while both local workers and another node are waiting, releases are held back
 With cores to spare it gains nothing: `hot` on 8 nodes gave 12,400 and 13,000 before, 12,200 and 12,800 after. There the median
 unlock grew from 0.09 to 1.3 ms, beside a wait of 37, and the wire carried 0.2 bytes for each changed instead of 2.6.
 
+## Between nodes: staying awake
+
+Spinning was tried once more after binding, since a bound node's core is idle while it waits for a token. The node yielded in a
+loop instead of sleeping. It was never committed. 16 machines, as 64 nodes:
+
+| A node stays awake for | `hot`, 125 workers, sections/s | `records` paced at 60,000/s, acquire p50 / p99, ms |
+|---|---|---|
+| no time | 3,430; 4,370 | 1.8 / 9.5 |
+| 0.3 ms | 3,700; 4,410 | 3.3 / 45 |
+| 100 ms | 3,790; 4,010 | 22 / 239 |
+
+So the hop is not in a node's waking. It is in the machines' tunnels, whose processes took 1.2 cores of the four at full load, beside 0.9
+for the nodes, and which spinning only gets in the way of.
+
 ## What is left
 
 At 300,000 sections a second and Zipf 0.5, the busiest lock must move 1,065 times a second and the fifth 476 times. A

@@ -32,5 +32,9 @@ and not to the session, and the hello carries the next one. `seal::tests` has a 
 The pure Rust crate also uses the AES instructions, and is still three to seven times slower at our sizes. *ring* needs
 a C compiler, which users have. `lockclock doctor` repeats this measurement on each machine.
 
-**Result.** 16 bytes of tag, 2 of lane and sender, 4 of packet number. Sessions are made on first use. 256 nodes on one
+**Result.** 16 bytes of tag, 2 of lane and sender, 4 of packet number. Sessions were made on first use. 256 nodes on one
 machine, with a rank each, start, form, count and end in 2.3 s, at a load average of 186 from other work.
+
+**Handshakes ahead of need** (1763d5f). A busy lock's first round met a new peer at nearly every hop, and on 256 nodes took up to
+1.66 s against 0.2 later. Now a node that has joined the job greets the others, one in each turn of its loop. In a trial that greeted
+all at once, on 64 nodes of 16 machines, the longest wait of `hot` fell from 324 and 232 ms to 170 and 138.

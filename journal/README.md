@@ -43,6 +43,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [Leases come from a majority of the voters, not from their leader](16-leases-from-a-majority.md)
 - [Send decrees, and let every node compute the view](17-decrees-not-views.md)
 - [A second thread says that a busy node is alive](18-busy-is-not-dead.md)
+- [A flooded machine is not a dead one](66-flooded-is-not-dead.md)
 - [Sealing: a three-hello handshake and 22 bytes a packet](25-sealing.md)
 - [Hostile input, and what a killed launcher leaves](29-hostile-input.md)
 
