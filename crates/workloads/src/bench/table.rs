@@ -47,18 +47,26 @@ impl<const RECORDS: usize> Table<RECORDS> {
     }
 
     /// Returns once all the ballast is published, so that the audit can excuse none. A worker that dies
-    /// before then has promised nothing, and the living write its rows again.
+    /// before the first barrier has promised nothing, and the living write its rows again. The rows of one that
+    /// is known to have passed it are never written again, since that would hide their loss.
     fn fill(&self) -> Result<(), Error> {
         let (rank, ranks) = (lockclock::rank() as usize, lockclock::ranks() as usize);
         let write = |lock| self.ballast(lock).for_each(|(place, cell)| cell.set(Record::new(place, BALLAST)));
         (rank..self.rows.len()).step_by(ranks).for_each(write);
-        let mut attempts = (1..).map(|attempt| Roll::call(&format!("fill {attempt}"), 0));
-        while lockclock::barrier().is_err() {
-            let roll = attempts.find_map(Result::transpose).expect("attempts never end")?;
-            let is_orphan = |lock: &usize| !roll.answered((lock % ranks) as u32);
-            roll.my_share(self.rows.len()).filter(is_orphan).for_each(write);
+        if lockclock::barrier().is_ok() {
+            return Ok(());
         }
-        Ok(())
+        let passed: &[Cell<u8>] = lockclock::shared_slice("bench filled", ranks)?;
+        passed[rank].set(1);
+        let mut attempt = 0;
+        loop {
+            attempt += 1;
+            let Some(roll) = Roll::call(&format!("fill {attempt}"), 0)? else { continue };
+            roll.my_share(self.rows.len()).filter(|lock| passed[lock % ranks].get() == 0).for_each(write);
+            if lockclock::barrier().is_ok() {
+                return Ok(());
+            }
+        }
     }
 
     fn ballast(&self, lock: usize) -> impl Iterator<Item = (u64, &Cell<Record>)> {
