@@ -23,7 +23,7 @@ Its nodes' heartbeats came late *together*, so they were queued, not lost. A mac
 starts with ten packets, whatever the others do. Where the queues are deep, the heartbeats behind that burst wait for seconds.
 
 The machines of the first run were not being watched, so that they fell to this is likely but not proved. That run sent 11 GB
-twice, and another 25 GB, which fits: bulk is sent again after half a second.
+twice, and a run that lost nobody 25 GB, which fits: bulk is sent again after half a second.
 
 ## The options
 
