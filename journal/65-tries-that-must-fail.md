@@ -39,3 +39,5 @@ A second trier on a node waits for an answer, where it used to fail at once.
 
 Four of the five stories in `scripted/tries.rs` fail without the change. Three planted bugs keep the seeds honest:
 `try-refused-by-a-place`, `try-waits-for-a-holder` and `refusal-reused`.
+The last was first caught by faulty seed 1580, after 20,000 without faults had missed it. One program in ten now has a stage in
+which all workers scramble for one lock, and seed 434 catches it without faults.

@@ -4,7 +4,9 @@ mod arena;
 mod mix;
 mod pot;
 mod random;
+mod scramble;
 mod steps;
+mod team;
 mod thread;
 
 pub use random::RandomProgram;

@@ -3,14 +3,15 @@
 use super::arena::Arena;
 use super::mix::{Habits, Mix};
 use super::pot::Pot;
+use super::scramble::Scramble;
 use super::steps::Steps;
+use super::team::Team;
 use super::{Patience, Task, Thread};
 use crate::Dice;
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Barrier, Call, Question};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::{CondId, LockId, WorkerId};
-use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -25,9 +26,8 @@ pub struct RandomProgram {
     stages: Vec<Stage>,
     /// The barrier of all workers.
     everyone: Barrier,
-    /// Some workers, and their barrier.
-    team: (Vec<WorkerId>, Barrier),
-    team_has_met: Cell<bool>,
+    /// No worker is in two.
+    teams: Vec<Team>,
 }
 
 #[derive(Debug)]
@@ -40,7 +40,15 @@ enum Stage {
     /// Each worker rewrites its slab, barrier after barrier, and in the rounds marked reads from another's.
     Stencil(Vec<bool>),
     Pot(Pot),
-    Steps(Steps),
+    /// These teams step at the same time, and all other workers watch the first.
+    Steps(Vec<Steps>),
+    Scramble(Scramble),
+}
+
+impl Stage {
+    fn steps(&self) -> &[Steps] {
+        if let Self::Steps(teams) = self { teams } else { &[] }
+    }
 }
 
 /// Items that are only a count, with as many producers as consumers.
@@ -62,7 +70,8 @@ impl RandomProgram {
         let everyone = if mode == Mode::Threads || dice.chance(20) { counted(workers) } else { Barrier::All };
         dice.shuffle(&mut ids);
         let members = if dice.chance(40) { dice.roll(1..=workers.into()) as u32 } else { 0 };
-        let team = (ids[..members as usize].to_vec(), counted(members));
+        let team = Team::new(&ids[..members as usize], &mut arena);
+        let mut teams = Vec::from_iter((members > 0).then_some(team));
 
         let mut stages = vec![Stage::TeamBarrier];
         let kinds: Vec<u8> = (0..5).filter(|_| dice.chance(50)).collect();
@@ -78,26 +87,33 @@ impl RandomProgram {
                 _ => Stage::Stencil((0..dice.roll(2..=12)).map(|_| dice.chance(25)).collect()),
             }));
         }
-        let (habits, team_has_met) = (Habits::draw(dice), Cell::new(members == 0));
-        let seed = dice.roll(0..=u64::MAX);
+        let (habits, seed) = (Habits::draw(dice), dice.roll(0..=u64::MAX));
         let dice = &mut Dice::new(!seed);
+        let mut add = |stage, dice: &mut Dice| stages.insert(1 + dice.index(stages.len()), stage);
         for _ in 0..dice.pick(&[0, 0, 0, 1, 2]) {
-            let (members, barrier) = if members > 0 { team.clone() } else { (ids.clone(), everyone) };
-            let steps = Steps::draw(members, barrier, &mut arena, dice);
-            stages.insert(1 + dice.index(stages.len()), Stage::Steps(steps));
+            let (members, barrier) =
+                teams.first().map_or((&ids, everyone), |team| (&team.members, team.barrier));
+            add(Stage::Steps(vec![Steps::draw(members.clone(), barrier, &mut arena, dice)]), dice);
         }
-        log::info!("{workers} workers, {stages:?}, {habits:?}, team {team:?}");
-        Self { seed, mode, workers, arena, habits, stages, everyone, team, team_has_met }
+        if teams.is_empty() && workers >= 4 && dice.chance(30) {
+            teams = Team::draw_several(&ids, &mut arena, dice);
+            add(Stage::Steps(Steps::draw_abreast(&teams, &mut arena, dice)), dice);
+        }
+        if dice.chance(10) {
+            add(Stage::Scramble(Scramble::draw(&arena, dice)), dice);
+        }
+        log::info!("{workers} workers, {stages:?}, {habits:?}, {teams:?}");
+        Self { seed, mode, workers, arena, habits, stages, everyone, teams }
     }
 
     /// Whether it can end if a worker dies now. A barrier of some workers only notices the deaths of its users.
     pub fn bears_deaths(&self) -> bool {
-        self.team_has_met.get()
+        self.teams.iter().all(|team| team.has_met.get())
     }
 
     /// Makes it ready for another job on the same memory.
     pub fn begin_run(&self) {
-        self.team_has_met.set(self.team.0.is_empty());
+        self.teams.iter().for_each(|team| team.has_met.set(false));
     }
 
     /// One worker's whole life.
@@ -142,16 +158,15 @@ impl RandomProgram {
             match stage {
                 Stage::Mix(moves) => mix.run(*moves).await,
                 Stage::Barrier => self.meet(mix, self.everyone).await,
-                Stage::TeamBarrier if self.team.0.contains(&mix.thread.id) => {
-                    self.meet(mix, self.team.1).await;
-                    self.team_has_met.set(true);
-                }
-                Stage::TeamBarrier => {}
+                Stage::TeamBarrier => self.meet_team(mix).await,
                 Stage::Queue(queue) if queue.producers.contains(&mix.thread.id) => queue.produce(mix).await,
                 Stage::Queue(queue) if queue.consumers.contains(&mix.thread.id) => queue.consume(mix).await,
                 Stage::Queue(_) => {}
                 Stage::Stencil(rounds) => self.stencil(mix, rounds).await,
-                Stage::Steps(steps) => steps.run(mix).await,
+                Stage::Steps(teams) => {
+                    teams.iter().find(|steps| steps.has(mix.thread.id)).unwrap_or(&teams[0]).run(mix).await
+                }
+                Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {
                         pot.step(mix, chance).await;
@@ -165,10 +180,8 @@ impl RandomProgram {
             mix.thread.unlock(lock).await;
         }
         _ = mix.thread.ask(Question::Barrier(self.everyone)).await;
-        for stage in &self.stages {
-            if let Stage::Steps(steps) = stage {
-                steps.review(mix).await;
-            }
+        for steps in self.stages.iter().flat_map(Stage::steps) {
+            steps.review(mix).await;
         }
         self.inherit(mix).await;
         if mix.dice.chance(50) {
@@ -182,6 +195,13 @@ impl RandomProgram {
         let next = (mix.thread.id.0 + 1) % self.workers;
         if mix.thread.oracle.borrow().is_dead(WorkerId(next)) {
             mix.recycle(self.arena.slabs[next as usize].clone()).await;
+        }
+    }
+
+    async fn meet_team(&self, mix: &mut Mix<'_>) {
+        if let Some(team) = self.teams.iter().find(|team| team.members.contains(&mix.thread.id)) {
+            self.meet(mix, team.barrier).await;
+            team.has_met.set(true);
         }
     }
 

@@ -2,6 +2,7 @@
 
 use super::arena::Arena;
 use super::mix::Mix;
+use super::team::Team;
 use crate::Dice;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::WorkerId;
@@ -41,6 +42,24 @@ impl Steps {
             rewriting: dice.pick(&[0, 10, 100]),
             work: Duration::from_millis(dice.pick(&[0, 1, 20])),
         }
+    }
+
+    /// Steps for teams that take them at the same time, now and then with all their cells on one page.
+    pub fn draw_abreast(teams: &[Team], arena: &mut Arena, dice: &mut Dice) -> Vec<Self> {
+        let mut all: Vec<_> =
+            teams.iter().map(|team| Self::draw(team.members.clone(), team.barrier, arena, dice)).collect();
+        if dice.chance(50) {
+            let mut next = arena.page();
+            for steps in &mut all {
+                (steps.start, steps.cell) = (next, EDGE);
+                next.0 += 2 * steps.members.len() as u64 * EDGE;
+            }
+        }
+        all
+    }
+
+    pub fn has(&self, worker: WorkerId) -> bool {
+        self.members.contains(&worker)
     }
 
     fn cell(&self, step: u64, member: usize) -> Range<Address> {
