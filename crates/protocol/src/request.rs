@@ -166,6 +166,8 @@ pub enum Reply {
     Done(Done),
     /// The lock that the worker waits for is on its node, and its turn is near: worth staying awake for.
     Next,
+    /// Pages to discard while it still waits in a lock's line, so that the line need not wait for that.
+    Stale(Vec<(Block, PageSet)>),
     /// New contents for pages that the worker is behind on or lacks, while it waits at a barrier.
     Halo {
         /// Their block.

@@ -59,7 +59,16 @@ impl Agent {
             ToLockUser::Token { news, keep } => token.handle_token(lock, news, keep, &mut self.cache, cx),
             ToLockUser::CatchUp(news) => token.handle_catch_up(lock, news, &mut self.cache, cx),
             ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
-            ToLockUser::Follow(visit, follower) => token.handle_follow(visit, follower),
+            ToLockUser::Expect(pages) => {
+                for page in pages.into_iter().chain([lock.0.page()]) {
+                    self.cache.prefetch(page, cx);
+                }
+            }
+            ToLockUser::Follow(visit, follower) => {
+                token.handle_follow(visit, follower);
+                // This comes a few machines ahead of the token, however long the wait has been.
+                token.waiters.iter().for_each(|&waiter| self.cache.settle_arrears(waiter, cx));
+            }
             ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
             ToLockUser::Busy(visit) => {
                 let refused = token.handle_busy(visit);

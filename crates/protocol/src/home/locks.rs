@@ -250,6 +250,9 @@ impl Line {
             since = saved;
         }
         if let Some(last) = last {
+            if bid.known == Clock::ZERO && saved > Clock::ZERO && ledger.is_record() {
+                cx.tell_lock_user(node, lock, ToLockUser::Expect(ledger.changes().pages().collect()));
+            }
             cx.tell_lock_user(
                 last.node,
                 lock,

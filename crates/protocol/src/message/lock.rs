@@ -101,6 +101,8 @@ pub enum ToLockUser {
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(News),
+    /// You are in line for a lock that is new to you. Its sections have been writing these pages.
+    Expect(Vec<Page>),
     /// Pass the token of this visit on when you are done.
     Follow(Visit, Follower),
     /// If a worker of yours holds the lock or waits for it, tell the trier. Otherwise tell the home.

@@ -96,6 +96,7 @@ impl Worker {
                 let stale = [(block, shown.iter().map(|&(page, _)| page).collect())];
                 self.show(&stale, shown, |_| Access::Read, memory);
             }
+            Reply::Stale(stale) => self.show(&stale, Vec::new(), |_| Access::Read, memory),
             Reply::Next => self.next = true,
             Reply::Done(done) => {
                 self.next = false;

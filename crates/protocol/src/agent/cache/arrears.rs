@@ -26,6 +26,11 @@ impl Arrears {
         self.account(worker).blocks.push(block);
     }
 
+    /// The blocks in which it is behind.
+    pub fn count(&self, worker: WorkerId) -> usize {
+        self.0.get(&worker).map_or(0, |account| account.blocks.len())
+    }
+
     pub fn press(&mut self, worker: WorkerId) {
         self.account(worker).pressing = true;
     }

@@ -7,6 +7,9 @@ use crate::request::{BULK_PAGES, Contents, Reply};
 use lockclock_memory::{Block, Page, PageSet, Patch};
 use std::collections::BTreeSet;
 
+/// Blocks with stale pages that take about as long to discard as a worker takes to wake.
+const BLOCKS_WORTH_WAKING: usize = 3;
+
 /// A worker's wish for a page.
 pub struct Fault {
     pub page: Page,
@@ -134,6 +137,13 @@ impl Cache {
     pub fn take_arrears(&mut self, worker: WorkerId, synchronising: bool) -> Vec<(Block, PageSet)> {
         self.arrears
             .take(worker, synchronising, |block| Some(self.shelves.get_mut(&block)?.take_behind(worker)))
+    }
+
+    /// Has a worker that waits in a line discard its stale pages now, if they are worth waking it for.
+    pub fn settle_arrears(&mut self, worker: WorkerId, cx: &mut Context) {
+        if self.arrears.count(worker) >= BLOCKS_WORTH_WAKING {
+            cx.emit(Output::Reply { worker, reply: Reply::Stale(self.take_arrears(worker, true)) });
+        }
     }
 
     /// The worker has no pages but its exclusive ones.
