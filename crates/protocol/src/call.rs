@@ -207,8 +207,8 @@ pub trait Memory {
     /// Makes present pages absent.
     fn discard(&mut self, pages: Range<Page>);
 
-    /// All the pages of one page table are now absent, so the table is of no use.
-    fn vacate(&mut self, pages: Range<Page>);
+    /// The same, for the last that are present of all those in one page `table`, which can go with them.
+    fn vacate(&mut self, pages: Range<Page>, table: Range<Page>);
 
     /// Whether so many scattered pages are present that all should be discarded before another comes.
     fn crowded(&self) -> bool;

@@ -15,8 +15,6 @@ const DETECTION_VARIABLE: &str = "LOCKCLOCK_DETECTION";
 pub(super) struct SharedMemory {
     pages: Pages,
     pub holes: Holes,
-    /// Page tables count against `--cache`. Without it they stay, for the pages' return.
-    frees_tables: bool,
 }
 
 impl SharedMemory {
@@ -36,7 +34,7 @@ impl SharedMemory {
         // child needs the heap until it calls exec.
         pages.reserve(pages_of(&range), job.mode == Mode::Threads)?;
         space::add(&range);
-        Ok(Self { pages, holes: Holes::default(), frees_tables: job.cache.is_some() })
+        Ok(Self { pages, holes: Holes::default() })
     }
 
     pub fn mechanism(&self) -> Mechanism {
@@ -96,10 +94,12 @@ impl Memory for SharedMemory {
         }
     }
 
-    fn vacate(&mut self, pages: Range<Page>) {
-        if self.frees_tables && space::holds(pages.start.start().0 as usize..pages.end.start().0 as usize) {
-            // SAFETY: all lie in one range. Linux frees a table only when all its pages are discarded at once.
-            unsafe { self.pages.discard(pages) }
+    fn vacate(&mut self, pages: Range<Page>, table: Range<Page>) {
+        let is_ours = space::holds(table.start.start().0 as usize..table.end.start().0 as usize);
+        // SAFETY: either lies in one range. Linux frees a table only when all its pages are discarded at once.
+        unsafe {
+            self.holes.save(pages.clone());
+            self.pages.discard(if is_ours { table } else { pages });
         }
     }
 

@@ -281,12 +281,17 @@ impl Frames {
         let Some(sets) = self.blocks.get_mut(&block) else { return };
         let pages = pages & sets.present & !sets.exclusive;
         sets.present &= !pages;
-        runs(block.pages(pages)).for_each(|run| memory.discard(run));
         if sets.present.is_empty() {
             self.blocks.remove(&block);
-            let run = Run::of(block.start());
-            if !run.blocks().any(|block| self.blocks.contains_key(&block)) {
-                memory.vacate(run.pages());
+        }
+        let table = Run::of(block.start());
+        let is_vacant = !table.blocks().any(|block| self.blocks.contains_key(&block));
+        let mut runs = runs(block.pages(pages)).peekable();
+        while let Some(run) = runs.next() {
+            if is_vacant && runs.peek().is_none() {
+                memory.vacate(run, table.pages())
+            } else {
+                memory.discard(run)
             }
         }
     }

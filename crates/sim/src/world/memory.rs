@@ -54,8 +54,9 @@ impl Memory for Pages {
         each(pages).for_each(|page| _ = self.present.remove(&page).expect("the page discarded is present"));
     }
 
-    fn vacate(&mut self, pages: Range<Page>) {
-        assert!(self.present.range(pages).next().is_none(), "a page table in use was freed");
+    fn vacate(&mut self, pages: Range<Page>, table: Range<Page>) {
+        self.discard(pages);
+        assert!(self.present.range(table).next().is_none(), "a page table in use was freed");
     }
 
     fn crowded(&self) -> bool {
