@@ -14,6 +14,7 @@ use lockclock_sys::channel::{Garbled, LineId, Plug, Switchboard};
 use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::process::Process;
 use lockclock_sys::spin::Manner;
+use lockclock_sys::spin::Spinner;
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::FxHashMap;
@@ -26,6 +27,8 @@ use std::{io, thread};
 
 /// How often every line is looked at, called or not. Renewing its lease wakes even an idle node for this.
 const SWEEP_GAP: Duration = Duration::from_secs(1);
+/// How long the node and its other workers stand back for a section that another node waits for.
+const SHORT_SECTION: Duration = Duration::from_millis(1);
 
 struct Worker {
     line: LineId,
@@ -62,6 +65,9 @@ pub struct Workers {
     to_start: Sender<(WorkerId, Plug)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
     room: Room,
+    /// Workers that have just been granted a lock which another node waits for, and share this node's core.
+    awaited: Vec<LineId>,
+    spinner: Spinner,
     stopping: bool,
     next_sweep: Time,
     tally: Tally,
@@ -98,6 +104,8 @@ impl Workers {
             to_start,
             started,
             room,
+            awaited: Vec::new(),
+            spinner: Spinner::default(),
             stopping: false,
             next_sweep: Time(0),
             tally,
@@ -178,6 +186,7 @@ impl Workers {
         if let Reply::Done(done) = reply {
             let site = self.switchboard.hints(worker.line).site;
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
+            self.awaited.extend((done.awaited && !self.room.fits(1)).then_some(worker.line));
         }
         self.switchboard.send(worker.line, reply, reply.is_urgent());
     }
@@ -185,6 +194,16 @@ impl Workers {
     /// Shows the queued replies to the workers that are awake.
     pub fn post(&mut self) {
         self.switchboard.post();
+    }
+
+    /// Gives the core to the workers that other nodes wait for, before any others are woken. True if a
+    /// request has come.
+    pub fn make_way(&mut self) -> bool {
+        if self.awaited.is_empty() {
+            return false;
+        }
+        self.awaited.drain(..).for_each(|line| self.switchboard.wake(line));
+        self.spinner.take_turns(SHORT_SECTION, || !self.switchboard.is_quiet())
     }
 
     /// Whether the node has a core to spin on.

@@ -208,6 +208,8 @@ pub struct Done {
     pub predicted: Vec<Page>,
     /// The lock granted is a publishing mutex.
     pub publishing: bool,
+    /// Another node waits for the lock granted.
+    pub awaited: bool,
 }
 
 impl Default for Done {
@@ -220,6 +222,7 @@ impl Default for Done {
             predicted: Vec::new(),
             exclusive: Vec::new(),
             publishing: false,
+            awaited: false,
         }
     }
 }

@@ -30,6 +30,8 @@ const SPIN: Duration = Duration::from_micros(100);
 /// The same while its workers step from barrier to barrier: a short step would otherwise end with three wake-ups.
 /// The same again if its workers and threads all have cores too, since a section would begin with as many.
 const LONG_SPIN: Duration = Duration::from_millis(1);
+/// Turns with an awaited lock that are served before the node's other workers and packets have theirs.
+const EXPRESS_ROUNDS: usize = 16;
 /// How long workers that have left may take over their exit, once the node itself is finished.
 const EXIT_GRACE: Duration = Duration::from_secs(10);
 /// The longest sleep while the node is winding down.
@@ -193,6 +195,20 @@ impl<'a> Daemon<'a> {
     }
 
     fn transmit(&mut self) {
+        self.post();
+        for _ in 0..EXPRESS_ROUNDS {
+            if !self.workers.make_way() {
+                break;
+            }
+            self.receive_requests();
+            self.post();
+        }
+        self.disk.iter_mut().for_each(|disk| disk.feed(&mut self.node, now()));
+        self.workers.flush();
+    }
+
+    /// Sends all packets, and shows all replies to the workers that are awake.
+    fn post(&mut self) {
         loop {
             while let Some(event) = self.node.poll_event(now()) {
                 self.handle_event(event);
@@ -212,8 +228,6 @@ impl<'a> Daemon<'a> {
         // Packets before wake-ups: they have further to go, and a worker that wakes may take this core.
         self.workers.post();
         self.network.flush();
-        self.disk.iter_mut().for_each(|disk| disk.feed(&mut self.node, now()));
-        self.workers.flush();
     }
 
     fn handle_event(&mut self, event: Event) {

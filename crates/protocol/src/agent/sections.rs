@@ -138,7 +138,7 @@ impl Agent {
 
     fn grant(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) {
         let token = self.token(lock);
-        let (shown, predicted) = (token.clock(), token.predicted.to_vec());
+        let (shown, predicted, awaited) = (token.clock(), token.predicted.to_vec(), token.has_follower());
         let publishing = cx.job.consistency == Consistency::Release || self.publishing.contains(&lock);
         let client = self.client(worker);
         client.held.push(Held { lock, shown, owed: Changes::default() });
@@ -154,7 +154,7 @@ impl Agent {
             self.cache.vouch(page, lock);
             done.shown.extend(self.cache.offer(worker, page, None, cx));
         }
-        self.reply(worker, Done { predicted, ..done }, cx);
+        self.reply(worker, Done { predicted, awaited, ..done }, cx);
         for worker in self.token(lock).coming_up() {
             cx.emit(Output::Reply { worker, reply: Reply::Next });
         }

@@ -84,6 +84,10 @@ impl Token {
         self.holder.is_some() || !self.waiters.is_empty()
     }
 
+    pub fn has_follower(&self) -> bool {
+        self.follower.is_some()
+    }
+
     fn is_coming(&self) -> bool {
         matches!(self.whereabouts, Whereabouts::Asked | Whereabouts::Tried)
     }

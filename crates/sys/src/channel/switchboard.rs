@@ -206,6 +206,12 @@ impl Switchboard {
         }
     }
 
+    /// Wakes one receiver of what has been posted, ahead of the others.
+    pub fn wake(&mut self, line: LineId) {
+        self.lines[line.0].iter().for_each(|end| end.wires.news.wake());
+        self.posted.retain(|&other| other != line);
+    }
+
     /// The first half of a flush, which is all that a receiver that is awake needs.
     pub fn post(&mut self) {
         for line in self.unflushed.drain(..) {
