@@ -88,6 +88,11 @@ fn globals_stack_and_surroundings_are_shared_however_the_program_is_linked() {
 }
 
 #[test]
+fn a_mutex_may_lie_on_a_stack_that_is_not_yet_shared() {
+    Program::new("own_stack.c").compare_under(EVERY_CONSISTENCY, "");
+}
+
+#[test]
 fn libraries_may_lie_where_an_unlimited_stack_puts_them() {
     let Program { sandbox, .. } = Program::new("many.c");
     let script = "ulimit -s hard; ./lockclock run --nodes 4 -- ./many 4";

@@ -15,6 +15,8 @@ const DETECTION_VARIABLE: &str = "LOCKCLOCK_DETECTION";
 pub(super) struct SharedMemory {
     pages: Pages,
     pub holes: Holes,
+    /// Addresses that count as shared, but whose pages are still the process's own.
+    claimed: Range<usize>,
 }
 
 impl SharedMemory {
@@ -34,11 +36,16 @@ impl SharedMemory {
         // child needs the heap until it calls exec.
         pages.reserve(pages_of(&range), job.mode == Mode::Threads)?;
         space::add(&range);
-        Ok(Self { pages, holes: Holes::default() })
+        Ok(Self { pages, holes: Holes::default(), claimed: 0..0 })
     }
 
     pub fn mechanism(&self) -> Mechanism {
         self.pages.mechanism()
+    }
+
+    pub fn claim(&mut self, range: Range<usize>) {
+        space::add(&range);
+        self.claimed = range;
     }
 
     /// # Safety
@@ -47,6 +54,9 @@ impl SharedMemory {
         // SAFETY: the caller's promise.
         unsafe { self.pages.replace(pages_of(range)) }?;
         space::add(range);
+        if *range == self.claimed {
+            self.claimed = 0..0;
+        }
         Ok(())
     }
 }
@@ -57,7 +67,8 @@ fn pages_of(range: &Range<usize>) -> Range<Page> {
 
 impl Memory for SharedMemory {
     fn covers(&self, page: Page) -> bool {
-        space::is_shared(page.start().0 as usize)
+        let address = page.start().0 as usize;
+        space::is_shared(address) && !self.claimed.contains(&address)
     }
 
     fn bytes(&self, page: Page) -> &PageBytes {
