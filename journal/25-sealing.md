@@ -37,4 +37,5 @@ machine, with a rank each, start, form, count and end in 2.3 s, at a load averag
 
 **Handshakes ahead of need** (1763d5f). A busy lock's first round met a new peer at nearly every hop, and on 256 nodes took up to
 1.66 s against 0.2 later. Now a node that has joined the job greets the others, one in each turn of its loop. In a trial that greeted
-all at once, on 64 nodes of 16 machines, the longest wait of `hot` fell from 324 and 232 ms to 170 and 138.
+all at once, on 64 nodes of 16 machines, the longest wait of `hot` fell from 324 and 232 ms to 170 and 138. On 256 it was
+still 1.43 s: [most of it was something else](67-nothing-else-in-a-turn.md).

@@ -53,7 +53,7 @@ Six machines in network namespaces, as 24 nodes, one of them behind queues of 4 
 | 48 ranks, 30 Mbit/s | dropped; dropped | 42 s; 46 s | 38 s; 46 s |
 | the same, and the slow machine is the first | another was dropped; the same | 40 s; 44 s | |
 
-The first row is now a test. At 24 ranks, or fewer connections, the old code passed too.
+On 16 real machines with one at 120 Mbit/s, an MTU of 1,500 and half as much to write, nobody was dropped. The first row is now a test. At 24 ranks, or fewer connections, the old code passed too.
 
 ## What is left
 

@@ -14,6 +14,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 ## Locks
 
 - [Handing on a busy lock](04-busy-locks.md)
+- [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md)
 - [Three rivals on the wire](05-rivals-on-the-wire.md)
 - [Lending a page to the one lock that writes it](06-loans.md)
 - [Loans from the start, and for good](09-early-loans.md)
