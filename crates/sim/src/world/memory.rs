@@ -17,6 +17,10 @@ impl Pages {
         Self { present: BTreeMap::new(), room }
     }
 
+    pub fn has(&self, page: Page) -> bool {
+        self.present.contains_key(&page)
+    }
+
     /// The page's bytes if it allows `access`. If not, what the fault looks like to its handler.
     pub fn reach(&mut self, page: Page, access: Access) -> Result<&mut PageBytes, Access> {
         match self.present.get_mut(&page) {

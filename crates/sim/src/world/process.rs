@@ -99,6 +99,11 @@ impl World {
         self.processes.get(&id).is_some_and(|process| process.task.is_none())
     }
 
+    /// Whether a worker has a copy of a page, however old.
+    pub fn has_page(&self, id: WorkerId, page: Page) -> bool {
+        self.processes[&id].memory.has(page)
+    }
+
     /// Gives an idle worker something to do.
     pub fn assign(&mut self, id: WorkerId, task: impl FnOnce(Thread) -> Task) {
         assert!(self.is_idle(id), "{id:?} is busy");

@@ -12,3 +12,4 @@ mod races;
 mod story;
 mod tries;
 mod turns;
+mod waiters;
