@@ -47,6 +47,20 @@ On 64 machines, on another rental whose `records` at Zipf 0.5 ran as fast, Zipf 
 
 Link-time optimisation gained 2% on average, and took three minutes to build on a busy machine of 32 cores. It stays off.
 
+## What standing back costs
+
+On four cores of one machine, 4 nodes had 16 ranks. One rank on each node used a common lock, and the rest locks of their own.
+Sections a second, in two runs of 2 s each, before all three changes (332cbef) and after:
+
+| under the common lock | that lock, before | after | the others, before | after |
+|---|---|---|---|---|
+| no sleep | 10,815; 10,969 | 16,825; 16,941 | 72,905; 73,769 | 77,879; 76,189 |
+| a sleep of 0.3 ms | 1,954; 1,937 | 2,249; 2,255 | 81,323; 80,161 | 57,477; 56,818 |
+| a sleep of 2 ms | 451; 452 | 460; 458 | 87,002; 87,239 | 81,381; 82,710 |
+
+A section that sleeps, but ends within the millisecond, looks like a short one. So its node keeps standing back for it, with
+nothing running. `bench stencil` with 2,000 sections a second on the same cores made 125 to 130 steps before, and 123 to 125 after.
+
 ## Page tables
 
 The same profile showed each machine making 6,200 page tables a second, in fresh memory, for 3.7% of its time. Records that lie 3.2 MB
