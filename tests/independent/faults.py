@@ -54,6 +54,7 @@ class Scenario:
     harmless: bool = False  # every fault is far shorter than the timeout, so no worker may be lost
     dither_s: float = 0  # each fault waits for up to this long, so as to fall anywhere in a long step
     cores: int = 0  # all machines share so few
+    own_cores: int = 0  # each machine keeps to so many, which are its own if there are enough
 
 
 class Job:
@@ -78,7 +79,12 @@ class Job:
         options += ["--resume"] if self.first_worker else []
         program = self.build / (scenario.client.name + "_threads" * scenario.threads)
         arguments = scenario.client.arguments(self.folder, self.first_worker, scenario.workers)
-        machine.start(options, [program, *arguments], scenario.detection, scenario.cores)
+        machine.start(options, [program, *arguments], scenario.detection, self.cores_of(machine))
+
+    def cores_of(self, machine):
+        cores, own = sorted(os.sched_getaffinity(0)), self.scenario.own_cores
+        first = (self.scenario.seed * len(self.machines) + machine.index) * own
+        return [cores[at % len(cores)] for at in range(first, first + own)] or cores[: self.scenario.cores]
 
     def expect_running(self):
         if not all(machine.running() for machine in self.spared):

@@ -11,7 +11,7 @@
  */
 #include "client.h"
 
-enum { MOST = 64, WAVES_TOLD_APART = 128 };
+enum { MOST = 128, WAVES_TOLD_APART = 128 };
 static const uint64_t EACH_BYTE = 0x0101010101010101;
 
 static uint64_t *slabs;

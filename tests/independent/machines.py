@@ -80,10 +80,10 @@ class Machine:
         ip([add, f"link set {self.port} master {bridge} up"])
         ip(["link set lo up", f"address add {self.address}/24 dev eth0", "link set eth0 up"], self.enter)
 
-    def start(self, options, program, detection, cores=0):
+    def start(self, options, program, detection, cores=()):
         setting = ["env", f"LOCKCLOCK_DETECTION={detection}"] if detection else []
         if cores:
-            setting += ["taskset", "-c", ",".join(map(str, sorted(os.sched_getaffinity(0))[:cores]))]
+            setting += ["taskset", "-c", ",".join(map(str, cores))]
         command = [*self.enter, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options, "--", *program]
         with self.log.open("a") as log:
             self.launcher = subprocess.Popen(map(str, command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)

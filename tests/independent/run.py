@@ -16,6 +16,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 
+import choke
 import command
 import faults
 import onset
@@ -101,7 +102,8 @@ def main():
     compile_clients(build)
     scenarios = [replace(each, seed=each.seed + arguments.explore) for each in (FULL if arguments.full else SHORT)]
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
-    checks.update(onset.checks(build, arguments.full, isolated, arguments.explore))
+    for module in onset, choke:
+        checks.update(module.checks(build, arguments.full, isolated, arguments.explore))
     for module in selftest, command, wire, scenes:
         checks.update(module.checks(build, arguments.full))
     names = [name for name in checks if name.startswith(tuple(arguments.only) or "")]

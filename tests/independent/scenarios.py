@@ -106,6 +106,18 @@ FULL += [
     Scenario("turns-cramped", 233, (CALM,) * 20, harmless=True, timeout_s=10, cores=1, client=turns(), workers=12),
     Scenario("turns-hasty", 234, (CALM,) * 20, harmless=True, timeout_s=10, client=turns(patience_us=200), workers=6),
 ]
+LINES = {  # long lines of waiters, on nodes that have one core each
+    "lines-one-lock": {"client": peak(locks=1), "workers": 96, "own_cores": 1},
+    "lines-packed": {"client": peak(locks=4, stride=328, round_ms=20, margin_every=3), "workers": 96, "own_cores": 1},
+    "lines-bound": {"client": peak(locks=40, skew=0.99, round_ms=50), "workers": 144, "own_cores": 2, "options": PAIRS},
+    "lines-cache": {"client": peak(stride=4096, skew=0.99), "workers": 96, "own_cores": 1, "options": SMALL_CACHE},
+    "lines-threads": {"client": peak(locks=8, stride=1000), "workers": 72, "own_cores": 1, "threads": True},
+    "lines-ledger": {"workers": 72, "own_cores": 1},
+}
+for number, (name, load) in enumerate(LINES.items()):
+    drops = [DROPS[(3 * number + at) % len(DROPS)] for at in range(3)]
+    FULL.append(Scenario(name, 240 + 2 * number, ("kill-worker", "hiccup", "kill-worker", *drops), **load))
+    FULL.append(Scenario(f"{name}-storm", 241 + 2 * number, **STORM, **load))
 SHORT += [
     Scenario("short-turns", 6, ("stall", CALM), harmless=True, timeout_s=10, client=turns(), machines=4, workers=6),
     Scenario("short-peak", 4, ("stall", "kill"), client=peak(locks=50, stride=320), **LIGHT),

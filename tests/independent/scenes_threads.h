@@ -1,4 +1,4 @@
-/* What only threads have: creation, joining, once, semaphores, the heap and main's stack. */
+/* What only threads have: creation, joining, once, semaphores, the heap and stacks. */
 #include <semaphore.h>
 #include <sys/mman.h>
 
@@ -27,6 +27,37 @@ SCENE(create_and_join_publish) {
         EXPECT(result, place), EXPECT(*place, 100 * turn + 1);
         if (turn % 3 == 0) unlock(A);
     }
+}
+
+struct counter { pthread_mutex_t lock; long count; };
+
+static void *count_once(void *given) {
+    struct counter *counter = given;
+    EXPECT(pthread_mutex_lock(&counter->lock), 0), counter->count++, EXPECT(pthread_mutex_unlock(&counter->lock), 0);
+    return NULL;
+}
+
+__attribute__((noinline)) static void count_on_the_stack(int depth, int with_child) {
+    struct { uint8_t below[PAGE / 3]; struct counter counter; uint8_t above[PAGE / 3]; } own = {0};
+    pthread_t child;
+    memset(own.below, depth, sizeof own.below), memset(own.above, depth, sizeof own.above);
+    count_once(&own.counter);
+    if (depth) count_on_the_stack(depth - 1, with_child);
+    if (with_child) EXPECT(pthread_create(&child, NULL, count_once, &own.counter), 0), pthread_join(child, NULL);
+    count_once(&own.counter);
+    EXPECT(own.counter.count, 2 + with_child), EXPECT(pthread_mutex_destroy(&own.counter.lock), 0);
+    expect_bulk(own.below, sizeof own.below, depth), expect_bulk(own.above, sizeof own.above, depth);
+}
+
+/* A thread's stack is its own until it has a child. Before each use, many sections write beside their mutex. */
+SCENE(mutex_on_ones_own_stack) {
+    enum { COUNTERS = 256, TURNS = 4, DEPTH = 8 };
+    for (int turn = 0; turn < TURNS; turn++) {
+        for (int at = 0; at < 2 * COUNTERS; at++) count_once(s->bulk + (turn * COUNTERS + at % COUNTERS) * PAGE);
+        count_on_the_stack(DEPTH + role + turn, turn >= TURNS / 2);
+    }
+    meet();
+    for (int at = 0; at < TURNS * COUNTERS; at++) EXPECT(((struct counter *)&s->bulk[at * PAGE])->count, 2 * ROLES);
 }
 
 static void initialise(void) { s->word[0]++, memset(s->bulk, 7, 2 * PAGE); }
