@@ -6,20 +6,25 @@ their checker.
 
 ## The last run
 
-It checked **71a5012**, the last change to the system's code, on one shared machine of 32 cores. Each round was run once.
+It checked **8b094aa**, the last change to the system's code, on one shared machine of 32 cores. Each round was run once.
+The new checks were added for the promises that are new since 71a5012: choke, lines, and one scene.
 
-| `tests/independent/run.py` | `--full --at-once 12` |
-|---|---|
-| Verdict | 772 checks, none failed |
-| Sections under faults, each checked on the spot | 885,274 |
-| Barriers; parcels; scenes | 282,387; 37,296; 626 |
-| Faults, in 121 jobs | 934: 116 kills, 170 pauses, 274 cuts, 312 spells of weather, 62 blackouts |
-| Rejoins | 286 |
-| Died in mid-section; in a barrier | 25; 156 |
-| Unlocks in doubt; of those, kept | 224; 149 |
+| `tests/independent/run.py --full` | The checks as they stood | The new checks | All, with `--explore 5200` |
+|---|---|---|---|
+| Verdict | 846, none failed | 39, none failed, once two [could start](#where-the-check-itself-was-wrong) | 885, none failed |
+| Sections under faults, each checked on the spot | 1,353,247 | 1,504,140 | 1,918,888 |
+| Barriers; parcels; scenes | 304,039; 34,216; 626 | 2,092; 0; 3 | 296,828; 38,040; 629 |
+| Jobs; faults | 193; 1,066 | 36; 115 | 229; 1,182 |
+| Kills; pauses; cuts; spells of weather; blackouts | 132; 198; 320; 354; 62 | 25; 22; 20; 48; 0 | 158; 220; 340; 402; 62 |
+| Rejoins | 330 | 33 | 369 |
+| Died in mid-section; in a barrier | 35; 162 | 4; 154 | 39; 314 |
+| Unlocks in doubt; of those, kept | 266; 171 | 54; 24 | 300; 189 |
 
-The short round passed too: 137 checks. The round with `--explore` was not repeated. This run shows that the last fix broke
-nothing that is checked here, but not that the fix works: see [What it missed](#what-it-missed).
+The short round passed too: 140 checks.
+
+**A flood delays a real drop.** With a timeout of 1 s, a machine that failed while links were choked was told of as dropped after
+1.2 to 6.0 s (median 2.6), where [FAILURES.md](../docs/FAILURES.md) gives 1.05 to 1.2 s for silence. That includes the time
+that the news itself was queued. With the other seeds it was 1.2 to 5.8 s (median 3.4).
 
 ## On 64 machines
 
@@ -95,25 +100,21 @@ violation names the lock but not the section.
 teams are all ranks, or two to four workers on one node or several. In the end, workers that never had a copy read what the dead
 last published. **Parcels** passes heap blocks through locks and a condition variable, and replaces each thread that dies.
 
-**Lean peak** is a mix of peak's settings, for the rate of `bench records`. The usual mix stayed at about 0.6 of that on 64
-machines. `--report` showed a cause: seven times the bytes of fetches for each section. Peak began by rewriting every lock between
-two barriers, and after a barrier each node that first meets a lock fetches its page, in mid-section. Without that opening, the
-bytes were the benchmark's. So this mix has barriers only at its start and end. It also stores its record in a mapped file, with
-no system call and no `printf` in a section, and spares the 2,000 busiest locks from nesting and lingering. Under the others it
-lingers for 50 ms in one section of 32: killing a machine of 128 ranks caught 8 in mid-section. The checker is the same. On one
-shared and noisy machine, in thousands of sections a second, with peak's as the mean of its whole seconds (which favours it a little, since
-the benchmark's include its start):
+**Lean peak** is a mix of peak's settings, for the rate of `bench records`, of which the usual mix reached about 0.6 on 64
+machines. After a barrier each node that first meets a lock fetches its page, in mid-section, so this mix has barriers only at its
+start and end. It records in a mapped file, and lingers only under locks that are seldom wanted: killing a machine of 128 ranks caught 8
+in mid-section. On one noisy machine it did 0.88 to 1.09 of the benchmark's rate, with 4 to 256 nodes.
 
-| Nodes; ranks; cores | `bench records` | Lean peak | The usual mix, seldom lingering |
-|---|---|---|---|
-| 4; 128; 4 | 68; 67 | 64; 65 | 61; 51 |
-| 16; 512; 4 | 38 | 39 | 34 (lingering as usual) |
-| 32; 1,024; 32 | 174; 135 | 189; 119 | 90; not measured |
-| 256; 8,192; 32 | 105 | 111 | 89 |
+**Lines** are jobs of peak and the ledger in which each node has one core, and 12 or 16 workers who queue for a few busy locks.
 
 **Flood** has its ranks rewrite 288 MB unlocked between barriers, and pass their slabs on. Each byte tells its place and its wave.
 It must be of the last wave whose barrier its writer is known to have entered, or of a later one whose writer died in it. Faults
 fall anywhere in a wave. The *cramped* jobs rewrite 512 MB on two cores, with a timeout of 1 s and no fault, and must drop nobody.
+
+**Choke** runs a flood of 96 ranks on six machines of four nodes, with jumbo frames and a timeout of 1 s. It narrows links to
+60 Mbit/s, behind queues that lose nothing: into one machine, out of it, into another, or into all. The longest queue of a job was 0.9 to 3.5 s.
+For 6 s nobody may be dropped. Then that machine, or one node of it, is killed or paused, or the machine is cut off. It must be dropped while the
+links are still narrow, and they stay so for 6 s more. No other may go, and each of its nodes must be named once as it goes and once as it returns.
 
 **Onset** kills, pauses or cuts off one machine of a flood, the first or another: while it waits for the last machine, within 30 ms
 of that one's start, within 5 ms of the first rank's, or in the first wave. Once a rank of another machine has begun, the job must
@@ -141,50 +142,58 @@ are judged rightly in 23 forged histories and 6 legal ones. The other three clie
 mutexes, without barriers, on a heap that deals twice, or when told of a step or a write that never was. Peak and halos notice
 when all disks are rolled back. Flood notices one wrong byte from a dead writer, and one old byte from a writer said to have
 passed its barrier, and accepts that old byte otherwise. Onset and the cramped jobs notice a lost machine, and onset a job that ends
-for want of a second copy. Turns notices a `trylock` that fails for nothing. All its five jobs failed at 21f27ae,
-within 244 rounds, and passed with 9bae8fb.
-The checks for bug 3 and for lost pages fail on the commits before their fixes.
+for want of a second copy. Turns notices a `trylock` that fails for nothing.
+The checks for bugs 3 and 5 and for lost pages fail on commits before their fixes. So does `mutex_on_ones_own_stack`, at 71a5012, in
+each consistency. So does choke: 71a5012 drops a living machine in both jobs that narrow the way into one. It passed with
+the way out narrowed, or all ways in, where the queues reached only about 1 s. Lines have no proof of their own, beyond that of their clients' checkers.
 
 ## The promises
 
-"Ledger", "peak", "halos" and "parcels" mean all that client's jobs in the two full rounds [at 975a7a8](#at-975a7a8). The last run's full round
-gave the same verdicts, and its work is not added in. The third column adds up the
-jobs that a row names, in thousands (k) of sections unless it says otherwise. It counts all their work and faults, not only what touched that
-promise. The other names are scenes, each played in every setting that applies: 1,252 plays in all.
+All figures are of [the last run](#the-last-run), with the usual seeds: all but its last column. A client's name means all its jobs, lines
+included, and "floods" are flood, onset and choke. The third column adds up the jobs that a row names, in thousands (k) of sections unless it
+says otherwise. It counts all their work and faults, not only what touched that promise. The other names are scenes, each played in
+every setting that applies: 629 plays in all.
 
 | Promise | How it was tested | Work; faults | Verdict |
 |---|---|---|---|
-| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; peak: the same for every section, on 1 to 20,000 locks; `writers_machine_dies`, `first_machine_dies_too` | 2,468k; 1,035 | held |
-| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; peak: the moves add up; `hand_over_hand` | 2,468k; 1,035 | held |
-| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; peak: likewise; `holder_dies_beside_a_neighbour` | 2,468k; 1,035, with 56 holders dead in mid-section | held |
-| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; peak: barriers amid busy locks; halos: outsiders' writes; `barrier_shows_outsiders_writes`, `steps_show_outsiders_writes` | 2,468k, 714k barriers; 1,714 | held, after bug 2 |
-| 5. Never stale | ledger: an acquire shows all saved before it began; peak: the same, and across machines for 128 locks; `alone_is_not_stale` | 2,468k; 1,035 | held |
-| Neighbours | ledger's packed 15-byte heads; peak's unlocked margins beside busy locks; halos' packed edges; `neighbours`, `word_rule_spares_neighbours` | 2,468k, 714k barriers; 1,714 | held |
-| Nested locks, and the word rule | ledger's transfers; peak's nested sections; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | 75k transfers, 9k nested sections; 1,035 | held |
-| Condition wait | parcels' queue; `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | 107k parcels; 154 | held |
-| Writes outside any lock | ledger's and peak's posts; halos: every byte at every step; `steps_are_passed_on`, `steps_end_in_a_wider_barrier`, `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | 714k barriers; 1,714 | held |
-| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | part of the ledger's 946k; 492 | held |
-| After unlock | parcels; `readable_after_unlock` | 107k parcels; 154 | held |
-| Changing lock | parcels; halos' locked steps; `steps_outrank_an_old_lock`, `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | 107k parcels; 154 | held |
-| `free` in a section | parcels; `free_in_a_dead_section` | 107k parcels; 154 | held |
-| `malloc` after a death | parcels: no block is dealt twice, and `calloc` gives zeroes; `lost_pages_are_not_dealt_again` | 107k parcels; 154 | held |
-| Safety of unlocked writes | halos' audit of the dead, with two copies and three; `steps_outlive_*`, `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | 702k barriers; 679 | held |
-| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | 526 in doubt with peak's, 342 of them kept; 1,035 | held |
-| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | 946k; 258 cuts, 76 pauses | held |
-| A fault shorter than the timeout drops nobody | a storm for each client and setting | 550k, 387k barriers; 620 | held, after bug 3 |
-| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | 22k, 7k barriers; 18 double cuts, with halos' | held |
-| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | 946k; 492 | held, after bug 1 |
+| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; peak: the same for every section, on 1 to 20,000 locks; `writers_machine_dies`, `first_machine_dies_too` | 2,857k; 632 | held |
+| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; peak: the moves add up; `hand_over_hand` | 2,857k; 632 | held |
+| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; peak: likewise; `holder_dies_beside_a_neighbour` | 2,857k; 632, with 39 holders dead in mid-section | held |
+| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; peak: barriers amid busy locks; halos: outsiders' writes; `barrier_shows_outsiders_writes`, `steps_show_outsiders_writes` | 2,857k, 299k barriers; 972 | held |
+| 5. Never stale | ledger: an acquire shows all saved before it began; peak: the same, and across machines for 128 locks; `alone_is_not_stale` | 2,857k; 632 | held |
+| Neighbours | ledger's packed 15-byte heads; peak's unlocked margins beside busy locks; halos' packed edges; `neighbours`, `word_rule_spares_neighbours` | 2,857k, 299k barriers; 972 | held |
+| Nested locks, and the word rule | ledger's transfers; peak's nested sections; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | 46k transfers, 13k nested sections; 632 | held |
+| Condition wait | parcels' queue; `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | 34k parcels; 77 | held |
+| Writes outside any lock | ledger's and peak's posts; halos and floods: every byte at every step; `steps_are_passed_on`, `steps_end_in_a_wider_barrier`, `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | 302k barriers, 115 GB of floods; 1,074 | held |
+| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | under `release` and `entry`, 24k; 23 | held |
+| After unlock | parcels; `readable_after_unlock` | 34k parcels; 77 | held |
+| Changing lock | parcels; halos' locked steps; `steps_outrank_an_old_lock`, `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | 34k parcels, 292k barriers; 417 | held |
+| `free` in a section | parcels; `free_in_a_dead_section` | 34k parcels; 77 | held |
+| `malloc` after a death | parcels: no block is dealt twice, and `calloc` gives zeroes; `lost_pages_are_not_dealt_again` | 34k parcels; 77 | held |
+| Safety of unlocked writes | halos' audit of the dead, with two copies and three; the floods' audit; `steps_outlive_*`, `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | 294k barriers; 442, with 316 deaths in a barrier | held |
+| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | 320 in doubt with peak's, 195 of them kept; 632 | held |
+| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | 504k; 133 cuts, 40 pauses | held |
+| A fault shorter than the timeout drops nobody | a storm for each client and setting | 1,212k, 149k barriers; 420 | held |
+| Load drops nobody: starved cores, or a link that the job floods | the cramped jobs; choke's first 6 s, and its four jobs without a fault | 57 GB of floods; 24 chokes | held |
+| A machine that fails in a flood is still dropped, and no other | choke | 49 GB of floods; 20 | held, but [late](#the-last-run) |
+| Each node that goes or returns is named once, by the first machine left | choke, in which the first machine failed three times | 80 nodes; 20 | held |
+| A fault as the job forms or begins | onset | 36 GB of floods; 56, of which 23 came before any rank began | held; 2 jobs did not form, as they may |
+| A `trylock` fails only for a holder or a waiter | turns | 2,691 tries of a free mutex, after 6,825 timeouts; 30 | held |
+| Promises 1 to 5, with long lines of waiters on nodes of one core | lines | 1,504k; 95 | held |
+| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | 11k, 2k barriers; 9 double cuts, with halos' | held |
+| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | 504k; 263 | held |
 | The header; kinds of mutex | `regions`, with bad names and sizes; `mutex_kinds`; `read_into_a_section` | scenes only | held |
-| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | part of the ledger's 946k; 492 | held, after bug 2 |
-| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | 573 rejoins, of all clients | held |
-| `--data`, `--resume` | blackouts of ledger, peak and halos: all saved and published writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | 351k; 236, with 124 blackouts | held |
+| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | 80k; 45 | held |
+| A mutex may lie on a thread's own stack | `mutex_on_ones_own_stack`: after many sections under other locks, before and after the thread has children | scenes only | held |
+| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | 363 rejoins, of all clients | held |
+| `--data`, `--resume` | blackouts of ledger, peak and halos: all saved and published writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | 177k; 118, with 62 blackouts | held |
 | The command | statuses and signals, streams, `--tag-output`, 20 bad options, `--report`, `status --json`, deadlock, nothing left after Ctrl-C or `kill -9`, `bench`'s fields | no load | held |
-| `mprotect`, `--nodes-per-host` | ledger jobs with each, under every kind of fault; peak and halos with two nodes to a machine | with `mprotect`, 80k; 45 | held |
-| Sealed against the network | neither the key nor `main`'s arguments are in any frame; replayed and altered frames change no answer | 64k; 16 spells of forgery | held |
-| `--cache`: a node that sweeps away locks and blocks loses nothing | each client with a cache of 2 or 8 MB, and peak over 20,000 locks; `roamer_stays_within_the_cache`. No check sees the sweep itself | 347k, 37k parcels; 221 | held; the bound on a node was not measured |
-| [Circles](64-circles.md): a small team's barrier keeps the same promises | halos' teams of two to four, with outsiders who lock now and then; `steps_*`. `--report` showed their meetings at e6820fc, but no check insists on them | 678k barriers; 452, with 110 deaths in a barrier | held |
-| [Detours](08-detours.md): small packets go round a dead link | peak and halos must go on, and lose no worker, while one link stays cut, one way or both | 26k, 3k barriers; 32 | held |
-| Address randomisation is off only for threads, and for ranks that outnumber the cores | on one core: threads, one rank, two, and two with `--random-addresses`; nodes always have it. Once by hand: on for 31 and 32 ranks on 32 cores, off for 33 | no load | held, after bug 4 |
+| `mprotect`, `--nodes-per-host` | ledger jobs with each, under every kind of fault; peak and halos with two nodes to a machine | with `mprotect`, 26k; 23 | held |
+| Sealed against the network | neither the key nor `main`'s arguments are in any frame; replayed and altered frames change no answer | 31k; 8 spells of forgery | held |
+| `--cache`: a node that sweeps away locks and blocks loses nothing | each client but turns with a cache of 2 or 8 MB, and peak over 20,000 locks; `roamer_stays_within_the_cache`. No check sees the sweep itself | 620k, 10k parcels; 129 | held; the bound on a node was not measured |
+| [Circles](64-circles.md): a small team's barrier keeps the same promises | halos' teams of two to four, with outsiders who lock now and then; `steps_*`. `--report` showed their meetings at e6820fc, but no check insists on them | 279k barriers; 215, with 108 deaths in a barrier | held |
+| [Detours](08-detours.md): small packets go round a dead link | peak and halos must go on, and lose no worker, while one link stays cut, one way or both | 11k, 2k barriers; 16 | held |
+| Address randomisation is off only for threads, and for ranks that outnumber the cores | on one core: threads, one rank, two, and two with `--random-addresses`; nodes always have it. | no load | held |
 
 ## Bugs found
 
@@ -208,19 +217,23 @@ promise. The other names are scenes, each played in every setting that applies: 
    It went by each node's share of the cores, not by the machine's as the documents say: it was off for 31 ranks on 32 cores, and
    on for two ranks on one. No answer depends on it, so no check of answers could notice, and until then none here looked at it.
    `command-addresses*` are its regression tests.
+5. **`trylock` failed on a free mutex** (fixed in 9bae8fb), while the lock was on its way to a timed waiter that had given up. Another
+   test saw it first, under load. Turns was then written from the contract: all its five jobs failed at 21f27ae, within 244 rounds, and
+   pass since the fix. Earlier tests missed it because neither the simulator's oracle nor this check asked whether a try that failed had to.
 
 ## What it missed
 
-The simulator found that with `--data`, an early loan was not logged, and a saved write could be lost at a
-resume (fixed in 0a59625). Three jobs of blackouts amid busy locks were added for it, and they too pass on the faulty code.
-Nor did this check find that an outsider's death could make a broken barrier leave a survivor behind (found by reading; fixed in 8506711),
-or that `trylock` can fail on a free mutex (found by another test, under load; fixed in 9bae8fb, and turns now looks for it).
-Two more are under [Earlier runs](#earlier-runs): the stop for a freed and lost page, and a lost rank reported as killed.
+Each of these was found otherwise.
 
-After this check had passed at 975a7a8, the simulator's seed 9247983 (`--faults`) found one more, fixed in 71a5012. If the first
-machine fell silent in the millisecond after the job formed, with several nodes to a host and lost packets, nodes of healthy
-machines never heard that it had formed, and were dropped. No answer was wrong. This check missed it because it injected no fault
-before the job ran. Onset now does, but loses no packets meanwhile, and has not been shown to find that bug.
+| Bug | Found by; fixed in | Why it was missed, and what looks for it now |
+|---|---|---|
+| **Living machines were dropped when their heartbeats queued behind the job's bulk** | 64 machines; bc55a8f | Links here were cut or spoilt, but never narrow, so no queue grew. The cramped jobs were written for this symptom, guessed at starved cores, and passed on the faulty code. Choke shows it. |
+| **A threads program crashed when it locked a mutex on its own stack**, if that was not yet shared and earlier sections had written beside their mutex | review; 8b094aa | Every mutex here lay in memory that was already shared. `mutex_on_ones_own_stack` shows it. |
+| If the first machine fell silent just after the job formed, amid lost packets, nodes of healthy machines never heard that it had formed, and were dropped | the simulator's seed 9247983; 71a5012 | No fault came before the job ran. Onset does that now, but loses no packets meanwhile, and has not been shown to find this bug. |
+| With `--data`, an early loan was not logged, and a saved write could be lost at a resume | the simulator; 0a59625 | Not known. Three jobs of blackouts amid busy locks were added for it, and they too pass on the faulty code. |
+| An outsider's death could make a broken barrier leave a survivor behind | reading; 8506711 | Not known. |
+| A lost machine's rank was reported as killed by a signal | a scripted test, under load; 6ecb273 | Machines are frozen here before they are killed. Killing only the launcher showed it in 15 jobs of 16, and in none after the fix. |
+| A job stopped for a lost page that had been freed and dealt again | [a seed](#a-seed-that-was-excused) | No scene freed a lost page. `lost_pages_are_not_dealt_again` shows it. |
 
 ## Where the check itself was wrong
 
@@ -235,6 +248,8 @@ before the job ran. Onset now does, but loses no packets meanwhile, and has not 
 - A new rule that no worker runs twice was first applied to parcels too, whose replacements share the dead thread's record. It is
   now flood's alone.
 - It took every thread that was created to have run: see [On 64 machines](#on-64-machines).
+- The two `lines-packed` jobs first asked peak for a margin between records that leave no room for one. Peak refused to start, before any
+  section or fault, and both counted as failed. Their stride is now 328 bytes and not 320, with the same seeds and faults.
 
 ## Fault tests that were changed
 
@@ -248,20 +263,24 @@ Each was judged by someone who had not written the change.
 | Corrections to the fault driver and the scripted tests | as strict |
 | The smaller split | as strict for its purpose |
 | Two of the simulator's excuses | loosened, and [since restored](52-reading-the-fast-paths.md#excuses-that-had-grown) |
-| `may_be_lost`, in 76e8067 | right for its seed, but [looser than the model](#the-simulator-at-that-commit), as it was before |
+| `may_be_lost`, in 76e8067 | right for its seed, but [looser than the model](#a-seed-that-was-excused), as it was before |
 | The simulator's changes in cc23d47 and 557b3a0, and its stage of steps | accepted |
 | The cut between two machines, in 835804b | accepted |
 | This check's jobs, from 70c0ae0 to 8506711 | each earlier one keeps its seed and strictness |
 | The excuse for a thread that never began, in f2c9b98 | accepted: it needs both conditions, and the other checks are unchanged |
+| The changes from 21f27ae to 77b839b, among them the ledger's move to `client.h`, and that a harmless job fails on any rejoin | as strict, or stricter |
+| `bench --fill`'s rewriting of the rows of dead ranks | could hide a loss; as strict since 4735e15 |
+| The simulator's programs in 332cbef | cover more, but seeds that gain several teams start their faults only once those have met |
 
 d6197cb renumbered the seeds of `halos-disks` and `halos-large-disks`, which had passed, to keep them apart from generated ones.
-It should not have, and they are back. Both jobs pass with either.
+It should not have, and they are back. Both jobs pass with either. For choke, flood now allows 128 ranks and not 64.
 
 ## Not tested
 
 - Real power cuts. On one machine a killed process's unsynced writes survive; on the 64, a simulated power loss dropped those in the data folder. Full or slow disks.
 - On 64 machines: halos, parcels, circles and weather. Peak's threads use no barrier once one of them has died.
 - Two faults while a job forms, or one amid lost packets. Threads in a flood or at its onset. `trylock` after a death.
+- A link that stays flooded for 30 s, after which a machine may give up. Locks, threads or `--data` on a flooded link.
 - Bad weather on several links at once, or together with a death. Clocks that run at different rates.
 - Losing most voters for good. The times in FAILURES.md: only a wait of two minutes counts as a hang.
 - ssh, Slurm, `doctor`, `top`, `metrics`, the Rust crate, C++, and most of SECURITY.md.
@@ -271,82 +290,22 @@ It should not have, and they are back. Both jobs pass with either.
 
 ## Earlier runs
 
-Full rounds passed at e6820fc (765 checks, 606,611 sections) and, with `--explore 3000`, at f10c6c6 (766 checks, 1,054,373 sections).
-
-### At 975a7a8
-
-One fix before the last run, on the same machine. Each round was run once.
-
-| `tests/independent/run.py` | `--full --at-once 12` | and with `--explore 7100` |
-|---|---|---|
-| Verdict | 772 checks, none failed | 772 checks, none failed |
-| Sections under faults, each checked on the spot | 1,195,809 | 1,272,424 |
-| Barriers; parcels; scenes | 356,308; 52,288; 626 | 357,435; 54,620; 626 |
-| Faults, in 121 jobs | 934: 116 kills, 170 pauses, 274 cuts, 312 spells of weather, 62 blackouts | the same kinds and numbers |
-| Rejoins | 286 | 287 |
-| Died in mid-section; in a barrier | 38; 146 | 18; 142 |
-| Unlocks in doubt; of those, kept | 267; 165 | 259; 177 |
-
-The short round passed too: 137 checks. These rounds used the checker as it was before f2c9b98 (above). With that change, the short
-round and the 45 checks that start with `peak` or `selftest` were run again, and passed.
-
-The round before, at 8506711, failed one check of 772, in 1,339,203 sections: bug 4.
-
-### With the ledger and the scenes alone
-
-`tests/independent/run.py --full --at-once 14`, on one shared machine of 32 cores, in 80 s.
-
-| | |
-|---|---|
-| Commit checked | 3d25339, and again at 6ecb273 (see below) |
-| Verdict | 593 checks, none failed |
-| Sections | 1,101,830 checked on the spot; 326,902 recorded, with 76,105 transfers; 1,827 barriers |
-| Faults | 209 (44 kills, 37 pauses, 128 cuts), 131 rejoins, and 20 blackouts |
-| Caught in the act | 31 holders died in mid-section; 59 unlocks were in doubt, and 40 of those were kept |
-| The short round | at the earlier b2d7712: 121 checks, none failed, in 31 s on two cores as an ordinary user |
-| Real machines | two ledger jobs on 64 machines as 256 nodes, at the same commit: no violation (see below) |
-
-### The simulator at that commit
-
-| Seeds | Result |
-|---|---|
-| 10,000 without faults, from 7000000 | passed |
-| 3,000 with `--disks`, from 7100000 | passed |
-| `--faults`, from 7200000 | **seed 7263254 failed**, after 63,269 had passed |
-| 100,000 with `--faults`, from 7200000, with the oracle of 76e8067 | all passed: 78,726 finished, and 19,786 stopped and 1,488 blocked with an excuse; 297,970 faults, 22,058,987 sections |
-
-**The failure.** A page was exclusive to rank 0, and its block was freed. Rank 0's machine died, rank 7 reused the block,
-and the job stopped for a lost page. The oracle called that needless: it looked only at each byte's latest write, and
-freeing and reuse had hidden rank 0's. 76e8067 makes `may_be_lost` look at the last values stored too.
-
-**The stop is allowed**, in the judgement of someone who wrote neither the oracle nor the change. In the trace, rank 0
-rewrote the page barrier after barrier, nobody else had fetched it, and it held no saved write. The memory model says that
-touching such a page stops the job, and makes no exception for `free`. It is still a trap, since a program cannot choose
-what `malloc` deals it. This, and the gap in the oracle below, have [since been closed](53-lost-pages-and-malloc.md).
-
-**The changed oracle is not as strict as the memory model, and nor was the old one.** The change only carries the old
-excuse across `free` and reuse. The stop must still name a page that a worker waited for, and a saved write on that page
-still forbids it, now even after `free`. But neither version asks that the page was rewritten barrier after barrier, or
-that nobody else used it: one unlocked write by a dead worker is enough. So seeds would not notice a needless stop for a
-page that a dead worker had published only once, or had shared, and that gap now takes in freed pages too. This comes from
-reading the code; no such stop was seen. The scene `published_outlives_its_writer` and the stories in
-`crates/sim/tests/scripted/exclusive.rs` test particular cases of those two conditions.
-
-### One fix later
-
-A scripted fault test then failed once, under load: a lost machine's rank was reported as killed by a signal. A node whose launcher
-dies kills its workers, and could report one of those deaths before it exited. Killing only the launcher showed that in 15 jobs of
-16, and in none of 16 after the fix, **6ecb273**. Earlier tests missed it because they
-freeze a machine before they kill it. At that commit `--full --at-once 12` passed again: 593 checks, none failed, 983,096 sections.
-The runs on separate machines, the long chaos runs and the benchmarks were not repeated.
-
-### The ledger on 64 machines
-
-| Ranks | Faults, one machine at a time | Sections; recorded | Violations |
+| Commit | Checks | Sections | Verdict |
 |---|---|---|---|
-| 512 | the first machine killed and restarted; a pause; cuts both ways, one way, and of one link | 168,518; 45,229 | 0 |
-| 1,024, with `--data` | two kills, restarted with an old and an empty disk; a pause; the same three cuts | 249,172; 42,693 | 0 |
+| 3d25339; 6ecb273 | 593, of the ledger and the scenes alone | 1,101,830; 983,096 | passed |
+| e6820fc; f10c6c6, with `--explore 3000` | 765; 766 | 606,611; 1,054,373 | passed |
+| 8506711 | 772 | 1,339,203 | one failed: bug 4 |
+| 975a7a8; and with `--explore 7100` | 772 | 1,195,809; 1,272,424 | passed |
+| 71a5012 | 772 | 885,274 | passed |
 
-The ledger itself falls far short of peak traffic. So the second ran beside another job on the same machines, `bench records`
-paced at 300,000 a second, which suffered the same faults, averaged 205,900 and had every answer right. That ledger job took 83 s
-for its 40. No record was kept of a single job at 300,000 a second, which is why `peak.c` was written.
+At 3d25339 the ledger also ran on 64 machines, under kills, pauses and cuts, with no violation: 168,518 sections of 512 ranks, and
+249,172 of 1,024 with `--data`. That is far short of peak traffic, which is why `peak.c` was written.
+
+### A seed that was excused
+
+At 3d25339 the simulator's seed 7263254 (`--faults`) failed. A page was exclusive to a rank whose machine died, its block was freed and
+reused, and the job stopped for a lost page. The oracle called that needless. 76e8067 made `may_be_lost` excuse it, and 100,000 seeds then passed.
+
+Someone who wrote neither the oracle nor the change judged that the memory model allowed the stop, though it was a trap, since a program
+cannot choose what `malloc` deals it. They also found the oracle looser than the model, before the change and after: one unlocked write by a dead
+worker excused a stop, even for a page that others had used. The trap and that gap have both [since been closed](53-lost-pages-and-malloc.md).

@@ -4,7 +4,7 @@
 
 A thread rewrites a block until its page is exclusive, and dies. Another frees the block, `malloc` deals it again, and the job
 stops for a lost page. The program has touched nothing that was lost, and cannot choose what it is dealt. A seed had shown
-this, and the answer then was to [excuse it in the oracle](50-independent-check.md#the-simulator-at-that-commit).
+this, and the answer then was to [excuse it in the oracle](50-independent-check.md#a-seed-that-was-excused).
 
 Writing the test showed a second way in. A block that has never been used can lie on the same page as the dead thread's.
 
