@@ -28,57 +28,32 @@ that the news itself was queued. With the other seeds it was 1.2 to 5.8 s (media
 
 ## On 64 machines
 
-Peak ran on 256 nodes, with 20,000 locks and a failure timeout of 1 s: three jobs at 8506711, and on other hosts three at
-975a7a8 and one at 71a5012. Every section was recorded. The rates are of all seconds, those with barriers and faults included.
-**The disks and threads jobs were not repeated after the last fix, 71a5012.**
+Peak ran at **8b094aa** on 256 nodes, with 20,000 locks and a failure timeout of 1 s, and recorded every section. Lockclock's authors started
+the jobs and the faults; the client and the checker were the independent ones, unchanged. The rates are of all seconds, those with faults included.
 
-| Job | Faults, one after another |
-|---|---|
-| Ranks | a power loss and a restart; pauses of 0.3 s and 3 s; a cut both ways, and one outwards; one link cut for 0.7 s, and one for 4 or 5 s; the first machine killed and restarted |
-| Ranks at 71a5012 | a power loss and a restart; a pause of 3 s; a cut both ways, and one outwards; one link cut for 4 s. The first machine was not killed |
-| Disks: ranks with `--data` | a power loss, restarted with an old disk; another, with an empty disk; power lost on all 64, and `--resume` with one disk wiped |
-| Threads | a power loss, a cut inwards, and a pause of 3 s |
+| Job | Faults, one after another | Sections | A second: median; best | In doubt; kept | Died holding | Verdict |
+|---|---|---|---|---|---|---|
+| 8,192 ranks, the lean mix | a power loss and a restart; pauses of 0.3 s and 3 s; cuts both ways, outwards and inwards; one link cut briefly, and one for 5 s; the first machine killed and restarted | 25,985,179 | 241,000; 256,000 | 400; 304 | 11 | no violation |
+| 8,192 ranks, barriers every 10 s | a voter's power loss and restart; a pause of 3 s; a voter cut off; one link cut one way | 8,555,757 | 165,000; 202,000 | 52; 38 | 0 | no violation |
+| the same with `--data` | a power loss, restarted with an old disk; another, with an empty disk; power lost on all 64, and `--resume` with one disk wiped | 7,781,327 | 124,000; 162,000 | 1,867; 1,362 | 6 | no violation |
+| the same, earlier | the same, but the script failed to restart the two machines before the blackout | 7,907,403 | 123,000; 159,000 | 1,570; 1,199 | 1 | no violation |
+| 8,192 threads | a power loss while they were being created; a cut inwards | 18,937,716 | 96,000; 110,000 | 10; 10 | 0 | no violation |
+| 4,096 threads | a pause of 3 s while they were being created | 1,984,354 | 54,000; 124,000 | 0 | 0 | no violation |
 
-| Commit | Job | Sections | A second: median; best | In doubt; kept | Verdict |
-|---|---|---|---|---|---|
-| **71a5012** | ranks | 7,893,811 | 147,000; 212,000 | 150; 108 | no violation |
-| 975a7a8 | ranks | 15,080,903 | 155,000; 202,000 | 144; 114 | no violation |
-| | disks | 5,196,992 | 114,000; 163,000 | 3,352; 2,526 | no violation |
-| | threads | 3,286,233 | 69,000; 123,000 | 35; 33 | no violation |
-| 8506711 | ranks | 19,524,465 | 193,000; 241,000 | 98; 75 | no violation |
-| | disks | 8,867,164 | 139,000; 189,000 | 93; 75 | no violation |
-| | threads | 11,835,298 | 112,000; 154,000 | 26; 26 | **one complaint** |
+**Peak traffic on these hosts was below 300,000 sections a second**, so the promises are not checked at that rate. `bench records`, which
+records nothing, did 266,000 to 284,000 there.
 
-The jobs had 8,192 workers and rounds of 10 s between barriers (5 s once resumed), with two exceptions at 975a7a8. The ranks had
-rounds of 20 s and lingered in a sixteenth as many sections, in the hope of a higher rate. The threads were 2,048, with rounds
-of 3 s. The ranks at 71a5012 lingered as seldom, with rounds of 10 s.
+The logs agree with [FAILURES.md](../docs/FAILURES.md). The short pause and the brief cut dropped nobody, a link that stayed cut cost the later of its
+two machines, every restarted machine rejoined, and those that were dropped alive exited with 70.
 
-**No second of any job reached 300,000 sections**, so the promises are not checked at that rate. On the hosts of 8506711 `bench
-records`, which records nothing, did 316,000. Few holders died in mid-section, since these faults were not aimed: none at
-71a5012, four at 975a7a8, and one before.
+A pause that was planned for the 8,192 threads left no trace in the rate or the logs, and whether it was made was not recorded. So the last job was run
+for it. One more job with `--data` never formed, because the script started it on two machines minutes before the others.
 
-**The threads job at 8506711 is not proved.** Its faults came while `main` was still creating threads, and 12 left no record.
-They form three groups of four, each just where the deal reached one of the three failed machines. Nobody saw a write of theirs,
-and all 20,000 locks add up. So they were very probably dealt to machines that had failed and were not yet dropped, which the
-contract allows if their joiner is told. But peak threw away what `pthread_join` returned, so the records cannot show that, and
-the complaint stands for that run.
-
-Since f2c9b98 peak records it, and the checker excuses a missing record only if the join gave `EOWNERDEAD` *and* nobody saw a
-write of that thread. On six local machines, killing one while `main` created threads left one thread without a record, and its
-join did give `EOWNERDEAD`. The old checker rejects that job, and the new one accepts it. The threads job at 975a7a8 needed no
-excuse: all its threads left records. It is a lighter job, and does not repeat that case on 64 machines.
-
-A first reduction of the threads job at 8506711 gave 1,968 violations.
-It is void: it was made some 50 s before the job ended, so each record was
-cut off at a different moment, and there was no final audit. The same records, reduced after the end, give only the complaint
-above.
-
-The logs of the two earlier sets agree with [FAILURES.md](../docs/FAILURES.md): the pause of 0.3 s and the link cut for 0.7 s dropped
-nobody, the link cut for longer cost the later of its two machines, and those that were dropped alive said so and exited with
-70. They are not complete, though. When the first machine was killed, only one of its four nodes was reported dropped, and no
-line told of its return: only its exit with 0 suggests that it rejoined. (The second machine had left the telling to the first
-for as long as any node of that was thought to be left. That has since been mended.) At 71a5012 the logs show five machines dropped, one for each
-fault, and no other. The restarted one rejoined, and the other four exited with 70.
+**Earlier commits** had seven jobs and 72 million sections, at up to 241,000 a second. Six showed no violation. **The threads job at 8506711 is not
+proved**: its faults came while `main` was creating threads, and 12 left no record. They were very probably dealt to machines that had just failed, which
+the contract allows if their joiner is told, but peak threw away what `pthread_join` returned. Since f2c9b98 it records that, and the checker excuses a
+missing record only if the join gave `EOWNERDEAD` *and* nobody saw a write of that thread. The 8,192 threads above repeat the case: 8 had no
+record, and all were so excused. (A first reduction of that old job, made 50 s before its end, gave 1,968 violations and is void.)
 
 ## How it checks
 
