@@ -14,8 +14,9 @@ wants() { has "${@:3}" || echo "not tested, for want of $1: $2" >&2; }
 needs "a C compiler" "the programs under test" has cc
 needs "awk" "reading the kernel's counters" has awk
 needs "Python 3.9" "the independent check" python3 -c 'import sys; assert sys.version_info >= (3, 9)'
-needs "iproute2 and util-linux" "cutting machines off" has ip nsenter setpriv unshare
+needs "iproute2 and util-linux" "cutting machines off" has ip tc nsenter setpriv unshare
 ((status)) || needs "unprivileged user namespaces" "cutting machines off" unshare -rn ip link add type veth
+((status)) || needs "the kernel's tbf queue" "flooding a link" unshare -rn tc qdisc add dev lo root tbf rate 1mbit burst 8k limit 8k
 wants g++ "the C++ library" c++
 wants nftables "the diagnosis of firewalls" nft
 wants openssh-server "starting over ssh" ssh sshd
