@@ -5,8 +5,10 @@
 //! process that ends with ours.
 
 use std::ffi::OsStr;
-use std::io::{self, Read};
+use std::io::{self, ErrorKind, Read};
 use std::net::Ipv4Addr;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::process::{Child, Command, Stdio};
 use std::rc::Rc;
 
@@ -21,6 +23,8 @@ pub struct Network {
     starter: Starter,
     addresses: Vec<Ipv4Addr>,
     namespaces: Option<Namespaces>,
+    /// Keeps other networks off these loopback addresses.
+    _claim: Option<UnixDatagram>,
 }
 
 struct Namespaces {
@@ -31,9 +35,9 @@ struct Namespaces {
 impl Network {
     /// Machines on loopback addresses, which cannot be cut off.
     pub fn loopback(machines: usize, starter: Starter) -> Self {
-        let (a, b) = (fastrand::u8(1..=254), fastrand::u8(..));
+        let ([a, b], claim) = claim_subnet();
         let addresses = (1..=machines).map(|machine| Ipv4Addr::new(127, a, b, machine as u8)).collect();
-        Self { starter, addresses, namespaces: None }
+        Self { starter, addresses, namespaces: None, _claim: Some(claim) }
     }
 
     /// Machines in namespaces. Fails if the kernel forbids them, or `unshare`, `nsenter` or `ip` is missing.
@@ -54,7 +58,12 @@ impl Network {
             keepers.push(keeper);
         }
         let addresses = (0..machines).map(|machine| Ipv4Addr::new(198, 18, machine as u8, 2)).collect();
-        Ok(Self { starter, addresses, namespaces: Some(Namespaces { router, machines: keepers }) })
+        Ok(Self {
+            starter,
+            addresses,
+            namespaces: Some(Namespaces { router, machines: keepers }),
+            _claim: None,
+        })
     }
 
     /// The machines' addresses.
@@ -114,6 +123,19 @@ impl Network {
     }
 }
 
+/// Draws the middle bytes of a loopback subnet until it finds one that no other network has, in any process.
+/// The claim is a name among the abstract sockets, which the kernel frees however its owner ends.
+fn claim_subnet() -> ([u8; 2], UnixDatagram) {
+    loop {
+        let (a, b) = (fastrand::u8(1..=254), fastrand::u8(..));
+        let name = SocketAddr::from_abstract_name(format!("lockclock-subnet-127.{a}.{b}"));
+        match name.and_then(|name| UnixDatagram::bind_addr(&name)) {
+            Err(error) if error.kind() == ErrorKind::AddrInUse => {}
+            claim => return ([a, b], claim.expect("a socket can be made")),
+        }
+    }
+}
+
 /// A process that does nothing but keep its namespaces in being, until its input closes.
 struct Keeper(Child);
 
@@ -152,4 +174,19 @@ impl Drop for Keeper {
 
 fn complaint(stderr: &[u8]) -> io::Error {
     io::Error::other(String::from_utf8_lossy(stderr).trim().to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_loopback_networks_that_draw_alike_still_get_different_addresses() {
+        let draw = || {
+            fastrand::seed(7);
+            Network::loopback(4, Rc::new(|program| Command::new(program)))
+        };
+        let (first, second) = (draw(), draw());
+        assert!(first.addresses().iter().all(|address| !second.addresses().contains(address)));
+    }
 }
