@@ -9,7 +9,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 const SHARERS: usize = 4;
 
 /// The cores that fall to one node and its workers.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Room {
     cores: usize,
     /// Whether the machine has more ranks than cores.

@@ -44,6 +44,23 @@ impl Worker {
             let _ = kill_process(process.pid, Signal::KILL);
         }
     }
+
+    /// One that has left may finish its exit.
+    fn stop(&self, how: Stop) {
+        match (&self.process, how) {
+            _ if self.activity.has_left() => {}
+            (Some(process), Stop::AfterFlush) => process.tell_job_ended(),
+            _ => self.kill(),
+        }
+    }
+}
+
+/// How workers are ended.
+#[derive(Clone, Copy)]
+pub enum Stop {
+    AtOnce,
+    /// A threads program's workers flush their output first, as `exit` would have done in one process.
+    AfterFlush,
 }
 
 /// What is left of a worker whose process has ended.
@@ -68,7 +85,7 @@ pub struct Workers {
     /// Workers that have just been granted a lock which another node waits for, and share this node's core.
     awaited: Vec<LineId>,
     spinner: Spinner,
-    stopping: bool,
+    stopping: Option<Stop>,
     next_sweep: Time,
     tally: Tally,
 }
@@ -106,7 +123,7 @@ impl Workers {
             room,
             awaited: Vec::new(),
             spinner: Spinner::default(),
-            stopping: false,
+            stopping: None,
             next_sweep: Time(0),
             tally,
         })
@@ -131,8 +148,11 @@ impl Workers {
             worker.process = Some(process);
             let watched =
                 self.registry.register(&mut SourceFd(&handle), Source::Exit(id).into(), Interest::READABLE);
-            if watched.is_err() || (self.stopping && !worker.activity.has_left()) {
+            if watched.is_err() {
                 worker.kill();
+            } else if let Some(how) = self.stopping {
+                // It may have run for a good while, if the thread that started it had to wait for a core.
+                worker.stop(how);
             }
             watched.map(|()| pid)
         });
@@ -152,7 +172,7 @@ impl Workers {
         Some(Remains {
             exit,
             requests,
-            died: !self.stopping && !worker.activity.leaving && exit != Exit::Status(0),
+            died: self.stopping.is_none() && !worker.activity.leaving && exit != Exit::Status(0),
         })
     }
 
@@ -249,16 +269,10 @@ impl Workers {
         }
     }
 
-    /// Ends every worker but those that have left, which may finish their exit. A threads program's workers
-    /// can be let `flush` their output first, as `exit` would have done in one process.
-    pub fn stop(&mut self, flush: bool) {
-        self.stopping = true;
-        self.workers.values().filter(|worker| !worker.activity.has_left()).for_each(|worker| {
-            match &worker.process {
-                Some(process) if flush => process.tell_job_ended(),
-                _ => worker.kill(),
-            }
-        });
+    /// Ends every worker, also those that are still being started.
+    pub fn stop(&mut self, how: Stop) {
+        self.stopping = Some(how);
+        self.workers.values().for_each(|worker| worker.stop(how));
     }
 
     pub fn count(&self) -> usize {
@@ -283,5 +297,44 @@ impl Workers {
 
     pub fn busiest(&self) -> Vec<LockUse> {
         self.tally.busiest()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
+    use lockclock_sys::process::JOB_ENDED;
+
+    fn await_some<T>(mut probe: impl FnMut() -> Option<T>) -> T {
+        loop {
+            match probe() {
+                Some(found) => return found,
+                None => thread::sleep(Duration::from_millis(1)),
+            }
+        }
+    }
+
+    #[test]
+    fn a_worker_whose_start_is_reported_after_the_end_may_still_flush() {
+        let job = Job {
+            machines: 1,
+            nodes_per_host: 1,
+            copies: 1,
+            mode: Mode::Ranks(1),
+            consistency: Consistency::Auto,
+            on_failure: OnFailure::Stop,
+            failure_timeout: Duration::from_secs(1),
+            memory: 1 << 30,
+            cache: None,
+        };
+        let (poll, worker) = (mio::Poll::new().unwrap(), WorkerId(1));
+        let waker = Arc::new(Waker::new(poll.registry(), Source::Thread.into()).unwrap());
+        let program = Program::new(&["sleep".into(), "300".into()], job.mode).unwrap();
+        let mut workers = Workers::new(program, Room::default(), poll.registry(), waker).unwrap();
+        workers.start(&Welcome { worker, job, start: Vec::new() }).unwrap();
+        workers.stop(Stop::AfterFlush);
+        await_some(|| workers.poll_started()).1.unwrap();
+        assert_eq!(await_some(|| workers.reap(worker)).exit, Exit::Signal(JOB_ENDED));
     }
 }

@@ -12,7 +12,7 @@ use crate::plan::Plan;
 use crate::pulse::Pulse;
 use crate::seal::{Lane, random};
 use crate::source::Source;
-use crate::workers::Workers;
+use crate::workers::{Stop, Workers};
 use lockclock_protocol::call::{Answer, Refusal};
 use lockclock_protocol::job::{Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
@@ -257,7 +257,10 @@ impl<'a> Daemon<'a> {
                 self.phase = Phase::Ended;
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
                 self.launcher.tell(Notice::Ended(ending));
-                self.workers.stop(self.plan.job.mode == Mode::Threads);
+                self.workers.stop(match self.plan.job.mode {
+                    Mode::Threads => Stop::AfterFlush,
+                    Mode::Ranks(_) => Stop::AtOnce,
+                });
                 if self.plan.apart {
                     self.farewell.begin(self.slot, &self.node.status(), now());
                 }
@@ -270,7 +273,7 @@ impl<'a> Daemon<'a> {
 
     fn leave(&mut self, how: String) {
         self.phase = Phase::Left;
-        self.workers.stop(false);
+        self.workers.stop(Stop::AtOnce);
         self.launcher.tell(Notice::Left(how));
     }
 
