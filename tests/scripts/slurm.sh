@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
 # Runs munge and a Slurm cluster of four machines on loopback, for the present user, with all files in ./slurm.
-# It takes five ports from the one given. Clients set SLURM_CONF=slurm/slurm.conf.
+# It takes five ports from the one given, and the four addresses of the list that follows.
+# Clients set SLURM_CONF=slurm/slurm.conf.
 set -euo pipefail
 port=$1
+addresses=$2
 mkdir -p slurm/state
 cd slurm
 start() { setpriv --pdeathsig KILL "$@" & }
@@ -26,7 +28,7 @@ SlurmdParameters=config_overrides
 ProctrackType=proctrack/linuxproc
 MpiDefault=none
 MailProg=/bin/true
-NodeName=m[1-4] NodeHostname=localhost NodeAddr=127.0.0.[1-4] Port=[$((port + 1))-$((port + 4))] CPUs=2
+NodeName=m[1-4] NodeHostname=localhost NodeAddr=$addresses Port=[$((port + 1))-$((port + 4))] CPUs=2
 PartitionName=all Nodes=ALL Default=YES
 END
 

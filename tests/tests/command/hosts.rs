@@ -24,13 +24,14 @@ fn block(protocol: &str) -> String {
 
 #[test]
 fn the_first_machines_report_covers_the_job() {
-    let sandbox = furnished();
+    let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
     let rest = |index| {
         format!("--host-index {index} --key-file key --nodes-per-host 2 --report {index}.json --ranks 6")
     };
     let name = sandbox.job_name();
-    let jobs = [2, 1, 0]
-        .map(|index| sandbox.start(&format!("run --name {name} {HOSTS} {} -- ./counter 50", rest(index))));
+    let jobs = [2, 1, 0].map(|index| {
+        sandbox.start(&format!("run --name {name} --hosts {hosts} {} -- ./counter 50", rest(index)))
+    });
     assert_eq!(jobs.map(|job| job.finish().success()), ["", "", "total 300\n"]);
     let report: Value = serde_json::from_slice(&fs::read(sandbox.path("0.json")).unwrap()).unwrap();
     assert_eq!(report["sections"], 300);

@@ -11,7 +11,8 @@ fn a_step_needs_no_option_and_survives_a_machine() {
         return;
     }
     let sandbox = furnished();
-    let _cluster = start_script(&sandbox, "slurm.sh", free_ports());
+    let (_network, addresses) = own_addresses(4);
+    let _cluster = start_script(&sandbox, "slurm.sh", format!("{} {addresses}", free_ports()));
     let slurm =
         |command: &str| sandbox.shell(&format!("export SLURM_CONF=$PWD/slurm/slurm.conf; exec {command}"));
     eventually("Slurm's settings", || sandbox.path("slurm/slurm.conf").exists().then_some(()));

@@ -1,10 +1,14 @@
 //! What several of these tests need.
 
 use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, repository, signal};
+use lockclock_workloads::chaos::Network;
 use serde_json::Value;
+use std::fmt::Display;
 use std::fs;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::process::Command;
+use std::rc::Rc;
 
 /// A sandbox with `./counter`, `./trouble`, and a key in `./key`.
 pub fn furnished() -> Sandbox {
@@ -29,10 +33,18 @@ pub fn free_ports() -> u16 {
     (20_000..32_000).step_by(10).filter(is_free).find(claim).unwrap()
 }
 
+/// Loopback addresses that no other job has, for as long as the network is kept. Launchers that are apart and
+/// get no `--port` derive one and cannot try another, while every posed job takes a random one at 127.0.0.1.
+pub fn own_addresses(machines: usize) -> (Network, String) {
+    let network = Network::loopback(machines, Rc::new(|program| Command::new(program)));
+    let list = Vec::from_iter(network.addresses().iter().map(ToString::to_string)).join(",");
+    (network, list)
+}
+
 /// Starts one of `tests/scripts`, which the sandbox's user may not be able to read where it lies.
-pub fn start_script(sandbox: &Sandbox, name: &str, port: u16) -> Running {
+pub fn start_script(sandbox: &Sandbox, name: &str, arguments: impl Display) -> Running {
     fs::copy(repository().join("tests/scripts").join(name), sandbox.path(name)).unwrap();
-    sandbox.shell(&format!("exec bash {name} {port}"))
+    sandbox.shell(&format!("exec bash {name} {arguments}"))
 }
 
 /// Runs a script in a network namespace of its own, whose loopback has Ethernet's MTU.
