@@ -4,6 +4,8 @@ use crate::support::*;
 use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, signal};
 use serde_json::Value;
 use std::fs;
+use std::net::UdpSocket;
+use std::time::Duration;
 
 const HOSTS: &str = "--hosts 127.0.0.1,127.0.0.2,127.0.0.3";
 
@@ -110,6 +112,17 @@ fn a_machine_that_is_late_is_waited_for_and_named() {
     let [first, second] = [0, 1].map(start);
     eventually("the remark", || first.stderr().contains("still waiting for 127.0.0.3").then_some(()));
     assert_eq!([start(2), second, first].map(|job| job.finish().success()), ["", "", "total 30\n"]);
+}
+
+#[test]
+fn a_port_that_the_last_run_still_has_is_waited_for() {
+    let (sandbox, port) = (furnished(), free_ports());
+    let dying = UdpSocket::bind(("127.0.0.3", port)).unwrap();
+    let jobs =
+        [2, 1, 0].map(|index| machine(&sandbox, port, index, "--key-file key --ranks 3 -- ./counter 10"));
+    std::thread::sleep(Duration::from_millis(200));
+    drop(dying);
+    assert_eq!(jobs.map(|job| job.finish().success()), ["", "", "total 30\n"]);
 }
 
 #[test]

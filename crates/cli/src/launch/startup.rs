@@ -15,6 +15,10 @@ use std::time::Duration;
 
 /// Sets of ports that are tried, when the user has not chosen.
 const PORT_ATTEMPTS: usize = 20;
+/// How often, and how far apart, ports that cannot be changed are tried. A node that has just been killed keeps
+/// its own until its memory is freed.
+const FIXED_PORT_ATTEMPTS: usize = 60;
+const FIXED_PORT_GAP: Duration = Duration::from_millis(50);
 
 /// Sends plans until one suits every node, tells them to go, and gives that plan.
 pub fn start(
@@ -29,7 +33,11 @@ pub fn start(
         _ => ProgressBar::hidden(),
     };
     progress.set_style(ProgressStyle::with_template("lockclock: starting nodes {bar:40} {pos}/{len}")?);
-    let mut attempts = if setting.can_change_ports() { PORT_ATTEMPTS } else { 1 };
+    let (mut attempts, gap) = if setting.can_change_ports() {
+        (PORT_ATTEMPTS, Duration::ZERO)
+    } else {
+        (FIXED_PORT_ATTEMPTS, FIXED_PORT_GAP)
+    };
     loop {
         let plan = setting.plan()?;
         let order = Order::Bind(Box::new(plan.clone()));
@@ -37,7 +45,10 @@ pub fn start(
         attempts -= 1;
         match await_answers(setting, events, &progress)? {
             Some(conflict) if attempts == 0 => bail!(conflict),
-            Some(_) => progress.reset(),
+            Some(_) => {
+                progress.reset();
+                std::thread::sleep(gap);
+            }
             None => {
                 slots.for_each(|slot| nodes.order(slot, &Order::Go));
                 return Ok(plan);
