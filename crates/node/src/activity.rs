@@ -86,7 +86,11 @@ impl Activity {
             Request::Arrive { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,
-            Request::Ahead(..) | Request::Cancel | Request::Surrender(_) | Request::Shed => return,
+            Request::Ahead(..)
+            | Request::Silent(..)
+            | Request::Cancel
+            | Request::Surrender(_)
+            | Request::Shed => return,
             _ => Wait::Answer,
         };
         self.leaving |= wait == Wait::Leave;

@@ -94,6 +94,8 @@ pub struct Counters {
     pub rounds: u64,
     /// Barriers that its workers passed in a circle, without the registry.
     pub meetings: u64,
+    /// Pages published for a store that changed nothing.
+    pub silent_pages: u64,
 }
 
 pub(crate) struct Context {

@@ -94,6 +94,8 @@ pub enum Request {
     /// Not answered: send one block's unlocked writes to its home, as part of my next publication. Only
     /// while no lock is held and no request is outstanding.
     Ahead(Block, Parcel),
+    /// Not answered: I have stored to these pages and changed nothing. Only just before a barrier, with no lock held.
+    Silent(Block, PageSet),
     /// Not answered: refuse my `Acquire` or `Sleep`, if it is still waiting.
     Cancel,
     /// Not answered: these pages are no longer exclusive to me.
@@ -130,6 +132,7 @@ impl Request {
                     && parcel.pages().all(|page| page.block() == *block)
                     && parcel.latest() <= LAST_STAMP
             }
+            Self::Silent(block, _) => *block <= LAST_PAGE.block(),
             Self::Surrender(surrender) => surrender.block <= LAST_PAGE.block(),
             _ => true,
         }

@@ -16,7 +16,7 @@ fn programs_are_right_under_noise() {
     assert_eq!((tally.finished, tally.views), (500, 0));
     assert!(tally.sections > 0 && tally.waits > 0 && tally.barriers > 0 && tally.recalls > 0, "{tally:?}");
     assert!(tally.blocks_forgotten > 0 && tally.locks_forgotten > 0, "{tally:?}");
-    assert!(tally.meetings > 0, "{tally:?}");
+    assert!(tally.meetings > 0 && tally.silent_pages > 0, "{tally:?}");
 }
 
 #[test]

@@ -173,6 +173,7 @@ impl Client {
             Request::Ahead(_, parcel) => {
                 self.held.is_empty() && self.publishing + parcel.page_count() <= AHEAD_PAGES
             }
+            Request::Silent(..) => self.held.is_empty(),
             Request::Enqueue(_) => self.queued == Queued::No,
             Request::Sleep => self.queued != Queued::No,
             _ => true,

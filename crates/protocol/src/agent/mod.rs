@@ -146,6 +146,7 @@ impl Agent {
                 self.reply(worker, Done { stale, ..outcome.into() }, cx);
             }
             Request::Ahead(block, parcel) => return self.send_parcel(worker, block, parcel, cx),
+            Request::Silent(block, pages) => return self.send_silent(worker, block, pages, cx),
             Request::Cancel => self.cancel(worker, cx),
             Request::Surrender(surrender) => return self.surrender(worker, surrender, cx),
             Request::Shed => return self.cache.handle_shed(worker),

@@ -7,9 +7,10 @@
 
 use super::Agent;
 use super::client::Task;
+use super::errands::Errand;
 use crate::call::Refusal;
 use crate::context::{Context, Output};
-use crate::message::{Message, Owner, ToPageHome, ToPageUser};
+use crate::message::{Message, Owner, Ticket, ToPageHome, ToPageUser};
 use crate::request::{Part, Reply, Surrender};
 use crate::{LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Parcel};
@@ -40,18 +41,7 @@ impl Agent {
                 self.handle_homed(circle, ticket, cx)
             }
             ToPageUser::Published { ticket, offer, shared } => {
-                let errand = self.errands.finish(ticket);
-                self.cache.end_publishing(block);
-                let client = self.clients.get_mut(&errand.worker).expect("the worker is this node's");
-                if let Message::PageHome(_, ToPageHome::Publish(_, changes)) = errand.message {
-                    client.publishing -= changes.page_count();
-                    let pages: PageSet = changes.pages().collect();
-                    self.cache.withdraw_offer(errand.worker, block, pages & !offer);
-                    self.cache.note_sharing(errand.worker, block, pages, shared);
-                    client.parts -= 1;
-                }
-                *client.offers.entry(block).or_default() |= offer;
-                self.errand_done(errand.worker, cx);
+                self.handle_published(ticket, block, offer, shared, cx)
             }
             ToPageUser::Inquiry => cx.tell_page_home(block, ToPageHome::Using(self.cache.in_use(block))),
             ToPageUser::Claimed(ticket, pages) => {
@@ -62,6 +52,32 @@ impl Agent {
             ToPageUser::Recall(worker, pages) => self.recall(worker, block, pages, cx),
             ToPageUser::Folded(_) | ToPageUser::Lendable(_) => unreachable!("folds are the home's"),
         }
+    }
+
+    fn handle_published(
+        &mut self,
+        ticket: Ticket,
+        block: Block,
+        offer: PageSet,
+        shared: PageSet,
+        cx: &mut Context,
+    ) {
+        let Errand { worker, message } = self.errands.finish(ticket);
+        let client = self.client(worker);
+        let pages = match message {
+            Message::PageHome(_, ToPageHome::Publish(_, changes)) => {
+                client.publishing -= changes.page_count();
+                changes.pages().collect()
+            }
+            Message::PageHome(_, ToPageHome::Silent(_, pages)) => pages,
+            _ => unreachable!("only a publication is answered so"),
+        };
+        client.parts -= 1;
+        *client.offers.entry(block).or_default() |= offer;
+        self.cache.end_publishing(block);
+        self.cache.withdraw_offer(worker, block, pages & !offer);
+        self.cache.note_sharing(worker, block, pages, shared);
+        self.errand_done(worker, cx);
     }
 
     /// Ends the faults on a lost page, and has the block's other faults ask again.
@@ -110,6 +126,15 @@ impl Agent {
         client.parts += 1;
         let publish = |ticket| Message::PageHome(block, ToPageHome::Publish(ticket, Arc::new(parcel)));
         self.send_errand(worker, publish, cx);
+    }
+
+    /// Pages that were stored to and have not changed are published all the same, so that they can be claimed.
+    pub(super) fn send_silent(&mut self, worker: WorkerId, block: Block, pages: PageSet, cx: &mut Context) {
+        cx.counters.silent_pages += pages.len() as u64;
+        self.cache.begin_publishing(block);
+        self.cache.outdate_neighbours(worker, block, pages);
+        self.client(worker).parts += 1;
+        self.send_errand(worker, |ticket| Message::PageHome(block, ToPageHome::Silent(ticket, pages)), cx);
     }
 
     /// A worker has come to a barrier. It can take in the halos that are at hand while it waits.

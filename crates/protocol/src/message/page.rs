@@ -21,6 +21,8 @@ pub enum ToPageHome {
     },
     /// Keep these unlocked writes. Answered by [`ToPageUser::Published`].
     Publish(Ticket, Arc<Parcel>),
+    /// Take these pages as published, though the stores to them changed nothing. Answered alike.
+    Silent(Ticket, PageSet),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::Folded`].
     /// Each lock named wants the page beside it lent to it, or does not.
     Fold(Arc<Parcel>, Vec<(Page, LockId, bool)>),

@@ -10,6 +10,7 @@ mod ahead;
 mod frames;
 mod plan;
 mod show;
+mod silent;
 mod standing;
 mod writes;
 
@@ -21,6 +22,7 @@ use ahead::{Ahead, EVERYWHERE};
 use frames::{Closing, Frames};
 use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
 use plan::Step;
+use silent::Silent;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use writes::Writes;
@@ -42,6 +44,7 @@ pub struct Worker {
     frames: Frames,
     writes: Writes,
     ahead: Ahead,
+    silent: Silent,
     used: Used,
     /// The mutexes that it has found to publish, under `auto`.
     publishing: BTreeSet<LockId>,
@@ -68,6 +71,7 @@ impl Worker {
             frames: Frames::default(),
             writes: Writes::default(),
             ahead: Ahead::default(),
+            silent: Silent::default(),
             used: Used::None,
             publishing: BTreeSet::new(),
             just_unlocked: None,
@@ -191,6 +195,7 @@ impl Worker {
             Step::Release { lock, keep } => return Some(self.release(lock, keep)),
             Step::Publish(except) => return self.publish(except),
             Step::Arrive(barrier) => {
+                self.silent.forget_stores();
                 return Some(self.publish_all(step, |changes, oldest| Request::Arrive {
                     changes,
                     barrier,
@@ -210,7 +215,10 @@ impl Worker {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
             }
             Step::Close(which) => self.close(which, memory),
-            Step::CloseBulkFirst => self.close_bulk_first(memory),
+            Step::CloseBulkFirst => {
+                self.report_silent_stores(memory);
+                self.close_bulk_first(memory);
+            }
             Step::Forward { block, early } => self.forward(block, early, memory),
             Step::CloseIdle(ref blocks) => self.close_within(blocks.clone(), Closing::Idle, memory),
             Step::Abandon => self.writes.sections.clear(),
@@ -276,7 +284,8 @@ impl Worker {
             return Some(Request::Fetch { page, own: self.writes.on(page), optional });
         }
         if access == Access::Write {
-            self.frames.open(page.block(), self.frames.write_ahead(page), memory);
+            let ahead = self.frames.write_ahead(page) & !self.silent.watched(page.block());
+            self.frames.open(page.block(), PageSet::of(page) | ahead, memory);
         }
         None
     }
@@ -347,11 +356,11 @@ impl Worker {
 
     fn close_within(&mut self, blocks: Range<Block>, which: Closing, memory: &mut impl Memory) {
         self.time = self.time.next(self.id.0);
-        for (page, patch) in
-            self.frames.close(blocks.start.start()..blocks.end.start(), self.time, which, memory)
-        {
-            self.writes.bind(page, patch);
+        let compared = self.frames.close(blocks.start.start()..blocks.end.start(), self.time, which, memory);
+        if which == Closing::Idle {
+            self.watch_unchanged(&compared);
         }
+        compared.into_iter().for_each(|(page, patch)| self.writes.bind(page, patch));
     }
 
     fn shed_if_crowded(&mut self, memory: &mut impl Memory) {

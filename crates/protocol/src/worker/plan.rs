@@ -54,6 +54,9 @@ impl Worker {
     pub(super) fn plan(&mut self, call: Call) -> Result<(), Refusal> {
         match call {
             Call::Touch { page, access } => {
+                if access == Access::Write && self.writes.sections.is_empty() {
+                    self.silent.note_store(page);
+                }
                 let access = if self.frames.is_present(page) { Access::Write } else { access };
                 self.then(Step::Touch { page, access, optional: false });
             }

@@ -16,6 +16,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+/// Barriers after which a worker has closed a page that does not change.
+const IDLE_BARRIERS: u32 = 18;
+
 /// What every worker of one job runs.
 pub struct RandomProgram {
     seed: u64,
@@ -39,6 +42,8 @@ enum Stage {
     Queue(Queue),
     /// Each worker rewrites its slab, barrier after barrier, and in the rounds marked reads from another's.
     Stencil(Vec<bool>),
+    /// The same, but nearly every store is of the value that was there.
+    Calm(Vec<bool>),
     Pot(Pot),
     /// These teams step at the same time, and all other workers watch the first.
     Steps(Vec<Steps>),
@@ -102,6 +107,9 @@ impl RandomProgram {
         if dice.chance(10) {
             add(Stage::Scramble(Scramble::draw(&arena, dice)), dice);
         }
+        if dice.chance(15) {
+            add(Stage::Calm((0..dice.roll(4..=16)).map(|_| dice.chance(20)).collect()), dice);
+        }
         log::info!("{workers} workers, {stages:?}, {habits:?}, {teams:?}");
         Self { seed, mode, workers, arena, habits, stages, everyone, teams }
     }
@@ -162,7 +170,8 @@ impl RandomProgram {
                 Stage::Queue(queue) if queue.producers.contains(&mix.thread.id) => queue.produce(mix).await,
                 Stage::Queue(queue) if queue.consumers.contains(&mix.thread.id) => queue.consume(mix).await,
                 Stage::Queue(_) => {}
-                Stage::Stencil(rounds) => self.stencil(mix, rounds).await,
+                Stage::Stencil(rounds) => self.stencil(mix, rounds, 0).await,
+                Stage::Calm(rounds) => self.calm(mix, rounds).await,
                 Stage::Steps(teams) => {
                     teams.iter().find(|steps| steps.has(mix.thread.id)).unwrap_or(&teams[0]).run(mix).await
                 }
@@ -219,7 +228,20 @@ impl RandomProgram {
         }
     }
 
-    async fn stencil(&self, mix: &mut Mix<'_>, rounds: &[bool]) {
+    /// Opens the slab, and leaves it unchanged for long enough that its pages are watched.
+    async fn calm(&self, mix: &mut Mix<'_>, rounds: &[bool]) {
+        let (thread, own) = (mix.thread, &self.arena.slabs[mix.thread.id.0 as usize]);
+        for start in (own.start.0..own.end.0).step_by(2048).map(Address) {
+            thread.set(start, thread.get(start).await).await;
+        }
+        for _ in 0..IDLE_BARRIERS {
+            _ = thread.ask(Question::Barrier(self.everyone)).await;
+        }
+        self.stencil(mix, rounds, 97).await;
+    }
+
+    /// `silent` is each store's chance in a hundred of being meant to change nothing.
+    async fn stencil(&self, mix: &mut Mix<'_>, rounds: &[bool], silent: u32) {
         let (thread, own) = (mix.thread, &self.arena.slabs[mix.thread.id.0 as usize]);
         let (most_moves, lulls) = mix.dice.pick(&[(0, 0), (3, 0), (3, 85)]);
         let neighbour = mix.dice.pick(&self.arena.slabs);
@@ -227,6 +249,10 @@ impl RandomProgram {
         for &looks in rounds {
             let moves = mix.dice.roll(0..=most_moves);
             for start in (own.start.0..own.end.0).step_by(2048) {
+                if silent > 0 && mix.dice.chance(silent) {
+                    thread.set(Address(start), thread.get(Address(start)).await).await;
+                    continue;
+                }
                 let part = piece(&(Address(start)..own.end), 2048, mix.dice);
                 thread.store(part.start, &self.habits.values(&part, mix.dice)).await;
             }

@@ -147,7 +147,9 @@ impl World {
     /// A node that never got into the job has only its own end to tell.
     fn ended(&mut self, slot: Slot, ending: Ending) {
         let engine = self.host(slot).node.as_ref().and_then(Node::engine);
-        self.tally.meetings += engine.map_or(0, |engine| engine.counters().meetings);
+        let counters = engine.map(|engine| engine.counters().clone()).unwrap_or_default();
+        self.tally.meetings += counters.meetings;
+        self.tally.silent_pages += counters.silent_pages;
         let member = self.host(slot).node.as_ref().is_some_and(|node| node.status().id.is_some());
         if self.ending.is_none() && (member || self.suspects.is_empty()) {
             self.wanted_at_end = self.processes.values().flat_map(|process| process.wanted_pages()).collect();

@@ -9,6 +9,7 @@ mod golden;
 mod halos;
 mod loans;
 mod races;
+mod silent;
 mod story;
 mod tries;
 mod turns;

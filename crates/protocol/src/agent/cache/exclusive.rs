@@ -34,13 +34,18 @@ impl Cache {
         if shelf.publishing > 0 {
             return PageSet::NONE;
         }
-        let unlocked = |page: &Page| shelf.frames.get(page).is_some_and(|frame| frame.locks.is_empty());
+        let unlocked = |page: &Page| shelf.frames.get(page).is_none_or(|frame| frame.locks.is_empty());
         let offer = block.pages(offer & shelf.ready() & !used).filter(unlocked).collect::<PageSet>();
         let reader = shelf.reader(worker);
         let pages = offer & reader.offered & reader.held;
         reader.offered |= offer;
         shelf.valid &= !pages;
         pages
+    }
+
+    /// A worker has stored to these pages, so this node's others must show again that they want them.
+    pub fn outdate_neighbours(&mut self, worker: WorkerId, block: Block, pages: PageSet) {
+        self.shelves.entry(block).or_default().outdate(block, pages, Some(worker), &mut self.arrears);
     }
 
     /// The home has seen these pages used elsewhere, or too little of them, so earlier offers count no more.

@@ -96,6 +96,7 @@ impl Recalls {
 pub(super) fn wants(message: &ToPageHome, sheaf: &Sheaf) -> (PageSet, PageSet) {
     match message {
         ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
+        ToPageHome::Silent(_, pages) => (*pages, PageSet::NONE),
         // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
         ToPageHome::Fold(changes, _) if !sheaf.owned().is_empty() => {
             (changes.pages().collect::<PageSet>() & !sheaf.bygone(), PageSet::NONE)

@@ -38,6 +38,8 @@ struct Desk {
 struct Coming {
     /// The pages that other nodes had.
     shared: PageSet,
+    /// The pages that count as published without a change.
+    silent: PageSet,
     /// Fetches of those pages. Were they served now, they would only need another notice.
     fetches: Vec<(NodeId, ToPageHome)>,
 }
@@ -122,10 +124,12 @@ impl Pages {
                 return cx.tell_page_user(from, block, desk.fetch(from, block, need | ahead, &have, sheaf));
             }
             ToPageHome::Publish(ticket, changes) => {
-                let shared = self.begin_wave(block, need, Some(from), cx);
-                self.desk(block).coming.push_back(Coming { shared, fetches: Vec::new() });
-                self.waves.advance(shard, cx);
+                self.announce(block, need, PageSet::NONE, from, cx);
                 (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, ticket))
+            }
+            ToPageHome::Silent(ticket, pages) => {
+                self.announce(block, pages, pages, from, cx);
+                (write(Arc::default(), Source::Publication(from), Vec::new()), Then::Published(from, ticket))
             }
             ToPageHome::Fold(changes, wishes) => {
                 let lenders =
@@ -161,6 +165,13 @@ impl Pages {
         chains.append(shard, op, Some(then), cx);
     }
 
+    /// Sends the notices of a publication that is about to be logged.
+    fn announce(&mut self, block: Block, pages: PageSet, silent: PageSet, from: NodeId, cx: &mut Context) {
+        let shared = self.begin_wave(block, pages, Some(from), cx);
+        self.desk(block).coming.push_back(Coming { shared, silent, fetches: Vec::new() });
+        self.waves.advance(cx.view.shard_of_block(block), cx);
+    }
+
     /// A write has been confirmed, and has changed these pages.
     pub fn handle_written(
         &mut self,
@@ -178,7 +189,7 @@ impl Pages {
                 let desk = self.desk(block);
                 let came = desk.coming.pop_front().expect("it was logged in this epoch");
                 let shared = shared | came.shared;
-                let unshared = desk.listing.count_publication(changed, shared);
+                let unshared = desk.listing.count_publication(changed | came.silent, shared);
                 let unsaved = unshared & !chains.store(shard).sheaf(block).saved();
                 let offer = desk.listing.inquire(block, unsaved, node, cx);
                 came.fetches.into_iter().for_each(|fetch| self.serve(block, fetch, chains, cx));
