@@ -5,6 +5,7 @@ use crate::job::{Ending, Job, OnFailure};
 use crate::message::{Message, Owner, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward, Visit};
 use crate::registry::Ask;
 use crate::request::Reply;
+use crate::riders::Riders;
 use crate::store::BYGONE;
 use crate::view::View;
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// The engine's one unit of time: the longest that a shard's last copy waits to tell the others what is confirmed.
+/// The engine's one unit of time, for all that waits in the hope of company.
 pub const TICK: Duration = Duration::from_millis(20);
 
 /// What an engine asks of its driver.
@@ -114,6 +115,7 @@ pub(crate) struct Context {
     pub outputs: VecDeque<Output>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
+    pub riders: Riders,
 }
 
 impl Context {
@@ -129,6 +131,7 @@ impl Context {
             scribe: None,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
+            riders: Riders::default(),
         }
     }
 
@@ -145,8 +148,18 @@ impl Context {
         if to == self.me {
             self.loopback.push_back(message);
         } else if self.view.has(to) {
+            self.send_riders(to);
             self.emit(Output::Send { to, message });
         }
+    }
+
+    fn send_riders(&mut self, to: NodeId) {
+        self.outputs.extend(self.riders.take(to).into_iter().map(|message| Output::Send { to, message }));
+    }
+
+    /// Sends the riders that have found no packet to go with.
+    pub fn send_stranded_riders(&mut self) {
+        self.riders.handle_tick().into_iter().for_each(|to| self.send_riders(to));
     }
 
     pub fn broadcast(&mut self, message: &Message) {

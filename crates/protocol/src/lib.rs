@@ -18,6 +18,7 @@ pub mod message;
 pub mod node;
 pub mod registry;
 pub mod request;
+mod riders;
 mod store;
 pub mod view;
 pub mod worker;

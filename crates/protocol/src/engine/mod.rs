@@ -94,6 +94,7 @@ impl Engine {
         !self.halted
             && (self.agent.wants_tick()
                 || self.home.wants_tick()
+                || !self.cx.riders.is_empty()
                 || self.agent.has_open_circles()
                 || self.cx.scribe.as_ref().is_some_and(|it| it.wants_tick()))
     }
@@ -101,6 +102,7 @@ impl Engine {
     /// Sends what was held back in the hope of company.
     pub fn handle_tick(&mut self) {
         if !self.halted {
+            self.cx.send_stranded_riders();
             self.agent.submit_held_back(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
             self.agent.adjourn_idle_circles(&mut self.cx);
@@ -130,6 +132,7 @@ impl Engine {
             return self.halt(&lost, &view);
         }
         self.cx.view = view;
+        self.cx.riders = Default::default();
         self.parked.clear();
         self.cx.greet_joiners();
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));

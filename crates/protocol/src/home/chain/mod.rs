@@ -14,6 +14,7 @@ use crate::message::{Message, Op, Seq, ToCopy, ToLockUser};
 use crate::registry::Registry;
 use crate::store::{Effect, Key, Store};
 use crate::{NodeId, ShardId};
+use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 
 /// Bytes of a shard that are on their way to a new copy at one time. It bounds what repair adds to a link.
@@ -169,17 +170,17 @@ impl Chains {
         }
         if op.is_urgent() {
             self.untold.remove(&shard);
-            self.tell_confirmed(shard, cx);
+            self.confirmations(shard, cx).into_iter().for_each(|(to, message)| cx.send(to, message));
         } else {
             self.untold.insert(shard);
         }
     }
 
-    fn tell_confirmed(&self, shard: ShardId, cx: &mut Context) {
-        for index in 0..cx.view.chain(shard).copies.len() - 1 {
-            let confirmed = ToCopy::Confirmed(self.replica(shard).confirmed);
-            cx.send(cx.view.chain(shard).copies[index].node, Message::Copy(shard, confirmed));
-        }
+    /// What the last copy has to tell each of the others.
+    fn confirmations(&self, shard: ShardId, cx: &Context) -> SmallVec<[(NodeId, Message); 1]> {
+        let confirmed = Message::Copy(shard, ToCopy::Confirmed(self.replica(shard).confirmed));
+        let copies = &cx.view.chain(shard).copies;
+        copies[..copies.len() - 1].iter().map(|copy| (copy.node, confirmed.clone())).collect()
     }
 
     /// Makes sure that the primary soon hears of all that is logged.
@@ -195,7 +196,7 @@ impl Chains {
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         for shard in std::mem::take(&mut self.untold) {
-            self.tell_confirmed(shard, cx);
+            self.confirmations(shard, cx).into_iter().for_each(|(to, message)| cx.riders.add(to, message));
         }
     }
 
