@@ -100,7 +100,8 @@ impl Token {
     /// The bytes that it takes. A table may be half empty, and a patch of one byte takes some lines.
     pub fn cost(&self) -> usize {
         let changes = self.news.changes.len() + self.news.changes.page_count() * PATCH_BYTES;
-        2 * size_of::<(LockId, Self)>() + changes + size_of_val(&self.news.lazy[..])
+        let lazy = self.news.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
+        2 * size_of::<(LockId, Self)>() + changes + lazy.sum::<usize>()
     }
 
     /// Whether nobody here has a use for it, and all that it has shown is in the pages.
@@ -327,7 +328,7 @@ impl Token {
         if news.clock > self.news.clock {
             cache.merge(&news.changes, Some(lock), None, cx);
         }
-        for &extent in news.lazy.iter().filter(|extent| extent.through > self.news.clock) {
+        for extent in news.lazy.iter().filter(|extent| extent.through > self.news.clock) {
             cache.add_gaps(lock, self.news.clock, extent);
         }
         news.saved = news.saved.max(self.news.saved);

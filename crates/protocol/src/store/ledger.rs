@@ -1,6 +1,7 @@
 //! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
 
-use super::news::{Extent, News, Span};
+use super::extent::Extent;
+use super::news::{News, Span};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Patch};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;

@@ -2,13 +2,15 @@
 //!
 //! Locks and blocks merge in any order, so a new copy can take pieces while the log goes on.
 
+mod extent;
 mod ledger;
 mod news;
 mod op;
 mod sheaf;
 
+pub use extent::Extent;
 pub(crate) use ledger::Ledger;
-pub use news::{Extent, News, Span};
+pub use news::{News, Span};
 pub use op::{Op, Owner, PageWrite, Seq, Source};
 pub(crate) use sheaf::{BYGONE, STAMPS_PER_PAGE, Sheaf};
 

@@ -1,6 +1,7 @@
 //! A lock's releases in bulk: a [`Span`] on its way to be saved, and [`News`] on its way to an acquirer.
 
-use lockclock_memory::{BLOCK_PAGES, Block, Changes, Clock, Page, PageSet};
+use super::extent::Extent;
+use lockclock_memory::{Changes, Clock};
 use serde::{Deserialize, Serialize};
 
 /// Consecutive releases of a lock, merged. They are saved together or not at all.
@@ -33,53 +34,6 @@ pub struct News {
     pub lazy: Vec<Extent>,
     /// An unsaved release was made while its worker held another lock.
     pub nested: bool,
-}
-
-/// Consecutive pages, some of which changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Extent {
-    /// The first.
-    pub first: Page,
-    /// How many.
-    pub count: u64,
-    /// They last changed at this clock or before.
-    pub through: Clock,
-}
-
-impl Extent {
-    /// Unchanged pages that an extent may span, to stay short.
-    const LONGEST_GAP: u64 = BLOCK_PAGES;
-
-    /// One page.
-    pub(crate) fn of(page: Page, through: Clock) -> Self {
-        Self { first: page, count: 1, through }
-    }
-
-    fn end(&self) -> u64 {
-        self.first.0 + self.count
-    }
-
-    /// Fewer and longer extents that cover the same pages.
-    pub(crate) fn join(mut extents: Vec<Self>) -> Vec<Self> {
-        extents.sort_unstable_by_key(|extent| extent.first);
-        extents.dedup_by(|next, joined| {
-            let near = next.first.0 <= joined.end() + Self::LONGEST_GAP;
-            if near {
-                joined.count = joined.end().max(next.end()) - joined.first.0;
-                joined.through = joined.through.max(next.through);
-            }
-            near
-        });
-        extents
-    }
-
-    /// The pages, block by block.
-    pub(crate) fn blocks(self) -> impl Iterator<Item = (Block, PageSet)> {
-        (self.first.block().0..self.end().div_ceil(BLOCK_PAGES)).map(move |block| {
-            let first = self.first.0.max(block * BLOCK_PAGES);
-            (Block(block), PageSet::run(Page(first), (self.end() - first).min(BLOCK_PAGES) as u32))
-        })
-    }
 }
 
 impl News {

@@ -96,8 +96,8 @@ impl Cache {
     }
 
     /// Notes pages whose changes under a lock, after `since`, this node has not been sent.
-    pub fn add_gaps(&mut self, lock: LockId, since: Clock, extent: Extent) {
-        for (block, pages) in extent.blocks() {
+    pub fn add_gaps(&mut self, lock: LockId, since: Clock, extent: &Extent) {
+        for (block, pages) in extent.blocks().filter(|(_, pages)| !pages.is_empty()) {
             let shelf = self.shelves.entry(block).or_default();
             shelf.widen_gap(lock, pages, since, extent.through);
             shelf.outdate(block, pages, None, &mut self.arrears);
