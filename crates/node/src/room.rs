@@ -25,17 +25,17 @@ impl Room {
     pub fn take(slot: Slot, plan: &Plan) -> Self {
         let nodes = usize::from(if plan.apart { plan.job.nodes_per_host } else { plan.job.slots() });
         let is_here = |node| !plan.apart || plan.job.machine_of_node(node) == plan.job.machine_of(slot);
-        let (here, elsewhere): (Vec<_>, Vec<_>) =
-            plan.job.first_workers().partition(|&(_, node)| is_here(node));
+        let here = plan.job.first_workers().filter(|&(_, node)| is_here(node)).count();
         let usable = std::thread::available_parallelism().map_or(1, usize::from);
         let allowed = sched_getaffinity(None).unwrap_or_default();
         let cores: Vec<usize> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
         let share = cores.len() / nodes;
-        let one_each = cores.len() == nodes && here.len() + elsewhere.len() > usize::from(plan.job.slots());
+        let one_each =
+            cores.len() == nodes && plan.job.first_workers().count() > usize::from(plan.job.slots());
         if share > 0 && plan.bind.unwrap_or(one_each) {
             keep_to(&cores[usize::from(slot.0) % nodes * share..][..share]);
         }
-        Self { cores: usable / nodes, crowded: here.len() > usable }
+        Self { cores: usable / nodes, crowded: here > usable }
     }
 
     /// Whether the node can spin and still leave a core to so many workers each.

@@ -13,8 +13,7 @@ use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, Switchboard};
 use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::process::Process;
-use lockclock_sys::spin::Manner;
-use lockclock_sys::spin::Spinner;
+use lockclock_sys::spin::{Manner, Spinner};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::FxHashMap;
@@ -199,6 +198,7 @@ impl Workers {
 
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply) {
+        let shares_core = !self.leave_room();
         let Some(worker) = self.workers.get_mut(&id) else { return };
         if matches!(reply, Reply::Next) && !self.room.fits(2) {
             return;
@@ -206,7 +206,7 @@ impl Workers {
         if let Reply::Done(done) = reply {
             let site = self.switchboard.hints(worker.line).site;
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
-            self.awaited.extend((done.awaited && !self.room.fits(1)).then_some(worker.line));
+            self.awaited.extend((done.awaited && shares_core).then_some(worker.line));
         }
         self.switchboard.send(worker.line, reply, reply.is_urgent());
     }

@@ -7,6 +7,7 @@ use crate::registry::{Ask, CircleId, Meeting};
 use crate::request::{AHEAD_PAGES, Part, Request};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Patch, Stamp};
+use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// What a worker is waiting for.
@@ -94,7 +95,7 @@ pub(super) struct Client {
     /// The pages that it keeps open, as its last acquire gave them.
     pub standing: Vec<(Page, Option<Patch>)>,
     /// Locks whose bytes it has met since its last publication.
-    pub used: BTreeSet<LockId>,
+    pub used: FxHashSet<LockId>,
     /// The publishing mutexes among them.
     pub used_publishing: BTreeSet<LockId>,
     /// Locks being folded for it, and the clocks that the fold is sure to cover.

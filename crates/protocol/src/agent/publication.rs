@@ -149,11 +149,12 @@ impl Agent {
     /// Folds the locks that a worker has used, but for a publishing mutex that carries its own bytes.
     fn fold_used(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) {
         let client = self.client(worker);
-        let locks = client.used.extract_if(.., |&lock| Some(lock) != except).collect();
+        let mut locks = std::mem::take(&mut client.used);
+        client.used.extend(except.and_then(|lock| locks.take(&lock)));
         client
             .used_publishing
             .retain(|&lock| Some(lock) == except || client.held.iter().any(|held| held.lock == lock));
-        self.fold(worker, locks, cx);
+        self.fold(worker, locks.into_iter().collect(), cx);
     }
 
     pub(super) fn fold(&mut self, worker: WorkerId, locks: Vec<LockId>, cx: &mut Context) {

@@ -57,8 +57,10 @@ impl Watch {
         watched.silence = watched.silence.min(beat.deaf.saturating_sub(BEAT_TICKS + 1));
         watched.steady = if beat.leased { watched.steady } else { 0 };
         watched.out_of_reach.clone_from(&beat.out_of_reach);
-        self.hauling.extend(&beat.bulk_from);
-        self.hauling.extend(beat.bulk_from.first().map(|_| roster.job().machine_of_node(beat.from)));
+        if !beat.bulk_from.is_empty() {
+            self.hauling.extend(&beat.bulk_from);
+            self.hauling.extend([roster.job().machine_of_node(beat.from)]);
+        }
     }
 
     /// Bulk moves only on a connection that works both ways, so a machine at either end lives. If all its nodes

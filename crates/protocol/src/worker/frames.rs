@@ -281,11 +281,12 @@ impl Frames {
         let Some(sets) = self.blocks.get_mut(&block) else { return };
         let pages = pages & sets.present & !sets.exclusive;
         sets.present &= !pages;
-        if sets.present.is_empty() {
+        let is_empty = sets.present.is_empty();
+        if is_empty {
             self.blocks.remove(&block);
         }
         let table = Run::of(block.start());
-        let is_vacant = !table.blocks().any(|block| self.blocks.contains_key(&block));
+        let is_vacant = is_empty && !table.blocks().any(|block| self.blocks.contains_key(&block));
         let mut runs = runs(block.pages(pages)).peekable();
         while let Some(run) = runs.next() {
             if is_vacant && runs.peek().is_none() {
