@@ -63,8 +63,6 @@ pub(super) struct Held {
     /// Bytes that were saved through other locks while this one was held. If the worker dies, this lock's
     /// next holder must see them all the same.
     pub owed: Changes,
-    /// A page that came with the grant, and that others will probably change before this worker wants it again.
-    pub transient: Option<Page>,
 }
 
 /// A worker's place in a condition variable's queue.

@@ -139,9 +139,9 @@ impl Agent {
     fn grant(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) {
         let token = self.token(lock);
         let (shown, predicted, awaited) = (token.clock(), token.predicted.to_vec(), token.has_follower());
-        let is_kept = token.is_kept();
         let publishing = cx.job.consistency == Consistency::Release || self.publishing.contains(&lock);
         let client = self.client(worker);
+        client.held.push(Held { lock, shown, owed: Changes::default() });
         client.used.insert(lock);
         client.used_publishing.extend(publishing.then_some(lock));
         let standing = std::mem::take(&mut client.standing);
@@ -149,17 +149,11 @@ impl Agent {
         for (page, own) in &standing {
             done.shown.extend(self.cache.offer(worker, *page, own.as_ref(), cx));
         }
-        let mut transient = None;
         for &page in &predicted {
             self.cache.prefetch(page, cx);
             self.cache.vouch(page, lock);
-            let is_renewed = done.stale.iter().any(|&(block, _)| block == page.block());
-            if !is_kept && !is_renewed && self.cache.is_stray(worker, page) {
-                transient = Some(page);
-            }
             done.shown.extend(self.cache.offer(worker, page, None, cx));
         }
-        self.client(worker).held.push(Held { lock, shown, owed: Changes::default(), transient });
         self.reply(worker, Done { predicted, awaited, ..done }, cx);
         for worker in self.token(lock).coming_up() {
             cx.emit(Output::Reply { worker, reply: Reply::Next });
@@ -238,9 +232,6 @@ impl Agent {
             nested = true;
         }
         client.used.insert(lock);
-        if let [Held { transient: Some(page), .. }] = client.held[..] {
-            self.cache.retire(worker, page);
-        }
         client.held.retain(|held| keep || held.lock != lock);
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
         let clock = token.commit(lock, changes, nested, &mut self.cache, cx);

@@ -84,10 +84,6 @@ impl Token {
         self.holder.is_some() || !self.waiters.is_empty()
     }
 
-    pub fn is_kept(&self) -> bool {
-        self.keep
-    }
-
     pub fn has_follower(&self) -> bool {
         self.follower.is_some()
     }

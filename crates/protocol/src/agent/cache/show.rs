@@ -82,21 +82,6 @@ impl Cache {
         shown
     }
 
-    /// Whether a worker lacks a page that is the only one of its block here, and so will need a page table to itself.
-    pub fn is_stray(&mut self, worker: WorkerId, page: Page) -> bool {
-        let shelf = self.shelves.entry(page.block()).or_default();
-        shelf.frames.len() <= 1 && !shelf.reader(worker).held.contains(page)
-    }
-
-    /// Has a worker discard a page at its next acquire, while the page and its table are still in the processor's cache.
-    pub fn retire(&mut self, worker: WorkerId, page: Page) {
-        let shelf = self.shelves.entry(page.block()).or_default();
-        let pages = PageSet::of(page) & !shelf.reader(worker).exclusive;
-        if shelf.reader(worker).outdate(pages) {
-            self.arrears.add(worker, page.block());
-        }
-    }
-
     /// The blocks in which a worker lacks much of its halo.
     pub fn lacking_blocks(&self, worker: WorkerId) -> BTreeSet<Block> {
         self.arrears.blocks(worker).filter(|&block| self.hungry_workers(block).contains(&worker)).collect()
