@@ -148,18 +148,15 @@ impl Context {
         if to == self.me {
             self.loopback.push_back(message);
         } else if self.view.has(to) {
-            self.send_riders(to);
+            self.outputs.extend(self.riders.board(to).map(|message| Output::Send { to, message }));
             self.emit(Output::Send { to, message });
         }
     }
 
-    fn send_riders(&mut self, to: NodeId) {
-        self.outputs.extend(self.riders.take(to).into_iter().map(|message| Output::Send { to, message }));
-    }
-
     /// Sends the riders that have found no packet to go with.
     pub fn send_stranded_riders(&mut self) {
-        self.riders.handle_tick().into_iter().for_each(|to| self.send_riders(to));
+        self.outputs
+            .extend(self.riders.handle_tick().into_iter().map(|(to, message)| Output::Send { to, message }));
     }
 
     pub fn broadcast(&mut self, message: &Message) {

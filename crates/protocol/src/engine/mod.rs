@@ -102,11 +102,11 @@ impl Engine {
     /// Sends what was held back in the hope of company.
     pub fn handle_tick(&mut self) {
         if !self.halted {
-            self.cx.send_stranded_riders();
             self.agent.submit_held_back(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
             self.agent.adjourn_idle_circles(&mut self.cx);
             self.cx.tell_witnesses();
+            self.cx.send_stranded_riders();
             self.run();
         }
     }
