@@ -223,7 +223,7 @@ impl Workers {
             return false;
         }
         self.awaited.drain(..).for_each(|line| self.switchboard.wake(line));
-        self.spinner.take_turns(SHORT_SECTION, || !self.switchboard.is_quiet())
+        self.spinner.stand_back(SHORT_SECTION, || !self.switchboard.is_quiet())
     }
 
     /// Whether the node has a core to spin on.

@@ -14,6 +14,10 @@ const REST: u32 = 16;
 /// The longest such rest. A process that was stopped has lost any amount of time.
 const LONGEST_REST: Duration = Duration::from_millis(200);
 
+/// A yield that is over sooner has not run another task. After so much time in such yields, none wants the core.
+const UNTAKEN_YIELD: Duration = Duration::from_micros(5);
+const UNUSED_CORE: Duration = Duration::from_micros(20);
+
 /// How the cores that a node's workers can count on let them wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Manner {
@@ -57,6 +61,17 @@ impl Spinner {
         });
         self.resting_until = (away > limit).then(|| last + (away * REST).min(LONGEST_REST));
         came
+    }
+
+    /// The same for a task that should now be running on this very core. If none takes the core, it has blocked.
+    pub fn stand_back(&mut self, limit: Duration, mut ready: impl FnMut() -> bool) -> bool {
+        let (mut last, mut unused) = (Instant::now(), Duration::ZERO);
+        self.take_turns(limit, || {
+            let away = last.elapsed();
+            last += away;
+            unused = if away < UNTAKEN_YIELD { unused + away } else { Duration::ZERO };
+            ready() || unused > UNUSED_CORE
+        }) && ready()
     }
 
     fn wait(&mut self, limit: Duration, mut ready: impl FnMut() -> bool, mut pause: impl FnMut()) -> bool {
