@@ -284,8 +284,7 @@ impl Worker {
             return Some(Request::Fetch { page, own: self.writes.on(page), optional });
         }
         if access == Access::Write {
-            let ahead = self.frames.write_ahead(page) & !self.silent.watched(page.block());
-            self.frames.open(page.block(), PageSet::of(page) | ahead, memory);
+            self.frames.open(page.block(), self.pages_to_open(page), memory);
         }
         None
     }
@@ -357,9 +356,7 @@ impl Worker {
     fn close_within(&mut self, blocks: Range<Block>, which: Closing, memory: &mut impl Memory) {
         self.time = self.time.next(self.id.0);
         let compared = self.frames.close(blocks.start.start()..blocks.end.start(), self.time, which, memory);
-        if which == Closing::Idle {
-            self.watch_unchanged(&compared);
-        }
+        self.note_compared(&compared, which);
         compared.into_iter().for_each(|(page, patch)| self.writes.bind(page, patch));
     }
 

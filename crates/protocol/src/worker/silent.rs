@@ -44,7 +44,7 @@ impl Silent {
         }
     }
 
-    pub fn watched(&self, block: Block) -> PageSet {
+    fn watched(&self, block: Block) -> PageSet {
         self.watches.get(&block).map_or(PageSet::NONE, |watch| watch.pages)
     }
 
@@ -70,22 +70,39 @@ impl Silent {
 }
 
 impl Worker {
-    /// A barrier has compared these pages. Watches those that it has also closed, and found unchanged.
-    pub(super) fn watch_unchanged(&mut self, compared: &[(Page, Patch)]) {
+    /// Watches the pages that a barrier has closed unchanged. One that has changed needs no more watching.
+    pub(super) fn note_compared(&mut self, compared: &[(Page, Patch)], which: Closing) {
         for pages in compared.chunk_by(|a, b| a.0.block() == b.0.block()) {
             let block = pages[0].0.block();
-            let unchanged: PageSet =
-                pages.iter().filter(|(_, patch)| patch.is_empty()).map(|&(page, _)| page).collect();
-            self.silent.watch(block, unchanged & !self.frames.opened(block));
+            let those = |unchanged| -> PageSet {
+                pages
+                    .iter()
+                    .filter(|(_, patch)| patch.is_empty() == unchanged)
+                    .map(|&(page, _)| page)
+                    .collect()
+            };
+            if let Some(watch) = self.silent.watches.get_mut(&block) {
+                watch.pages &= !those(false);
+            }
+            if which == Closing::Idle {
+                self.silent.watch(block, those(true) & !self.frames.opened(block));
+            }
         }
+    }
+
+    /// The pages to open for a store to `page`. Outside a section, each watched one must fault by itself.
+    pub(super) fn pages_to_open(&self, page: Page) -> PageSet {
+        let watched =
+            if self.writes.sections.is_empty() { self.silent.watched(page.block()) } else { PageSet::NONE };
+        PageSet::of(page) | (self.frames.write_ahead(page) & !watched)
     }
 
     /// At a barrier: reports the watched pages that were stored to, and closes them for the next step.
     pub(super) fn report_silent_stores(&mut self, memory: &mut impl Memory) {
         for (block, stored) in std::mem::take(&mut self.silent.stored) {
             self.close_within(block..block.next(), Closing::All, memory);
+            let pages = stored & self.silent.watched(block) & !self.frames.exclusive(block);
             self.silent.count_report(block);
-            let pages = stored & !self.writes.unsent(block) & !self.frames.exclusive(block);
             if !pages.is_empty() {
                 self.requests.push_back(Request::Silent(block, pages));
             }
