@@ -87,6 +87,8 @@ The last is rare, since the survivors have those bytes in their own caches. `scr
 
 ## Not done
 
+[A later note](70-silent-stores.md) found a way to do this.
+
 A team's first shot has barriers of 140 to 155 µs. While the wave spreads, nearly every step changes a page that must
 still become exclusive, which takes the ordinary barrier; and the pages ahead of the wave are compared at every step,
 because zeroes stored over zeroes cannot be seen. Making those exclusive would let a page die with a worker that never

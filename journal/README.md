@@ -29,6 +29,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [What a node spends on a page of halo](61-parcels.md)
 - [Sections between a stencil's planes](62-sections-in-a-stencil.md)
 - [A barrier in two hops](64-circles.md)
+- [Zeroes over zeroes](70-silent-stores.md)
 
 ## Pages and memory
 
