@@ -29,7 +29,7 @@ uninstall:
 
 # What is missing is said first, to fail early, and again last, where it is seen.
 test: needs all
-	$(CARGO) test --release --workspace
+	TESTED_PROFILE=release $(CARGO) test --profile quick --workspace
 	tests/independent/run.py
 	@tests/scripts/needs.sh
 

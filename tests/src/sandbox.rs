@@ -12,10 +12,11 @@ use std::{fs, thread};
 /// The user and group `nobody`.
 const NOBODY: u32 = 65534;
 
-/// The directory of the command and the library, built once in the profile of the test itself.
+/// The directory of the command and the library, built once: in `TESTED_PROFILE`, or else as the test itself was.
 static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
     let test = std::env::current_exe().unwrap();
-    let directory = test.ancestors().nth(2).unwrap();
+    let own = test.ancestors().nth(2).unwrap();
+    let directory = std::env::var_os("TESTED_PROFILE").map_or(own.to_owned(), |it| own.with_file_name(it));
     let mut cargo = Command::new(env!("CARGO"));
     cargo
         .args(["build", "--quiet", "--workspace", "--lib", "--bins", "--examples"])
@@ -31,7 +32,7 @@ static BUILT: LazyLock<PathBuf> = LazyLock::new(|| {
         cargo.arg("--profile").arg(directory.file_name().unwrap());
     }
     succeed(&mut cargo);
-    directory.to_owned()
+    directory
 });
 
 /// The root of the source tree.
