@@ -90,6 +90,14 @@ def flood(**settings):
     return Client("flood", partial(named_arguments, settings), judge_flood, aimed=0)
 
 
+def stills(**settings):
+    return Client("stills", partial(named_arguments, settings), judge_flood, aimed=0)
+
+
+def atlas(**settings):
+    return Client("atlas", partial(named_arguments, settings), judge_history, aimed=0.5)
+
+
 def turns(**settings):
     return Client("turns", partial(named_arguments, settings), judge_complaints, aimed=0)
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 from clients import LEDGER, Client
 from machines import Violation, cluster, crash, send, status, wait_until
+from scenes import STOPPED
 from weather import FATES, spoil
 
 CUTS = ("blink", "cut", "mute", "deafen", "cut-link", "cut-link-one-way", "split")
@@ -23,6 +24,7 @@ AIM_S = 0.5  # how long a fault waits for a worker to be in a section
 WEATHER_S = 0.1, 2
 TAIL = 20_000  # bytes that hold a record's last line, even before the zeroes of a mapped one
 DETOUR, CALM = "cut-for-a-detour", "calm"
+REBOOTS = ("reboot", "reboot-twice")
 
 
 def open_records(pids):
@@ -156,6 +158,27 @@ class Job:
         self.tally[kind] += 1
         self.recover()
 
+    def reboot(self, kind):
+        """A machine is started again as soon as it is killed, and must get in at that first try."""
+        victim = self.random.choice([machine for machine in self.machines if machine not in self.spared])
+        before = wait_until("the job is whole", self.nodes)
+        old = {node["pid"] for node in before if node["host"] == victim.address}
+        self.note(f"{kind} {victim.index}")
+        time.sleep(self.random.uniform(0, self.scenario.dither_s))
+        for again in range(1 + REBOOTS.index(kind)):
+            time.sleep(again * self.random.uniform(0, 1.5 * self.scenario.timeout_s))
+            crash(victim.processes())
+            self.start(victim)
+
+        def back():
+            if not victim.running():
+                raise Violation(f"machine {victim.index} was restarted at once, and did not get in")
+            return (nodes := self.nodes()) and not old & {node["pid"] for node in nodes}
+
+        wait_until("the restarted machine is up", back)
+        self.tally[kind] += 1
+        self.recover()
+
     def inflict(self, kind):
         exposed = [machine for machine in self.machines if machine not in self.spared]
         victim, partner = self.random.sample(exposed, 2)
@@ -261,6 +284,7 @@ class Job:
     def run(self, isolated):
         faults = [kind for kind in self.scenario.faults if isolated or kind not in (*CUTS, *FATES, DETOUR)]
         ways = {DETOUR: self.force_detour, CALM: lambda _: self.recover(), **dict.fromkeys(FATES, self.spoil_link)}
+        ways.update(dict.fromkeys(REBOOTS, self.reboot))
         for state in (*self.scenario.blackouts, None):
             for machine in self.machines:
                 self.start(machine)
@@ -275,8 +299,15 @@ class Job:
         (self.folder / "stop").touch()
         wait_until("the job ends", lambda: not any(machine.running() for machine in self.machines))
         statuses = [machine.launcher.returncode for machine in self.spared]
-        if any(statuses):
+        if set(statuses) <= {0, STOPPED} and any(statuses) and self.lost_a_page():
+            self.tally["stopped_for_a_lost_page"] += 1
+        elif any(statuses):
             raise Violation(f"the launchers exited with {statuses}")
+
+    def lost_a_page(self):
+        """Only a client that has said so touches pages that may be lost, and only after its audit."""
+        said = "".join(machine.log.read_text() for machine in self.spared)
+        return (self.folder / "0.rash").exists() and not self.scenario.harmless and "lost" in said
 
     def judge(self):
         figures = self.scenario.client.judge(self.folder)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks the records of ledger.c against the five promises: history.py FOLDER
+"""Checks the records of ledger.c or atlas.c against the five promises: history.py FOLDER
 
 Every section names the write that it saw, and writes the next version. So all that is confirmed about an
 account must fit one line of versions that ends at the final audit. A section is confirmed once its unlock has
@@ -173,10 +173,14 @@ class History:
                     self.broken("nested" if section.saved_at is None else 1, f"{head} is lost: the end is {final}")
 
     def freshness(self):
-        """An acquire, even one whose unlock never returned, shows all that was saved before it began."""
+        """An acquire, even one whose unlock never returned, shows all that was saved before it began.
+
+        That includes what a look was shown, once the look's unlock has returned.
+        """
         by_clock = defaultdict(list)
         for section in self.saved:
-            by_clock[self.records[section.worker].clock] += [(section.saved_at, head) for head in section.wrote()]
+            heads = section.wrote() or section.saw
+            by_clock[self.records[section.worker].clock] += [(section.saved_at, head) for head in heads]
         highest = {clock: Highest(heads) for clock, heads in by_clock.items()}
         for section in self.sections:
             saved = highest.get(self.records[section.worker].clock)

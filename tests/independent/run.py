@@ -28,6 +28,7 @@ from scenarios import FULL, SHORT
 
 HERE = Path(__file__).resolve().parent
 WRAP_RANKS = "-Wl,--wrap=lockclock_barrier,--wrap=lockclock_region"
+WRAP_UNLOCK = "-Wl,--wrap=pthread_mutex_unlock,--wrap=lockclock_region"
 ISOLATE = ["unshare", "--user", "--map-root-user", "--net"]
 
 
@@ -43,6 +44,10 @@ def compile_clients(build):
         "halos_threads": ["halos.c", "-DTHREADS"],
         "parcels_threads": ["parcels.c", "-DTHREADS"],
         "flood": ["flood.c", *ranks],
+        "stills": ["stills.c", *ranks],
+        "atlas": ["atlas.c", *ranks],
+        "atlas_no_locks": ["atlas.c", "no_locks.c", *ranks],
+        "atlas_no_memory": ["atlas.c", "no_memory.c", *ranks, WRAP_UNLOCK],
         "turns": ["turns.c", *ranks],
         "turns_threads": ["turns.c", "-DTHREADS"],
         "turns_no_trylock": ["turns.c", "no_trylock.c", "-DTHREADS", "-Wl,--wrap=pthread_mutex_trylock"],

@@ -1,7 +1,7 @@
 """The jobs of the short and the full round: a client, a cluster, and the faults that it suffers."""
 
-from clients import flood, halos, parcels, peak, turns
-from faults import CALM, DETOUR, DISK_STATES, KINDS, Scenario
+from clients import atlas, flood, halos, parcels, peak, stills, turns
+from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
 LIGHT = {"machines": 4, "workers": 8, "timeout_s": 2}
@@ -118,6 +118,49 @@ for number, (name, load) in enumerate(LINES.items()):
     drops = [DROPS[(3 * number + at) % len(DROPS)] for at in range(3)]
     FULL.append(Scenario(name, 240 + 2 * number, ("kill-worker", "hiccup", "kill-worker", *drops), **load))
     FULL.append(Scenario(f"{name}-storm", 241 + 2 * number, **STORM, **load))
+STILLS = {
+    "stills": {"client": stills(), "workers": 12},
+    "stills-runs": {"client": stills(pages=1024, run=24), "workers": 6},
+    "stills-cache": {"client": stills(pages=768, run=5), "workers": 6, "options": SMALL_CACHE},
+    "stills-pairs": {"client": stills(pages=100, run=3, seldom=25), "workers": 24, "options": PAIRS},
+    "stills-mprotect": {"client": stills(run=9), "workers": 6, "detection": "mprotect"},
+}
+ATLASES = {  # one lock over many pages
+    "atlas-5m": {"client": atlas(kilobytes=5000)},
+    "atlas-7m-dense": {"client": atlas(kilobytes=7000, dabs=100, barriers=1)},
+    "atlas-3m-barriers": {"client": atlas(kilobytes=3200, barriers=1), "workers": 24, "options": PAIRS},
+    "atlas-48m-sparse": {"client": atlas(kilobytes=48000, every=37), "workers": 12},
+    "atlas-5m-cache": {"client": atlas(kilobytes=5000, dabs=8, locks=3), "options": SMALL_CACHE},
+    "atlas-16m-cache": {"client": atlas(kilobytes=16000, dabs=4, barriers=1), "options": SMALL_CACHE},
+    "atlas-many": {"client": atlas(kilobytes=2000, locks=8, every=5), "machines": 9, "workers": 27},
+}
+for number, (name, load) in enumerate({**STILLS, **ATLASES}.items()):
+    for turn in range(2):
+        drops = [DROPS[(number + 4 * turn + at) % len(DROPS)] for at in range(2)]
+        faults = (WEATHERS[(number + turn) % len(WEATHERS)], CALM, "kill-worker", *drops, "hiccup", "kill")
+        FULL.append(Scenario(f"{name}-{turn}", 300 + 2 * number + turn, faults, dither_s=1, **load))
+LOOKS = {"machines": 9, "workers": 54, "client": atlas(kilobytes=4, looks=75, naps=0)}  # looks on the heels of writes
+LOOKS_AT_MANY = {**LOOKS, "client": atlas(kilobytes=4, looks=50, naps=0, locks=24)}
+FULL += [
+    Scenario("stills-recall-storm", 330, **STORM, client=stills(recall=1), workers=6),
+    Scenario("stills-cache-storm", 331, **STORM, client=stills(recall=1, pages=768, run=16), options=SMALL_CACHE),
+    Scenario("stills-disks", 332, (CALM,) * 10, DISK_STATES, client=stills(), workers=6),
+    Scenario("stills-killed-disks", 333, (CALM,) * 10 + ("kill",), DISK_STATES[:3], client=stills(run=12), workers=6),
+    Scenario("atlas-storm", 334, **STORM, client=atlas(kilobytes=5000, dabs=4)),
+    Scenario("atlas-disks", 335, ("hiccup",), DISK_STATES, client=atlas(kilobytes=5000)),
+    Scenario("atlas-cache-disks", 336, ("kill",), DISK_STATES, client=atlas(kilobytes=9000), options=SMALL_CACHE),
+    Scenario("looks-kills", 340, ("kill",) * 12, **LOOKS),
+    Scenario("looks-drops", 341, DROPS, **LOOKS, options=PAIRS),
+    Scenario("looks-many-kills", 342, ("kill",) * 12, **LOOKS_AT_MANY, options=PAIRS),
+    Scenario("looks-many-drops", 343, DROPS[::-1], **LOOKS_AT_MANY),
+    Scenario("looks-disks", 344, ("hiccup",), DISK_STATES * 2, **LOOKS_AT_MANY),
+    Scenario("reboot-ledger", 350, REBOOTS * 4),
+    Scenario("reboot-threads", 351, REBOOTS * 2, threads=True),
+    Scenario("reboot-looks", 352, REBOOTS * 4, **LOOKS_AT_MANY, options=PAIRS),
+    Scenario("reboot-flood", 353, REBOOTS * 2, **FLOOD),
+    Scenario("reboot-patient", 354, REBOOTS, timeout_s=10, client=peak()),
+    Scenario("reboot-disks", 355, REBOOTS, DISK_STATES[:3]),
+]
 SHORT += [
     Scenario("short-turns", 6, ("stall", CALM), harmless=True, timeout_s=10, client=turns(), machines=4, workers=6),
     Scenario("short-peak", 4, ("stall", "kill"), client=peak(locks=50, stride=320), **LIGHT),

@@ -3,6 +3,7 @@
 
 #include "scenes_deaths.h"
 #include "scenes_steps.h"
+#include "scenes_stills.h"
 #include "scenes_sharing.h"
 #ifdef THREADS
 #include "scenes_threads.h"

@@ -40,6 +40,9 @@ RULES = {
     "release_is_transitive": Rule(("release",)),
     "publication_leaves_out_held_writes": Rule(("release",), GO_ON),
     "exclusive_page_dies": Rule(options=GO_ON, may_stop=True, says="lost"),
+    "still_page_changes_and_dies": Rule(options=GO_ON, may_stop=True, says="lost"),
+    "still_page_that_is_held": Rule(options=GO_ON, slow=True),
+    "seldom_rewritten_page": Rule(options=GO_ON, slow=True),
     "a_death_stops_the_job": Rule(ends=NOT_ZERO, says=r"(rank|thread) \d.*(KILL|signal 9)"),
     "roamer_stays_within_the_cache": Rule(options=("--cache", "8M"), slow=True),
     "steps_outlive_both_workers": Rule(options=GO_ON),
@@ -65,7 +68,7 @@ RULES = {
     "thread_calls_exit": Rule(ends=42, says="last words"),
 }
 BOTH = ("ranks", "threads")
-FILES = {"sharing": BOTH, "deaths": BOTH, "steps": BOTH, "ranks": ("ranks",), "threads": ("threads",)}
+FILES = {**dict.fromkeys(("sharing", "deaths", "steps", "stills"), BOTH), "ranks": ("ranks",), "threads": ("threads",)}
 
 
 def injure(folder, name, nodes):
@@ -138,7 +141,7 @@ def checks(build, full):
         source = (Path(__file__).parent / f"scenes_{file}.h").read_text()
         for scene in re.findall(r"^SCENE\((\w+)\)", source, re.MULTILINE):
             variants = {label: rule for label, rule in RULES.items() if label.split("+")[0] == scene}
-            variants = variants or {scene: Rule(options=GO_ON if file == "deaths" else ())}
+            variants = variants or {scene: Rule(options=GO_ON if file in ("deaths", "stills") else ())}
             for (label, rule), style in itertools.product(variants.items(), styles):
                 for name, options in settings(file, rule, full) if full or not rule.slow else ():
                     yield f"scene-{label}-{style}-{name}", partial(play, build, scene, style, options, rule)

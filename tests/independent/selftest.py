@@ -10,11 +10,11 @@ from functools import partial
 import faults
 import onset
 import scenes
-from clients import flood, judge_complaints, judge_digest, judge_flood
+from clients import flood, judge_complaints, judge_digest, judge_flood, judge_history, stills
 from command import require
 from digest import Machine, Verdict
 from history import History, load, parse
-from machines import HANG_S, LOCKCLOCK, Violation
+from machines import HANG_S, LOCKCLOCK, Violation, cluster
 
 SAVED = "A 1 1 5 0 0 0 0 0;U;S 2"  # worker 1 writes version 1 of account 0
 TRANSFER = "A 1 1 5 0 0 0 0 0 1 0 0 0 0;U"  # and here moves 5 from account 0 to 1, in doubt
@@ -36,6 +36,7 @@ FORGERIES = {
     "an old note after a barrier": ("4", "N 1", "B 2 0 1:0:1;" + UNTOUCHED),
     "audits differ": ("4", SAVED + ";" + UNTOUCHED, KEPT),
     "a stale read": ("5", SAVED, "A 3 1 0 0 0 0 0 0;U;S 4;" + KEPT),
+    "a look goes back": ("5", "A 1 1 5 0 0 0 0 0;U", "A 3 1 0 0 1 1 1 0;U;S 4;A 5 1 0 0 0 0 0 0;U;" + KEPT),
     "half a transfer": ("nested", TRANSFER, "F 0 1 1 1 -5;F 1 0 0 0 0"),
     "money appears": ("nested", "T 5", UNTOUCHED),
     "an unlocked write is not published": ("publication", "N 1;B 2 0", "B 2 0 1:1:0;" + UNTOUCHED),
@@ -188,7 +189,13 @@ def harmful_floods(build, folder):
 
 def rolled_back_disks(build, folder):
     """Putting back all disks really loses saved writes, and the clients must say so."""
-    for client, judge, wanted in ("peak", judge_digest, "promise 1"), ("halos", judge_complaints, "publication"):
+    trials = {
+        "peak": (judge_digest, "promise 1"),
+        "halos": (judge_complaints, "publication"),
+        "stills": (judge_complaints, "publication"),
+        "atlas": (judge_history, "promise"),
+    }
+    for client, (judge, wanted) in trials.items():
         records = folder / client
         data, backup = records / "data", records / "backup"
         records.mkdir()
@@ -204,6 +211,35 @@ def rolled_back_disks(build, folder):
                 shutil.rmtree(data)
                 backup.rename(data)
         require(wanted in objection(judge, records), f"{client} did not notice the loss")
+
+
+def wrong_atlases(build, folder):
+    """It passes as it is, and fails without mutexes, or if one byte that was written long ago goes back to zero."""
+    for program, wanted in ("atlas", None), ("atlas_no_locks", "promise"), ("atlas_no_memory", "promise 2: .* byte"):
+        records = folder / program
+        records.mkdir()
+        command = [LOCKCLOCK, "run", "--ranks", "3", "--", build / program, f"folder={records}", "seconds=2"]
+        subprocess.run([*command, "kilobytes=400"], timeout=HANG_S, capture_output=True, check=False)
+        said = objection(judge_history, records)
+        require(re.search(wanted, said) if wanted else not said, f"{program}: the checker said: {said}")
+
+
+def misplaced_trust(build, folder):
+    """If a page that must be safe is lost, the stop is not excused. So private pages really do stay with their rank."""
+    faulty = (faults.CALM,) * 20 + ("kill",)
+    scenario = faults.Scenario("trust", 1, faulty, machines=4, workers=4, client=stills(trusting=1))
+    require("exited with" in objection(faults.run, scenario, folder, build, False), "the loss was not noticed")
+
+
+def failed_reboot(build, folder):
+    """A machine that comes back without the job's key does not get in."""
+    with cluster(4, folder, False) as machines:
+        job = faults.Job(faults.Scenario("keyless", 1, machines=4, workers=4), machines, folder, build)
+        for machine in machines:
+            job.start(machine)
+        job.recover()
+        (folder / "key").unlink()
+        require("did not get in" in objection(job.reboot, "reboot"), "the machine was not missed")
 
 
 def no_cache_limit(build, folder):
@@ -228,5 +264,6 @@ def weaker_consistency(build, folder):
 
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency
-    chosen = short + (rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods) * full
+    long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
+    chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
