@@ -4,7 +4,9 @@ import json
 import os
 import shutil
 import signal
+import socket
 import subprocess
+import threading
 from functools import partial
 from pathlib import Path
 
@@ -134,6 +136,14 @@ def disk_refusals(build, folder):
     refused("--ranks", 3, "--resume")
 
 
+def port_in_use(_build, folder):
+    """As if a node that was killed kept its port for another second."""
+    with socket.create_server(("", 0)) as holder:
+        port = holder.getsockname()[1]
+        threading.Timer(1, holder.close).start()
+        require((job := lockclock(folder, "run", "--port", port, "--", "true")).returncode == 0, job)
+
+
 def bench(workload, _build, folder):
     job = lockclock(folder, "bench", *workload.split(), "--workers", 6, "--seconds", 1, "--seed", 1, "--json")
     require(job.returncode == 0, job)
@@ -152,6 +162,7 @@ def checks(build, full):
         "stencil",
     )
     found |= {f"bench{at}": partial(bench, workload) for at, workload in enumerate(workloads) if full}
+    found |= {"port_in_use": port_in_use} if full else {}
     layouts = {"": False, "--ranks 1": True, "--ranks 2": False, "--ranks 2 --random-addresses": True}
     found |= {f"addresses{at}": partial(randomisation, *each) for at, each in enumerate(layouts.items()) if full}
     return ((f"command-{name}", partial(check, build)) for name, check in found.items())
