@@ -1,6 +1,7 @@
 //! What an agent keeps for each of its workers.
 
 use super::cache::Fault;
+use super::streaks::Streaks;
 use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::job::Exit;
 use crate::registry::{Ask, CircleId, Meeting};
@@ -105,6 +106,7 @@ pub(super) struct Client {
     pub parts: usize,
     /// Pages of this publication that it may claim, and pages granted that it has yet to be told of.
     pub offers: BTreeMap<Block, PageSet>,
+    pub streaks: Streaks,
     pub claimed: Vec<(Block, PageSet)>,
     pub exclusive_pages: usize,
     /// Exclusive pages that it has been asked for.

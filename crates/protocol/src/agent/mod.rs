@@ -10,6 +10,7 @@ mod errands;
 mod publication;
 mod questions;
 mod sections;
+mod streaks;
 mod sweep;
 mod token;
 mod tries;

@@ -73,6 +73,9 @@ impl Agent {
             _ => unreachable!("only a publication is answered so"),
         };
         client.parts -= 1;
+        if cx.outlives_workers() {
+            client.streaks.note(block, pages);
+        }
         *client.offers.entry(block).or_default() |= offer;
         self.cache.end_publishing(block);
         self.cache.withdraw_offer(worker, block, pages & !offer);
@@ -128,11 +131,10 @@ impl Agent {
         self.send_errand(worker, publish, cx);
     }
 
-    /// Pages that were stored to and have not changed are published all the same, so that they can be claimed.
+    /// Pages that were stored to and have not changed count as published all the same, so that they can be claimed.
     pub(super) fn send_silent(&mut self, worker: WorkerId, block: Block, pages: PageSet, cx: &mut Context) {
         cx.counters.silent_pages += pages.len() as u64;
         self.cache.begin_publishing(block);
-        self.cache.outdate_neighbours(worker, block, pages);
         self.client(worker).parts += 1;
         self.send_errand(worker, |ticket| Message::PageHome(block, ToPageHome::Silent(ticket, pages)), cx);
     }
@@ -184,7 +186,10 @@ impl Agent {
 
     pub(super) fn claim(&mut self, worker: WorkerId, cx: &mut Context) {
         for (block, offer) in std::mem::take(&mut self.client(worker).offers) {
-            let pages = self.cache.claim(worker, block, offer, cx);
+            // Where a death ends the job anyway, a claim risks nothing.
+            let steady =
+                if cx.outlives_workers() { self.client(worker).streaks.steady(block) } else { offer };
+            let pages = self.cache.claim(worker, block, offer, steady, cx);
             if !pages.is_empty() {
                 self.send_errand(
                     worker,

@@ -116,7 +116,10 @@ impl Agent {
     /// Answers a worker that has waited for the registry, or for its circle.
     pub(super) fn resume(&mut self, worker: WorkerId, outcome: Outcome, at_barrier: bool, cx: &mut Context) {
         let client = self.client(worker);
-        client.barriers += u64::from(at_barrier);
+        if at_barrier {
+            client.barriers += 1;
+            client.streaks.pass_barrier();
+        }
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let all_is_home = at_barrier && !matches!(client.task, Task::Meet);
         let exclusive = self.take_claimed(worker, cx);

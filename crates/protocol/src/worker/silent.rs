@@ -5,7 +5,8 @@
 //! *watched* for a few barriers: each opens only for a store to itself, and that fault counts as a publication.
 //!
 //! Why it is safe. No byte is sent. A page is reported only at a barrier before which the program did store to it,
-//! holding no lock, and its readers have notices as for any change. So it takes the same barriers to claim it.
+//! holding no lock, so it takes as many barriers to claim it as if it had changed. Its readers are told nothing, and
+//! keep it from being claimed for as long as they have it.
 
 use super::Worker;
 use super::frames::Closing;

@@ -6,16 +6,26 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Access, Call, Question};
 use std::collections::BTreeMap;
 
-/// "Barrier after barrier" is at least this many.
-const BARRIERS: u32 = 2;
+/// "Barrier after barrier" is at least two, and at most so far apart.
+const LONGEST_GAP: u64 = 4;
 
-/// For each page, the barriers to which a worker has brought unlocked writes there since any other used it.
+/// What the last worker to use a page has done there since any other did.
+struct Tenure {
+    worker: WorkerId,
+    /// The last of its barriers to which it brought unlocked writes there.
+    rewritten: Option<u64>,
+    is_steady: bool,
+}
+
 #[derive(Default)]
-pub struct Tenures(BTreeMap<Page, (WorkerId, u32)>);
+pub struct Tenures {
+    pages: BTreeMap<Page, Tenure>,
+    barriers: BTreeMap<WorkerId, u64>,
+}
 
 impl Tenures {
     pub fn pass_to(&mut self, heir: WorkerId) {
-        self.0.values_mut().for_each(|(worker, _)| *worker = heir);
+        self.pages.values_mut().for_each(|tenure| tenure.worker = heir);
     }
 }
 
@@ -25,8 +35,8 @@ impl Oracle {
         if self.is_dead(id) {
             return;
         }
-        if self.tenures.0.get(&page).is_none_or(|&(last, _)| last != id) {
-            self.tenures.0.insert(page, (id, 0));
+        if self.tenures.pages.get(&page).is_none_or(|tenure| tenure.worker != id) {
+            self.tenures.pages.insert(page, Tenure { worker: id, rewritten: None, is_steady: false });
         }
         let worker = self.worker_mut(id);
         if access == Access::Write && worker.held.is_empty() {
@@ -39,17 +49,20 @@ impl Oracle {
         if !matches!(call, Call::Ask(Question::Barrier(_))) {
             return;
         }
+        let barrier = *self.tenures.barriers.entry(id).and_modify(|count| *count += 1).or_default();
         for page in std::mem::take(&mut self.worker_mut(id).rewritten) {
-            let (last, barriers) = self.tenures.0.get_mut(&page).expect("it was touched");
-            *barriers += u32::from(*last == id);
+            let tenure = self.tenures.pages.get_mut(&page).expect("it was touched");
+            if tenure.worker == id {
+                let last = tenure.rewritten.replace(barrier);
+                tenure.is_steady |= last.is_some_and(|last| barrier - last <= LONGEST_GAP);
+            }
         }
     }
 
     /// Whether `page` could have been kept by a dead worker alone.
     pub fn may_be_lost(&self, page: Page) -> bool {
         let is_saved = |at| self.history.writes(at).any(|write| self.saved.has(write.batch));
-        let tenure = self.tenures.0.get(&page);
-        tenure.is_some_and(|&(worker, barriers)| barriers >= BARRIERS && self.is_dead(worker))
+        self.tenures.pages.get(&page).is_some_and(|tenure| tenure.is_steady && self.is_dead(tenure.worker))
             && !addresses(page.start()..page.next().start()).any(is_saved)
     }
 }

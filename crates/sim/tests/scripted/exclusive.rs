@@ -13,6 +13,10 @@ fn rewrite_alone(story: &mut Story, page: Address) -> bool {
         story.does(1, async move |t| t.set(page, t.get(page).await + 1).await);
         story.meet(&[1]);
     }
+    has_claimed(story)
+}
+
+fn has_claimed(story: &Story) -> bool {
     let engines = story.world.nodes().filter_map(|(_, node)| node.engine());
     engines.map(|engine| engine.counters().pages_claimed).sum::<u64>() > 0
 }
@@ -100,4 +104,30 @@ fn a_page_becomes_exclusive_once_its_other_user_has_passed_a_barrier() {
     assert!(!rewrite_alone(&mut story, page));
     story.meet(&[2]);
     assert!(rewrite_alone(&mut story, page));
+}
+
+#[test]
+fn a_page_that_is_rewritten_only_now_and_then_outlives_its_writer() {
+    let rhythms: [(&[u64], bool); 5] = [
+        (&[0, 4, 8], true),
+        (&[0, 5, 10, 15, 20], false),
+        (&[0, 1, 10, 11, 20, 21], false),
+        (&[0, 10, 20, 21], false),
+        (&[0, 10, 20, 21, 22], true),
+    ];
+    for (rewrites, is_steady) in rhythms {
+        let mut story = Story::new(4, 4);
+        let page = story.page_at(&[3, 0]);
+        for barrier in 0..25 {
+            if rewrites.contains(&barrier) {
+                story.does(1, async move |t| t.set(page, barrier + 1).await);
+            }
+            story.meet(&[1]);
+        }
+        assert_eq!(has_claimed(&story), is_steady, "{rewrites:?}");
+        if !is_steady {
+            story.crash(1);
+            assert_eq!(story.does(2, async move |t| t.get(page).await), rewrites[rewrites.len() - 1] + 1);
+        }
+    }
 }

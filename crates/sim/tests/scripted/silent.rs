@@ -90,6 +90,22 @@ fn so_does_one_that_another_worker_reads() {
 }
 
 #[test]
+fn even_if_it_read_it_only_once() {
+    for reader in [2, 5] {
+        let mut calm = Calm::new();
+        calm.get(reader, calm.page(5));
+        for _ in 0..STEPS {
+            calm.store(|_| true);
+            calm.story.meet(&[1, reader]);
+        }
+        assert_eq!(calm.claimed(), PAGES - 1);
+
+        calm.story.world.kill(WorkerId(1));
+        assert_eq!(calm.get(3, calm.page(5)), 0);
+    }
+}
+
+#[test]
 fn and_one_that_holds_a_saved_write() {
     let mut calm = Calm::new();
     let (lock, beside) = (calm.story.lock_at(&[0], calm.page(PAGES)), after(calm.page(5), 8));

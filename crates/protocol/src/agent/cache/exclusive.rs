@@ -25,27 +25,31 @@ impl Cache {
         others.fold(PageSet::NONE, |all, (_, pages)| all | pages)
     }
 
-    /// Chooses pages to claim for a worker: offered at two barriers running, with nobody shown them between,
-    /// and the same in the worker as at their home. From now on other workers must ask the home for them.
-    pub fn claim(&mut self, worker: WorkerId, block: Block, offer: PageSet, cx: &Context) -> PageSet {
+    /// Chooses among the `steady` pages those to claim for a worker: offered at two barriers, with nobody shown them
+    /// between, and the same in the worker as at their home. From now on other workers must ask the home for them.
+    pub fn claim(
+        &mut self,
+        worker: WorkerId,
+        block: Block,
+        offer: PageSet,
+        steady: PageSet,
+        cx: &Context,
+    ) -> PageSet {
         let used =
             if cx.outlives_workers() { self.used_by_workers(block, Some(worker)) } else { PageSet::NONE };
         let shelf = self.shelves.entry(block).or_default();
         if shelf.publishing > 0 {
             return PageSet::NONE;
         }
+        let neighbours = shelf.readers.iter().filter(|reader| reader.worker != worker);
+        let used = neighbours.fold(used, |all, reader| all | reader.held);
         let unlocked = |page: &Page| shelf.frames.get(page).is_none_or(|frame| frame.locks.is_empty());
         let offer = block.pages(offer & shelf.ready() & !used).filter(unlocked).collect::<PageSet>();
         let reader = shelf.reader(worker);
-        let pages = offer & reader.offered & reader.held;
+        let pages = offer & steady & reader.offered & reader.held;
         reader.offered |= offer;
         shelf.valid &= !pages;
         pages
-    }
-
-    /// A worker has stored to these pages, so this node's others must show again that they want them.
-    pub fn outdate_neighbours(&mut self, worker: WorkerId, block: Block, pages: PageSet) {
-        self.shelves.entry(block).or_default().outdate(block, pages, Some(worker), &mut self.arrears);
     }
 
     /// The home has seen these pages used elsewhere, or too little of them, so earlier offers count no more.

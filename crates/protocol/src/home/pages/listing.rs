@@ -101,13 +101,16 @@ impl Listing {
         free
     }
 
+    /// The pages that any of some nodes has up to date.
+    pub fn cached_by(&self, is_meant: impl Fn(NodeId) -> bool) -> PageSet {
+        let cachers = self.cachers.iter().filter(|&&(cacher, _)| is_meant(cacher));
+        cachers.fold(PageSet::NONE, |all, &(_, pages)| all | pages)
+    }
+
     /// The pages that `node` alone has, and has up to date.
     pub fn claimable(&self, node: NodeId, cx: &Context) -> PageSet {
-        let cached = |mine: bool| {
-            let cachers = self.cachers.iter().filter(|(cacher, _)| (*cacher == node) == mine);
-            cachers.fold(PageSet::NONE, |all, &(_, pages)| all | pages)
-        };
-        let used = self.other_users(node, cx).fold(cached(false), |all, (_, pages)| all | pages);
-        self.twice & cached(true) & !used
+        let cached = self.cached_by(|cacher| cacher != node);
+        let used = self.other_users(node, cx).fold(cached, |all, (_, pages)| all | pages);
+        self.twice & self.cached_by(|cacher| cacher == node) & !used
     }
 }

@@ -38,8 +38,6 @@ struct Desk {
 struct Coming {
     /// The pages that other nodes had.
     shared: PageSet,
-    /// The pages that count as published without a change.
-    silent: PageSet,
     /// Fetches of those pages. Were they served now, they would only need another notice.
     fetches: Vec<(NodeId, ToPageHome)>,
 }
@@ -124,12 +122,15 @@ impl Pages {
                 return cx.tell_page_user(from, block, desk.fetch(from, block, need | ahead, &have, sheaf));
             }
             ToPageHome::Publish(ticket, changes) => {
-                self.announce(block, need, PageSet::NONE, from, cx);
+                let shared = self.begin_wave(block, need, Some(from), cx);
+                self.desk(block).coming.push_back(Coming { shared, fetches: Vec::new() });
+                self.waves.advance(shard, cx);
                 (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, ticket))
             }
             ToPageHome::Silent(ticket, pages) => {
-                self.announce(block, pages, pages, from, cx);
-                (write(Arc::default(), Source::Publication(from), Vec::new()), Then::Published(from, ticket))
+                let shared = pages & desk.listing.cached_by(|node| node != from);
+                let offer = desk.offer(from, block, (pages, shared), sheaf, cx);
+                return cx.tell_page_user(from, block, ToPageUser::Published { ticket, offer, shared });
             }
             ToPageHome::Fold(changes, wishes) => {
                 let lenders =
@@ -165,13 +166,6 @@ impl Pages {
         chains.append(shard, op, Some(then), cx);
     }
 
-    /// Sends the notices of a publication that is about to be logged.
-    fn announce(&mut self, block: Block, pages: PageSet, silent: PageSet, from: NodeId, cx: &mut Context) {
-        let shared = self.begin_wave(block, pages, Some(from), cx);
-        self.desk(block).coming.push_back(Coming { shared, silent, fetches: Vec::new() });
-        self.waves.advance(cx.view.shard_of_block(block), cx);
-    }
-
     /// A write has been confirmed, and has changed these pages.
     pub fn handle_written(
         &mut self,
@@ -189,9 +183,7 @@ impl Pages {
                 let desk = self.desk(block);
                 let came = desk.coming.pop_front().expect("it was logged in this epoch");
                 let shared = shared | came.shared;
-                let unshared = desk.listing.count_publication(changed | came.silent, shared);
-                let unsaved = unshared & !chains.store(shard).sheaf(block).saved();
-                let offer = desk.listing.inquire(block, unsaved, node, cx);
+                let offer = desk.offer(node, block, (changed, shared), chains.store(shard).sheaf(block), cx);
                 came.fetches.into_iter().for_each(|fetch| self.serve(block, fetch, chains, cx));
                 Some((node, Message::PageUser(block, ToPageUser::Published { ticket, offer, shared })))
             }
@@ -254,6 +246,19 @@ impl Desk {
         let (version, changes) = (sheaf.version(), sheaf.read(block, given, have));
         let lenders = block.pages(given).filter_map(|page| Some((page, sheaf.lender(page)?))).collect();
         ToPageUser::Fetched { asked, given, version, changes, lenders }
+    }
+
+    /// Counts a publication, of whose pages other nodes had some, and gives those that its writer may claim.
+    fn offer(
+        &mut self,
+        writer: NodeId,
+        block: Block,
+        (pages, shared): (PageSet, PageSet),
+        sheaf: &Sheaf,
+        cx: &mut Context,
+    ) -> PageSet {
+        let unshared = self.listing.count_publication(pages, shared);
+        self.listing.inquire(block, unshared & !sheaf.saved(), writer, cx)
     }
 
     /// Grants what it can of a claim.
