@@ -44,6 +44,8 @@ its readers, so the rules for claiming stay as they were. All of a slab is exclu
 The price is in safety, within the model's words: an array that a worker fills with the same values barrier after barrier,
 and that nobody else reads, used to outlive it. Now it is lost, as it would be if the values differed.
 
+The notices [were later dropped](71-barrier-after-barrier.md).
+
 The first version gained nothing. A node would claim only a page that it had bytes of, and a page of zeroes has none.
 
 ## Results

@@ -16,6 +16,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [Handing on a busy lock](04-busy-locks.md)
 - [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md)
 - [Three rivals on the wire](05-rivals-on-the-wire.md)
+- [Packets that say next to nothing](68-packets-that-say-nothing.md)
 - [Lending a page to the one lock that writes it](06-loans.md)
 - [Loans from the start, and for good](09-early-loans.md)
 - [A store that changes nothing](59-stores-that-change-nothing.md)
@@ -35,6 +36,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 
 - [An old copy of a page can still be written](51-old-copies.md)
 - [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md)
+- [What "barrier after barrier" means](71-barrier-after-barrier.md)
 - [Forgetting locks and blocks](54-forgetting.md)
 - [Fresh huge pages](58-fresh-huge-pages.md)
 
@@ -59,6 +61,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [A launcher that is on no path, and never has the last word on safety](28-the-launcher.md)
 - [Waiting workers take turns on the spare cores](56-taking-turns.md)
 - [Ranks that share cores get the same addresses](57-one-layout.md)
+- [Code that is always cold](69-cold-code.md)
 
 ## Threads programs
 
