@@ -191,6 +191,14 @@ fn malloc_deals_no_page_that_has_died_with_a_thread() {
 }
 
 #[test]
+fn a_buffer_that_system_calls_only_might_have_written_outlives_its_thread() {
+    assert_eq!(
+        Program::new("untouched.c").run("--on-failure continue", "").success(),
+        "1048576 bytes kept\n"
+    );
+}
+
+#[test]
 fn a_barrier_that_lacked_threads_works_once_they_have_been_created() {
     let job = Program::new("latecomer.c").run("--on-failure continue", "");
     assert_eq!(job.success(), "alone: Owner died\ntogether: Success\n");

@@ -15,6 +15,8 @@ pub enum Call {
         /// What it needed. A fault on a page that is present counts as a write.
         access: Access,
     },
+    /// The same for a page that a system call might write, which is no proof of a store.
+    Open(Page),
     /// Takes a mutex. Gives up with [`Refusal::TimedOut`] once the worker is told of a deadline.
     Lock(LockId),
     /// Takes a mutex if it is free, else [`Refusal::Busy`].

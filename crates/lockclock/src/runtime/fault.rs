@@ -10,11 +10,20 @@ use lockclock_protocol::call::{Access, Call};
 use lockclock_sys::pages::Mechanism;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
 const SEGV_MAPERR: c_int = 1;
 
 static EXPLAIN: OnceLock<fn(usize)> = OnceLock::new();
+static IS_PRECAUTION: AtomicBool = AtomicBool::new(false);
+
+/// Runs `stores` that only open pages. They must not pass for the program's, which can make a page die with its worker.
+pub fn as_precaution(stores: impl FnOnce()) {
+    let was = IS_PRECAUTION.swap(true, SeqCst);
+    stores();
+    IS_PRECAUTION.store(was, SeqCst);
+}
 
 /// Has `explain` shown the address of each real fault before the program is, so that it may end the job instead.
 pub fn explain_faults(explain: fn(usize)) {
@@ -36,7 +45,9 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     let page = Address(address.addr() as u64).page();
     if calls::is_dealt(page.start()) {
-        calls::make(Call::Touch { page, access }, None).expect("a touch is never refused");
+        let is_precaution = access == Access::Write && IS_PRECAUTION.load(SeqCst);
+        let call = if is_precaution { Call::Open(page) } else { Call::Touch { page, access } };
+        calls::make(call, None).expect("a touch is never refused");
         return;
     }
     if !signals::is_handled(SIGSEGV) {

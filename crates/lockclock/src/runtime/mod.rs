@@ -27,7 +27,7 @@ mod state;
 
 pub use exit::at_exit;
 pub use fatal::{at_once, fatal, warn};
-pub use fault::explain_faults;
+pub use fault::{as_precaution, explain_faults};
 pub use inside::{inside, privately};
 pub use lockclock_sys::futex::Deadline;
 pub use signals::{action_of, adopt_thread};

@@ -60,6 +60,7 @@ impl Worker {
                 let access = if self.frames.is_present(page) { Access::Write } else { access };
                 self.then(Step::Touch { page, access, optional: false });
             }
+            Call::Open(page) => self.then(Step::Touch { page, access: Access::Write, optional: false }),
             Call::Rewrite { range, after } => {
                 self.time = self.time.max(after);
                 self.then(Step::Rewrite(range));

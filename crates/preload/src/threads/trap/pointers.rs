@@ -73,6 +73,6 @@ fn load(start: usize, length: usize) {
 
 fn store(start: usize, length: usize) {
     // SAFETY: shared memory can always be written, and this changes no value.
-    pages(start, length)
-        .for_each(|address| unsafe { asm!("or byte ptr [{}], 0", in(reg) address, options(nostack)) });
+    let open = |address: usize| unsafe { asm!("or byte ptr [{}], 0", in(reg) address, options(nostack)) };
+    pages(start, length).for_each(|address| runtime::as_precaution(|| open(address)));
 }
