@@ -6,25 +6,31 @@ their checker.
 
 ## The last run
 
-It checked **8b094aa**, the last change to the system's code, on one shared machine of 32 cores. Each round was run once.
-The new checks were added for the promises that are new since 71a5012: choke, lines, and one scene.
+It checked **0511c48**, the last change to the system's code, on one shared machine of 32 cores. It was run once, with new seeds.
+Stills, atlas, reboots and seven scenes are new since 8b094aa. At aa57cbb they found [bugs 6 and 7](#bugs-found), which 0511c48 fixes.
 
-| `tests/independent/run.py --full` | The checks as they stood | The new checks | All, with `--explore 5200` |
-|---|---|---|---|
-| Verdict | 846, none failed | 39, none failed, once two [could start](#where-the-check-itself-was-wrong) | 885, none failed |
-| Sections under faults, each checked on the spot | 1,353,247 | 1,504,140 | 1,918,888 |
-| Barriers; parcels; scenes | 304,039; 34,216; 626 | 2,092; 0; 3 | 296,828; 38,040; 629 |
-| Jobs; faults | 193; 1,066 | 36; 115 | 229; 1,182 |
-| Kills; pauses; cuts; spells of weather; blackouts | 132; 198; 320; 354; 62 | 25; 22; 20; 48; 0 | 158; 220; 340; 402; 62 |
-| Rejoins | 330 | 33 | 369 |
-| Died in mid-section; in a barrier | 35; 162 | 4; 154 | 39; 314 |
-| Unlocks in doubt; of those, kept | 266; 171 | 54; 24 | 300; 189 |
+| `tests/independent/run.py --full --at-once 12 --explore 9400` | |
+|---|---|
+| Verdict | 995 checks, none failed |
+| Sections under faults, each checked on the spot | 3,968,923 |
+| Barriers; parcels; scenes | 401,293; 47,992; 693 |
+| Jobs; faults | 273; 1,480 |
+| Kills; pauses; cuts; spells of weather; blackouts; reboots | 260; 269; 379; 450; 88; 34 |
+| Rejoins, besides the reboots | 477 |
+| Died in mid-section; in a barrier | 57; 397 |
+| Unlocks in doubt; of those, kept | 535; 277 |
 
-The short round passed too: 140 checks.
+The scenes for the two bugs were then given every setting, and passed all 24 plays. The short round passed on two cores: 154 checks.
 
 **A flood delays a real drop.** With a timeout of 1 s, a machine that failed while links were choked was told of as dropped after
-1.2 to 6.0 s (median 2.6), where [FAILURES.md](../docs/FAILURES.md) gives 1.05 to 1.2 s for silence. That includes the time
-that the news itself was queued. With the other seeds it was 1.2 to 5.8 s (median 3.4).
+1.1 to 6.5 s (median 2.7), where [FAILURES.md](../docs/FAILURES.md) gives 1.05 to 1.2 s for silence. That includes the time
+that the news itself was queued. At 8b094aa it was 1.2 to 6.0 s.
+
+**Is a store of the same value a rewrite?** The contract lets a page stay with a worker that "rewrites" it barrier after barrier, and does
+not ask that the values differ, so this reader finds the rule within it. Its remark that such a store "binds nothing" is about locks. But it
+is the wider of two readings: an array that is cleared at every step used to outlive its writer, and now does not. Rewrites four barriers apart
+also stretch the contract's words, though double buffers need some gap. A probe of 400 barriers found that limit exact, with new values
+and with the same: a page stored to at every fourth was lost, and at every fifth, or at nine longer periods, was kept.
 
 ## On 64 machines
 
@@ -75,6 +81,19 @@ violation names the lock but not the section.
 teams are all ranks, or two to four workers on one node or several. In the end, workers that never had a copy read what the dead
 last published. **Parcels** passes heap blocks through locks and a condition variable, and replaces each thread that dies.
 
+**Stills** has each rank store the values that are already there over up to 4 MB, at each of hundreds of barriers. Most pages change once
+in 20 to 200 steps. Among them lie pages that must outlive their rank: at rest, stored to at every 10th or 25th barrier, read by another rank at
+each step or just once, or with a saved write, early or late. After that audit it reads the pages that may be lost, which must be right or
+stop the job. Ten of its twelve jobs with deaths did stop there, so pages do become exclusive. Only the first such page that a rank meets is tested.
+
+**Atlas** has one lock, or a few, each guard 2 to 48 MB. A section makes from 1 to 2,000 small writes at scattered places, which follow from
+the version that it makes. So each rank keeps a private copy, and compares whole pages: those just written, those written long ago, and those
+that a dead holder would have written. Some ranks stay away for up to 0.4 s. Every section is recorded, for the ledger's checker.
+**Looks** are the same on 4 KB, with 54 ranks on nine machines, and half or three quarters of the sections only reading. Once a look's unlock has returned,
+what it saw must last, and no later acquire may show less.
+
+**Reboots** kill a machine and start it again at once, and in half the cases once more, within one and a half timeouts. It must get in at that try.
+
 **Lean peak** is a mix of peak's settings, for the rate of `bench records`, of which the usual mix reached about 0.6 on 64
 machines. After a barrier each node that first meets a lock fetches its page, in mid-section, so this mix has barriers only at its
 start and end. It records in a mapped file, and lingers only under locks that are seldom wanted: killing a machine of 128 ranks caught 8
@@ -87,7 +106,7 @@ It must be of the last wave whose barrier its writer is known to have entered, o
 fall anywhere in a wave. The *cramped* jobs rewrite 512 MB on two cores, with a timeout of 1 s and no fault, and must drop nobody.
 
 **Choke** runs a flood of 96 ranks on six machines of four nodes, with jumbo frames and a timeout of 1 s. It narrows links to
-60 Mbit/s, behind queues that lose nothing: into one machine, out of it, into another, or into all. The longest queue of a job was 0.9 to 3.5 s.
+60 Mbit/s, behind queues that lose nothing: into one machine, out of it, into another, or into all. The longest queue of a job was 0.7 to 3.7 s.
 For 6 s nobody may be dropped. Then that machine, or one node of it, is killed or paused, or the machine is cut off. It must be dropped while the
 links are still narrow, and they stay so for 6 s more. No other may go, and each of its nodes must be named once as it goes and once as it returns.
 
@@ -111,7 +130,7 @@ the victim is in a section or its unlock: in a first run without that, 9 holders
 **Scenes** are scripts for three workers, who take turns through files, which publish nothing. They run as ranks and as
 threads, in each consistency, on one, two and three nodes, and with a small cache.
 
-**The checker can fail.** It names the right promise for 18 forged histories and accepts 4 legal ones. The ledger passes on
+**The checker can fail.** It names the right promise for 19 forged histories and accepts 4 legal ones. The ledger passes on
 libc's mutexes and fails on mutexes that exclude nobody. A scene that needs `release` fails under `entry`. The digests
 are judged rightly in 23 forged histories and 6 legal ones. The other three clients pass on libc alone, and fail without
 mutexes, without barriers, on a heap that deals twice, or when told of a step or a write that never was. Peak and halos notice
@@ -121,53 +140,60 @@ for want of a second copy. Turns notices a `trylock` that fails for nothing.
 The checks for bugs 3 and 5 and for lost pages fail on commits before their fixes. So does `mutex_on_ones_own_stack`, at 71a5012, in
 each consistency. So does choke: 71a5012 drops a living machine in both jobs that narrow the way into one. It passed with
 the way out narrowed, or all ways in, where the queues reached only about 1 s. Lines have no proof of their own, beyond that of their clients' checkers.
+Atlas fails without mutexes, and when one old byte is forgotten. It and stills notice disks that are rolled back. Stills fails if it trusts a page
+that may be lost, and it and two scenes failed before the fix of bugs 6 and 7. A reboot fails if the machine has lost its key. The reboots pass
+at 8b094aa, which gave up on a port that a killed node still had; `command-port_in_use` fails there.
 
 ## The promises
 
-All figures are of [the last run](#the-last-run), with the usual seeds: all but its last column. A client's name means all its jobs, lines
-included, and "floods" are flood, onset and choke. The third column adds up the jobs that a row names, in thousands (k) of sections unless it
+All figures are of [the last run](#the-last-run). A client's name means all its jobs, lines and reboots
+included, atlas includes looks, and "floods" are flood, onset and choke. The third column adds up the jobs that a row names, in thousands (k) of sections unless it
 says otherwise. It counts all their work and faults, not only what touched that promise. The other names are scenes, each played in
-every setting that applies: 629 plays in all.
+every setting that applies: 693 plays in all.
 
 | Promise | How it was tested | Work; faults | Verdict |
 |---|---|---|---|
-| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; peak: the same for every section, on 1 to 20,000 locks; `writers_machine_dies`, `first_machine_dies_too` | 2,857k; 632 | held |
-| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; peak: the moves add up; `hand_over_hand` | 2,857k; 632 | held |
-| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; peak: likewise; `holder_dies_beside_a_neighbour` | 2,857k; 632, with 39 holders dead in mid-section | held |
-| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; peak: barriers amid busy locks; halos: outsiders' writes; `barrier_shows_outsiders_writes`, `steps_show_outsiders_writes` | 2,857k, 299k barriers; 972 | held |
-| 5. Never stale | ledger: an acquire shows all saved before it began; peak: the same, and across machines for 128 locks; `alone_is_not_stale` | 2,857k; 632 | held |
-| Neighbours | ledger's packed 15-byte heads; peak's unlocked margins beside busy locks; halos' packed edges; `neighbours`, `word_rule_spares_neighbours` | 2,857k, 299k barriers; 972 | held |
-| Nested locks, and the word rule | ledger's transfers; peak's nested sections; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | 46k transfers, 13k nested sections; 632 | held |
-| Condition wait | parcels' queue; `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | 34k parcels; 77 | held |
-| Writes outside any lock | ledger's and peak's posts; halos and floods: every byte at every step; `steps_are_passed_on`, `steps_end_in_a_wider_barrier`, `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | 302k barriers, 115 GB of floods; 1,074 | held |
-| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | under `release` and `entry`, 24k; 23 | held |
-| After unlock | parcels; `readable_after_unlock` | 34k parcels; 77 | held |
-| Changing lock | parcels; halos' locked steps; `steps_outrank_an_old_lock`, `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | 34k parcels, 292k barriers; 417 | held |
-| `free` in a section | parcels; `free_in_a_dead_section` | 34k parcels; 77 | held |
-| `malloc` after a death | parcels: no block is dealt twice, and `calloc` gives zeroes; `lost_pages_are_not_dealt_again` | 34k parcels; 77 | held |
-| Safety of unlocked writes | halos' audit of the dead, with two copies and three; the floods' audit; `steps_outlive_*`, `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | 294k barriers; 442, with 316 deaths in a barrier | held |
-| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | 320 in doubt with peak's, 195 of them kept; 632 | held |
-| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | 504k; 133 cuts, 40 pauses | held |
-| A fault shorter than the timeout drops nobody | a storm for each client and setting | 1,212k, 149k barriers; 420 | held |
-| Load drops nobody: starved cores, or a link that the job floods | the cramped jobs; choke's first 6 s, and its four jobs without a fault | 57 GB of floods; 24 chokes | held |
-| A machine that fails in a flood is still dropped, and no other | choke | 49 GB of floods; 20 | held, but [late](#the-last-run) |
-| Each node that goes or returns is named once, by the first machine left | choke, in which the first machine failed three times | 80 nodes; 20 | held |
-| A fault as the job forms or begins | onset | 36 GB of floods; 56, of which 23 came before any rank began | held; 2 jobs did not form, as they may |
-| A `trylock` fails only for a holder or a waiter | turns | 2,691 tries of a free mutex, after 6,825 timeouts; 30 | held |
-| Promises 1 to 5, with long lines of waiters on nodes of one core | lines | 1,504k; 95 | held |
-| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | 11k, 2k barriers; 9 double cuts, with halos' | held |
-| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | 504k; 263 | held |
+| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; peak: the same for every section, on 1 to 20,000 locks; atlas: as the ledger; `writers_machine_dies`, `first_machine_dies_too` | 3,969k; 837 | held |
+| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; peak: the moves add up; atlas: as the ledger; `hand_over_hand` | 3,969k; 837 | held |
+| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; peak: likewise; atlas: as the ledger; `holder_dies_beside_a_neighbour` | 3,969k; 837, with 57 holders dead in mid-section | held |
+| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; atlas: unlocked reads; peak: barriers amid busy locks; halos: outsiders' writes; `barrier_shows_outsiders_writes`, `steps_show_outsiders_writes` | 3,969k, 385k barriers; 1,178 | held |
+| 5. Never stale | ledger: an acquire shows all saved before it began; peak: the same, and across machines for 128 locks; atlas: as the ledger; `alone_is_not_stale` | 3,969k; 837 | held |
+| Neighbours | ledger's packed 15-byte heads; peak's unlocked margins beside busy locks; halos' packed edges; `neighbours`, `word_rule_spares_neighbours` | 3,622k, 385k barriers; 1,000 | held |
+| Nested locks, and the word rule | ledger's transfers; peak's nested sections; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | 63k transfers, 16k nested sections; 659 | held |
+| Condition wait | parcels' queue; `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | 48k parcels; 75 | held |
+| Writes outside any lock | ledger's and peak's posts; halos and floods: every byte at every step; `steps_are_passed_on`, `steps_end_in_a_wider_barrier`, `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | 397k barriers, 105 GB of floods; 1,197 | held |
+| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | under `release` and `entry`, 26k; 24 | held |
+| After unlock | parcels; `readable_after_unlock` | 48k parcels; 75 | held |
+| Changing lock | parcels; halos' locked steps; `steps_outrank_an_old_lock`, `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | 48k parcels, 376k barriers; 416 | held |
+| `free` in a section | parcels; `free_in_a_dead_section` | 48k parcels; 75 | held |
+| `malloc` after a death | parcels: no block is dealt twice, and `calloc` gives zeroes; `lost_pages_are_not_dealt_again` | 48k parcels; 75 | held |
+| Safety of unlocked writes | halos' audit of the dead, with two copies and three; the floods' audit; stills; `steps_outlive_*`, `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | 388k barriers; 538, with 397 deaths in a barrier | held |
+| A page is exclusive only if it is rewritten at nearby barriers, unread and without a saved write, even where stores change nothing; a lost one is never old | stills, also with `--cache`, `mprotect` and `--resume`; `*still_page*`, `page_at_rest_among_still_ones`, `seldom_rewritten_page` | 10k barriers; 90, with 7 blackouts | held, since the fix of bugs 6 and 7 |
+| Promises 1 to 5, for small writes to megabytes under one lock | atlas without looks: sparse and dense, with and without barriers and a cache of 2 MB | 76k; 111 | held |
+| What a read-only section was shown is saved once its unlock returns | looks | 271k; 67, with 222 unlocks in doubt | held |
+| A machine may be restarted at once; a port in use is waited for | reboots of ledger, peak, flood and looks, with `--data` too, and with a timeout of 10 s; `command-port_in_use` | 175k; 34 reboots | held |
+| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | 535 in doubt with peak's and atlas's, 277 of them kept; 837 | held |
+| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | 815k; 133 cuts, 40 pauses | held |
+| A fault shorter than the timeout drops nobody | a storm for each client and setting | 1,540k, 188k barriers; 450 | held |
+| Load drops nobody: starved cores, or a link that the job floods | the cramped jobs; choke's first 6 s, and its four jobs without a fault | 46 GB of floods; 24 chokes | held |
+| A machine that fails in a flood is still dropped, and no other | choke | 39 GB of floods; 20 | held, but [late](#the-last-run) |
+| Each node that goes or returns is named once, by the first machine left | choke | 80 nodes; 20 | held |
+| A fault as the job forms or begins | onset | 33 GB of floods; 56, of which 22 came before any rank began | held; 2 jobs did not form, as they may |
+| A `trylock` fails only for a holder or a waiter | turns | 2,435 tries of a free mutex, after 7,120 timeouts; 30 | held |
+| Promises 1 to 5, with long lines of waiters on nodes of one core | lines | 1,659k; 94 | held |
+| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | 16k, 2k barriers; 9 double cuts, with halos' | held |
+| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | 815k; 288 | held |
 | The header; kinds of mutex | `regions`, with bad names and sizes; `mutex_kinds`; `read_into_a_section` | scenes only | held |
-| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | 80k; 45 | held |
+| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | 158k; 50 | held |
 | A mutex may lie on a thread's own stack | `mutex_on_ones_own_stack`: after many sections under other locks, before and after the thread has children | scenes only | held |
-| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | 363 rejoins, of all clients | held |
-| `--data`, `--resume` | blackouts of ledger, peak and halos: all saved and published writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | 177k; 118, with 62 blackouts | held |
+| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | 477 rejoins, of all clients | held |
+| `--data`, `--resume` | blackouts of ledger, peak, halos, stills and atlas: all saved and published writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | 287k; 175, with 88 blackouts | held |
 | The command | statuses and signals, streams, `--tag-output`, 20 bad options, `--report`, `status --json`, deadlock, nothing left after Ctrl-C or `kill -9`, `bench`'s fields | no load | held |
-| `mprotect`, `--nodes-per-host` | ledger jobs with each, under every kind of fault; peak and halos with two nodes to a machine | with `mprotect`, 26k; 23 | held |
-| Sealed against the network | neither the key nor `main`'s arguments are in any frame; replayed and altered frames change no answer | 31k; 8 spells of forgery | held |
-| `--cache`: a node that sweeps away locks and blocks loses nothing | each client but turns with a cache of 2 or 8 MB, and peak over 20,000 locks; `roamer_stays_within_the_cache`. No check sees the sweep itself | 620k, 10k parcels; 129 | held; the bound on a node was not measured |
-| [Circles](64-circles.md): a small team's barrier keeps the same promises | halos' teams of two to four, with outsiders who lock now and then; `steps_*`. `--report` showed their meetings at e6820fc, but no check insists on them | 279k barriers; 215, with 108 deaths in a barrier | held |
-| [Detours](08-detours.md): small packets go round a dead link | peak and halos must go on, and lose no worker, while one link stays cut, one way or both | 11k, 2k barriers; 16 | held |
+| `mprotect`, `--nodes-per-host` | ledger jobs with each, under every kind of fault; peak and halos with two nodes to a machine | the ledger with `mprotect`, 35k; 24 | held |
+| Sealed against the network | neither the key nor `main`'s arguments are in any frame; replayed and altered frames change no answer | 12k; 8 spells of forgery | held |
+| `--cache`: a node that sweeps away locks and blocks loses nothing | each client but turns with a cache of 2 or 8 MB, and peak over 20,000 locks; `roamer_stays_within_the_cache`. No check sees the sweep itself | 808k, 17k parcels; 184 | held; the bound on a node was not measured |
+| [Circles](64-circles.md): a small team's barrier keeps the same promises | halos' teams of two to four, with outsiders who lock now and then; `steps_*`. `--report` showed their meetings at e6820fc, but no check insists on them | 357k barriers; 215, with 96 deaths in a barrier | held |
+| [Detours](08-detours.md): small packets go round a dead link | peak and halos must go on, and lose no worker, while one link stays cut, one way or both | 15k, 1k barriers; 16 | held |
 | Address randomisation is off only for threads, and for ranks that outnumber the cores | on one core: threads, one rank, two, and two with `--random-addresses`; nodes always have it. | no load | held |
 
 ## Bugs found
@@ -195,6 +221,12 @@ every setting that applies: 629 plays in all.
 5. **`trylock` failed on a free mutex** (fixed in 9bae8fb), while the lock was on its way to a timed waiter that had given up. Another
    test saw it first, under load. Turns was then written from the contract: all its five jobs failed at 21f27ae, within 244 rounds, and
    pass since the fix. Earlier tests missed it because neither the simulator's oracle nor this check asked whether a try that failed had to.
+6. **A page that was seldom rewritten died with its writer** (`seldom_rewritten_page`, and stills; fixed in 0511c48). Three rewrites made
+   it exclusive, even 150 barriers apart, so a checkpoint that was written unlocked could be lost. The job stopped, and showed no old data.
+   8b094aa has it too. This check had missed it because the pages that it audited were written once, or had a reader.
+7. **Stores of the same value took a page from its reader** (`still_page_that_is_held`, and `stills-disks`; fixed in 0511c48). A living rank had read
+   the page, and it had not changed since, so by the memory model it was in use. Yet it became exclusive, and was lost with its writer or at
+   a resume. It came with the rule that such stores count, after 8b094aa. No client here had stored a value twice for so long.
 
 ## What it missed
 
@@ -261,6 +293,7 @@ It should not have, and they are back. Both jobs pass with either. For choke, fl
 - ssh, Slurm, `doctor`, `top`, `metrics`, the Rust crate, C++, and most of SECURITY.md.
 - That `--cache` bounds a node's memory, or a worker's closely, that `bench` runs the workloads described, and any figure of speed.
 - In THREADS.md: files that are mapped, keys, random numbers, child programs, the warnings, and most refusals.
+- Stills and atlas as threads, or on 64 machines. Reading an exclusive page just as its writer dies. Rebooting the machine that runs `main`.
 - A single lost wake-up while machines fail, which parcels' next broadcast would hide. A threads team's steps after its first death.
 
 ## Earlier runs
@@ -272,6 +305,8 @@ It should not have, and they are back. Both jobs pass with either. For choke, fl
 | 8506711 | 772 | 1,339,203 | one failed: bug 4 |
 | 975a7a8; and with `--explore 7100` | 772 | 1,195,809; 1,272,424 | passed |
 | 71a5012 | 772 | 885,274 | passed |
+| 8b094aa; and with `--explore 5200` | 885 | 2,857,387; 1,918,888 | passed |
+| aa57cbb, the new checks alone | | | bugs 6 and 7 |
 
 At 3d25339 the ledger also ran on 64 machines, under kills, pauses and cuts, with no violation: 168,518 sections of 512 ranks, and
 249,172 of 1,024 with `--data`. That is far short of peak traffic, which is why `peak.c` was written.

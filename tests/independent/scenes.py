@@ -41,8 +41,6 @@ RULES = {
     "publication_leaves_out_held_writes": Rule(("release",), GO_ON),
     "exclusive_page_dies": Rule(options=GO_ON, may_stop=True, says="lost"),
     "still_page_changes_and_dies": Rule(options=GO_ON, may_stop=True, says="lost"),
-    "still_page_that_is_held": Rule(options=GO_ON, slow=True),
-    "seldom_rewritten_page": Rule(options=GO_ON, slow=True),
     "a_death_stops_the_job": Rule(ends=NOT_ZERO, says=r"(rank|thread) \d.*(KILL|signal 9)"),
     "roamer_stays_within_the_cache": Rule(options=("--cache", "8M"), slow=True),
     "steps_outlive_both_workers": Rule(options=GO_ON),
