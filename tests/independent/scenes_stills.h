@@ -1,4 +1,12 @@
 /* Role 1 stores the values that are already there over many pages, barrier after barrier, and then dies. */
+#include <sys/syscall.h>
+
+#ifdef THREADS
+#define SYSTEM_CALL(name, ...) syscall(SYS_##name, __VA_ARGS__)
+#else
+#define SYSTEM_CALL(name, ...) name(__VA_ARGS__) /* ranks may get EFAULT from a raw one */
+#endif
+
 enum { STILL_PAGES = 192, STILL_STEPS = 70, ODD_PAGE = 100, EDITIONS = 6 };
 
 static uint8_t *still_page(int page) { return s->bulk + page * PAGE; }
@@ -84,4 +92,18 @@ SCENE(still_page_changes_and_dies) {
     meet();
     bury_the_writer(role);
     if (role == 0) expect_bulk(still_page(ODD_PAGE), PAGE, 8);
+}
+
+/* System calls are handed pages at each step, and store to none: they get no bytes, ask for none, or only read. */
+SCENE(system_calls_rewrite_nothing) {
+    int nothing = open("/dev/null", O_RDWR), zeroes = open("/dev/zero", O_RDONLY);
+    for (int page = 0; role == 1 && page < STILL_PAGES; page++) store_again(page, 7);
+    for (int step = 0; step < STILL_STEPS; step++) {
+        if (role == 1) EXPECT(SYSTEM_CALL(read, nothing, still_page(0), ODD_PAGE / 2 * PAGE), 0);
+        if (role == 1) EXPECT(SYSTEM_CALL(read, zeroes, still_page(ODD_PAGE / 2), 0), 0);
+        if (role == 1) EXPECT(SYSTEM_CALL(write, nothing, still_page(ODD_PAGE), 64 * PAGE), 64 * PAGE);
+        meet();
+    }
+    bury_the_writer(role);
+    if (role == 0) expect_bulk(still_page(0), STILL_PAGES * PAGE, 7);
 }
