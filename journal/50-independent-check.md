@@ -6,24 +6,24 @@ their checker.
 
 ## The last run
 
-It checked **0511c48**, the last change to the system's code, on one shared machine of 32 cores. It was run once, with new seeds.
-Stills, atlas, reboots and seven scenes are new since 8b094aa. At aa57cbb they found [bugs 6 and 7](#bugs-found), which 0511c48 fixes.
+It checked **8196928**, the last change to the system's code, on one shared machine of 32 cores. It was run once, with new seeds.
+Stills, atlas, reboots and eight scenes are new since 8b094aa. At aa57cbb they found [bugs 6 and 7](#bugs-found), which 0511c48 fixes.
 
-| `tests/independent/run.py --full --at-once 12 --explore 9400` | |
+| `tests/independent/run.py --full --at-once 12 --explore 12700` | |
 |---|---|
-| Verdict | 995 checks, none failed |
-| Sections under faults, each checked on the spot | 3,968,923 |
-| Barriers; parcels; scenes | 401,293; 47,992; 693 |
-| Jobs; faults | 273; 1,480 |
-| Kills; pauses; cuts; spells of weather; blackouts; reboots | 260; 269; 379; 450; 88; 34 |
-| Rejoins, besides the reboots | 477 |
-| Died in mid-section; in a barrier | 57; 397 |
-| Unlocks in doubt; of those, kept | 535; 277 |
+| Verdict | 1,027 checks, none failed |
+| Sections under faults, each checked on the spot | 4,090,154 |
+| Barriers; parcels; scenes | 419,095; 49,776; 725 |
+| Jobs; faults | 273; 1,474 |
+| Kills; pauses; cuts; spells of weather; blackouts; reboots | 254; 269; 379; 450; 88; 34 |
+| Rejoins, besides the reboots | 495 |
+| Died in mid-section; in a barrier | 42; 399 |
+| Unlocks in doubt; of those, kept | 539; 296 |
 
-The scenes for the two bugs were then given every setting, and passed all 24 plays. The short round passed on two cores: 154 checks.
+The short round passed too, on two cores: 156 checks.
 
 **A flood delays a real drop.** With a timeout of 1 s, a machine that failed while links were choked was told of as dropped after
-1.1 to 6.5 s (median 2.7), where [FAILURES.md](../docs/FAILURES.md) gives 1.05 to 1.2 s for silence. That includes the time
+1.1 to 6.5 s (median 3.1), where [FAILURES.md](../docs/FAILURES.md) gives 1.05 to 1.2 s for silence. That includes the time
 that the news itself was queued. At 8b094aa it was 1.2 to 6.0 s.
 
 **Is a store of the same value a rewrite?** The contract lets a page stay with a worker that "rewrites" it barrier after barrier, and does
@@ -106,7 +106,7 @@ It must be of the last wave whose barrier its writer is known to have entered, o
 fall anywhere in a wave. The *cramped* jobs rewrite 512 MB on two cores, with a timeout of 1 s and no fault, and must drop nobody.
 
 **Choke** runs a flood of 96 ranks on six machines of four nodes, with jumbo frames and a timeout of 1 s. It narrows links to
-60 Mbit/s, behind queues that lose nothing: into one machine, out of it, into another, or into all. The longest queue of a job was 0.7 to 3.7 s.
+60 Mbit/s, behind queues that lose nothing: into one machine, out of it, into another, or into all. The longest queue of a job was 0.7 to 3.6 s.
 For 6 s nobody may be dropped. Then that machine, or one node of it, is killed or paused, or the machine is cut off. It must be dropped while the
 links are still narrow, and they stay so for 6 s more. No other may go, and each of its nodes must be named once as it goes and once as it returns.
 
@@ -149,51 +149,51 @@ at 8b094aa, which gave up on a port that a killed node still had; `command-port_
 All figures are of [the last run](#the-last-run). A client's name means all its jobs, lines and reboots
 included, atlas includes looks, and "floods" are flood, onset and choke. The third column adds up the jobs that a row names, in thousands (k) of sections unless it
 says otherwise. It counts all their work and faults, not only what touched that promise. The other names are scenes, each played in
-every setting that applies: 693 plays in all.
+every setting that applies: 725 plays in all.
 
 | Promise | How it was tested | Work; faults | Verdict |
 |---|---|---|---|
-| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; peak: the same for every section, on 1 to 20,000 locks; atlas: as the ledger; `writers_machine_dies`, `first_machine_dies_too` | 3,969k; 837 | held |
-| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; peak: the moves add up; atlas: as the ledger; `hand_over_hand` | 3,969k; 837 | held |
-| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; peak: likewise; atlas: as the ledger; `holder_dies_beside_a_neighbour` | 3,969k; 837, with 57 holders dead in mid-section | held |
-| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; atlas: unlocked reads; peak: barriers amid busy locks; halos: outsiders' writes; `barrier_shows_outsiders_writes`, `steps_show_outsiders_writes` | 3,969k, 385k barriers; 1,178 | held |
-| 5. Never stale | ledger: an acquire shows all saved before it began; peak: the same, and across machines for 128 locks; atlas: as the ledger; `alone_is_not_stale` | 3,969k; 837 | held |
-| Neighbours | ledger's packed 15-byte heads; peak's unlocked margins beside busy locks; halos' packed edges; `neighbours`, `word_rule_spares_neighbours` | 3,622k, 385k barriers; 1,000 | held |
-| Nested locks, and the word rule | ledger's transfers; peak's nested sections; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | 63k transfers, 16k nested sections; 659 | held |
-| Condition wait | parcels' queue; `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | 48k parcels; 75 | held |
-| Writes outside any lock | ledger's and peak's posts; halos and floods: every byte at every step; `steps_are_passed_on`, `steps_end_in_a_wider_barrier`, `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | 397k barriers, 105 GB of floods; 1,197 | held |
-| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | under `release` and `entry`, 26k; 24 | held |
-| After unlock | parcels; `readable_after_unlock` | 48k parcels; 75 | held |
-| Changing lock | parcels; halos' locked steps; `steps_outrank_an_old_lock`, `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | 48k parcels, 376k barriers; 416 | held |
-| `free` in a section | parcels; `free_in_a_dead_section` | 48k parcels; 75 | held |
-| `malloc` after a death | parcels: no block is dealt twice, and `calloc` gives zeroes; `lost_pages_are_not_dealt_again` | 48k parcels; 75 | held |
-| Safety of unlocked writes | halos' audit of the dead, with two copies and three; the floods' audit; stills; `steps_outlive_*`, `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | 388k barriers; 538, with 397 deaths in a barrier | held |
-| A page is exclusive only if it is rewritten at nearby barriers, unread and without a saved write, even where stores change nothing; a lost one is never old | stills, also with `--cache`, `mprotect` and `--resume`; `*still_page*`, `page_at_rest_among_still_ones`, `seldom_rewritten_page` | 10k barriers; 90, with 7 blackouts | held, since the fix of bugs 6 and 7 |
-| Promises 1 to 5, for small writes to megabytes under one lock | atlas without looks: sparse and dense, with and without barriers and a cache of 2 MB | 76k; 111 | held |
-| What a read-only section was shown is saved once its unlock returns | looks | 271k; 67, with 222 unlocks in doubt | held |
-| A machine may be restarted at once; a port in use is waited for | reboots of ledger, peak, flood and looks, with `--data` too, and with a timeout of 10 s; `command-port_in_use` | 175k; 34 reboots | held |
-| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | 535 in doubt with peak's and atlas's, 277 of them kept; 837 | held |
-| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | 815k; 133 cuts, 40 pauses | held |
-| A fault shorter than the timeout drops nobody | a storm for each client and setting | 1,540k, 188k barriers; 450 | held |
-| Load drops nobody: starved cores, or a link that the job floods | the cramped jobs; choke's first 6 s, and its four jobs without a fault | 46 GB of floods; 24 chokes | held |
-| A machine that fails in a flood is still dropped, and no other | choke | 39 GB of floods; 20 | held, but [late](#the-last-run) |
+| 1. Saved survives a machine | ledger: each returned unlock is on the final line, and in its writer's tally; peak: the same for every section, on 1 to 20,000 locks; atlas: as the ledger; `writers_machine_dies`, `first_machine_dies_too` | 4,090k; 834 | held |
+| 2. In order, never partial | ledger: one write to a version, each byte checked at each acquire; peak: the moves add up; atlas: as the ledger; `hand_over_hand` | 4,090k; 834 | held |
+| 3. A dead holder's writes are discarded | ledger: nothing is seen whose unlock had not begun; peak: likewise; atlas: as the ledger; `holder_dies_beside_a_neighbour` | 4,090k; 834, with 42 holders dead in mid-section | held |
+| 4. Barriers show all that was saved | ledger: every worker's note after each barrier, unlocked reads between two; atlas: unlocked reads; peak: barriers amid busy locks; halos: outsiders' writes; `barrier_shows_outsiders_writes`, `steps_show_outsiders_writes` | 4,090k, 404k barriers; 1,175 | held |
+| 5. Never stale | ledger: an acquire shows all saved before it began; peak: the same, and across machines for 128 locks; atlas: as the ledger; `alone_is_not_stale` | 4,090k; 834 | held |
+| Neighbours | ledger's packed 15-byte heads; peak's unlocked margins beside busy locks; halos' packed edges; `neighbours`, `word_rule_spares_neighbours` | 3,769k, 403k barriers; 997 | held |
+| Nested locks, and the word rule | ledger's transfers; peak's nested sections; `dies_after_*_unlock`, `nested_and_undone`, `random_nests`, `dies_in_a_nested_wait` | 57k transfers, 16k nested sections; 656 | held |
+| Condition wait | parcels' queue; `no_wake_up_lost_or_spurious`, `timed_wait_saves_and_acquires`, `waiter_dies` | 50k parcels; 73 | held |
+| Writes outside any lock | ledger's and peak's posts; halos and floods: every byte at every step; `steps_are_passed_on`, `steps_end_in_a_wider_barrier`, `create_and_join_publish`, `once_and_semaphores_publish`, `*_saves_the_section_so_far`, `publication_leaves_out_held_writes`, `rank_finishes` | 414k barriers, 110 GB of floods; 1,193 | held |
+| Publishing mutexes | `hand_made_queue`, `first_signal_after_unlock`, `release_is_transitive`, `late_first_wait_warns`; a ledger job in each consistency | under `release` and `entry`, 37k; 23 | held |
+| After unlock | parcels; `readable_after_unlock` | 50k parcels; 73 | held |
+| Changing lock | parcels; halos' locked steps; `steps_outrank_an_old_lock`, `changing_lock`, `own_data_under_any_lock`, `initialised_then_locked`, `late_publication_does_not_undo`, `heap_changes_lock`, `mutex_in_a_reused_block`, `large_blocks_come_back_zeroed` | 50k parcels, 395k barriers; 414 | held |
+| `free` in a section | parcels; `free_in_a_dead_section` | 50k parcels; 73 | held |
+| `malloc` after a death | parcels: no block is dealt twice, and `calloc` gives zeroes; `lost_pages_are_not_dealt_again` | 50k parcels; 73 | held |
+| Safety of unlocked writes | halos' audit of the dead, with two copies and three; the floods' audit; stills; `steps_outlive_*`, `writers_machine_dies`, `published_outlives_its_writer`, `exclusive_page_*` | 406k barriers; 537, with 399 deaths in a barrier | held |
+| A page is exclusive only if it is rewritten at nearby barriers, unread and without a saved write, even where stores change nothing; a lost one is never old | stills, also with `--cache`, `mprotect` and `--resume`; `*still_page*`, `page_at_rest_among_still_ones`, `seldom_rewritten_page`, `system_calls_rewrite_nothing` | 9k barriers; 89, with 7 blackouts | held, since the fix of bugs 6 and 7 |
+| Promises 1 to 5, for small writes to megabytes under one lock | atlas without looks: sparse and dense, with and without barriers and a cache of 2 MB | 82k; 112 | held |
+| What a read-only section was shown is saved once its unlock returns | looks | 240k; 66, with 224 unlocks in doubt | held |
+| A machine may be restarted at once; a port in use is waited for | reboots of ledger, peak, flood and looks, with `--data` too, and with a timeout of 10 s; `command-port_in_use` | 240k; 34 reboots | held |
+| An unlock in doubt; an early look | ledger: each is whole or absent, and so is all that saw it; `dies_inside_unlock`, `unlock_waits_for_a_second_copy` | 539 in doubt with peak's and atlas's, 296 of them kept; 834 | held |
+| Cut off | ledger's cuts and pauses; `paused_holder_is_fenced` | 769k; 133 cuts, 40 pauses | held |
+| A fault shorter than the timeout drops nobody | a storm for each client and setting | 1,406k, 196k barriers; 450 | held |
+| Load drops nobody: starved cores, or a link that the job floods | the cramped jobs; choke's first 6 s, and its four jobs without a fault | 51 GB of floods; 24 chokes | held |
+| A machine that fails in a flood is still dropped, and no other | choke | 44 GB of floods; 20 | held, but [late](#the-last-run) |
 | Each node that goes or returns is named once, by the first machine left | choke | 80 nodes; 20 | held |
-| A fault as the job forms or begins | onset | 33 GB of floods; 56, of which 22 came before any rank began | held; 2 jobs did not form, as they may |
-| A `trylock` fails only for a holder or a waiter | turns | 2,435 tries of a free mutex, after 7,120 timeouts; 30 | held |
-| Promises 1 to 5, with long lines of waiters on nodes of one core | lines | 1,659k; 94 | held |
-| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | 16k, 2k barriers; 9 double cuts, with halos' | held |
-| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | 815k; 288 | held |
+| A fault as the job forms or begins | onset | 32 GB of floods; 56, of which 24 came before any rank began | held; 1 job did not form, as it may |
+| A `trylock` fails only for a holder or a waiter | turns | 2,807 tries of a free mutex, after 7,208 timeouts; 30 | held |
+| Promises 1 to 5, with long lines of waiters on nodes of one core | lines | 1,695k; 95 | held |
+| More failures than copies | `two_machines_die` with two copies and with three; a ledger job that loses two at once with three | 20k, 3k barriers; 9 double cuts, with halos' | held |
+| A worker dies | ledger: all get one result from a barrier; `a_death_stops_the_job`, `death_is_told_once`, `mains_machine_dies`, nine scenes of barriers after a death | 769k; 287 | held |
 | The header; kinds of mutex | `regions`, with bad names and sizes; `mutex_kinds`; `read_into_a_section` | scenes only | held |
-| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | 158k; 50 | held |
+| Threads: shared globals, heap, stack and mappings; other locks; refusals | ledger as threads; `read_write_and_spin_locks`, `writer_of_a_rwlock_dies`, `once_is_run_again`, `thread_calls_exit`, `*_is_refused` | 152k; 50 | held |
 | A mutex may lie on a thread's own stack | `mutex_on_ones_own_stack`: after many sections under other locks, before and after the thread has children | scenes only | held |
-| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | 477 rejoins, of all clients | held |
-| `--data`, `--resume` | blackouts of ledger, peak, halos, stills and atlas: all saved and published writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | 287k; 175, with 88 blackouts | held |
+| Rejoining; `under_replicated` at 0 means that another may fail | ledger: each fault follows as soon as `status` says so; no rank runs twice | 495 rejoins, of all clients | held |
+| `--data`, `--resume` | blackouts of ledger, peak, halos, stills and atlas: all saved and published writes show at once, unlocked; refusals change nothing on disk; ranks and copies may change | 268k; 175, with 88 blackouts | held |
 | The command | statuses and signals, streams, `--tag-output`, 20 bad options, `--report`, `status --json`, deadlock, nothing left after Ctrl-C or `kill -9`, `bench`'s fields | no load | held |
-| `mprotect`, `--nodes-per-host` | ledger jobs with each, under every kind of fault; peak and halos with two nodes to a machine | the ledger with `mprotect`, 35k; 24 | held |
-| Sealed against the network | neither the key nor `main`'s arguments are in any frame; replayed and altered frames change no answer | 12k; 8 spells of forgery | held |
-| `--cache`: a node that sweeps away locks and blocks loses nothing | each client but turns with a cache of 2 or 8 MB, and peak over 20,000 locks; `roamer_stays_within_the_cache`. No check sees the sweep itself | 808k, 17k parcels; 184 | held; the bound on a node was not measured |
-| [Circles](64-circles.md): a small team's barrier keeps the same promises | halos' teams of two to four, with outsiders who lock now and then; `steps_*`. `--report` showed their meetings at e6820fc, but no check insists on them | 357k barriers; 215, with 96 deaths in a barrier | held |
-| [Detours](08-detours.md): small packets go round a dead link | peak and halos must go on, and lose no worker, while one link stays cut, one way or both | 15k, 1k barriers; 16 | held |
+| `mprotect`, `--nodes-per-host` | ledger jobs with each, under every kind of fault; peak and halos with two nodes to a machine | the ledger with `mprotect`, 37k; 23 | held |
+| Sealed against the network | neither the key nor `main`'s arguments are in any frame; replayed and altered frames change no answer | 31k; 8 spells of forgery | held |
+| `--cache`: a node that sweeps away locks and blocks loses nothing | each client but turns with a cache of 2 or 8 MB, and peak over 20,000 locks; `roamer_stays_within_the_cache`. No check sees the sweep itself | 805k, 13k parcels; 184 | held; the bound on a node was not measured |
+| [Circles](64-circles.md): a small team's barrier keeps the same promises | halos' teams of two to four, with outsiders who lock now and then; `steps_*`. `--report` showed their meetings at e6820fc, but no check insists on them | 375k barriers; 215, with 94 deaths in a barrier | held |
+| [Detours](08-detours.md): small packets go round a dead link | peak and halos must go on, and lose no worker, while one link stays cut, one way or both | 12k, 2k barriers; 16 | held |
 | Address randomisation is off only for threads, and for ranks that outnumber the cores | on one core: threads, one rank, two, and two with `--random-addresses`; nodes always have it. | no load | held |
 
 ## Bugs found
@@ -234,6 +234,7 @@ Each of these was found otherwise.
 
 | Bug | Found by; fixed in | Why it was missed, and what looks for it now |
 |---|---|---|
+| **In a threads program, the buffer of a raw system call counted as rewritten**, so a page that was written once could be lost | review; 8196928 | No client handed the same shared pages to a system call at each step. `system_calls_rewrite_nothing` fails at 0511c48, in five of its six settings as threads. |
 | **Living machines were dropped when their heartbeats queued behind the job's bulk** | 64 machines; bc55a8f | Links here were cut or spoilt, but never narrow, so no queue grew. The cramped jobs were written for this symptom, guessed at starved cores, and passed on the faulty code. Choke shows it. |
 | **A threads program crashed when it locked a mutex on its own stack**, if that was not yet shared and earlier sections had written beside their mutex | review; 8b094aa | Every mutex here lay in memory that was already shared. `mutex_on_ones_own_stack` shows it. |
 | If the first machine fell silent just after the job formed, amid lost packets, nodes of healthy machines never heard that it had formed, and were dropped | the simulator's seed 9247983; 71a5012 | No fault came before the job ran. Onset does that now, but loses no packets meanwhile, and has not been shown to find this bug. |
@@ -307,6 +308,7 @@ It should not have, and they are back. Both jobs pass with either. For choke, fl
 | 71a5012 | 772 | 885,274 | passed |
 | 8b094aa; and with `--explore 5200` | 885 | 2,857,387; 1,918,888 | passed |
 | aa57cbb, the new checks alone | | | bugs 6 and 7 |
+| 0511c48, with `--explore 9400` | 995 | 3,968,923 | passed, but [missed a bug](#what-it-missed) |
 
 At 3d25339 the ledger also ran on 64 machines, under kills, pauses and cuts, with no violation: 168,518 sections of 512 ranks, and
 249,172 of 1,024 with `--data`. That is far short of peak traffic, which is why `peak.c` was written.
