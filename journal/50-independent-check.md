@@ -34,31 +34,29 @@ and with the same: a page stored to at every fourth was lost, and at every fifth
 
 ## On 64 machines
 
-Peak ran at **8b094aa** on 256 nodes, with 20,000 locks and a failure timeout of 1 s, and recorded every section. Lockclock's authors started
-the jobs and the faults; the client and the checker were the independent ones, unchanged. The rates are of all seconds, those with faults included.
+Peak ran at **8196928** on 256 nodes, with 20,000 locks and a failure timeout of 1 s, and recorded every section. Lockclock's authors started
+the jobs and the faults; the client and the checker were the independent ones, unchanged. Each job was run once. The rates are of all seconds, those with faults included.
 
 | Job | Faults, one after another | Sections | A second: median; best | In doubt; kept | Died holding | Verdict |
 |---|---|---|---|---|---|---|
-| 8,192 ranks, the lean mix | a power loss and a restart; pauses of 0.3 s and 3 s; cuts both ways, outwards and inwards; one link cut briefly, and one for 5 s; the first machine killed and restarted | 25,985,179 | 241,000; 256,000 | 400; 304 | 11 | no violation |
-| 8,192 ranks, barriers every 10 s | a voter's power loss and restart; a pause of 3 s; a voter cut off; one link cut one way | 8,555,757 | 165,000; 202,000 | 52; 38 | 0 | no violation |
-| the same with `--data` | a power loss, restarted with an old disk; another, with an empty disk; power lost on all 64, and `--resume` with one disk wiped | 7,781,327 | 124,000; 162,000 | 1,867; 1,362 | 6 | no violation |
-| the same, earlier | the same, but the script failed to restart the two machines before the blackout | 7,907,403 | 123,000; 159,000 | 1,570; 1,199 | 1 | no violation |
-| 8,192 threads | a power loss while they were being created; a cut inwards | 18,937,716 | 96,000; 110,000 | 10; 10 | 0 | no violation |
-| 4,096 threads | a pause of 3 s while they were being created | 1,984,354 | 54,000; 124,000 | 0 | 0 | no violation |
+| 8,192 ranks, the lean mix | a power loss and a restart; pauses of 0.3 s and 3 s; cuts both ways, outwards and inwards; one link cut for 5 s; the first machine killed and restarted | 14,228,079 | 228,000; 246,000 | 377; 293 | 17 | no violation |
+| 8,192 ranks, barriers every 10 s | a voter's power loss and restart; a pause of 3 s; a voter cut off; one link cut one way | 6,676,681 | 169,000; 202,000 | 90; 68 | 0 | no violation |
+| the same with `--data` | a power loss, restarted with an old disk; another, with an empty disk; power lost on all 64, and `--resume` with one disk wiped | 6,466,310 | 127,000; 164,000 | 1,686; 1,327 | 2 | no violation |
+| 4,096 threads | while they were being created: a power loss, before any had begun its sections; a pause of 3 s; a cut inwards | 4,048,415 | 76,000; 105,000 | 17; 15 | 0 | no violation |
 
 **Peak traffic on these hosts was below 300,000 sections a second**, so the promises are not checked at that rate. `bench records`, which
-records nothing, did 266,000 to 284,000 there.
+records nothing, did 278,000 to 287,000 there.
 
-The logs agree with [FAILURES.md](../docs/FAILURES.md). The short pause and the brief cut dropped nobody, a link that stayed cut cost the later of its
-two machines, every restarted machine rejoined, and those that were dropped alive exited with 70.
+The logs agree with [FAILURES.md](../docs/FAILURES.md). The short pause dropped nobody, a link that stayed cut cost the later of its
+two machines, every restarted machine rejoined, and those that were dropped alive exited with 70. No other machine was dropped. Twelve threads never began, and were excused as below.
 
-A pause that was planned for the 8,192 threads left no trace in the rate or the logs, and whether it was made was not recorded. So the last job was run
-for it. One more job with `--data` never formed, because the script started it on two machines minutes before the others.
+**At 8b094aa**, six such jobs had 71 million sections, at up to 256,000 a second, and no violation. One of them lacked two restarts by a fault of its script, and
+another a pause that was planned; both cases were run again.
 
-**Earlier commits** had seven jobs and 72 million sections, at up to 241,000 a second. Six showed no violation. **The threads job at 8506711 is not
+**Still earlier commits** had seven jobs and 72 million sections, at up to 241,000 a second. Six showed no violation. **The threads job at 8506711 is not
 proved**: its faults came while `main` was creating threads, and 12 left no record. They were very probably dealt to machines that had just failed, which
 the contract allows if their joiner is told, but peak threw away what `pthread_join` returned. Since f2c9b98 it records that, and the checker excuses a
-missing record only if the join gave `EOWNERDEAD` *and* nobody saw a write of that thread. The 8,192 threads above repeat the case: 8 had no
+missing record only if the join gave `EOWNERDEAD` *and* nobody saw a write of that thread. 8,192 threads at 8b094aa repeated the case: 8 had no
 record, and all were so excused. (A first reduction of that old job, made 50 s before its end, gave 1,968 violations and is void.)
 
 ## How it checks

@@ -47,8 +47,12 @@ fast as on 64 machines. This is the first version of the riders.
 The last two "after" rows also had [early discards](69-cold-code.md). So the gains are 2% and 9%, and the last row was 6% slower. With the riders as they are now, on another rental, it was level: 93,500, 102,400,
 113,500 and 120,900 before, and 100,200, 109,700, 108,500 and 113,500 after.
 
+On 64 machines, together with [a better build](69-cold-code.md), `records` went from 6.5 datagrams a section to between 6.1 and 6.3, and `scatter` from 13.8 to 11.9.
+[PERFORMANCE.md](../docs/PERFORMANCE.md) has the rates. Both still miss their aims.
+
 ## Not built
 
 - **Fewer backups for each primary**, so that releases batch. A dead node's load would then fall on fewer survivors, and the slowest node sets the pace.
 - **Pushing a popular page to the nodes that lack it**, as a rider. It would spare each node its first fetch, which by calculation is a third of a datagram
-  in the window that is measured, and falls towards nothing later. But it pays only for pages that are nearly empty, as this benchmark's are and a real job's are not.
+  in the window that is measured, and falls towards nothing later. But it pays only for pages that are nearly empty, as this benchmark's are and a real job's are not. And the gain
+  would be small: a run with three times the warm-up was no faster than the best of the others.
