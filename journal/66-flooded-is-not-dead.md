@@ -37,7 +37,7 @@ twice, and a run that lost nobody 25 GB, which fits: bulk is sent again after ha
 
 The excuse holds only if *all* of a machine's nodes are late. Otherwise a dead node could hide behind its neighbours' traffic. A
 machine that dies sends no more bulk by the time that it is late, so on a clear network deaths are noticed as soon as before. (During a flood,
-[they took up to 6 s](50-independent-check.md#the-last-run).) And the excuse renews no lease: a
+[they took up to 6.5 s](50-independent-check.md#the-last-run).) And the excuse renews no lease: a
 flooded machine's workers stop, which is what drains the queue.
 
 Two more things followed. A complaint about a link counts for nothing while either end lacks a lease, since all its links are
