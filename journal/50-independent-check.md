@@ -233,6 +233,8 @@ Each of these was found otherwise.
 | Bug | Found by; fixed in | Why it was missed, and what looks for it now |
 |---|---|---|
 | **In a threads program, the buffer of a raw system call counted as rewritten**, so a page that was written once could be lost | review; 8196928 | No client handed the same shared pages to a system call at each step. `system_calls_rewrite_nothing` fails at 0511c48, in five of its six settings as threads. |
+| A thread's unclosed file was not flushed if the job ended before its node had heard that it started | repeating the tests under load; e941a77 | It happened in 3 runs of 960. A unit test shows it. |
+| A machine that was restarted at once after a kill found its port in use | an audit of the tests' ports; 063358f | A killed node keeps its port until its memory is freed, and these had little. `command-port_in_use` shows it. |
 | **Living machines were dropped when their heartbeats queued behind the job's bulk** | 64 machines; bc55a8f | Links here were cut or spoilt, but never narrow, so no queue grew. The cramped jobs were written for this symptom, guessed at starved cores, and passed on the faulty code. Choke shows it. |
 | **A threads program crashed when it locked a mutex on its own stack**, if that was not yet shared and earlier sections had written beside their mutex | review; 8b094aa | Every mutex here lay in memory that was already shared. `mutex_on_ones_own_stack` shows it. |
 | If the first machine fell silent just after the job formed, amid lost packets, nodes of healthy machines never heard that it had formed, and were dropped | the simulator's seed 9247983; 71a5012 | No fault came before the job ran. Onset does that now, but loses no packets meanwhile, and has not been shown to find this bug. |
@@ -277,6 +279,10 @@ Each was judged by someone who had not written the change.
 | The changes from 21f27ae to 77b839b, among them the ledger's move to `client.h`, and that a harmless job fails on any rejoin | as strict, or stricter |
 | `bench --fill`'s rewriting of the rows of dead ranks | could hide a loss; as strict since 4735e15 |
 | The simulator's programs in 332cbef | cover more, but seeds that gain several teams start their faults only once those have met |
+| Posed clusters claim their loopback subnet (9aaa57b), after two drew the same one and a test's job could not start; so do two more tests (f0d4287) | as strict: only addresses changed |
+| The simulator's stage of silent stores, in f568819 | removes no stage, and leaves 85% of programs as they were |
+| The oracle's rule for lost pages, in 0511c48 | stricter, though it still accepts two nearby rewrites where the memory model says three |
+| This check's history: a look that has returned also binds later acquires | stricter |
 
 d6197cb renumbered the seeds of `halos-disks` and `halos-large-disks`, which had passed, to keep them apart from generated ones.
 It should not have, and they are back. Both jobs pass with either. For choke, flood now allows 128 ranks and not 64.
