@@ -58,7 +58,7 @@ impl Team {
 }
 
 fn meetings(story: &Story) -> u64 {
-    story.world.nodes().filter_map(|(_, node)| Some(node.engine()?.counters().meetings)).sum()
+    story.total(|it| it.meetings)
 }
 
 #[test]

@@ -17,8 +17,7 @@ fn rewrite_alone(story: &mut Story, page: Address) -> bool {
 }
 
 fn has_claimed(story: &Story) -> bool {
-    let engines = story.world.nodes().filter_map(|(_, node)| node.engine());
-    engines.map(|engine| engine.counters().pages_claimed).sum::<u64>() > 0
+    story.total(|it| it.pages_claimed) > 0
 }
 
 #[test]

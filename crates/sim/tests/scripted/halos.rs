@@ -57,8 +57,7 @@ impl Stencil {
     }
 
     fn published(&self) -> u64 {
-        let engines = self.story.world.nodes().filter_map(|(_, node)| node.engine());
-        engines.map(|engine| engine.counters().published_bytes).sum()
+        self.story.total(|it| it.published_bytes)
     }
 }
 

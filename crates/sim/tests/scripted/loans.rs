@@ -9,7 +9,7 @@ use lockclock_protocol::{Epoch, LockId, WorkerId};
 const TERM: u64 = 70;
 
 fn folded_bytes(story: &Story) -> u64 {
-    story.world.nodes().filter_map(|(_, node)| node.engine()).map(|it| it.counters().folded_bytes).sum()
+    story.total(|it| it.folded_bytes)
 }
 
 /// Five machines, and a page on machine 4 that is lent to a lock on machine 3. Its first word is 4.

@@ -129,9 +129,7 @@ fn monopolise(story: &mut Story, page: Address) {
         story.does(1, async move |t| t.set(page, value).await);
         story.meet(&[1, 2]);
     }
-    let claimed =
-        story.world.nodes().filter_map(|(_, node)| node.engine()).map(|it| it.counters().pages_claimed);
-    assert_eq!(claimed.sum::<u64>(), 1);
+    assert_eq!(story.total(|it| it.pages_claimed), 1);
 }
 
 #[test]

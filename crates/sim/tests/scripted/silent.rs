@@ -43,9 +43,17 @@ impl Calm {
         self.story.does(worker, async move |t| t.get(at).await)
     }
 
+    /// Every page but one is claimed, and `survivor` can read that one after worker 1 has died.
+    #[track_caller]
+    fn assert_one_page_is_kept(&mut self, survivor: u32) {
+        assert_eq!(self.claimed(), PAGES - 1);
+
+        self.story.world.kill(WorkerId(1));
+        assert_eq!(self.get(survivor, self.page(5)), 0);
+    }
+
     fn claimed(&self) -> u64 {
-        let engines = self.story.world.nodes().filter_map(|(_, node)| node.engine());
-        engines.map(|engine| engine.counters().pages_claimed).sum()
+        self.story.total(|it| it.pages_claimed)
     }
 }
 
@@ -66,10 +74,7 @@ fn a_page_among_them_that_is_not_stored_to_outlives_the_worker() {
     let mut calm = Calm::new();
     calm.store(|_| true);
     calm.step_alone(|index| index != 5);
-    assert_eq!(calm.claimed(), PAGES - 1);
-
-    calm.story.world.kill(WorkerId(1));
-    assert_eq!(calm.get(2, calm.page(5)), 0);
+    calm.assert_one_page_is_kept(2);
 }
 
 #[test]
@@ -82,10 +87,7 @@ fn so_does_one_that_another_worker_reads() {
             calm.story.meet(&[1, reader]);
             calm.get(reader, calm.page(5));
         }
-        assert_eq!(calm.claimed(), PAGES - 1);
-
-        calm.story.world.kill(WorkerId(1));
-        assert_eq!(calm.get(3, calm.page(5)), 0);
+        calm.assert_one_page_is_kept(3);
     }
 }
 
@@ -98,10 +100,7 @@ fn even_if_it_read_it_only_once() {
             calm.store(|_| true);
             calm.story.meet(&[1, reader]);
         }
-        assert_eq!(calm.claimed(), PAGES - 1);
-
-        calm.story.world.kill(WorkerId(1));
-        assert_eq!(calm.get(3, calm.page(5)), 0);
+        calm.assert_one_page_is_kept(3);
     }
 }
 

@@ -2,6 +2,7 @@
 
 use lockclock_memory::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page};
 use lockclock_protocol::call::{Barrier, Question};
+use lockclock_protocol::engine::Counters;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure, SHARED_BASE};
 use lockclock_protocol::view::View;
 use lockclock_protocol::{LockId, Machine, ShardId, WorkerId};
@@ -59,6 +60,15 @@ impl Story {
 
     pub fn settle(&mut self) {
         self.world.run_for(MOMENT);
+    }
+
+    /// One of the counters, summed over the nodes.
+    pub fn total(&self, counter: impl Fn(&Counters) -> u64) -> u64 {
+        self.world
+            .nodes()
+            .filter_map(|(_, node)| node.engine())
+            .map(|engine| counter(engine.counters()))
+            .sum()
     }
 
     pub fn view(&self) -> &View {

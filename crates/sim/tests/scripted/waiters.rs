@@ -11,7 +11,7 @@ use std::time::Duration;
 const BLOCKS: u64 = 6;
 
 fn faults(story: &Story) -> u64 {
-    story.world.nodes().filter_map(|(_, node)| node.engine()).map(|engine| engine.counters().faults).sum()
+    story.total(|it| it.faults)
 }
 
 #[test]
