@@ -4,13 +4,19 @@ CARGO   ?= cargo
 PREFIX  ?= $(HOME)/.local
 CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
+TESTED_PROFILE ?= quick
 
-.PHONY: all demo install uninstall test needs fuzz lint comparisons clean
+.PHONY: all quick demo install uninstall test needs fuzz lint comparisons clean
 
+# With link-time optimisation, which takes minutes: for installing, and for benchmarks.
 all:
 	$(CARGO) build --release --workspace
 
-demo: all build/rtm_threads
+# Without it: for the demonstration, and for tests.
+quick:
+	$(CARGO) build --profile quick --workspace
+
+demo: quick build/rtm_threads
 	@examples/demo.sh
 
 install: all
@@ -28,9 +34,9 @@ uninstall:
 		share/zsh/site-functions/_lockclock share/fish/vendor_completions.d/lockclock.fish
 
 # What is missing is said first, to fail early, and again last, where it is seen.
-test: needs all
-	TESTED_PROFILE=release $(CARGO) test --profile quick --workspace
-	tests/independent/run.py
+test: needs quick
+	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace
+	TESTED_PROFILE=$(TESTED_PROFILE) tests/independent/run.py
 	@tests/scripts/needs.sh
 
 needs:

@@ -3,7 +3,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/../build"
 
-lockclock=../target/release/lockclock
+lockclock=../target/quick/lockclock
 name=demo$$
 machines=4 victim=2 shots=24
 job=(./rtm_threads --threads 8 --shots "$shots" --progress)

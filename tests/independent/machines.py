@@ -10,8 +10,9 @@ import time
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-RELEASE = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve() / "release"
-LOCKCLOCK = str(RELEASE / "lockclock")
+TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
+BUILT = TARGET / os.environ.get("TESTED_PROFILE", "release")
+LOCKCLOCK = str(BUILT / "lockclock")
 HANG_S = 120  # not a speed limit: after this long, a wait counts as a hang
 NOWHERE = "02:00:00:00:00:99"
 bridges = itertools.count()

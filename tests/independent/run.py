@@ -23,7 +23,7 @@ import onset
 import scenes
 import selftest
 import wire
-from machines import RELEASE, ROOT, Violation, ip
+from machines import BUILT, ROOT, Violation, ip
 from scenarios import FULL, SHORT
 
 HERE = Path(__file__).resolve().parent
@@ -33,7 +33,7 @@ ISOLATE = ["unshare", "--user", "--map-root-user", "--net"]
 
 
 def compile_clients(build):
-    ranks = [f"-I{ROOT / 'include'}", f"-L{RELEASE}", "-llockclock"]
+    ranks = [f"-I{ROOT / 'include'}", f"-L{BUILT}", "-llockclock"]
     clients = {
         "ledger": ["ledger.c", *ranks],
         "ledger_threads": ["ledger.c", "-DTHREADS"],
