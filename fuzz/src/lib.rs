@@ -4,8 +4,8 @@
 
 mod workers;
 
-use lockclock_node::aside::Aside;
 use lockclock_node::net::frames::Frames;
+use lockclock_node::out_of_band::OutOfBand;
 use lockclock_node::seal::{Carrier, JobKey, Sealer};
 use lockclock_protocol::decoders;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
@@ -24,9 +24,9 @@ pub const TARGETS: [(&str, Target); 10] = [
     ("frames", frames),
     ("link", |input| decoders::links(&job(Mode::Threads), pieces(input))),
     ("paths", |input| decoders::links(&Job { machines: 3, ..job(Mode::Threads) }, pieces(input))),
-    ("note", decoders::note),
+    ("note", decoders::control_message),
     ("message", round_trip::<Message>),
-    ("aside", round_trip::<Aside>),
+    ("aside", round_trip::<OutOfBand>),
     ("reply", round_trip::<Reply>),
     ("ring", workers::ring),
     ("requests", workers::requests),

@@ -1,7 +1,7 @@
-//! Patches and images as compact byte strings. Whatever decodes keeps every invariant of its type.
+//! Diffs and images as compact byte strings. Whatever decodes keeps every invariant of its type.
 //!
 //! ```text
-//! patch = count, count * layer, the values in address order
+//! diff = count, count * layer, the values in address order
 //! layer = stamp less the last layer's, clock less the last layer's (zigzag), mask
 //! mask  = 2 * edges, edges * distance from the last edge      runs
 //!       | 2 * lines + 1, first line, lines * 8 bytes of bits   when the runs would take more, or are many
@@ -9,10 +9,10 @@
 //! ```
 //! All numbers are base-128 varints.
 
+use crate::diff::Layer;
 use crate::line::{self, LINE_SIZE, LINES};
 use crate::mask::{Bitmap, Mask, hull, lines_of};
-use crate::patch::Layer;
-use crate::{Clock, Image, PAGE_SIZE, Patch, Stamp};
+use crate::{Clock, Image, PAGE_SIZE, PageDiff, Stamp};
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
@@ -25,14 +25,14 @@ const USUAL_LAYER_BYTES: usize = 24;
 /// A mask with more edges goes as bits: at most 384 bytes more, and much quicker to write and read.
 const MAX_EDGES: usize = 128;
 
-/// Room that is nearly always enough to encode a patch in.
-pub(crate) fn usual_size(patch: &Patch) -> usize {
-    patch.values.lines.len() * (LINE_SIZE + 8) + patch.layers() * USUAL_LAYER_BYTES
+/// Room that is nearly always enough to encode a diff in.
+pub(crate) fn usual_size(diff: &PageDiff) -> usize {
+    diff.values.lines.len() * (LINE_SIZE + 8) + diff.layers() * USUAL_LAYER_BYTES
 }
 
 /// Encodes the layers that are `wanted`, and gives their length and their greatest stamp.
-pub(crate) fn encode(patch: &Patch, wanted: impl Fn(&Layer) -> bool, out: &mut Vec<u8>) -> (usize, Stamp) {
-    let layers = || patch.layers.iter().filter(|layer| wanted(layer));
+pub(crate) fn encode(diff: &PageDiff, wanted: impl Fn(&Layer) -> bool, out: &mut Vec<u8>) -> (usize, Stamp) {
+    let layers = || diff.layers.iter().filter(|layer| wanted(layer));
     put(out, layers().count() as u64);
     let (mut last, mut present) = ((Stamp::ZERO, Clock::ZERO), Bitmap::EMPTY);
     for layer in layers() {
@@ -43,37 +43,37 @@ pub(crate) fn encode(patch: &Patch, wanted: impl Fn(&Layer) -> bool, out: &mut V
         last = layer.order();
     }
     let header = out.len();
-    line::pack(&patch.values.lines, &present.0[patch.values.span()], out);
+    line::pack(&diff.values.lines, &present.0[diff.values.span()], out);
     (out.len() - header, last.0)
 }
 
-/// Decodes into the memory that `patch` has already. After a failure, it is fit only to be dropped.
-pub(crate) fn decode(bytes: &[u8], patch: &mut Patch) -> Option<()> {
+/// Decodes into the memory that `diff` has already. After a failure, it is fit only to be dropped.
+pub(crate) fn decode(bytes: &[u8], diff: &mut PageDiff) -> Option<()> {
     let mut count = 0;
-    let (present, packed) = Input(bytes).patch(|(stamp, clock), first, bits| {
-        if count == patch.layers.len() {
-            patch.layers.push(Layer { stamp, clock, mask: Mask::default() });
+    let (present, packed) = Input(bytes).diff(|(stamp, clock), first, bits| {
+        if count == diff.layers.len() {
+            diff.layers.push(Layer { stamp, clock, mask: Mask::default() });
         }
-        let layer = &mut patch.layers[count];
+        let layer = &mut diff.layers[count];
         (layer.stamp, layer.clock, count) = (stamp, clock, count + 1);
         layer.mask.assign(first, bits);
     })?;
-    patch.layers.truncate(count);
-    let span = hull(patch.masks().map(Mask::span));
-    patch.values.first = span.start;
-    line::unpack(packed, &present.0[span], &mut patch.values.lines);
-    patch.clock = patch.layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
+    diff.layers.truncate(count);
+    let span = hull(diff.masks().map(Mask::span));
+    diff.values.first = span.start;
+    line::unpack(packed, &present.0[span], &mut diff.values.lines);
+    diff.clock = diff.layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
     Some(())
 }
 
-/// The length and the greatest stamp of the patch that these bytes would decode to, unless it is empty.
+/// The length and the greatest stamp of the diff that these bytes would decode to, unless it is empty.
 pub(crate) fn inspect(bytes: &[u8]) -> Option<(usize, Stamp)> {
     let mut latest = None;
-    let (_, packed) = Input(bytes).patch(|(stamp, _), _, _| latest = Some(stamp))?;
+    let (_, packed) = Input(bytes).diff(|(stamp, _), _, _| latest = Some(stamp))?;
     Some((packed.len(), latest?))
 }
 
-impl Serialize for Patch {
+impl Serialize for PageDiff {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut out = Vec::with_capacity(usual_size(self));
         encode(self, |_| true, &mut out);
@@ -81,7 +81,7 @@ impl Serialize for Patch {
     }
 }
 
-impl<'de> Deserialize<'de> for Patch {
+impl<'de> Deserialize<'de> for PageDiff {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_bytes(Decode)
     }
@@ -181,9 +181,9 @@ impl<'a> Input<'a> {
         Some(lines)
     }
 
-    /// Takes all that is left as a patch. Shows `visit` each layer, with its mask's first line and bits, and gives
+    /// Takes all that is left as a diff. Shows `visit` each layer, with its mask's first line and bits, and gives
     /// the union of the masks and the values in address order.
-    fn patch(mut self, mut visit: impl FnMut((Stamp, Clock), usize, &[u64])) -> Option<(Bitmap, &'a [u8])> {
+    fn diff(mut self, mut visit: impl FnMut((Stamp, Clock), usize, &[u64])) -> Option<(Bitmap, &'a [u8])> {
         let (mut present, mut scratch) = (Bitmap::EMPTY, Bitmap::EMPTY);
         let (mut last, mut len) = (None::<(Stamp, Clock)>, 0);
         for _ in 0..self.at_most(PAGE_SIZE)? {
@@ -211,18 +211,18 @@ impl<'a> Input<'a> {
     }
 }
 
-/// Decodes a whole byte string as a patch.
+/// Decodes a whole byte string as a diff.
 struct Decode;
 
 impl Visitor<'_> for Decode {
-    type Value = Patch;
+    type Value = PageDiff;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("a patch")
+        f.write_str("a diff")
     }
 
-    fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<Patch, E> {
-        let mut patch = Patch::default();
-        decode(bytes, &mut patch).map(|()| patch).ok_or_else(|| E::custom("these bytes are not a patch"))
+    fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<PageDiff, E> {
+        let mut diff = PageDiff::default();
+        decode(bytes, &mut diff).map(|()| diff).ok_or_else(|| E::custom("these bytes are not a diff"))
     }
 }

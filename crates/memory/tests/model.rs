@@ -1,6 +1,6 @@
-//! Patches against the simplest thing that could mean the same: a map with an entry for each byte.
+//! Diffs against the simplest thing that could mean the same: a map with an entry for each byte.
 
-use lockclock_memory::{Changes, Clock, Image, PAGE_SIZE, Page, PageBytes, Patch, Stamp};
+use lockclock_memory::{Changes, Clock, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,10 +12,10 @@ struct Byte {
     clock: Clock,
 }
 
-/// A patch, and what it should hold.
+/// A diff, and what it should hold.
 #[derive(Clone, Debug, Default)]
 struct Pair {
-    patch: Patch,
+    diff: PageDiff,
     model: BTreeMap<usize, Byte>,
 }
 
@@ -29,43 +29,43 @@ impl Pair {
             }
         }
         match clock {
-            Some(clock) => assert_eq!(self.patch.merge_at(&other.patch, clock), taken),
-            None => assert_eq!(self.patch.merge(&other.patch), taken),
+            Some(clock) => assert_eq!(self.diff.merge_at(&other.diff, clock), taken),
+            None => assert_eq!(self.diff.merge(&other.diff), taken),
         }
     }
 
-    /// Checks that `patch` holds just the bytes of this model that are `kept`.
-    fn check_part(&self, patch: Patch, kept: impl Fn(usize, &Byte) -> bool) {
+    /// Checks that `diff` holds just the bytes of this model that are `kept`.
+    fn check_part(&self, diff: PageDiff, kept: impl Fn(usize, &Byte) -> bool) {
         let mut model = self.model.clone();
         model.retain(|&offset, byte| kept(offset, byte));
-        Self { patch, model }.check();
+        Self { diff, model }.check();
     }
 
     fn check(&self) {
-        let Self { patch, model } = self;
+        let Self { diff, model } = self;
         let layers: BTreeSet<_> = model.values().map(|byte| (byte.stamp, byte.clock)).collect();
         assert_eq!(
-            (patch.len(), patch.is_empty(), patch.layers()),
+            (diff.len(), diff.is_empty(), diff.layers()),
             (model.len(), model.is_empty(), layers.len())
         );
-        assert_eq!(patch.oldest(), layers.first().map(|layer| layer.0));
-        assert_eq!(patch.latest(), layers.last().map_or(Stamp::ZERO, |layer| layer.0));
-        assert_eq!(patch.clock(), layers.iter().map(|layer| layer.1).max().unwrap_or_default());
+        assert_eq!(diff.oldest(), layers.first().map(|layer| layer.0));
+        assert_eq!(diff.latest(), layers.last().map_or(Stamp::ZERO, |layer| layer.0));
+        assert_eq!(diff.clock(), layers.iter().map(|layer| layer.1).max().unwrap_or_default());
 
         let over =
             |background| std::array::from_fn(|at| model.get(&at).map_or(background, |byte| byte.value));
         let mut page: PageBytes = [0xa5; PAGE_SIZE];
-        patch.write_to(&mut page);
+        diff.write_to(&mut page);
         assert_eq!(page, over(0xa5));
-        round_trip(&patch.image()).write_to(&mut page);
+        round_trip(&diff.image()).write_to(&mut page);
         assert_eq!(page, over(0));
 
-        let mut rebuilt = Patch::default();
+        let mut rebuilt = PageDiff::default();
         for (&offset, byte) in model {
-            rebuilt.merge_at(&Patch::written(offset, &[byte.value], byte.stamp), byte.clock);
+            rebuilt.merge_at(&PageDiff::written(offset, &[byte.value], byte.stamp), byte.clock);
         }
-        assert_eq!(*patch, rebuilt);
-        assert_eq!(*patch, round_trip(patch));
+        assert_eq!(*diff, rebuilt);
+        assert_eq!(*diff, round_trip(diff));
     }
 }
 
@@ -95,7 +95,7 @@ fn diff() -> impl Strategy<Value = Pair> {
         now[offset..].iter_mut().zip(flips).for_each(|(byte, flip)| *byte ^= flip);
         let changed = (0..PAGE_SIZE).filter(|&at| now[at] != twin[at]);
         let model = changed.map(|at| (at, Byte { value: now[at], stamp, clock: Clock::ZERO })).collect();
-        Pair { patch: Patch::diff(&twin, &now, stamp), model }
+        Pair { diff: PageDiff::diff(&twin, &now, stamp), model }
     })
 }
 
@@ -117,48 +117,48 @@ proptest! {
     fn written_bytes_all_count(offset in 0..=PAGE_SIZE, mut bytes in vec(0..2_u8, 0..PAGE_SIZE), stamp in stamp()) {
         bytes.truncate(PAGE_SIZE - offset);
         let model = (offset..).zip(bytes.iter().map(|&value| Byte { value, stamp, clock: Clock::ZERO })).collect();
-        Pair { patch: Patch::written(offset, &bytes, stamp), model }.check();
+        Pair { diff: PageDiff::written(offset, &bytes, stamp), model }.check();
     }
 
     #[test]
     fn the_later_stamp_wins(mut pair in layered(), other in layered(), clock in proptest::option::of(clock())) {
         pair.merge(&other, clock);
         pair.check();
-        prop_assert!(!pair.patch.merge(&other.patch));
+        prop_assert!(!pair.diff.merge(&other.diff));
     }
 
     #[test]
     fn clocks_select_bytes(mut pair in layered(), clock in clock()) {
-        let newer = pair.patch.since(clock);
-        prop_assert_eq!(pair.patch.len_since(clock), newer.len());
-        let mut forgetful = pair.patch.clone();
+        let newer = pair.diff.since(clock);
+        prop_assert_eq!(pair.diff.len_since(clock), newer.len());
+        let mut forgetful = pair.diff.clone();
         forgetful.forget_through(clock);
         prop_assert_eq!(&forgetful, &newer);
         pair.check_part(newer, |_, byte| byte.clock > clock);
 
-        pair.patch.set_clock(clock);
+        pair.diff.set_clock(clock);
         pair.model.values_mut().for_each(|byte| byte.clock = clock);
         pair.check();
     }
 
     #[test]
     fn stamps_select_bytes(pair in layered(), other in layered(), stamp in stamp()) {
-        pair.check_part(pair.patch.stamped_after(stamp), |_, byte| byte.stamp > stamp);
-        let mut rest = pair.patch.clone();
-        rest.drop_superseded(&other.patch);
+        pair.check_part(pair.diff.stamped_after(stamp), |_, byte| byte.stamp > stamp);
+        let mut rest = pair.diff.clone();
+        rest.drop_superseded(&other.diff);
         pair.check_part(rest, |at, byte| other.model.get(&at).is_none_or(|rival| rival.stamp <= byte.stamp));
     }
 
     #[test]
     fn words_select_bytes(pair in layered(), other in layered()) {
         let touched = |at: usize| other.model.range(at & !7..=at | 7).next().is_some();
-        pair.check_part(pair.patch.in_words_of(&other.patch), |at, _| touched(at));
+        pair.check_part(pair.diff.in_words_of(&other.diff), |at, _| touched(at));
     }
 
     #[test]
-    fn old_layers_collapse(mut pair in layered(), horizon in stamp()) {
-        pair.patch.collapse(horizon);
-        let old: Vec<_> = pair.model.values_mut().filter(|byte| byte.stamp < horizon).collect();
+    fn old_layers_collapse(mut pair in layered(), low_watermark in stamp()) {
+        pair.diff.collapse(low_watermark);
+        let old: Vec<_> = pair.model.values_mut().filter(|byte| byte.stamp < low_watermark).collect();
         let stamp = old.iter().map(|byte| byte.stamp).max().unwrap_or_default();
         let clock = old.iter().map(|byte| byte.clock).max().unwrap_or_default();
         old.into_iter().for_each(|byte| *byte = Byte { stamp, clock, ..*byte });
@@ -166,17 +166,17 @@ proptest! {
     }
 
     #[test]
-    fn changes_are_patches_by_page(parts in vec((0..4_u64, layered()), 0..5), clock in clock()) {
+    fn changes_are_diffs_by_page(parts in vec((0..4_u64, layered()), 0..5), clock in clock()) {
         let mut changes = Changes::default();
-        let mut model = BTreeMap::<Page, Patch>::new();
+        let mut model = BTreeMap::<Page, PageDiff>::new();
         for (page, pair) in parts {
-            model.entry(Page(page << 20)).or_default().merge(&pair.patch);
-            changes.merge(&Changes::from_iter([(Page(page << 20), pair.patch)]));
+            model.entry(Page(page << 20)).or_default().merge(&pair.diff);
+            changes.merge(&Changes::from_iter([(Page(page << 20), pair.diff)]));
         }
-        model.retain(|_, patch| !patch.is_empty());
+        model.retain(|_, diff| !diff.is_empty());
         prop_assert_eq!(&round_trip(&changes).into_iter().collect::<BTreeMap<_, _>>(), &model);
 
-        let newer: Changes = model.iter().map(|(&page, patch)| (page, patch.since(clock))).collect();
+        let newer: Changes = model.iter().map(|(&page, diff)| (page, diff.since(clock))).collect();
         prop_assert_eq!(&changes.since(clock), &newer);
         prop_assert_eq!(changes.len_since(clock), newer.len());
         changes.forget_through(clock);
@@ -185,15 +185,15 @@ proptest! {
 
     #[test]
     fn damaged_input_is_refused_or_sound(pair in layered(), damage in vec((0..40_usize, any::<u8>()), 1..4)) {
-        let mut bytes = encode(&pair.patch);
+        let mut bytes = encode(&pair.diff);
         for (at, value) in damage {
             let at = at % bytes.len();
             bytes[at] = value;
         }
-        if let Ok(patch) = postcard::from_bytes::<Patch>(&bytes) {
-            let mut merged = Patch::default();
-            merged.merge(&patch);
-            prop_assert_eq!(round_trip(&merged), patch);
+        if let Ok(diff) = postcard::from_bytes::<PageDiff>(&bytes) {
+            let mut merged = PageDiff::default();
+            merged.merge(&diff);
+            prop_assert_eq!(round_trip(&merged), diff);
         }
         if let Ok(image) = postcard::from_bytes::<Image>(&bytes) {
             image.write_to(&mut [0; PAGE_SIZE]);
@@ -203,10 +203,10 @@ proptest! {
 
 #[test]
 fn a_record_of_three_layers_costs_little_more_than_its_bytes() {
-    let mut record = Patch::default();
+    let mut record = PageDiff::default();
     for (age, (offset, length)) in (0..).zip([(3000, 320), (3000, 200), (3100, 8)]) {
         let stamp = Stamp((1_000_000 + 5000 * age) << 14).next(77);
-        record.merge_at(&Patch::written(offset, &vec![1; length], stamp), Clock(70_000 + age));
+        record.merge_at(&PageDiff::written(offset, &vec![1; length], stamp), Clock(70_000 + age));
     }
     assert_eq!((record.len(), record.layers()), (320, 3));
     assert!(encode(&record).len() < 360, "{} bytes", encode(&record).len());
@@ -215,6 +215,6 @@ fn a_record_of_three_layers_costs_little_more_than_its_bytes() {
 #[test]
 fn a_ragged_page_costs_a_bit_for_each_byte() {
     let floats: PageBytes = std::array::from_fn(|at| u8::from(at % 4 != 3));
-    let diff = Patch::diff(&[0; PAGE_SIZE], &floats, Stamp(1));
+    let diff = PageDiff::diff(&[0; PAGE_SIZE], &floats, Stamp(1));
     assert!(encode(&diff).len() < diff.len() + PAGE_SIZE / 8 + 16);
 }

@@ -4,17 +4,17 @@
 //! lines. Its launcher tells it the [`plan`] and hears what happens ([`control`]).
 
 mod activity;
-pub mod aside;
 mod clock;
 pub mod control;
 mod daemon;
 mod disk;
 pub mod figures;
+mod keepalive;
 mod launcher;
 pub mod net;
+pub mod out_of_band;
 pub mod plan;
 pub mod program;
-mod pulse;
 mod room;
 pub mod seal;
 pub mod snapshot;
@@ -48,7 +48,7 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let launcher = Launcher::new(connection, waker.clone())?;
     let (plan, network, mut program, folder) = prepare(slot, command, &launcher, &poll)?;
     let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;
-    let room = room::Room::take(slot, &plan);
+    let room = room::CoreShare::take(slot, &plan);
     if room.is_crowded() && !plan.random_addresses {
         program.lay_out_alike();
     }

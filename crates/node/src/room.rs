@@ -10,13 +10,13 @@ const SHARERS: usize = 4;
 
 /// The cores that fall to one node and its workers.
 #[derive(Clone, Copy, Default)]
-pub struct Room {
+pub struct CoreShare {
     cores: usize,
     /// Whether the machine has more ranks than cores.
     crowded: bool,
 }
 
-impl Room {
+impl CoreShare {
     /// Takes this node's share of the cores, and keeps to it if the plan says so, or if there is a core for
     /// each node and more ranks than that, so that all cores are about equally busy anyway.
     ///

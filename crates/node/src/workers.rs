@@ -4,7 +4,7 @@ use crate::activity::{Activity, Tally};
 use crate::clock;
 use crate::figures::Figures;
 use crate::program::Program;
-use crate::room::Room;
+use crate::room::CoreShare;
 use crate::snapshot::{LockUse, WorkerState};
 use crate::source::Source;
 use lockclock_protocol::job::{Exit, Welcome};
@@ -63,7 +63,7 @@ pub enum Stop {
 }
 
 /// What is left of a worker whose process has ended.
-pub struct Remains {
+pub struct Exited {
     pub exit: Exit,
     /// The requests that the node had not yet read.
     pub requests: Vec<Request>,
@@ -80,7 +80,7 @@ pub struct Workers {
     /// To and from the thread that starts processes, so that a slow `exec` never holds up the node.
     to_start: Sender<(WorkerId, Plug)>,
     started: Receiver<(WorkerId, io::Result<Process>)>,
-    room: Room,
+    room: CoreShare,
     /// Workers that have just been granted a lock which another node waits for, and share this node's core.
     awaited: Vec<LineId>,
     spinner: Spinner,
@@ -90,19 +90,24 @@ pub struct Workers {
 }
 
 impl Workers {
-    pub fn new(program: Program, room: Room, registry: &Registry, waker: Arc<Waker>) -> io::Result<Self> {
+    pub fn new(
+        program: Program,
+        room: CoreShare,
+        registry: &Registry,
+        waker: Arc<Waker>,
+    ) -> io::Result<Self> {
         let mut switchboard = Switchboard::new()?;
-        let has_porter = room.fits(3);
-        if has_porter {
-            switchboard.hire_porter()?;
+        let has_wake_thread = room.fits(3);
+        if has_wake_thread {
+            switchboard.start_wake_thread()?;
         }
         let bell = switchboard.as_fd().as_raw_fd();
         registry.register(&mut SourceFd(&bell), Source::Bell.into(), Interest::READABLE)?;
         let (to_start, requests) = mpsc::channel::<(WorkerId, Plug)>();
         let (results, started) = mpsc::channel();
         thread::Builder::new().name("starter".into()).spawn(move || {
-            if has_porter {
-                // A worker that took the core of the node or its porter would hold up all the others.
+            if has_wake_thread {
+                // A worker that took the core of the node or its wake thread would hold up all the others.
                 lockclock_sys::process::never_preempt();
             }
             for (worker, plug) in requests {
@@ -162,13 +167,13 @@ impl Workers {
     }
 
     /// Buries a worker if its process has ended.
-    pub fn reap(&mut self, id: WorkerId) -> Option<Remains> {
+    pub fn reap(&mut self, id: WorkerId) -> Option<Exited> {
         let pid = self.workers.get(&id)?.process.as_ref()?.pid;
         let (_, status) = waitpid(Some(pid), WaitOptions::NOHANG).ok()??;
         let exit =
             status.exit_status().map(Exit::Status).or(status.terminating_signal().map(Exit::Signal))?;
         let (worker, requests) = self.remove(id);
-        Some(Remains {
+        Some(Exited {
             exit,
             requests,
             died: self.stopping.is_none() && !worker.activity.leaving && exit != Exit::Status(0),
@@ -331,7 +336,7 @@ mod tests {
         let (poll, worker) = (mio::Poll::new().unwrap(), WorkerId(1));
         let waker = Arc::new(Waker::new(poll.registry(), Source::Thread.into()).unwrap());
         let program = Program::new(&["sleep".into(), "300".into()], job.mode).unwrap();
-        let mut workers = Workers::new(program, Room::default(), poll.registry(), waker).unwrap();
+        let mut workers = Workers::new(program, CoreShare::default(), poll.registry(), waker).unwrap();
         workers.start(&Welcome { worker, job, start: Vec::new() }).unwrap();
         workers.stop(Stop::AfterFlush);
         await_some(|| workers.poll_started()).1.unwrap();

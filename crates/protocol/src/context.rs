@@ -1,11 +1,11 @@
 //! What the agent and the home both know, and the outbox that both write to.
 
-use crate::disk::Scribe;
+use crate::disk::LogWriter;
 use crate::job::{Ending, Job, OnFailure};
-use crate::message::{Message, Owner, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSteward, Visit};
+use crate::message::{Message, Owner, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
+use crate::piggybacks::Piggybacks;
 use crate::registry::Ask;
 use crate::request::Reply;
-use crate::riders::Riders;
 use crate::store::BYGONE;
 use crate::view::View;
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
@@ -79,8 +79,8 @@ pub struct Counters {
     pub pages_fetched: u64,
     /// Unlocked bytes that its workers published.
     pub published_bytes: u64,
-    /// Bytes that its locks folded into their pages.
-    pub folded_bytes: u64,
+    /// Bytes that its locks written back into their pages.
+    pub written_back_bytes: u64,
     /// Pages that became exclusive to its workers.
     pub pages_claimed: u64,
     /// Exclusive pages that they gave up.
@@ -105,17 +105,17 @@ pub(crate) struct Context {
     pub view: View,
     /// Past every stamp that this node has shown to a worker.
     pub time: Stamp,
-    /// Every write earlier than this is at its page's home, unless the page is lent, and every cache of it has had a notice.
-    pub horizon: Stamp,
+    /// Every write earlier than this is at its page's home, unless the page is delegated, and every cache of it has had a notice.
+    pub low_watermark: Stamp,
     pub counters: Counters,
     /// The last request for any token. A token cannot count its own, since it may be forgotten.
     visit: Visit,
     /// With `--data`.
-    pub scribe: Option<Box<Scribe>>,
+    pub log_writer: Option<Box<LogWriter>>,
     pub outputs: VecDeque<Output>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
-    pub riders: Riders,
+    pub piggybacks: Piggybacks,
 }
 
 impl Context {
@@ -125,13 +125,13 @@ impl Context {
             job,
             view,
             time: Stamp::ZERO,
-            horizon: Stamp::ZERO,
+            low_watermark: Stamp::ZERO,
             counters: Counters::default(),
             visit: Visit::default(),
-            scribe: None,
+            log_writer: None,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
-            riders: Riders::default(),
+            piggybacks: Piggybacks::default(),
         }
     }
 
@@ -148,15 +148,16 @@ impl Context {
         if to == self.me {
             self.loopback.push_back(message);
         } else if self.view.has(to) {
-            self.outputs.extend(self.riders.board(to).map(|message| Output::Send { to, message }));
+            self.outputs.extend(self.piggybacks.board(to).map(|message| Output::Send { to, message }));
             self.emit(Output::Send { to, message });
         }
     }
 
-    /// Sends the riders that have found no packet to go with.
-    pub fn send_stranded_riders(&mut self) {
-        self.outputs
-            .extend(self.riders.handle_tick().into_iter().map(|(to, message)| Output::Send { to, message }));
+    /// Sends the piggybacks that have found no packet to go with.
+    pub fn send_stranded_piggybacks(&mut self) {
+        self.outputs.extend(
+            self.piggybacks.handle_tick().into_iter().map(|(to, message)| Output::Send { to, message }),
+        );
     }
 
     pub fn broadcast(&mut self, message: &Message) {
@@ -185,8 +186,8 @@ impl Context {
         self.send(to, Message::PageUser(block, message));
     }
 
-    pub fn tell_steward(&mut self, message: ToSteward) {
-        self.send_to_primary(ShardId::REGISTRY, Message::Steward(message));
+    pub fn tell_coordinator(&mut self, message: ToCoordinator) {
+        self.send_to_primary(ShardId::REGISTRY, Message::Coordinator(message));
     }
 
     /// Stops the job, which cannot do without a page that has died with its owner.
@@ -205,16 +206,16 @@ impl Context {
             page.start().0,
             self.job.name_of(owner.worker),
         );
-        self.tell_steward(ToSteward::Asks(vec![Ask::Stop(reason)]));
+        self.tell_coordinator(ToCoordinator::Asks(vec![Ask::Stop(reason)]));
     }
 
-    pub fn scribe(&mut self) -> &mut Scribe {
-        self.scribe.as_mut().expect("the job has --data")
+    pub fn log_writer(&mut self) -> &mut LogWriter {
+        self.log_writer.as_mut().expect("the job has --data")
     }
 
     /// Whether the job's data is still wanted after a worker's death: by the others, or by a later job.
     pub fn outlives_workers(&self) -> bool {
-        self.job.on_failure == OnFailure::Continue || self.scribe.is_some()
+        self.job.on_failure == OnFailure::Continue || self.log_writer.is_some()
     }
 
     pub fn is_founder(&self) -> bool {

@@ -2,13 +2,13 @@
 
 use crate::job::Job;
 use crate::link::Links;
-use crate::view::Note;
+use crate::view::ControlMessage;
 use crate::{NodeId, Slot, Time};
 use protobuf::Message as _;
 
 /// Decodes a packet of the view's, and any message of Raft's inside it.
-pub fn note(packet: &[u8]) {
-    if let Some(Note::Raft { message, .. }) = Note::decode(packet) {
+pub fn control_message(packet: &[u8]) {
+    if let Some(ControlMessage::Raft { message, .. }) = ControlMessage::decode(packet) {
         let _ = raft::prelude::Message::parse_from_bytes(&message);
     }
 }

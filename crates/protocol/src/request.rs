@@ -5,7 +5,7 @@
 
 use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::{CondId, LockId, WorkerId};
-use lockclock_memory::{Block, Changes, Image, PAGE_SIZE, Page, PageSet, Parcel, Patch, Stamp};
+use lockclock_memory::{Block, Changes, EncodedDiff, Image, PAGE_SIZE, Page, PageDiff, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -22,7 +22,7 @@ pub enum Request {
         /// The page that faulted.
         page: Page,
         /// The worker's unsent bytes on it, which it must merge with what it is shown.
-        own: Option<Patch>,
+        own: Option<PageDiff>,
         /// The worker can do without it. If it is lost, that is a refusal and not the end of the job.
         optional: bool,
     },
@@ -33,7 +33,7 @@ pub enum Request {
         /// False to be refused if somebody holds it.
         wait: bool,
         /// Pages that the worker keeps open, each with its unsent bytes there. Show me those that go stale.
-        standing: Vec<(Page, Option<Patch>)>,
+        standing: Vec<(Page, Option<PageDiff>)>,
     },
     /// Save this section.
     Release {
@@ -93,7 +93,7 @@ pub enum Request {
     Alive(WorkerId),
     /// Not answered: send one block's unlocked writes to its home, as part of my next publication. Only
     /// while no lock is held and no request is outstanding.
-    Ahead(Block, Parcel),
+    Ahead(Block, EncodedDiff),
     /// Not answered: I have stored to these pages and changed nothing. Only just before a barrier, with no lock held.
     Silent(Block, PageSet),
     /// Not answered: refuse my `Acquire` or `Sleep`, if it is still waiting.
@@ -117,20 +117,20 @@ impl Request {
     pub(crate) fn is_in_range(&self) -> bool {
         const LAST_PAGE: Page = Page(u64::MAX / PAGE_SIZE as u64 / 2);
         const LAST_STAMP: Stamp = Stamp(u64::MAX / 2);
-        let fits = |page: Page, patch: &Patch| page <= LAST_PAGE && patch.latest() <= LAST_STAMP;
+        let fits = |page: Page, diff: &PageDiff| page <= LAST_PAGE && diff.latest() <= LAST_STAMP;
         let own_fits =
-            |page, own: &Option<Patch>| own.as_ref().map_or(page <= LAST_PAGE, |own| fits(page, own));
+            |page, own: &Option<PageDiff>| own.as_ref().map_or(page <= LAST_PAGE, |own| fits(page, own));
         match self {
             Self::Fetch { page, own, .. } => own_fits(*page, own),
             Self::Acquire { standing, .. } => standing.iter().all(|(page, own)| own_fits(*page, own)),
             Self::Release { changes, .. }
             | Self::Publish { changes, .. }
             | Self::Arrive { changes, .. }
-            | Self::Spawn { changes, .. } => changes.iter().all(|(page, patch)| fits(page, patch)),
-            Self::Ahead(block, parcel) => {
+            | Self::Spawn { changes, .. } => changes.iter().all(|(page, diff)| fits(page, diff)),
+            Self::Ahead(block, encoded_diff) => {
                 *block <= LAST_PAGE.block()
-                    && parcel.pages().all(|page| page.block() == *block)
-                    && parcel.latest() <= LAST_STAMP
+                    && encoded_diff.pages().all(|page| page.block() == *block)
+                    && encoded_diff.latest() <= LAST_STAMP
             }
             Self::Silent(block, _) => *block <= LAST_PAGE.block(),
             Self::Surrender(surrender) => surrender.block <= LAST_PAGE.block(),
@@ -144,7 +144,7 @@ impl Request {
 pub enum Part {
     /// More follows. Answered when the node has room for it.
     More,
-    /// The last, which also folds the locks that the worker has used.
+    /// The last, which also writes back the locks that the worker has used.
     Last {
         /// The publishing mutex being unlocked, which carries its own bytes.
         except: Option<LockId>,
@@ -242,5 +242,5 @@ pub struct Contents {
     /// Its values.
     pub image: Image,
     /// If the worker has said which bytes it has of its own: those that they must compete with, stamped.
-    pub rivals: Option<Patch>,
+    pub rivals: Option<PageDiff>,
 }

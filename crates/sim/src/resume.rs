@@ -37,8 +37,8 @@ pub fn run(mut dice: Dice) -> Tally {
     let (oracle, archive, spare, is_spoiled, intact, tally) = Default::default();
     let mut saga = Saga { setup, program, dice, platters, oracle, archive, spare, is_spoiled, intact, tally };
     for _ in 0..saga.dice.roll(1..=5) {
-        let chores = saga.dice.pick(&[6, 6, 40, 150, 600]) * u64::from(saga.setup.job.slots());
-        let fuse = saga.dice.roll(1..=chores);
+        let disk_tasks = saga.dice.pick(&[6, 6, 40, 150, 600]) * u64::from(saga.setup.job.slots());
+        let fuse = saga.dice.roll(1..=disk_tasks);
         saga.next_run(fuse);
     }
     saga.next_run(u64::MAX) + saga.tally
@@ -53,7 +53,7 @@ impl Saga {
         self.platters.iter().map(|platter| platter.changes.get()).sum()
     }
 
-    /// Runs a job for at most so many chores, and gives the verdict on its ending.
+    /// Runs a job for at most so many disk tasks, and gives the verdict on its ending.
     fn next_run(&mut self, fuse: u64) -> Tally {
         self.spoil();
         let mut world = self.start(fuse);

@@ -51,7 +51,7 @@ struct Line {
 struct Node {
     epoch: u8,
     section: Section,
-    follower: Option<Id>,
+    successor: Option<Id>,
     shown: Releases,
     line: Line,
     log: Releases,
@@ -109,9 +109,9 @@ impl State {
         let node = &mut self.nodes[me];
         node.section = Section::Unlocking;
         node.shown.push(me as u8);
-        let (releases, follower) = (node.shown.clone(), node.follower.take());
+        let (releases, successor) = (node.shown.clone(), node.successor.take());
         self.tell_home(me, Message::Submit { after: releases.len() - 1, releases: releases.clone() });
-        match follower {
+        match successor {
             Some(next) => self.send(me, next, Message::Token(releases)),
             None => self.tell_home(me, Message::Return { clock: releases.len() }),
         }
@@ -120,7 +120,7 @@ impl State {
     fn enter(&mut self, me: Id, rules: Rules) {
         let node = &mut self.nodes[me];
         let unreported = if rules == Rules::WithoutWaitingForReports { 0 } else { NODES - 1 };
-        (node.epoch, node.follower, node.line) = (1, None, Line { unreported, ..Line::default() });
+        (node.epoch, node.successor, node.line) = (1, None, Line { unreported, ..Line::default() });
         let (section, shown) = (node.section, node.shown.clone());
         let unsaved = section == Section::Unlocking
             || (section == Section::Inside && rules != Rules::WithoutResubmitting);
@@ -146,7 +146,7 @@ impl State {
         let node = &mut self.nodes[me];
         match message {
             Message::Follow(next) if matches!(node.section, Section::Asked | Section::Inside) => {
-                node.follower = Some(next)
+                node.successor = Some(next)
             }
             Message::Token(releases) if node.section == Section::Asked => {
                 self.forked |= !releases.starts_with(&self.saved);

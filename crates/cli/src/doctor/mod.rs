@@ -100,7 +100,7 @@ pub fn serve() -> anyhow::Result<u8> {
 }
 
 /// One machine under examination.
-struct Patient {
+struct Examined {
     name: String,
     address: SocketAddr,
     ssh: Child,
@@ -108,7 +108,7 @@ struct Patient {
     findings: Vec<Finding>,
 }
 
-impl Patient {
+impl Examined {
     fn admit(name: &str, address: SocketAddr) -> anyhow::Result<Self> {
         let mut ssh = ssh::start(name, &["examine".into()])?;
         let stdout = ssh.stdout.take().expect("it is a pipe");
@@ -146,7 +146,7 @@ impl DoctorOptions {
         let cluster = Cluster::of_hosts(list, Role::Head)?;
         let places = cluster.hosts.iter().zip(cluster.addresses(1, port)?);
         let mut patients = places
-            .map(|(host, address)| Patient::admit(&host.name, address))
+            .map(|(host, address)| Examined::admit(&host.name, address))
             .collect::<Result<Vec<_>, _>>()?;
         patients
             .iter_mut()

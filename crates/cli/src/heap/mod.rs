@@ -3,9 +3,9 @@
 //! A node's heap is large and visited at random, so it lies in mimalloc's huge pages. A rank of `bench` or
 //! `chaos` has libc's, like any other program: there are thousands of them, and each needs little.
 
-mod scout;
+mod prefaulter;
 
-pub use scout::send_scout;
+pub use prefaulter::start_prefaulter;
 
 use crate::shortage::EXHAUSTED;
 use lockclock_sys::channel::has_line;
@@ -14,10 +14,10 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::LazyLock;
 
 /// An allocator that exits with [`EXHAUSTED`] where Rust would abort as it does for a bug.
-struct Candid;
+struct ExitingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: Candid = Candid;
+static ALLOCATOR: ExitingAllocator = ExitingAllocator;
 
 fn heap() -> &'static dyn GlobalAlloc {
     static IS_RANK: LazyLock<bool> = LazyLock::new(has_line);
@@ -28,13 +28,13 @@ fn given(block: *mut u8, size: usize) -> *mut u8 {
     if block.is_null() {
         signal_hook::low_level::exit(EXHAUSTED);
     }
-    scout::note(block.addr() + size);
+    prefaulter::note(block.addr() + size);
     block
 }
 
 // SAFETY: an allocator cannot be written without it. Each call passes its caller's promises on unchanged,
 // and always to the same heap.
-unsafe impl GlobalAlloc for Candid {
+unsafe impl GlobalAlloc for ExitingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
         given(unsafe { heap().alloc(layout) }, layout.size())

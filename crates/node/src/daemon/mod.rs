@@ -1,15 +1,15 @@
 //! The event loop: one turn takes all the input that is ready, and only then sends, so that messages batch.
 
-mod oversight;
+mod monitoring;
 
-use crate::aside::{Aside, Farewell};
 use crate::clock::now;
 use crate::control::{Notice, Order};
 use crate::disk::Disk;
+use crate::keepalive::Keepalive;
 use crate::launcher::Launcher;
 use crate::net::Network;
+use crate::out_of_band::{Farewell, OutOfBand};
 use crate::plan::Plan;
-use crate::pulse::Pulse;
 use crate::seal::{Lane, random};
 use crate::source::Source;
 use crate::workers::{Stop, Workers};
@@ -98,9 +98,9 @@ impl<'a> Daemon<'a> {
     /// Serves until the job is over, or goes on without this node.
     pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
-        let mut pulse = Pulse::start(self.node.heartbeat_interval())?;
+        let mut keepalive = Keepalive::start(self.node.heartbeat_interval())?;
         loop {
-            pulse.visit(&self.node, &self.network, now());
+            keepalive.visit(&self.node, &self.network, now());
             if self.node.view().is_some() {
                 self.network.meet_another(now());
             }
@@ -174,14 +174,16 @@ impl<'a> Daemon<'a> {
     }
 
     fn receive_packets(&mut self) {
-        let mut asides = Vec::new();
+        let mut out_of_band_packets = Vec::new();
         self.network.receive(now(), |lane, from, bytes| match lane {
             Lane::Link => self.node.handle_packet(from, bytes, now()),
-            Lane::Aside => asides.extend(postcard::from_bytes(bytes).map(|aside| (from, aside))),
+            Lane::OutOfBand => {
+                out_of_band_packets.extend(postcard::from_bytes(bytes).map(|out_of_band| (from, out_of_band)))
+            }
             Lane::Hello | Lane::Preface => {}
         });
-        for (from, aside) in asides {
-            self.handle_aside(from, aside);
+        for (from, out_of_band) in out_of_band_packets {
+            self.handle_out_of_band(from, out_of_band);
         }
     }
 
@@ -223,7 +225,7 @@ impl<'a> Daemon<'a> {
             }
         }
         if let Some(gatherer) = self.farewell.poll_due(now()) {
-            self.send_aside(gatherer, &Aside::Tell(self.snapshot(None)));
+            self.send_out_of_band(gatherer, &OutOfBand::Tell(self.snapshot(None)));
         }
         // Packets before wake-ups: they have further to go, and a worker that wakes may take this core.
         self.workers.post();

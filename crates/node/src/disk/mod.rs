@@ -1,11 +1,11 @@
-//! A node's disk: a thread that does one chore at a time, so that the event loop never waits for a sync.
+//! A node's disk: a thread that does one disk task at a time, so that the event loop never waits for a sync.
 
 mod folder;
 
 pub use folder::DataFolder;
 
 use lockclock_protocol::Time;
-use lockclock_protocol::disk::{Chore, Done, Log, USUAL_SLACK};
+use lockclock_protocol::disk::{DiskTask, Done, Log, USUAL_SLACK};
 use lockclock_protocol::node::Node;
 use mio::Waker;
 use std::sync::Arc;
@@ -20,7 +20,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(1);
 
 /// The event loop's end of the thread.
 pub struct Disk {
-    chores: Sender<Chore>,
+    disk_tasks: Sender<DiskTask>,
     done: Receiver<Done>,
     /// While a write is under way: when that was last looked at, and how long it had taken.
     writing: Option<(Time, Duration)>,
@@ -28,23 +28,23 @@ pub struct Disk {
 
 impl Disk {
     pub fn start(folder: DataFolder, waker: Arc<Waker>) -> io::Result<Self> {
-        let ((chores, todo), (finished, done)) = (mpsc::channel(), mpsc::channel());
+        let ((disk_tasks, todo), (finished, done)) = (mpsc::channel(), mpsc::channel());
         thread::Builder::new().name("disk".into()).spawn(move || {
             lockclock_sys::process::survive_file_limit();
             let mut log = Log::new(folder, USUAL_SLACK);
-            for chore in todo {
-                let _ = finished.send(log.perform(chore));
+            for disk_task in todo {
+                let _ = finished.send(log.perform(disk_task));
                 let _ = waker.wake();
             }
         })?;
-        Ok(Self { chores, done, writing: None })
+        Ok(Self { disk_tasks, done, writing: None })
     }
 
     pub fn is_writing(&self) -> bool {
         self.writing.is_some()
     }
 
-    /// Tells the node if its chore is done, or never will be.
+    /// Tells the node if its disk task is done, or never will be.
     pub fn report(&mut self, node: &mut Node, now: Time) {
         if let Some((looked, taken)) = &mut self.writing {
             *taken += (now - std::mem::replace(looked, now)).min(LONGEST_TURN);
@@ -56,11 +56,11 @@ impl Disk {
         }
     }
 
-    /// Takes the node's next chore, if it has one.
+    /// Takes the node's next disk task, if it has one.
     pub fn feed(&mut self, node: &mut Node, now: Time) {
-        if let Some(chore) = node.poll_chore() {
-            self.writing = chore.is_write().then_some((now, Duration::ZERO));
-            self.chores.send(chore).expect("the disk's thread lasts as long as the node");
+        if let Some(disk_task) = node.poll_disk_task() {
+            self.writing = disk_task.is_write().then_some((now, Duration::ZERO));
+            self.disk_tasks.send(disk_task).expect("the disk's thread lasts as long as the node");
         }
     }
 }

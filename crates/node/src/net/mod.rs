@@ -2,13 +2,13 @@
 //!
 //! Any packet may be lost. The first for a peer waits here for the handshake, which that packet starts if need be.
 
+mod direct_sender;
 pub mod frames;
 mod outflow;
-mod sidedoor;
 mod tcp;
 mod udp;
 
-pub use sidedoor::Sidedoor;
+pub use direct_sender::DirectSender;
 pub use tcp::MAX_PACKET;
 pub use udp::{MAX_MTU, header_bytes};
 
@@ -319,9 +319,9 @@ impl Network {
     }
 
     /// A way for another thread to send to `to`, if there is a session.
-    pub fn sidedoor(&self, to: Slot) -> Option<Sidedoor> {
+    pub fn direct_sender(&self, to: Slot) -> Option<DirectSender> {
         let (outlet, socket) = (self.sealer.outlet(to)?.clone(), self.udp.socket().clone());
-        Some(Sidedoor { outlet, socket, address: self.peers[to.index()].address })
+        Some(DirectSender { outlet, socket, address: self.peers[to.index()].address })
     }
 
     /// Sends the datagrams that have been queued.

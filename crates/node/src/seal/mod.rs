@@ -43,7 +43,7 @@ pub enum Lane {
     /// The protocol.
     Link,
     /// The daemons' own questions, for `status` and reports.
-    Aside,
+    OutOfBand,
     /// Nobody: it proves that a new TCP connection comes from the job.
     Preface,
 }
@@ -56,7 +56,7 @@ impl Lane {
     /// The lane and the sender that a packet claims.
     pub fn claimed(packet: &[u8]) -> Option<(Self, Slot)> {
         let label = u16::from_le_bytes(*packet.first_chunk()?);
-        let lane = [Self::Hello, Self::Link, Self::Aside, Self::Preface][usize::from(label >> SLOT_BITS)];
+        let lane = [Self::Hello, Self::Link, Self::OutOfBand, Self::Preface][usize::from(label >> SLOT_BITS)];
         Some((lane, Slot(label & ((1 << SLOT_BITS) - 1))))
     }
 }

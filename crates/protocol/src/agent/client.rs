@@ -7,7 +7,7 @@ use crate::job::Exit;
 use crate::registry::{Ask, CircleId, Meeting};
 use crate::request::{AHEAD_PAGES, Part, Request};
 use crate::{CondId, LockId, WorkerId};
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Patch, Stamp};
+use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet, Stamp};
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,7 +32,7 @@ pub(super) enum Task {
     Save(LockId, Clock),
     /// For the same, before its unlocked writes may be sent.
     Publish(Changes, Part),
-    /// The same for the last of them before a barrier, whose round folds its locks.
+    /// The same for the last of them before a barrier, whose round writes back its locks.
     Arrive(Changes),
     /// For the rest of its circle.
     Meet,
@@ -40,12 +40,12 @@ pub(super) enum Task {
     Room,
     /// For them to be acknowledged, before it claims pages.
     Claim,
-    /// For its errands, after which it is answered, or goes on to the registry.
-    Errands,
+    /// For its pending requests, after which it is answered, or goes on to the registry.
+    PendingRequests,
     Sleep,
-    /// For its errands, one of which takes it out of a condition variable's queue.
+    /// For its pending requests, one of which takes it out of a condition variable's queue.
     Dequeue,
-    /// For its errands, before this goes to the registry.
+    /// For its pending requests, before this goes to the registry.
     Question(Question),
     /// For the registry. `sent` is false while the question waits for the node's other ranks.
     Answer {
@@ -83,7 +83,7 @@ pub(super) struct Habit {
     pub steps: Option<(Barrier, u8)>,
     /// The question with which it wished for a circle, unless a recess was called since.
     pub wished: Option<u64>,
-    /// Its circle, which counts as one of its errands.
+    /// Its circle, which counts as one of its pending requests.
     pub circle: Option<CircleId>,
 }
 
@@ -92,15 +92,15 @@ pub(super) struct Client {
     pub task: Task,
     pub held: Vec<Held>,
     /// The pages that it keeps open, as its last acquire gave them.
-    pub standing: Vec<(Page, Option<Patch>)>,
+    pub standing: Vec<(Page, Option<PageDiff>)>,
     /// Locks whose bytes it has met since its last publication.
     pub used: FxHashSet<LockId>,
     /// The publishing mutexes among them.
     pub used_publishing: BTreeSet<LockId>,
-    /// Locks being folded for it, and the clocks that the fold is sure to cover.
-    pub folding: Vec<(LockId, Clock)>,
-    pub errands: usize,
-    /// Pages that are on their way to their homes, and the errands that carry them. A release does not wait
+    /// Locks being written back for it, and the clocks that the write-back is sure to cover.
+    pub writing_back: Vec<(LockId, Clock)>,
+    pub pending_requests: usize,
+    /// Pages that are on their way to their homes, and the pending requests that carry them. A release does not wait
     /// for those: it takes along whatever it needs of them.
     pub publishing: usize,
     pub parts: usize,
@@ -155,7 +155,7 @@ impl Client {
     pub fn is_at_barrier(&self) -> bool {
         self.exit.is_none()
             && match self.task {
-                Task::Claim | Task::Errands => matches!(self.bound_for, Some(Question::Barrier(_))),
+                Task::Claim | Task::PendingRequests => matches!(self.bound_for, Some(Question::Barrier(_))),
                 Task::Answer { question: Question::Barrier(_), .. } => true,
                 _ => false,
             }
@@ -173,8 +173,8 @@ impl Client {
             _ if !matches!(self.task, Task::Idle) => false,
             Request::Acquire { lock, .. } => !holds(lock),
             Request::Release { lock, .. } => holds(lock),
-            Request::Ahead(_, parcel) => {
-                self.held.is_empty() && self.publishing + parcel.page_count() <= AHEAD_PAGES
+            Request::Ahead(_, encoded_diff) => {
+                self.held.is_empty() && self.publishing + encoded_diff.page_count() <= AHEAD_PAGES
             }
             Request::Silent(..) => self.held.is_empty(),
             Request::Enqueue(_) => self.queued == Queued::No,

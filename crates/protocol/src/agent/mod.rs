@@ -6,7 +6,7 @@
 mod cache;
 mod circles;
 mod client;
-mod errands;
+mod pending_requests;
 mod publication;
 mod questions;
 mod sections;
@@ -20,16 +20,16 @@ pub use sections::LockStatus;
 use crate::call::{Answer, Question, Refusal};
 use crate::context::{Context, Output};
 use crate::job::Exit;
-use crate::message::{Message, Ticket, ToCondHome, ToPageHome, ToSteward};
+use crate::message::{Message, RequestId, ToCondHome, ToCoordinator, ToPageHome};
 use crate::registry::Ask;
-use crate::registry::steward::Stir;
+use crate::registry::coordinator::Stir;
 use crate::request::{Done, Part, Reply, Request};
 use crate::{CondId, Epoch, LockId, NodeId, WorkerId};
 use cache::{Cache, Fault};
 use circles::Circles;
 use client::{Client, Queued, Task};
-use errands::Errands;
 use lockclock_memory::Block;
+use pending_requests::PendingRequests;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 use token::Token;
@@ -48,7 +48,7 @@ pub(crate) struct Agent {
     beside: sections::Beside,
     cache: Cache,
     sweep: sweep::Sweep,
-    errands: Errands,
+    pending_requests: PendingRequests,
     circles: Circles,
     /// The circles that the round in progress proposes.
     proposed: Vec<Vec<NodeId>>,
@@ -121,12 +121,12 @@ impl Agent {
                 self.release(worker, lock, changes, keep, cx);
             }
             Request::Enqueue(cond) => {
-                (client.queued, client.task) = (Queued::Joining(cond), Task::Errands);
+                (client.queued, client.task) = (Queued::Joining(cond), Task::PendingRequests);
                 self.tell_cond_home(worker, cond, ToCondHome::Enqueue(worker), cx);
             }
             Request::Sleep => client.task = Task::Sleep,
             Request::Signal { cond, all } => {
-                client.task = Task::Errands;
+                client.task = Task::PendingRequests;
                 self.tell_cond_home(worker, cond, ToCondHome::Signal { all }, cx);
             }
             Request::Publish { changes, part } => client.task = Task::Publish(changes, part),
@@ -143,10 +143,12 @@ impl Agent {
             }
             Request::Alive(other) => {
                 let outcome = Ok(Answer::Alive(!self.retired.contains(&other)));
-                let stale = self.cache.take_arrears(worker, true);
+                let stale = self.cache.take_pending_invalidations(worker, true);
                 self.reply(worker, Done { stale, ..outcome.into() }, cx);
             }
-            Request::Ahead(block, parcel) => return self.send_parcel(worker, block, parcel, cx),
+            Request::Ahead(block, encoded_diff) => {
+                return self.send_encoded_diff(worker, block, encoded_diff, cx);
+            }
             Request::Silent(block, pages) => return self.send_silent(worker, block, pages, cx),
             Request::Cancel => self.cancel(worker, cx),
             Request::Surrender(surrender) => return self.surrender(worker, surrender, cx),
@@ -167,7 +169,7 @@ impl Agent {
     }
 
     fn tell_cond_home(&mut self, worker: WorkerId, cond: CondId, message: ToCondHome, cx: &mut Context) {
-        self.send_errand(worker, |ticket| Message::Cond(cond, ticket, message), cx);
+        self.send_pending_request(worker, |request_id| Message::Cond(cond, request_id, message), cx);
     }
 
     /// Takes a worker out of its condition variable's queue, if it is still in it.
@@ -204,19 +206,19 @@ impl Agent {
         self.advance(worker, cx);
     }
 
-    pub fn handle_done(&mut self, ticket: Ticket, cx: &mut Context) {
-        let errand = self.errands.finish(ticket);
-        if let Message::Cond(cond, _, ToCondHome::Enqueue(_)) = errand.message {
-            self.client(errand.worker).queued = Queued::In(cond);
+    pub fn handle_done(&mut self, request_id: RequestId, cx: &mut Context) {
+        let pending_request = self.pending_requests.finish(request_id);
+        if let Message::Cond(cond, _, ToCondHome::Enqueue(_)) = pending_request.message {
+            self.client(pending_request.worker).queued = Queued::In(cond);
         }
-        self.errand_done(errand.worker, cx);
+        self.pending_request_done(pending_request.worker, cx);
     }
 
     /// Reports what this node holds, and asks again for all that it was waiting for.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         self.stir = Stir::Busy;
         self.cache.enter(previous, cx);
-        self.errands.enter(cx);
+        self.pending_requests.enter(cx);
         self.ask_again(cx);
         for (&lock, token) in &mut self.tokens {
             token.enter(lock, cx);
@@ -235,18 +237,23 @@ impl Agent {
         }
     }
 
-    fn send_errand(&mut self, worker: WorkerId, message: impl FnOnce(Ticket) -> Message, cx: &mut Context) {
-        self.client(worker).errands += 1;
-        self.errands.send(worker, message, cx);
+    fn send_pending_request(
+        &mut self,
+        worker: WorkerId,
+        message: impl FnOnce(RequestId) -> Message,
+        cx: &mut Context,
+    ) {
+        self.client(worker).pending_requests += 1;
+        self.pending_requests.send(worker, message, cx);
     }
 
-    fn errand_done(&mut self, worker: WorkerId, cx: &mut Context) {
+    fn pending_request_done(&mut self, worker: WorkerId, cx: &mut Context) {
         let client = self.client(worker);
-        client.errands -= 1;
-        if client.errands == 0 {
-            for (lock, clock) in std::mem::take(&mut client.folding) {
+        client.pending_requests -= 1;
+        if client.pending_requests == 0 {
+            for (lock, clock) in std::mem::take(&mut client.writing_back) {
                 let token = self.token(lock);
-                token.folded = token.folded.max(clock);
+                token.written_back = token.written_back.max(clock);
             }
             self.finish_sweep(worker, cx);
         }
@@ -280,7 +287,7 @@ impl Agent {
     }
 
     fn step(&mut self, worker: WorkerId, task: Task, cx: &mut Context) -> ControlFlow<Task, Task> {
-        let Client { errands, parts, publishing, queued, alarmed, exit, exit_sent, .. } =
+        let Client { pending_requests, parts, publishing, queued, alarmed, exit, exit_sent, .. } =
             *self.client(worker);
         let done = match task {
             Task::Fault(ref fault) => match self.fault(worker, fault, cx) {
@@ -289,7 +296,7 @@ impl Agent {
             },
             Task::Release { .. } if !self.circles.allow_locks(cx) => return Break(task),
             Task::Release { lock, changes, keep }
-                if errands == parts && self.shown_is_saved(worker, Some(lock), cx) =>
+                if pending_requests == parts && self.shown_is_saved(worker, Some(lock), cx) =>
             {
                 return Continue(Task::Save(lock, self.commit(worker, lock, changes, keep, cx)));
             }
@@ -303,12 +310,12 @@ impl Agent {
                 return Continue(Task::Claim);
             }
             Task::Room if publishing < PUBLISHING_PAGES => Done::default(),
-            Task::Claim if errands == 0 && exit.is_none() => {
+            Task::Claim if pending_requests == 0 && exit.is_none() => {
                 self.claim(worker, cx);
-                return Continue(Task::Errands);
+                return Continue(Task::PendingRequests);
             }
-            Task::Claim if errands == 0 => return Continue(Task::Errands),
-            Task::Errands if errands == 0 => {
+            Task::Claim if pending_requests == 0 => return Continue(Task::PendingRequests),
+            Task::PendingRequests if pending_requests == 0 => {
                 self.client(worker).offers.clear();
                 match self.client(worker).bound_for.take().filter(|_| exit.is_none()) {
                     Some(question) => return Continue(Task::Question(question)),
@@ -316,8 +323,8 @@ impl Agent {
                 }
             }
             Task::Sleep if queued == Queued::Woken || alarmed => return Continue(self.dequeue(worker, cx)),
-            Task::Dequeue if errands == 0 => self.client(worker).end_wait().into(),
-            Task::Question(question) if errands == 0 => {
+            Task::Dequeue if pending_requests == 0 => self.client(worker).end_wait().into(),
+            Task::Question(question) if pending_requests == 0 => {
                 if matches!(question, Question::Leave { .. }) {
                     self.abandon(worker, cx);
                 }
@@ -337,7 +344,7 @@ impl Agent {
     /// and fault again.
     fn fault(&mut self, worker: WorkerId, fault: &Fault, cx: &mut Context) -> Option<Done> {
         self.clients[&worker].held.iter().for_each(|held| self.cache.vouch(fault.page, held.lock));
-        let stale = self.cache.take_arrears(worker, false);
+        let stale = self.cache.take_pending_invalidations(worker, false);
         let shown = self.cache.fault(worker, fault, cx);
         (shown.is_some() || !stale.is_empty()).then(|| Done {
             stale,
@@ -346,14 +353,14 @@ impl Agent {
         })
     }
 
-    /// Frees a dead worker's locks, and tells the registry once its errands are done.
+    /// Frees a dead worker's locks, and tells the registry once its pending requests are done.
     fn bury(&mut self, worker: WorkerId, cx: &mut Context) {
         self.abandon(worker, cx);
         let client = self.client(worker);
-        if let (Some(exit), 0) = (client.exit, client.errands) {
+        if let (Some(exit), 0) = (client.exit, client.pending_requests) {
             client.exit_sent = true;
             if !client.retired {
-                cx.tell_steward(ToSteward::Asks(vec![Ask::Exit(worker, exit)]));
+                cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Exit(worker, exit)]));
             }
         }
     }

@@ -7,21 +7,21 @@
 
 use super::Agent;
 use super::client::Task;
-use super::errands::Errand;
+use super::pending_requests::PendingRequest;
 use crate::call::Refusal;
 use crate::context::{Context, Output};
-use crate::message::{Message, Owner, Ticket, ToPageHome, ToPageUser};
+use crate::message::{Message, Owner, RequestId, ToPageHome, ToPageUser};
 use crate::request::{Part, Reply, Surrender};
 use crate::{LockId, NodeId, ShardId, WorkerId};
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet, Parcel};
+use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, PageSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 impl Agent {
     pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
         match message {
-            ToPageUser::Fetched { asked, given, version, changes, lenders } => {
-                self.cache.handle_fetched(block, (asked, given), version, &changes, &lenders, cx);
+            ToPageUser::Fetched { asked, given, version, changes, delegates } => {
+                self.cache.handle_fetched(block, (asked, given), version, &changes, &delegates, cx);
                 self.retry_faults(block, cx);
                 for worker in self.cache.hungry_workers(block) {
                     if self.client(worker).is_at_barrier() {
@@ -33,36 +33,40 @@ impl Agent {
                 self.cache.handle_unfetched(block, asked);
                 self.handle_lost(page, owner, cx);
             }
-            ToPageUser::Notice { wave, pages } => {
+            ToPageUser::WriteNotice { notice_batch, pages } => {
                 self.cache.handle_notice(block, pages, cx);
-                cx.send(from, Message::PageHome(block, ToPageHome::Noticed { wave }));
+                cx.send(from, Message::PageHome(block, ToPageHome::Noticed { notice_batch }));
             }
-            ToPageUser::Published { ticket, .. } if let Some(circle) = self.circles.awaiting(ticket) => {
-                self.handle_homed(circle, ticket, cx)
+            ToPageUser::Published { request_id, .. }
+                if let Some(circle) = self.circles.awaiting(request_id) =>
+            {
+                self.handle_homed(circle, request_id, cx)
             }
-            ToPageUser::Published { ticket, offer, shared } => {
-                self.handle_published(ticket, block, offer, shared, cx)
+            ToPageUser::Published { request_id, offer, shared } => {
+                self.handle_published(request_id, block, offer, shared, cx)
             }
             ToPageUser::Inquiry => cx.tell_page_home(block, ToPageHome::Using(self.cache.in_use(block))),
-            ToPageUser::Claimed(ticket, pages) => {
-                let worker = self.errands.finish(ticket).worker;
+            ToPageUser::Claimed(request_id, pages) => {
+                let worker = self.pending_requests.finish(request_id).worker;
                 self.client(worker).claimed.push((block, pages));
-                self.errand_done(worker, cx);
+                self.pending_request_done(worker, cx);
             }
             ToPageUser::Recall(worker, pages) => self.recall(worker, block, pages, cx),
-            ToPageUser::Folded(_) | ToPageUser::Lendable(_) => unreachable!("folds are the home's"),
+            ToPageUser::WrittenBack(_) | ToPageUser::Delegable(_) => {
+                unreachable!("writes back are the home's")
+            }
         }
     }
 
     fn handle_published(
         &mut self,
-        ticket: Ticket,
+        request_id: RequestId,
         block: Block,
         offer: PageSet,
         shared: PageSet,
         cx: &mut Context,
     ) {
-        let Errand { worker, message } = self.errands.finish(ticket);
+        let PendingRequest { worker, message } = self.pending_requests.finish(request_id);
         let client = self.client(worker);
         let pages = match message {
             Message::PageHome(_, ToPageHome::Publish(_, changes)) => {
@@ -80,7 +84,7 @@ impl Agent {
         self.cache.end_publishing(block);
         self.cache.withdraw_offer(worker, block, pages & !offer);
         self.cache.note_sharing(worker, block, pages, shared);
-        self.errand_done(worker, cx);
+        self.pending_request_done(worker, cx);
     }
 
     /// Ends the faults on a lost page, and has the block's other faults ask again.
@@ -106,29 +110,36 @@ impl Agent {
     ) -> Task {
         self.send_writes(worker, changes, cx);
         let Part::Last { except } = part else { return Task::Room };
-        self.fold_used(worker, except, cx);
-        Task::Errands
+        self.write_back_used(worker, except, cx);
+        Task::PendingRequests
     }
 
     pub(super) fn send_writes(&mut self, worker: WorkerId, changes: Changes, cx: &mut Context) {
         let mut blocks = BTreeMap::<Block, Changes>::new();
-        for (page, patch) in changes {
-            blocks.entry(page.block()).or_default().absorb(page, patch);
+        for (page, diff) in changes {
+            blocks.entry(page.block()).or_default().absorb(page, diff);
         }
         for (block, changes) in blocks {
-            self.send_parcel(worker, block, Parcel::from(&changes), cx);
+            self.send_encoded_diff(worker, block, EncodedDiff::from(&changes), cx);
         }
     }
 
-    pub(super) fn send_parcel(&mut self, worker: WorkerId, block: Block, parcel: Parcel, cx: &mut Context) {
-        cx.counters.published_bytes += parcel.len() as u64;
+    pub(super) fn send_encoded_diff(
+        &mut self,
+        worker: WorkerId,
+        block: Block,
+        encoded_diff: EncodedDiff,
+        cx: &mut Context,
+    ) {
+        cx.counters.published_bytes += encoded_diff.len() as u64;
         self.cache.begin_publishing(block);
-        self.cache.merge_parcel(&parcel, Some(worker), cx);
+        self.cache.merge_encoded_diff(&encoded_diff, Some(worker), cx);
         let client = self.client(worker);
-        client.publishing += parcel.page_count();
+        client.publishing += encoded_diff.page_count();
         client.parts += 1;
-        let publish = |ticket| Message::PageHome(block, ToPageHome::Publish(ticket, Arc::new(parcel)));
-        self.send_errand(worker, publish, cx);
+        let publish =
+            |request_id| Message::PageHome(block, ToPageHome::Publish(request_id, Arc::new(encoded_diff)));
+        self.send_pending_request(worker, publish, cx);
     }
 
     /// Pages that were stored to and have not changed count as published all the same, so that they can be claimed.
@@ -136,7 +147,11 @@ impl Agent {
         cx.counters.silent_pages += pages.len() as u64;
         self.cache.begin_publishing(block);
         self.client(worker).parts += 1;
-        self.send_errand(worker, |ticket| Message::PageHome(block, ToPageHome::Silent(ticket, pages)), cx);
+        self.send_pending_request(
+            worker,
+            |request_id| Message::PageHome(block, ToPageHome::Silent(request_id, pages)),
+            cx,
+        );
     }
 
     /// A worker has come to a barrier. It can take in the halos that are at hand while it waits.
@@ -148,25 +163,25 @@ impl Agent {
         }
     }
 
-    /// Folds the locks that a worker has used, but for a publishing mutex that carries its own bytes.
-    fn fold_used(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) {
+    /// Writes back the locks that a worker has used, but for a publishing mutex that carries its own bytes.
+    fn write_back_used(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) {
         let client = self.client(worker);
         let mut locks = std::mem::take(&mut client.used);
         client.used.extend(except.and_then(|lock| locks.take(&lock)));
         client
             .used_publishing
             .retain(|&lock| Some(lock) == except || client.held.iter().any(|held| held.lock == lock));
-        self.fold(worker, locks.into_iter().collect(), cx);
+        self.write_back(worker, locks.into_iter().collect(), cx);
     }
 
-    pub(super) fn fold(&mut self, worker: WorkerId, locks: Vec<LockId>, cx: &mut Context) {
+    pub(super) fn write_back(&mut self, worker: WorkerId, locks: Vec<LockId>, cx: &mut Context) {
         // All that this worker was shown of a lock is saved, so it is no later than this.
         let saved: Vec<_> = locks.into_iter().map(|lock| (lock, self.token(lock).saved())).collect();
-        self.fold_through(worker, saved, cx);
+        self.write_back_through(worker, saved, cx);
     }
 
-    /// Folds each lock, unless that has been done through the clock beside it, which is saved.
-    pub(super) fn fold_through(
+    /// Writes back each lock, unless that has been done through the clock beside it, which is saved.
+    pub(super) fn write_back_through(
         &mut self,
         worker: WorkerId,
         locks: impl IntoIterator<Item = (LockId, Clock)>,
@@ -174,13 +189,13 @@ impl Agent {
     ) {
         let mut by_shard = BTreeMap::<ShardId, Vec<LockId>>::new();
         for (lock, saved) in locks {
-            if saved > self.token(lock).folded {
-                self.client(worker).folding.push((lock, saved));
+            if saved > self.token(lock).written_back {
+                self.client(worker).writing_back.push((lock, saved));
                 by_shard.entry(cx.view.shard_of_lock(lock)).or_default().push(lock);
             }
         }
         for locks in by_shard.into_values() {
-            self.send_errand(worker, |ticket| Message::Fold(ticket, locks), cx);
+            self.send_pending_request(worker, |request_id| Message::WriteBack(request_id, locks), cx);
         }
     }
 
@@ -191,9 +206,9 @@ impl Agent {
                 if cx.outlives_workers() { self.client(worker).streaks.steady(block) } else { offer };
             let pages = self.cache.claim(worker, block, offer, steady, cx);
             if !pages.is_empty() {
-                self.send_errand(
+                self.send_pending_request(
                     worker,
-                    |ticket| Message::PageHome(block, ToPageHome::Claim(ticket, worker, pages)),
+                    |request_id| Message::PageHome(block, ToPageHome::Claim(request_id, worker, pages)),
                     cx,
                 );
             }
@@ -242,9 +257,9 @@ impl Agent {
             client.recalled.extend((!recalled.is_empty()).then_some((block, recalled)));
         }
         let surrender = Arc::new(surrender);
-        self.send_errand(
+        self.send_pending_request(
             worker,
-            |ticket| Message::PageHome(block, ToPageHome::Surrender(ticket, worker, surrender)),
+            |request_id| Message::PageHome(block, ToPageHome::Surrender(request_id, worker, surrender)),
             cx,
         );
     }

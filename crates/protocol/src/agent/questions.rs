@@ -5,7 +5,7 @@ use super::client::{Client, Task};
 use crate::call::{Answer, Barrier, Outcome, Question};
 use crate::context::{Context, Output};
 use crate::job::Ending;
-use crate::message::ToSteward;
+use crate::message::ToCoordinator;
 use crate::registry::{Ask, Fact};
 use crate::request::Done;
 use crate::{LockId, NodeId, WorkerId};
@@ -18,15 +18,19 @@ impl Agent {
 
     pub fn begin_round(&mut self, proposed: Vec<Vec<NodeId>>) {
         self.proposed = proposed;
-        self.cache.doubt_loans();
+        self.cache.doubt_delegations();
     }
 
-    /// Tells the steward that this node's home has folded its locks.
+    /// Tells the coordinator that this node's home has written back its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
         let unlocking = self.clients.values().any(|client| matches!(client.task, Task::Save(..)));
         let proposed = std::mem::take(&mut self.proposed);
         let quiet = self.stir.finish_round(unlocking) && self.pledge(proposed);
-        cx.tell_steward(ToSteward::RoundDone { floor: self.floor().min(cx.time), time: cx.time, quiet });
+        cx.tell_coordinator(ToCoordinator::RoundDone {
+            floor: self.floor().min(cx.time),
+            time: cx.time,
+            quiet,
+        });
     }
 
     /// No write of this node's workers that is not yet saved or published is earlier than this.
@@ -48,7 +52,7 @@ impl Agent {
         let client = self.client(worker);
         let sent = question != Question::Barrier(Barrier::All) || client.meeting.is_some();
         if sent {
-            cx.tell_steward(ToSteward::Asks(vec![client.ask(worker, &question)]));
+            cx.tell_coordinator(ToCoordinator::Asks(vec![client.ask(worker, &question)]));
         }
         Task::Answer { question, sent }
     }
@@ -69,7 +73,7 @@ impl Agent {
             }
         }
         if !asks.is_empty() {
-            cx.tell_steward(ToSteward::Asks(asks));
+            cx.tell_coordinator(ToCoordinator::Asks(asks));
         }
     }
 
@@ -88,7 +92,7 @@ impl Agent {
             );
         }
         if !asks.is_empty() {
-            cx.tell_steward(ToSteward::Asks(asks));
+            cx.tell_coordinator(ToCoordinator::Asks(asks));
         }
     }
 
@@ -123,7 +127,7 @@ impl Agent {
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let all_is_home = at_barrier && !matches!(client.task, Task::Meet);
         let exclusive = self.take_claimed(worker, cx);
-        let stale = self.cache.take_arrears(worker, true);
+        let stale = self.cache.take_pending_invalidations(worker, true);
         if all_is_home {
             self.cache.pass_barrier(worker);
         }
@@ -150,7 +154,7 @@ impl Agent {
                 }
             }
             Fact::Scratch(region) => {
-                cx.scribe.iter_mut().for_each(|scribe| scribe.fleeting.add(region.clone()))
+                cx.log_writer.iter_mut().for_each(|log_writer| log_writer.scratch.add(region.clone()))
             }
             Fact::Ended(ending) => self.end(ending, cx),
         }

@@ -9,7 +9,7 @@ use super::client::{Held, Task};
 use crate::call::Refusal;
 use crate::context::{Context, Output};
 use crate::job::Consistency;
-use crate::message::{ToLockUser, ToSteward};
+use crate::message::{ToCoordinator, ToLockUser};
 use crate::request::{Done, Reply};
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock};
@@ -56,18 +56,20 @@ impl Agent {
     pub fn handle_lock(&mut self, lock: LockId, message: ToLockUser, cx: &mut Context) {
         let token = self.tokens.entry(lock).or_default();
         match message {
-            ToLockUser::Token { news, keep } => token.handle_token(lock, news, keep, &mut self.cache, cx),
-            ToLockUser::CatchUp(news) => token.handle_catch_up(lock, news, &mut self.cache, cx),
+            ToLockUser::Token { lock_update, keep } => {
+                token.handle_token(lock, lock_update, keep, &mut self.cache, cx)
+            }
+            ToLockUser::CatchUp(lock_update) => token.handle_catch_up(lock, lock_update, &mut self.cache, cx),
             ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
             ToLockUser::Expect(pages) => {
                 for page in pages.into_iter().chain([lock.0.page()]) {
                     self.cache.prefetch(page, cx);
                 }
             }
-            ToLockUser::Follow(visit, follower) => {
-                token.handle_follow(visit, follower);
+            ToLockUser::Follow(visit, successor) => {
+                token.handle_follow(visit, successor);
                 // This comes a few machines ahead of the token, however long the wait has been.
-                token.waiters.iter().for_each(|&waiter| self.cache.settle_arrears(waiter, cx));
+                token.waiters.iter().for_each(|&waiter| self.cache.settle_pending_invalidations(waiter, cx));
             }
             ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
             ToLockUser::Busy(visit) => {
@@ -138,14 +140,18 @@ impl Agent {
 
     fn grant(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) {
         let token = self.token(lock);
-        let (shown, predicted, awaited) = (token.clock(), token.predicted.to_vec(), token.has_follower());
+        let (shown, predicted, awaited) = (token.clock(), token.predicted.to_vec(), token.has_successor());
         let publishing = cx.job.consistency == Consistency::Release || self.publishing.contains(&lock);
         let client = self.client(worker);
         client.held.push(Held { lock, shown, owed: Changes::default() });
         client.used.insert(lock);
         client.used_publishing.extend(publishing.then_some(lock));
         let standing = std::mem::take(&mut client.standing);
-        let mut done = Done { stale: self.cache.take_arrears(worker, true), publishing, ..Done::default() };
+        let mut done = Done {
+            stale: self.cache.take_pending_invalidations(worker, true),
+            publishing,
+            ..Done::default()
+        };
         for (page, own) in &standing {
             done.shown.extend(self.cache.offer(worker, *page, own.as_ref(), cx));
         }
@@ -171,7 +177,7 @@ impl Agent {
         cx.counters.sections += u64::from(!keep);
         cx.counters.changed_bytes += changes.len() as u64;
         self.beside.note(changes.get(lock.0.page()).is_some());
-        // Data may change lock across a publishing mutex, whose own bytes are not folded when it is unlocked.
+        // Data may change lock across a publishing mutex, whose own bytes are not written back when it is unlocked.
         // A diff names only the bytes that differ from them, so the next holder needs them in the page.
         let client = &self.clients[&worker];
         let beneath = |&other: &LockId| {
@@ -181,7 +187,7 @@ impl Agent {
         if !client.used_publishing.contains(&lock) {
             let locks =
                 client.used_publishing.iter().copied().filter(|other| beneath(other) && !is_held(other));
-            self.fold(worker, locks.collect(), cx);
+            self.write_back(worker, locks.collect(), cx);
         }
         self.client(worker).task = Task::Release { lock, changes, keep };
     }
@@ -223,7 +229,7 @@ impl Agent {
         cx: &mut Context,
     ) -> Clock {
         if self.stir.release() {
-            cx.tell_steward(ToSteward::Stirring);
+            cx.tell_coordinator(ToCoordinator::Stirring);
         }
         let client = self.clients.get_mut(&worker).expect("the worker is this node's");
         let mut nested = false;

@@ -1,8 +1,8 @@
 //! Keeping what a node remembers of locks and blocks within its share of `--cache`.
 //!
 //! Why it is safe. What an acquire has shown must stay readable, so a lock's bytes that are not in the cache leave
-//! gaps. Once the lock has folded, a fetch of the page brings those bytes, and any older copy has had a notice. So a
-//! sweep first has locks fold, and then forgets only the gaps and idle tokens that the fold has covered. A node
+//! gaps. Once the lock has written back, a fetch of the page brings those bytes, and any older copy has had a notice. So a
+//! sweep first has locks write back, and then forgets only the gaps and idle tokens that the write-back has covered. A node
 //! without a lock's token entry is like one that has never met the lock.
 
 use super::Agent;
@@ -16,7 +16,7 @@ const ENTRY_BYTES: u64 = 1024;
 
 #[derive(Default)]
 pub(super) struct Sweep {
-    /// The worker that began the sweep under way. Its next unlock waits for the fold, so it cannot outrun that.
+    /// The worker that began the sweep under way. Its next unlock waits for the write-back, so it cannot outrun that.
     sweeper: Option<WorkerId>,
     /// The [`Agent::intake`] at which the entries are next measured.
     due: u64,
@@ -56,19 +56,20 @@ impl Agent {
             *through =
                 if token.is_saved(token.clock()) { token.saved().max(*through) } else { token.saved() };
         }
-        self.fold_through(worker, locks, cx);
+        self.write_back_through(worker, locks, cx);
         self.sweep.sweeper = Some(worker);
         self.finish_sweep(worker, cx);
     }
 
-    /// Forgets what has been folded, if this worker began a sweep and has no errands left.
+    /// Forgets what has been written back, if this worker began a sweep and has no pending requests left.
     pub(super) fn finish_sweep(&mut self, worker: WorkerId, cx: &mut Context) {
-        if self.sweep.sweeper != Some(worker) || self.client(worker).errands > 0 {
+        if self.sweep.sweeper != Some(worker) || self.client(worker).pending_requests > 0 {
             return;
         }
         self.sweep.sweeper = None;
-        let folded = |lock: LockId| self.tokens.get(&lock).map_or(Clock::ZERO, |token| token.folded);
-        self.cache.forget(folded, cx);
+        let written_back =
+            |lock: LockId| self.tokens.get(&lock).map_or(Clock::ZERO, |token| token.written_back);
+        self.cache.forget(written_back, cx);
         for (lock, token) in self.tokens.extract_if(|_, token| token.is_spent()) {
             self.sweep.withheld |= token.withheld;
             token.forget(lock, cx);

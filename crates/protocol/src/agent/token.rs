@@ -7,7 +7,9 @@
 use super::cache::Cache;
 use super::tries::Tries;
 use crate::context::Context;
-use crate::message::{Bid, Follower, News, Probe, Span, ToLockHome, ToLockUser, Trier, Visit};
+use crate::message::{
+    LockUpdate, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit,
+};
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page};
 use smallvec::SmallVec;
@@ -20,8 +22,8 @@ const TURNS_PER_VISIT: u32 = 32;
 const WOKEN_AHEAD: usize = 2;
 /// Unsaved bytes that a token may carry on. With more it waits until they are saved.
 const UNSAVED_BYTES: usize = 16 << 10;
-/// About what a patch takes besides its bytes.
-const PATCH_BYTES: usize = 256;
+/// About what a diff takes besides its bytes.
+const DIFF_BYTES: usize = 256;
 /// The most pages that a section is predicted to write.
 const PREDICTED_PAGES: usize = 2;
 
@@ -40,17 +42,17 @@ pub(super) struct Token {
     visit: Visit,
     keep: bool,
     turns: u32,
-    follower: Option<Follower>,
+    successor: Option<Successor>,
     /// A token that overtook the bytes which the home sent ahead of it.
-    early: Option<Box<News>>,
-    /// The cache has the lock's bytes, or gaps for them, through `news.clock`. The changes themselves are
+    early: Option<Box<LockUpdate>>,
+    /// The cache has the lock's bytes, or gaps for them, through `lock_update.clock`. The changes themselves are
     /// kept only while they may have to be passed on or submitted.
-    news: News,
+    lock_update: LockUpdate,
     /// The home will tell this node when this clock is saved.
     awaited: Clock,
     /// Releases made here and not yet submitted. While the token stays, and either one submission is on its way
     /// or it [is rushed](Self::is_rushed), they gather here, to be saved as one.
-    gathered: Option<Span>,
+    gathered: Option<ReleaseBatch>,
     /// Bytes in the last section seen here.
     section: usize,
     pub holder: Option<WorkerId>,
@@ -60,23 +62,23 @@ pub(super) struct Token {
     pub watchers: SmallVec<[WorkerId; 2]>,
     /// Where the next section will probably write.
     pub predicted: SmallVec<[Page; PREDICTED_PAGES]>,
-    /// Through this clock the lock is known to be folded.
-    pub folded: Clock,
+    /// Through this clock the lock is known to be written back.
+    pub written_back: Clock,
     /// It was released here by a worker with unlocked writes that it did not pass on.
     pub withheld: bool,
 }
 
 impl Token {
     pub fn clock(&self) -> Clock {
-        self.news.clock
+        self.lock_update.clock
     }
 
     pub fn saved(&self) -> Clock {
-        self.news.saved
+        self.lock_update.saved
     }
 
     pub fn is_saved(&self, clock: Clock) -> bool {
-        clock <= self.news.saved
+        clock <= self.lock_update.saved
     }
 
     /// Whether a worker here holds the lock or waits for it, so that a try must fail.
@@ -84,8 +86,8 @@ impl Token {
         self.holder.is_some() || !self.waiters.is_empty()
     }
 
-    pub fn has_follower(&self) -> bool {
-        self.follower.is_some()
+    pub fn has_successor(&self) -> bool {
+        self.successor.is_some()
     }
 
     fn is_coming(&self) -> bool {
@@ -97,18 +99,19 @@ impl Token {
         visit == self.visit && self.whereabouts != Whereabouts::Away
     }
 
-    /// The bytes that it takes. A table may be half empty, and a patch of one byte takes some lines.
+    /// The bytes that it takes. A table may be half empty, and a diff of one byte takes some lines.
     pub fn cost(&self) -> usize {
-        let changes = self.news.changes.len() + self.news.changes.page_count() * PATCH_BYTES;
-        let lazy = self.news.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
+        let changes = self.lock_update.changes.len() + self.lock_update.changes.page_count() * DIFF_BYTES;
+        let lazy =
+            self.lock_update.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
         2 * size_of::<(LockId, Self)>() + changes + lazy.sum::<usize>()
     }
 
     /// Whether nobody here has a use for it, and all that it has shown is in the pages.
     pub fn is_spent(&self) -> bool {
-        let is_wanted = self.is_in_demand() || self.follower.is_some() || self.is_coming();
+        let is_wanted = self.is_in_demand() || self.successor.is_some() || self.is_coming();
         let is_awaited = !(self.tries.is_empty() && self.watchers.is_empty());
-        !is_wanted && !is_awaited && self.news.clock <= self.news.saved.min(self.folded)
+        !is_wanted && !is_awaited && self.lock_update.clock <= self.lock_update.saved.min(self.written_back)
     }
 
     /// Ends a token that is spent.
@@ -123,8 +126,10 @@ impl Token {
     /// returned would only compete with them for the processor, while the whole line waits. But one that holds
     /// another lock may have a line of its own.
     fn is_rushed(&self) -> bool {
-        let can_wait = |span: &Span| !span.nested && span.changes.len() < UNSAVED_BYTES / 2;
-        self.follower.is_some() && !self.waiters.is_empty() && self.gathered.as_ref().is_none_or(can_wait)
+        let can_wait = |release_batch: &ReleaseBatch| {
+            !release_batch.nested && release_batch.changes.len() < UNSAVED_BYTES / 2
+        };
+        self.successor.is_some() && !self.waiters.is_empty() && self.gathered.as_ref().is_none_or(can_wait)
     }
 
     /// Whether it keeps releases back that nothing else will make it submit.
@@ -135,15 +140,15 @@ impl Token {
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
         if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
-            if (self.keep && self.follower.is_none()) || self.turns < TURNS_PER_VISIT {
+            if (self.keep && self.successor.is_none()) || self.turns < TURNS_PER_VISIT {
                 self.holder = self.tries.take_winner().or_else(|| self.waiters.pop_front());
             }
             if self.holder.is_some() {
                 self.turns = self.turns.saturating_add(1);
                 return self.holder;
             }
-            match self.follower {
-                Some(follower) => self.pass(lock, follower, cx),
+            match self.successor {
+                Some(successor) => self.pass(lock, successor, cx),
                 None if !self.keep => self.give_back(lock, cx),
                 None => {}
             }
@@ -169,31 +174,34 @@ impl Token {
             self.send_try(lock, cx);
         } else {
             self.whereabouts = Whereabouts::Asked;
-            cx.tell_lock_home(lock, ToLockHome::Acquire(self.bid()));
+            cx.tell_lock_home(lock, ToLockHome::Acquire(self.token_request()));
         }
     }
 
-    fn bid(&self) -> Bid {
-        Bid { visit: self.visit, known: self.news.clock }
+    fn token_request(&self) -> TokenRequest {
+        TokenRequest { visit: self.visit, known: self.lock_update.clock }
     }
 
     fn send_try(&self, lock: LockId, cx: &mut Context) {
         let is_in_line = self.whereabouts == Whereabouts::Asked;
-        cx.tell_lock_home(lock, ToLockHome::Try(Trier { node: cx.me, bid: self.bid(), is_in_line }));
+        cx.tell_lock_home(
+            lock,
+            ToLockHome::Try(Trier { node: cx.me, token_request: self.token_request(), is_in_line }),
+        );
     }
 
-    fn pass(&mut self, lock: LockId, follower: Follower, cx: &mut Context) {
-        self.note_saved(follower.saved);
+    fn pass(&mut self, lock: LockId, successor: Successor, cx: &mut Context) {
+        self.note_saved(successor.saved);
         self.submit(lock, cx);
         self.await_saved(lock, cx);
-        if self.news.changes.len_since(self.news.saved) > UNSAVED_BYTES {
+        if self.lock_update.changes.len_since(self.lock_update.saved) > UNSAVED_BYTES {
             self.turns = TURNS_PER_VISIT;
             return;
         }
-        let mut news = self.news.clone();
-        news.trim(follower.since);
-        news.lighten(News::push_limit(self.section));
-        cx.tell_lock_user(follower.node, lock, ToLockUser::Token { news, keep: false });
+        let mut lock_update = self.lock_update.clone();
+        lock_update.trim(successor.since);
+        lock_update.lighten(LockUpdate::push_limit(self.section));
+        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update, keep: false });
         cx.counters.tokens_passed += 1;
         self.depart();
     }
@@ -201,37 +209,37 @@ impl Token {
     fn give_back(&mut self, lock: LockId, cx: &mut Context) {
         self.submit(lock, cx);
         self.await_saved(lock, cx);
-        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.news.clock));
+        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.lock_update.clock));
         self.depart();
     }
 
     fn depart(&mut self) {
-        (self.whereabouts, self.follower, self.early) = (Whereabouts::Away, None, None);
+        (self.whereabouts, self.successor, self.early) = (Whereabouts::Away, None, None);
         self.tidy();
     }
 
     /// Keeps no more than may still be needed.
     fn tidy(&mut self) {
-        self.news.nested &= !self.is_saved(self.news.clock);
+        self.lock_update.nested &= !self.is_saved(self.lock_update.clock);
         if self.whereabouts == Whereabouts::Here
             && self.keep
-            && self.follower.is_none()
+            && self.successor.is_none()
             && self.waiters.is_empty()
         {
             // It may stay for good, like thousands of others.
-            self.news.lighten(self.section + self.section / 2);
+            self.lock_update.lighten(self.section + self.section / 2);
         } else if self.whereabouts == Whereabouts::Here {
-            self.news.lighten(UNSAVED_BYTES.max(News::push_limit(self.section)));
-        } else if self.is_saved(self.news.clock) {
-            let clock = self.news.clock;
-            self.news = News { since: clock, saved: clock, clock, ..News::default() };
+            self.lock_update.lighten(UNSAVED_BYTES.max(LockUpdate::push_limit(self.section)));
+        } else if self.is_saved(self.lock_update.clock) {
+            let clock = self.lock_update.clock;
+            self.lock_update = LockUpdate { since: clock, saved: clock, clock, ..LockUpdate::default() };
         }
     }
 
     /// Makes sure that this node will hear when all that it has is saved.
     pub fn await_saved(&mut self, lock: LockId, cx: &mut Context) {
-        if self.gathered.is_none() && self.news.clock > self.awaited.max(self.news.saved) {
-            self.awaited = self.news.clock;
+        if self.gathered.is_none() && self.lock_update.clock > self.awaited.max(self.lock_update.saved) {
+            self.awaited = self.lock_update.clock;
             cx.tell_lock_home(lock, ToLockHome::Await(self.awaited));
         }
     }
@@ -248,22 +256,22 @@ impl Token {
         if changes.is_empty() {
             self.predicted.clear();
             self.await_saved(lock, cx);
-            return self.news.clock;
+            return self.lock_update.clock;
         }
-        let (after, through) = (self.news.clock, self.news.clock.next());
+        let (after, through) = (self.lock_update.clock, self.lock_update.clock.next());
         changes.set_clock(through);
         cache.merge(&changes, Some(lock), self.holder, cx);
-        self.news.changes.merge(&changes);
-        self.news.clock = through;
-        self.news.nested |= nested;
+        self.lock_update.changes.merge(&changes);
+        self.lock_update.clock = through;
+        self.lock_update.nested |= nested;
         self.section = changes.len();
         self.predict(&changes);
         match &mut self.gathered {
-            Some(span) => {
-                span.changes.merge(&changes);
-                (span.through, span.nested) = (through, span.nested | nested);
+            Some(release_batch) => {
+                release_batch.changes.merge(&changes);
+                (release_batch.through, release_batch.nested) = (through, release_batch.nested | nested);
             }
-            None => self.gathered = Some(Span { after, through, changes, nested }),
+            None => self.gathered = Some(ReleaseBatch { after, through, changes, nested }),
         }
         if (self.is_saved(self.awaited) && !self.is_rushed()) || self.waiters.is_empty() {
             self.submit(lock, cx);
@@ -272,9 +280,9 @@ impl Token {
     }
 
     pub fn submit(&mut self, lock: LockId, cx: &mut Context) {
-        if let Some(span) = self.gathered.take() {
-            self.awaited = span.through;
-            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(span)));
+        if let Some(release_batch) = self.gathered.take() {
+            self.awaited = release_batch.through;
+            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(release_batch)));
         }
     }
 
@@ -288,32 +296,38 @@ impl Token {
     pub fn handle_token(
         &mut self,
         lock: LockId,
-        news: News,
+        lock_update: LockUpdate,
         keep: bool,
         cache: &mut Cache,
         cx: &mut Context,
     ) {
-        if news.since > self.news.clock {
-            self.early = Some(Box::new(news));
+        if lock_update.since > self.lock_update.clock {
+            self.early = Some(Box::new(lock_update));
             return;
         }
         assert!(self.is_coming(), "a token came unasked");
-        assert!(news.clock >= self.news.clock, "the clock of {lock:?} went back");
-        if !news.changes.is_empty() || !news.lazy.is_empty() {
-            self.predict(&news.changes);
+        assert!(lock_update.clock >= self.lock_update.clock, "the clock of {lock:?} went back");
+        if !lock_update.changes.is_empty() || !lock_update.lazy.is_empty() {
+            self.predict(&lock_update.changes);
         }
-        if !news.lazy.is_empty() {
+        if !lock_update.lazy.is_empty() {
             self.predicted.clear();
         }
         (self.whereabouts, self.keep, self.turns) = (Whereabouts::Here, keep, 0);
         self.tries.end_asking();
         cx.counters.tokens += 1;
-        self.learn(lock, news, cache, cx);
+        self.learn(lock, lock_update, cache, cx);
     }
 
-    pub fn handle_catch_up(&mut self, lock: LockId, news: News, cache: &mut Cache, cx: &mut Context) {
-        if news.clock > self.news.clock {
-            self.learn(lock, news, cache, cx);
+    pub fn handle_catch_up(
+        &mut self,
+        lock: LockId,
+        lock_update: LockUpdate,
+        cache: &mut Cache,
+        cx: &mut Context,
+    ) {
+        if lock_update.clock > self.lock_update.clock {
+            self.learn(lock, lock_update, cache, cx);
             self.tidy();
         }
         if let Some(token) = self.early.take() {
@@ -321,18 +335,18 @@ impl Token {
         }
     }
 
-    /// What was unsaved here is either saved by now or among the news, so the news replace it.
-    fn learn(&mut self, lock: LockId, mut news: News, cache: &mut Cache, cx: &mut Context) {
-        cx.counters.received_bytes += news.changes.len() as u64;
-        cx.counters.lazy_grants += u64::from(!news.lazy.is_empty());
-        if news.clock > self.news.clock {
-            cache.merge(&news.changes, Some(lock), None, cx);
+    /// What was unsaved here is either saved by now or among the lock update, so the lock update replace it.
+    fn learn(&mut self, lock: LockId, mut lock_update: LockUpdate, cache: &mut Cache, cx: &mut Context) {
+        cx.counters.received_bytes += lock_update.changes.len() as u64;
+        cx.counters.lazy_grants += u64::from(!lock_update.lazy.is_empty());
+        if lock_update.clock > self.lock_update.clock {
+            cache.merge(&lock_update.changes, Some(lock), None, cx);
         }
-        for extent in news.lazy.iter().filter(|extent| extent.through > self.news.clock) {
-            cache.add_gaps(lock, self.news.clock, extent);
+        for extent in lock_update.lazy.iter().filter(|extent| extent.through > self.lock_update.clock) {
+            cache.add_gaps(lock, self.lock_update.clock, extent);
         }
-        news.saved = news.saved.max(self.news.saved);
-        self.news = news;
+        lock_update.saved = lock_update.saved.max(self.lock_update.saved);
+        self.lock_update = lock_update;
     }
 
     pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
@@ -343,20 +357,20 @@ impl Token {
     }
 
     fn note_saved(&mut self, clock: Clock) {
-        self.news.saved = self.news.saved.max(clock.min(self.news.clock));
+        self.lock_update.saved = self.lock_update.saved.max(clock.min(self.lock_update.clock));
         self.tidy();
     }
 
-    pub fn handle_follow(&mut self, visit: Visit, follower: Follower) {
+    pub fn handle_follow(&mut self, visit: Visit, successor: Successor) {
         if self.is_current(visit) {
-            self.follower = Some(follower);
+            self.successor = Some(successor);
         }
     }
 
     pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
         let Probe { trier, visit, is_first } = probe;
         if self.is_in_demand() {
-            cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.bid.visit));
+            cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.token_request.visit));
         } else if !self.is_current(visit) {
             cx.tell_lock_home(lock, ToLockHome::Passed(visit, trier));
         } else if self.whereabouts == Whereabouts::Here {
@@ -389,15 +403,15 @@ impl Token {
 
     /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
     pub fn enter(&mut self, lock: LockId, cx: &mut Context) {
-        if !self.is_saved(self.news.clock) {
-            self.gathered = Some(self.news.unsaved());
+        if !self.is_saved(self.lock_update.clock) {
+            self.gathered = Some(self.lock_update.unsaved());
             self.submit(lock, cx);
         }
         self.tries.end_asking();
         self.tries.parked.clear();
         if self.holder.is_some() {
-            (self.keep, self.follower) = (false, None);
-            cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.news.since });
+            (self.keep, self.successor) = (false, None);
+            cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.lock_update.since });
         } else {
             self.depart();
         }

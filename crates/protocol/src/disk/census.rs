@@ -7,7 +7,7 @@
 //! one whose only heir is known to be old.
 
 use super::image::Image;
-use super::record::{Label, Lineage, Run, Standing};
+use super::record::{Label, Lineage, Metadata, Run};
 use crate::job::{Job, Mode};
 use crate::store::Seq;
 use crate::view::{Chain, Copy};
@@ -26,7 +26,7 @@ pub struct Inventory {
     resume: bool,
     lineage: Option<Lineage>,
     damage: Option<String>,
-    standing: Standing,
+    standing: Metadata,
     /// Of each whole copy: the earliest place in the log from which it can bring another up, and its own.
     copies: BTreeMap<ShardId, (Seq, Seq)>,
     /// The scratch regions in its copy of the registry.
@@ -38,7 +38,7 @@ pub struct Inventory {
 pub struct Source {
     pub node: NodeId,
     /// Those whose copies lack at most its last few changes.
-    pub followers: Vec<NodeId>,
+    pub successors: Vec<NodeId>,
 }
 
 /// How a run starts.
@@ -86,14 +86,14 @@ pub enum Refusal {
 
 impl Inventory {
     pub(super) fn of(image: &Image, resume: bool) -> Self {
-        let span = |kept: &super::Kept| (Seq(kept.seq.0 - kept.recent.len() as u64), kept.seq);
+        let release_batch = |kept: &super::Kept| (Seq(kept.seq.0 - kept.recent.len() as u64), kept.seq);
         let registry = image.whole.get(&ShardId::REGISTRY).map(|kept| &kept.store.registry);
         Self {
             resume,
             lineage: image.lineage,
             damage: image.damage.clone(),
             standing: image.standing.clone(),
-            copies: image.whole.iter().map(|(&shard, kept)| (shard, span(kept))).collect(),
+            copies: image.whole.iter().map(|(&shard, kept)| (shard, release_batch(kept))).collect(),
             scratch: registry.into_iter().flat_map(|registry| registry.scratch()).collect(),
         }
     }
@@ -198,7 +198,7 @@ impl Census<'_> {
     /// The epoch that the disk of a member of the `last` view had reached, or what is wrong with it.
     fn judge(&self, disk: &Inventory, node: NodeId, last: &Label) -> Result<Epoch, String> {
         let of_run =
-            |standing: &&Standing| standing.label.as_ref().is_some_and(|label| label.run == last.run);
+            |standing: &&Metadata| standing.label.as_ref().is_some_and(|label| label.run == last.run);
         let is_entrusted = |chain: &Chain| chain.copies.contains(&Copy { node, filled: true });
         let (epoch, progress) = match (&disk.damage, &disk.standing.label) {
             (Some(damage), _) => return Err(format!("damaged ({damage})")),
@@ -229,6 +229,6 @@ impl Census<'_> {
         let heirs = || last.view.chain(shard).copies.iter().filter_map(heir);
         let (latest, _, oldest, node) = heirs().max_by_key(|&(epoch, seq, ..)| (epoch, seq))?;
         let near = heirs().filter(|&(epoch, seq, ..)| epoch == latest && epoch != UNBEGUN && seq >= oldest);
-        Some(Source { node, followers: near.map(|(.., node)| node).collect() })
+        Some(Source { node, successors: near.map(|(.., node)| node).collect() })
     }
 }

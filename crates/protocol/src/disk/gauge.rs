@@ -24,7 +24,7 @@ pub(crate) struct Room {
 }
 
 #[derive(Default)]
-pub struct Gauge {
+pub struct LogSize {
     slack: usize,
     /// In the last segment: all bytes, those of its head, and those of the pieces of each copy that the node still has.
     bytes: usize,
@@ -34,7 +34,7 @@ pub struct Gauge {
     changes: usize,
 }
 
-impl Gauge {
+impl LogSize {
     pub fn new(slack: usize) -> Self {
         Self { slack, ..Self::default() }
     }

@@ -5,7 +5,7 @@
 //! confirmed changes is a state that the job could have reached. Pieces merge in any order, so a checkpoint may
 //! be written while changes go on, and replayed over what it stands for.
 
-use super::record::{Entry, Label, Lineage, Record, Standing, shards_of};
+use super::record::{Entry, Label, Lineage, Metadata, Record, shards_of};
 use crate::ShardId;
 use crate::store::{Op, Seq, Store};
 use std::collections::{BTreeMap, VecDeque};
@@ -29,7 +29,7 @@ pub(crate) struct Image {
     /// `None` if the folder is empty or damaged.
     pub lineage: Option<Lineage>,
     pub damage: Option<String>,
-    pub standing: Standing,
+    pub standing: Metadata,
     pub whole: BTreeMap<ShardId, Kept>,
     filling: BTreeMap<ShardId, Kept>,
     /// The shards that the last checkpoint lacks, unless it is complete.

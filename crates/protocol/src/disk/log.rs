@@ -6,9 +6,9 @@
 //! bad byte is damage, and nothing of a damaged log is used.
 
 use super::frame::{FORMAT, FRAME_HEADER, FrameHeader, Position, SEGMENT_HEADER, SegmentHeader};
-use super::gauge::{Gauge, Room};
+use super::gauge::{LogSize, Room};
 use super::image::Image;
-use super::{Chore, Done, Failure, Progress, Record, Work};
+use super::{DiskTask, Done, Failure, Progress, Record, Work};
 use std::io;
 
 /// Bytes read at a time in search of a header.
@@ -34,7 +34,7 @@ pub trait Folder {
 
 /// Why a log cannot be read.
 #[derive(Debug, thiserror::Error)]
-enum Flaw {
+enum Corruption {
     #[error("it is of another version")]
     Version,
     #[error("segment {} is bad at byte {}", .0.segment, .0.offset)]
@@ -45,10 +45,10 @@ enum Flaw {
     Unreadable(#[from] io::Error),
 }
 
-/// Does a node's chores in its folder.
+/// Does a node's disk tasks in its folder.
 pub struct Log<F> {
     folder: F,
-    gauge: Gauge,
+    gauge: LogSize,
     /// Where the next frame goes.
     end: Position,
     /// What follows `end` was left by an earlier process.
@@ -59,11 +59,11 @@ impl<F: Folder> Log<F> {
     /// The log in `folder`, which stays within three times its live data plus about `slack` bytes.
     pub fn new(folder: F, slack: usize) -> Self {
         let end = Position { segment: 0, offset: 0 };
-        Self { folder, gauge: Gauge::new(slack), end, ragged: false }
+        Self { folder, gauge: LogSize::new(slack), end, ragged: false }
     }
 
-    /// Does a chore. Only one that writes changes anything in the folder.
-    pub fn perform(&mut self, Chore(work): Chore) -> Done {
+    /// Does a disk task. Only one that writes changes anything in the folder.
+    pub fn perform(&mut self, DiskTask(work): DiskTask) -> Done {
         let read = match work {
             Work::Glance => self.glance(),
             Work::Load => self.load(),
@@ -73,7 +73,7 @@ impl<F: Folder> Log<F> {
         };
         Done(match read {
             Ok(image) => Ok(Progress::Read(Box::new(image))),
-            Err(Flaw::Version) => Err(Failure::Version),
+            Err(Corruption::Version) => Err(Failure::Version),
             Err(flaw) => Ok(Progress::Read(Box::new(Image::damaged(flaw.to_string())))),
         })
     }
@@ -135,17 +135,17 @@ impl<F: Folder> Log<F> {
         earlier.try_for_each(|(segment, _)| self.folder.remove(segment))
     }
 
-    fn glance(&mut self) -> Result<Image, Flaw> {
+    fn glance(&mut self) -> Result<Image, Corruption> {
         let Some(&(segment, length)) = self.folder.list()?.last() else { return Ok(Image::default()) };
         self.header(segment)?;
         let at = Position { segment, offset: SEGMENT_HEADER as u64 };
-        match postcard::from_bytes(&self.frame(at, length)?.ok_or(Flaw::At(at))?) {
+        match postcard::from_bytes(&self.frame(at, length)?.ok_or(Corruption::At(at))?) {
             Ok(Record::Blank(lineage) | Record::Head(lineage, ..)) => Ok(Image::blank(lineage)),
-            _ => Err(Flaw::At(at)),
+            _ => Err(Corruption::At(at)),
         }
     }
 
-    fn load(&mut self) -> Result<Image, Flaw> {
+    fn load(&mut self) -> Result<Image, Corruption> {
         let (files, mut image) = (self.folder.list()?, Image::default());
         let Some(&(last, length)) = files.last() else { return Ok(image) };
         let mut segments = vec![(last, length)];
@@ -159,26 +159,27 @@ impl<F: Folder> Log<F> {
         for (segment, end) in segments.into_iter().rev() {
             self.replay(segment, end, &mut image)?;
             if self.end.offset == SEGMENT_HEADER as u64 || (segment < last && self.end.offset < end) {
-                return Err(Flaw::At(self.end));
+                return Err(Corruption::At(self.end));
             }
         }
         if self.has_header_after(self.end, length)? {
-            return Err(Flaw::At(self.end));
+            return Err(Corruption::At(self.end));
         }
         self.ragged = true;
-        if image.is_complete() { Ok(image) } else { Err(Flaw::Incomplete) }
+        if image.is_complete() { Ok(image) } else { Err(Corruption::Incomplete) }
     }
 
     /// Replays a segment up to `end`, or to the first frame that is not good.
-    fn replay(&mut self, segment: u64, end: u64, image: &mut Image) -> Result<(), Flaw> {
+    fn replay(&mut self, segment: u64, end: u64, image: &mut Image) -> Result<(), Corruption> {
         self.header(segment)?;
         self.end = Position { segment, offset: SEGMENT_HEADER as u64 };
         while let Some(frame) = self.frame(self.end, end)? {
             let mut unread = &frame[..];
             while !unread.is_empty() {
-                let (record, rest) = postcard::take_from_bytes(unread).map_err(|_| Flaw::At(self.end))?;
+                let (record, rest) =
+                    postcard::take_from_bytes(unread).map_err(|_| Corruption::At(self.end))?;
                 self.gauge.count(&record, unread.len() - rest.len());
-                image.replay(&record).map_err(|_| Flaw::At(self.end))?;
+                image.replay(&record).map_err(|_| Corruption::At(self.end))?;
                 unread = rest;
             }
             self.end = self.end.after(FRAME_HEADER + frame.len());
@@ -193,10 +194,11 @@ impl<F: Folder> Log<F> {
         Ok(bytes)
     }
 
-    fn header(&mut self, segment: u64) -> Result<SegmentHeader, Flaw> {
+    fn header(&mut self, segment: u64) -> Result<SegmentHeader, Corruption> {
         let at = Position { segment, offset: 0 };
-        let header = SegmentHeader::decode(&self.read(at, SEGMENT_HEADER as u64)?, at).ok_or(Flaw::At(at))?;
-        if header.format == FORMAT { Ok(header) } else { Err(Flaw::Version) }
+        let header =
+            SegmentHeader::decode(&self.read(at, SEGMENT_HEADER as u64)?, at).ok_or(Corruption::At(at))?;
+        if header.format == FORMAT { Ok(header) } else { Err(Corruption::Version) }
     }
 
     /// The records of the frame at `at`, if it has any, is intact, and lies before `end`.

@@ -1,34 +1,34 @@
 //! Saved writes on disk: `--data` and `--resume`. docs/DISKS.md tells the whole story.
 //!
-//! Each node keeps one [`Log`] of `record`s, in checksummed `frame`s. While the job runs, its `scribe` gathers
+//! Each node keeps one [`Log`] of `record`s, in checksummed `frame`s. While the job runs, its `log_writer` gathers
 //! records into batches. When a job starts, each log is replayed into an `image`, a `census` of them all
-//! chooses the copies to start from, and the `opening` takes each to where it belongs.
+//! chooses the copies to start from, and the `startup` takes each to where it belongs.
 //!
-//! A node does no I/O for this. It hands its driver one [`Chore`] at a time, for [`Log::perform`].
+//! A node does no I/O for this. It hands its driver one [`DiskTask`] at a time, for [`Log::perform`].
 
 pub(crate) mod census;
-mod fleeting;
 mod frame;
 mod gauge;
 mod image;
 mod log;
-mod opening;
+mod log_writer;
 pub(crate) mod record;
-mod scribe;
+mod scratch;
+mod startup;
 
 pub use self::log::{Folder, Log};
 pub use gauge::USUAL_SLACK;
 
 pub(crate) use image::Kept;
-pub(crate) use opening::Opening;
+pub(crate) use log_writer::{AfterSync, LogWriter};
 pub(crate) use record::{Entry, Record};
-pub(crate) use scribe::{Scribe, Sequel};
+pub(crate) use startup::Startup;
 
 use gauge::Room;
 use image::Image;
 
 /// Work for a node's disk. It may block, so it is done off the event loop.
-pub struct Chore(Work);
+pub struct DiskTask(Work);
 
 enum Work {
     /// Find out whose the folder is.
@@ -39,7 +39,7 @@ enum Work {
     Write(Vec<Record>),
 }
 
-/// How a [`Chore`] went.
+/// How a [`DiskTask`] went.
 pub struct Done(pub(crate) Result<Progress, Failure>);
 
 pub(crate) enum Progress {
@@ -56,7 +56,7 @@ pub(crate) enum Failure {
     Unwritable(#[from] std::io::Error),
 }
 
-impl Chore {
+impl DiskTask {
     /// Whether it is one batch, which should not take long, rather than the reading of a whole log.
     pub fn is_write(&self) -> bool {
         matches!(self.0, Work::Write(_))
@@ -64,7 +64,7 @@ impl Chore {
 }
 
 impl Done {
-    /// For a chore that the driver no longer waits for.
+    /// For a disk task that the driver no longer waits for.
     pub fn overdue() -> Self {
         Self(Err(std::io::Error::other("the disk does not answer").into()))
     }

@@ -35,7 +35,7 @@ pub struct Label {
 
 /// All that a folder says besides its shards: what a census weighs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Standing {
+pub struct Metadata {
     pub label: Option<Label>,
     /// Later runs for which it had all its copies, and which may have begun without its hearing.
     pub ready_for: Vec<Run>,
@@ -51,7 +51,7 @@ pub enum Record {
     /// Begins a segment. Nothing before it counts.
     Blank(Lineage),
     /// Begins a segment and a checkpoint. With the pieces that follow, it stands for all before it.
-    Head(Lineage, Box<Standing>, Vec<(ShardId, Entry)>),
+    Head(Lineage, Box<Metadata>, Vec<(ShardId, Entry)>),
     /// The checkpoint has all the pieces of this shard.
     Covered(ShardId),
     /// And of all.
@@ -102,7 +102,7 @@ pub fn shards_of(entries: &[(ShardId, Entry)]) -> Vec<ShardId> {
     entries.chunk_by(|one, next| one.0 == next.0).map(|entries| entries[0].0).collect()
 }
 
-impl Standing {
+impl Metadata {
     /// Takes note of a record.
     pub fn follow(&mut self, record: &Record) {
         match record {

@@ -11,10 +11,10 @@ use crate::agent::Agent;
 pub use crate::agent::LockStatus;
 use crate::context::Context;
 pub use crate::context::{Counters, Output, TICK};
-use crate::disk::Opening;
+use crate::disk::Startup;
 use crate::home::Home;
 use crate::job::{Ending, Exit, Job};
-use crate::message::{Bulletin, Message, ToPageUser, ToSteward};
+use crate::message::{FromCoordinator, Message, ToCoordinator, ToPageUser};
 use crate::request::Request;
 use crate::view::View;
 use crate::{Epoch, NodeId, ShardId, WorkerId};
@@ -34,7 +34,7 @@ pub struct Engine {
     /// A shard has no copy left, so nothing more may be done.
     halted: bool,
     /// With `--data`, until the copies are in place.
-    opening: Option<Box<Opening>>,
+    startup: Option<Box<Startup>>,
 }
 
 impl Engine {
@@ -51,14 +51,14 @@ impl Engine {
     fn idle(me: NodeId, job: Job, view: View) -> Self {
         let cx = Context::new(me, job, view);
         let (agent, peers, early, parked) = Default::default();
-        Self { home: Home::new(&cx), cx, agent, peers, early, parked, halted: false, opening: None }
+        Self { home: Home::new(&cx), cx, agent, peers, early, parked, halted: false, startup: None }
     }
 
     /// Enters a later epoch.
     pub fn handle_view(&mut self, view: View) {
-        match self.opening {
+        match self.startup {
             _ if view.epoch <= self.cx.view.epoch || self.halted => {}
-            Some(_) => self.handle_view_while_opening(view),
+            Some(_) => self.handle_view_while_startup(view),
             None => self.enter(view, self.cx.view.epoch),
         }
     }
@@ -94,9 +94,9 @@ impl Engine {
         !self.halted
             && (self.agent.wants_tick()
                 || self.home.wants_tick()
-                || !self.cx.riders.is_empty()
+                || !self.cx.piggybacks.is_empty()
                 || self.agent.has_open_circles()
-                || self.cx.scribe.as_ref().is_some_and(|it| it.wants_tick()))
+                || self.cx.log_writer.as_ref().is_some_and(|it| it.wants_tick()))
     }
 
     /// Sends what was held back in the hope of company.
@@ -106,7 +106,7 @@ impl Engine {
             self.home.handle_tick(&mut self.cx);
             self.agent.adjourn_idle_circles(&mut self.cx);
             self.cx.tell_witnesses();
-            self.cx.send_stranded_riders();
+            self.cx.send_stranded_piggybacks();
             self.run();
         }
     }
@@ -132,7 +132,7 @@ impl Engine {
             return self.halt(&lost, &view);
         }
         self.cx.view = view;
-        self.cx.riders = Default::default();
+        self.cx.piggybacks = Default::default();
         self.parked.clear();
         self.cx.greet_joiners();
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
@@ -164,9 +164,9 @@ impl Engine {
 
     /// The fence.
     fn admit(&mut self, from: NodeId, epoch: Epoch, message: Message) {
-        if let Message::Keeper(message) = message {
-            self.handle_keeper(from, message);
-        } else if epoch > self.cx.view.epoch || self.opening.is_some() {
+        if let Message::Disk(message) = message {
+            self.handle_disk_message(from, message);
+        } else if epoch > self.cx.view.epoch || self.startup.is_some() {
             self.early.push((from, epoch, message));
         } else if self.cx.view.has(from) && (epoch == self.cx.view.epoch || message.is_timeless()) {
             self.dispatch(from, message);
@@ -175,8 +175,8 @@ impl Engine {
 
     /// Does all that follows from an input without hearing from anyone else.
     fn run(&mut self) {
-        if self.opening.is_some() {
-            return self.run_opening();
+        if self.startup.is_some() {
+            return self.run_startup();
         }
         loop {
             self.home.advance(&mut self.cx);
@@ -187,7 +187,7 @@ impl Engine {
                 }
             }
             if !self.agent.has_orphans(&self.cx) && self.home.take_recovery() {
-                self.cx.tell_steward(ToSteward::Recovered);
+                self.cx.tell_coordinator(ToCoordinator::Recovered);
             }
             if self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
@@ -204,51 +204,51 @@ impl Engine {
         log::trace!("from n{}: {message:?}", from.0);
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
-            Message::Entered(_) | Message::Keeper(_) => {}
+            Message::Entered(_) | Message::Disk(_) => {}
             Message::Reported { facts } => home.handle_report(from, facts, cx),
             Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
             Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
-            Message::Cond(cond, ticket, message) => home.handle_cond(from, cond, ticket, message, cx),
-            Message::Fold(ticket, locks) => home.handle_fold(from, ticket, locks),
+            Message::Cond(cond, request_id, message) => home.handle_cond(from, cond, request_id, message, cx),
+            Message::WriteBack(request_id, locks) => home.handle_write_back(from, request_id, locks),
             Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
-            Message::Steward(message) => home.handle_steward(message, cx),
-            Message::PageUser(_, ToPageUser::Folded(lent)) => home.handle_folded(&lent),
-            Message::PageUser(_, ToPageUser::Lendable(lock)) => home.handle_lendable(lock, cx),
+            Message::Coordinator(message) => home.handle_coordinator(message, cx),
+            Message::PageUser(_, ToPageUser::WrittenBack(delegated)) => home.handle_written_back(&delegated),
+            Message::PageUser(_, ToPageUser::Delegable(lock)) => home.handle_delegable(lock, cx),
             Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
             Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
             Message::Wake(worker) => agent.handle_wake(worker, cx),
-            Message::Done(ticket) => agent.handle_done(ticket, cx),
+            Message::Done(request_id) => agent.handle_done(request_id, cx),
             Message::Circle(id, message) => agent.handle_circle(from, id, message, cx),
             Message::Recess => agent.handle_recess(from, cx),
             Message::Recessed => agent.handle_recessed(cx),
-            Message::Bulletin(bulletin) => self.handle_bulletin(bulletin),
+            Message::FromCoordinator(bulletin) => self.handle_from_coordinator(bulletin),
         }
     }
 
-    fn handle_bulletin(&mut self, bulletin: Bulletin) {
+    fn handle_from_coordinator(&mut self, bulletin: FromCoordinator) {
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match bulletin {
-            Bulletin::Facts { facts, time } => {
+            FromCoordinator::Facts { facts, time } => {
                 cx.time = cx.time.max(time);
                 facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));
             }
-            Bulletin::Answers(answers) => agent.handle_answers(answers, cx),
-            Bulletin::Round { time, horizon, circles } => {
+            FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
+            FromCoordinator::Round { time, low_watermark, circles } => {
                 cx.time = cx.time.max(time);
-                cx.horizon = cx.horizon.max(horizon);
+                cx.low_watermark = cx.low_watermark.max(low_watermark);
                 cx.counters.rounds += 1;
                 agent.begin_round(circles);
                 home.begin_round();
             }
-            Bulletin::Charter(charter) => agent.handle_charter(charter, cx),
-            Bulletin::Settled => {
+            FromCoordinator::Charter(charter) => agent.handle_charter(charter, cx),
+            FromCoordinator::Settled => {
                 agent.handle_settled(cx);
                 home.handle_settled(cx);
                 // With `--data` they have waited until now, when all that was restored is in its pages.
                 agent.start_first_workers(cx);
             }
-            Bulletin::Farewell => cx.tell_steward(ToSteward::Heard),
-            Bulletin::Dismiss => cx.emit(Output::Dismissed),
+            FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
+            FromCoordinator::Dismiss => cx.emit(Output::Dismissed),
         }
     }
 }

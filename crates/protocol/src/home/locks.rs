@@ -6,7 +6,9 @@
 
 use super::chain::Chains;
 use crate::context::Context;
-use crate::message::{Bid, Follower, Op, Probe, Span, ToLockHome, ToLockUser, Trier, Visit};
+use crate::message::{
+    Op, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit,
+};
 use crate::{LockId, NodeId, ShardId};
 use lockclock_memory::Clock;
 use rustc_hash::FxHashMap;
@@ -29,7 +31,7 @@ struct Place {
 }
 
 /// An end of a line. A busy lock nearly always has a waiter at the last place, while the home's word of the first
-/// is stale. But only the first leads to a holder whose followers have all given up.
+/// is stale. But only the first leads to a holder whose successors have all given up.
 #[derive(Clone, Copy)]
 enum End {
     First,
@@ -41,7 +43,7 @@ struct Line {
     /// Each has been told who follows it. The first few may already have passed the token on.
     places: VecDeque<Place>,
     /// Nodes that have asked and have no place yet, in order of asking.
-    pool: VecDeque<(NodeId, Bid)>,
+    pool: VecDeque<(NodeId, TokenRequest)>,
     /// The token is with a node that has a place.
     out: bool,
     /// The clock at which it came back.
@@ -49,8 +51,8 @@ struct Line {
     /// The node that returned it, if some releases had yet to come. It keeps them until they are saved.
     debtor: Option<NodeId>,
     /// Releases that are logged and not confirmed, and releases that came before their predecessors.
-    unsaved: VecDeque<Arc<Span>>,
-    early: Vec<(Arc<Span>, NodeId)>,
+    unsaved: VecDeque<Arc<ReleaseBatch>>,
+    early: Vec<(Arc<ReleaseBatch>, NodeId)>,
     /// Requests that wait for a clock to be saved.
     awaiting: Vec<(NodeId, ToLockHome)>,
     /// The last node granted to, and how many times in a row.
@@ -75,15 +77,15 @@ impl Locks {
         }
         for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
             for op in chains.unconfirmed(shard) {
-                if let Op::Save(lock, span, _) = op {
-                    self.lines.entry(*lock).or_default().unsaved.push_back(span.clone());
+                if let Op::Save(lock, release_batch, _) = op {
+                    self.lines.entry(*lock).or_default().unsaved.push_back(release_batch.clone());
                 }
             }
         }
     }
 
     /// Whether a dead node may have held the lock. Then part of its section may have been saved through
-    /// another lock, and the next holder must wait until that has been folded into the pages.
+    /// another lock, and the next holder must wait until that has been written back into the pages.
     fn is_suspect(&self, lock: LockId, cx: &Context) -> bool {
         self.inherited.contains(&cx.view.shard_of_lock(lock))
             || self.former.get(&lock).is_some_and(|nodes| nodes.iter().any(|&node| !cx.view.has(node)))
@@ -108,11 +110,11 @@ impl Locks {
         let shard = cx.view.shard_of_lock(lock);
         let suspect = self.is_suspect(lock, cx);
         let line = self.lines.entry(lock).or_default();
-        let saved = chains.store(shard).ledger(lock).clock();
+        let saved = chains.store(shard).lock_state(lock).clock();
         match message {
-            ToLockHome::Acquire(bid) => {
+            ToLockHome::Acquire(token_request) => {
                 line.forget_through(from);
-                line.pool.push_back((from, bid));
+                line.pool.push_back((from, token_request));
             }
             ToLockHome::Try(trier) => {
                 if !trier.is_in_line {
@@ -136,9 +138,9 @@ impl Locks {
                 line.places.push_back(Place { node: from, visit, since });
                 line.out = true;
             }
-            ToLockHome::Submit(span) => {
+            ToLockHome::Submit(release_batch) => {
                 line.forget_before(from);
-                line.early.push((span, from));
+                line.early.push((release_batch, from));
                 line.log(lock, chains, cx);
             }
             ToLockHome::Await(_) | ToLockHome::Read { .. } | ToLockHome::Check { .. } => {
@@ -151,7 +153,7 @@ impl Locks {
         }
     }
 
-    /// The oldest unconfirmed span of a lock has been confirmed.
+    /// The oldest unconfirmed release batch of a lock has been confirmed.
     pub fn handle_saved(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
         let line = self.lines.get_mut(&lock).expect("a lock with a logged release has a line");
         line.unsaved.pop_front();
@@ -163,10 +165,10 @@ impl Locks {
 
 impl Line {
     fn logged(&self, saved: Clock) -> Clock {
-        self.unsaved.back().map_or(saved, |span| span.through)
+        self.unsaved.back().map_or(saved, |release_batch| release_batch.through)
     }
 
-    /// Answers from the ledger, or waits until that has come far enough.
+    /// Answers from the lock state, or waits until that has come far enough.
     fn answer_once_saved(
         &mut self,
         from: NodeId,
@@ -176,14 +178,14 @@ impl Line {
         cx: &mut Context,
     ) {
         let shard = cx.view.shard_of_lock(lock);
-        let ledger = chains.store(shard).ledger(lock);
-        let saved = ledger.clock();
+        let lock_state = chains.store(shard).lock_state(lock);
+        let saved = lock_state.clock();
         match message {
             ToLockHome::Await(clock) if clock <= saved => {
                 cx.tell_lock_user(from, lock, ToLockUser::Saved(saved))
             }
             ToLockHome::Read { block, pages, since, through } if through <= saved => {
-                let (changes, others) = ledger.read(block, pages, since);
+                let (changes, others) = lock_state.read(block, pages, since);
                 let covers = (since, saved);
                 cx.tell_lock_user(from, lock, ToLockUser::Bytes { block, pages, changes, others, covers });
             }
@@ -193,7 +195,7 @@ impl Line {
             }
             ToLockHome::Check { page, round, through } if through <= saved => {
                 let changes =
-                    ledger.changes().get(page).map(|patch| (page, patch.clone())).into_iter().collect();
+                    lock_state.changes().get(page).map(|diff| (page, diff.clone())).into_iter().collect();
                 cx.tell_lock_user(from, lock, ToLockUser::Checked(page, round, changes));
             }
             _ => {
@@ -231,35 +233,45 @@ impl Line {
             let hops = machines().zip(machines().skip(1)).filter(|(from, to)| from != to).count();
             let beside = self.pool.iter().position(|&(node, _)| Some(machine(node)) == last);
             let next = beside.or((hops + 1 < MACHINES_AHEAD).then_some(0));
-            let Some((node, bid)) = next.and_then(|index| self.pool.remove(index)) else { return };
-            self.join(lock, node, bid, chains, cx);
+            let Some((node, token_request)) = next.and_then(|index| self.pool.remove(index)) else { return };
+            self.join(lock, node, token_request, chains, cx);
         }
     }
 
-    fn join(&mut self, lock: LockId, node: NodeId, bid: Bid, chains: &Chains, cx: &mut Context) {
-        let ledger = chains.store(cx.view.shard_of_lock(lock)).ledger(lock);
-        let saved = ledger.clock();
+    fn join(
+        &mut self,
+        lock: LockId,
+        node: NodeId,
+        token_request: TokenRequest,
+        chains: &Chains,
+        cx: &mut Context,
+    ) {
+        let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
+        let saved = lock_state.clock();
         let last = self.places.back().copied();
         let least = last.map_or(Clock::ZERO, |last| last.since);
-        let mut since = bid.known.min(saved);
-        if least == Clock::ZERO && ledger.is_record() && (last.is_some() || bid.known < self.logged(saved)) {
+        let mut since = token_request.known.min(saved);
+        if least == Clock::ZERO
+            && lock_state.is_record()
+            && (last.is_some() || token_request.known < self.logged(saved))
+        {
             // It costs next to nothing, and then the token alone serves whoever follows.
             since = Clock::ZERO;
         } else if since < least {
-            cx.tell_lock_user(node, lock, ToLockUser::CatchUp(ledger.news(since)));
+            cx.tell_lock_user(node, lock, ToLockUser::CatchUp(lock_state.lock_update(since)));
             since = saved;
         }
         if let Some(last) = last {
-            if bid.known == Clock::ZERO && saved > Clock::ZERO && ledger.is_record() {
-                cx.tell_lock_user(node, lock, ToLockUser::Expect(ledger.changes().pages().collect()));
+            if token_request.known == Clock::ZERO && saved > Clock::ZERO && lock_state.is_record() {
+                cx.tell_lock_user(node, lock, ToLockUser::Expect(lock_state.changes().pages().collect()));
             }
             cx.tell_lock_user(
                 last.node,
                 lock,
-                ToLockUser::Follow(last.visit, Follower { node, since, saved }),
+                ToLockUser::Follow(last.visit, Successor { node, since, saved }),
             );
         }
-        self.places.push_back(Place { node, visit: bid.visit, since });
+        self.places.push_back(Place { node, visit: token_request.visit, since });
     }
 
     /// Takes a try a step further. It joins only an empty line, where it has nobody to wait for.
@@ -273,21 +285,23 @@ impl Line {
                 cx.tell_lock_user(node, lock, ToLockUser::Probe(Probe { trier, visit, is_first: index == 0 }))
             }
             None if trier.is_in_line => {}
-            None => self.join(lock, trier.node, trier.bid, chains, cx),
+            None => self.join(lock, trier.node, trier.token_request, chains, cx),
         }
     }
 
     /// Logs the submitted releases whose turn has come.
     fn log(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
         let shard = cx.view.shard_of_lock(lock);
-        let saved = chains.store(shard).ledger(lock).clock();
-        while let Some(index) = self.early.iter().position(|(span, _)| span.after <= self.logged(saved)) {
-            let (span, from) = self.early.swap_remove(index);
-            if span.through > self.logged(saved) {
-                self.unsaved.push_back(span.clone());
-                chains.append(shard, Op::Save(lock, span, from), None, cx);
-            } else if span.through > saved {
-                self.awaiting.push((from, ToLockHome::Await(span.through)));
+        let saved = chains.store(shard).lock_state(lock).clock();
+        while let Some(index) =
+            self.early.iter().position(|(release_batch, _)| release_batch.after <= self.logged(saved))
+        {
+            let (release_batch, from) = self.early.swap_remove(index);
+            if release_batch.through > self.logged(saved) {
+                self.unsaved.push_back(release_batch.clone());
+                chains.append(shard, Op::Save(lock, release_batch, from), None, cx);
+            } else if release_batch.through > saved {
+                self.awaiting.push((from, ToLockHome::Await(release_batch.through)));
             } else {
                 cx.tell_lock_user(from, lock, ToLockUser::Saved(saved));
             }
@@ -299,20 +313,24 @@ impl Line {
 
     fn grant(&mut self, lock: LockId, chains: &Chains, cx: &mut Context) {
         let Some(&first) = self.places.front().filter(|_| !self.out) else { return };
-        let ledger = chains.store(cx.view.shard_of_lock(lock)).ledger(lock);
-        if self.logged(ledger.clock()) < self.due {
+        let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
+        if self.logged(lock_state.clock()) < self.due {
             return;
         }
-        let mut news = ledger.news(first.since);
-        for span in &self.unsaved {
-            news.changes.merge(&span.changes);
-            news.clock = span.through;
-            news.nested |= span.nested;
+        let mut lock_update = lock_state.lock_update(first.since);
+        for release_batch in &self.unsaved {
+            lock_update.changes.merge(&release_batch.changes);
+            lock_update.clock = release_batch.through;
+            lock_update.nested |= release_batch.nested;
         }
         let grants =
             self.regular.filter(|&(node, _)| node == first.node).map_or(1, |(_, n)| n.saturating_add(1));
         self.regular = Some((first.node, grants));
         self.out = true;
-        cx.tell_lock_user(first.node, lock, ToLockUser::Token { news, keep: grants >= GRANTS_TO_KEEP });
+        cx.tell_lock_user(
+            first.node,
+            lock,
+            ToLockUser::Token { lock_update, keep: grants >= GRANTS_TO_KEEP },
+        );
     }
 }

@@ -1,35 +1,35 @@
 //! The home: a node as keeper of some shards' locks, pages and condition variables.
 //!
 //! What must outlive a crash is in each shard's [`store`](crate::store), and changes only through the log in [`chain`].
-//! All else ([`locks`], [`pages`], [`conds`], [`fold`]) is the primary's alone, and is rebuilt in each epoch.
+//! All else ([`locks`], [`pages`], [`conds`], [`write_back`]) is the primary's alone, and is rebuilt in each epoch.
 
 mod chain;
 mod conds;
-mod fold;
-mod loans;
+mod delegations;
 mod locks;
 mod pages;
+mod write_back;
 
 use crate::context::Context;
-use crate::disk::{Kept, Scribe, Sequel};
-use crate::message::{Message, Op, Ticket, ToCondHome, ToCopy, ToLockHome, ToPageHome, ToSteward};
-use crate::registry::steward::Steward;
+use crate::disk::{AfterSync, Kept, LogWriter};
+use crate::message::{Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome};
+use crate::registry::coordinator::Coordinator;
 use crate::store::Effect;
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use chain::{Applied, Chains};
 use conds::Conds;
-use fold::{Folds, Occasion};
 use lockclock_memory::{Block, Page};
 use locks::Locks;
 use pages::Pages;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use write_back::{Occasion, WriteBacks};
 
 /// What the primary does when a change is confirmed. It is dropped with its epoch.
 enum Then {
     Send(NodeId, Message),
-    Published(NodeId, Ticket),
-    Fold,
+    Published(NodeId, RequestId),
+    WriteBack,
     Recover,
 }
 
@@ -40,7 +40,7 @@ enum Stage {
     Gathering(usize),
     /// This many shards have yet to confirm what was reported and inherited.
     Confirming(usize),
-    /// It serves, but the steward hears so only once the notices through this wave are acknowledged.
+    /// It serves, but the coordinator hears so only once the notices through this notice batch are acknowledged.
     Noticing(u64),
     Serving,
 }
@@ -51,9 +51,9 @@ pub(crate) struct Home {
     locks: Locks,
     pages: Pages,
     conds: Conds,
-    folds: Folds,
+    write_backs: WriteBacks,
     /// Idle, except at the registry's primary.
-    steward: Steward,
+    coordinator: Coordinator,
     round_finished: bool,
 }
 
@@ -65,8 +65,8 @@ impl Home {
             locks: Locks::default(),
             pages: Pages::default(),
             conds: Conds::default(),
-            folds: Folds::default(),
-            steward: Steward::default(),
+            write_backs: WriteBacks::default(),
+            coordinator: Coordinator::default(),
             round_finished: false,
         }
     }
@@ -78,8 +78,8 @@ impl Home {
         self.chains.enter(cx);
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
-        self.folds.enter(previous, cx);
-        (self.conds, self.steward) = Default::default();
+        self.write_backs.enter(previous, cx);
+        (self.conds, self.coordinator) = Default::default();
     }
 
     pub fn is_serving(&self) -> bool {
@@ -90,7 +90,7 @@ impl Home {
         let Stage::Gathering(unreported) = self.stage else {
             unreachable!("a member reports once in an epoch")
         };
-        self.steward.handle_report(from, facts);
+        self.coordinator.handle_report(from, facts);
         self.stage = Stage::Gathering(unreported - 1);
         if unreported == 1 {
             let shards: Vec<ShardId> = cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect();
@@ -102,7 +102,7 @@ impl Home {
     fn confirming(&mut self, shards: usize) {
         self.stage = if shards > 0 { Stage::Confirming(shards) } else { Stage::Serving };
         if shards == 0 {
-            self.folds.ask(Occasion::Recovery);
+            self.write_backs.ask(Occasion::Recovery);
         }
     }
 
@@ -122,28 +122,29 @@ impl Home {
         &mut self,
         from: NodeId,
         cond: CondId,
-        ticket: Ticket,
+        request_id: RequestId,
         message: ToCondHome,
         cx: &mut Context,
     ) {
         self.conds.handle(from, cond, message, cx);
-        cx.send(from, Message::Done(ticket));
+        cx.send(from, Message::Done(request_id));
     }
 
-    pub fn handle_fold(&mut self, from: NodeId, ticket: Ticket, locks: Vec<LockId>) {
-        self.folds.ask(Occasion::Publisher(from, ticket, locks));
+    pub fn handle_write_back(&mut self, from: NodeId, request_id: RequestId, locks: Vec<LockId>) {
+        self.write_backs.ask(Occasion::Publisher(from, request_id, locks));
     }
 
-    pub fn handle_folded(&mut self, lent: &[(Page, LockId)]) {
-        self.folds.handle_acknowledged(lent);
+    pub fn handle_written_back(&mut self, delegated: &[(Page, LockId)]) {
+        self.write_backs.handle_acknowledged(delegated);
     }
 
-    pub fn handle_lendable(&mut self, lock: LockId, cx: &Context) {
-        self.folds.handle_lendable(lock, self.chains.store(cx.view.shard_of_lock(lock)).ledger(lock).clock());
+    pub fn handle_delegable(&mut self, lock: LockId, cx: &Context) {
+        self.write_backs
+            .handle_delegable(lock, self.chains.store(cx.view.shard_of_lock(lock)).lock_state(lock).clock());
     }
 
     pub fn begin_round(&mut self) {
-        self.folds.ask(Occasion::Round);
+        self.write_backs.ask(Occasion::Round);
     }
 
     pub fn take_finished_round(&mut self) -> bool {
@@ -154,43 +155,43 @@ impl Home {
         self.chains.handle_message(shard, message, cx);
     }
 
-    pub fn handle_steward(&mut self, message: ToSteward, cx: &mut Context) {
-        self.steward.handle_message(message, &self.chains.store(ShardId::REGISTRY).registry, cx);
+    pub fn handle_coordinator(&mut self, message: ToCoordinator, cx: &mut Context) {
+        self.coordinator.handle_message(message, &self.chains.store(ShardId::REGISTRY).registry, cx);
     }
 
     pub fn restore(&mut self, copies: BTreeMap<ShardId, Kept>) {
         self.chains.restore(copies);
     }
 
-    pub fn checkpoint(&self, scribe: &mut Scribe) {
-        self.chains.checkpoint(scribe);
+    pub fn checkpoint(&self, log_writer: &mut LogWriter) {
+        self.chains.checkpoint(log_writer);
     }
 
-    pub fn handle_sequel(&mut self, sequel: Sequel, cx: &mut Context) {
-        match (&sequel, self.stage) {
+    pub fn handle_after_sync(&mut self, after_sync: AfterSync, cx: &mut Context) {
+        match (&after_sync, self.stage) {
             // Some member may not have this view on its disk yet. The mark that ends this stage is synced too.
-            (&Sequel::Synced(shard, _), Stage::Gathering(_)) if cx.is_primary(shard) => {}
-            _ => self.chains.handle_sequel(sequel, cx),
+            (&AfterSync::Synced(shard, _), Stage::Gathering(_)) if cx.is_primary(shard) => {}
+            _ => self.chains.handle_after_sync(after_sync, cx),
         }
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.chains.wants_tick() || self.steward.wants_tick()
+        self.chains.wants_tick() || self.coordinator.wants_tick()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.chains.handle_tick(cx);
-        self.steward.handle_tick();
+        self.coordinator.handle_tick();
     }
 
     /// Acts on all that has been confirmed or acknowledged.
     pub fn advance(&mut self, cx: &mut Context) {
         loop {
-            if let Some(asks) = self.steward.poll_asks() {
+            if let Some(asks) = self.coordinator.poll_asks() {
                 self.chains.append(ShardId::REGISTRY, Op::Register(Arc::new(asks)), None, cx);
             }
-            if let Some(occasions) = self.folds.advance(&mut self.chains, cx) {
-                occasions.into_iter().for_each(|occasion| self.finish_fold(occasion, cx));
+            if let Some(occasions) = self.write_backs.advance(&mut self.chains, cx) {
+                occasions.into_iter().for_each(|occasion| self.finish_write_back(occasion, cx));
             } else if let Some(applied) = self.chains.poll_applied(cx) {
                 self.act(applied, cx);
             } else {
@@ -199,21 +200,21 @@ impl Home {
         }
     }
 
-    /// True once in each epoch, when the steward may be told that this home has recovered.
+    /// True once in each epoch, when the coordinator may be told that this home has recovered.
     pub fn take_recovery(&mut self) -> bool {
-        let recovered = matches!(self.stage, Stage::Noticing(wave) if self.pages.waves.have_ended(wave));
+        let recovered = matches!(self.stage, Stage::Noticing(notice_batch) if self.pages.notice_batches.have_ended(notice_batch));
         if recovered {
             self.stage = Stage::Serving;
         }
         recovered
     }
 
-    fn finish_fold(&mut self, occasion: Occasion, cx: &mut Context) {
+    fn finish_write_back(&mut self, occasion: Occasion, cx: &mut Context) {
         match occasion {
-            Occasion::Publisher(node, ticket, _) => cx.send(node, Message::Done(ticket)),
+            Occasion::Publisher(node, request_id, _) => cx.send(node, Message::Done(request_id)),
             Occasion::Round => self.round_finished = true,
-            Occasion::Loan(_) => {}
-            Occasion::Recovery => self.stage = Stage::Noticing(self.pages.waves.last()),
+            Occasion::Delegation(_) => {}
+            Occasion::Recovery => self.stage = Stage::Noticing(self.pages.notice_batches.last()),
         }
     }
 
@@ -223,19 +224,19 @@ impl Home {
         }
         match (then, self.stage) {
             (Some(Then::Send(node, message)), _) => cx.send(node, message),
-            (Some(Then::Fold), _) => self.folds.handle_acknowledged(&[]),
+            (Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(&[]),
             (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1),
             _ => {}
         }
         match (op, effect) {
-            (Op::Save(lock, span, _), _) => {
-                loans::announce(lock, &span, self.chains.store(shard), cx);
+            (Op::Save(lock, release_batch, _), _) => {
+                delegations::announce(lock, &release_batch, self.chains.store(shard), cx);
                 self.locks.handle_saved(lock, &mut self.chains, cx);
             }
             (Op::Own(block, pages, _), _) => self.pages.handle_owned(block, pages, &mut self.chains, cx),
-            // What is inherited is not given out: its askers ask again, once the steward knows them all.
+            // What is inherited is not given out: its askers ask again, once the coordinator knows them all.
             (_, Effect::Answered(workers)) if self.is_serving() => {
-                self.steward.handle_applied(workers, &self.chains.store(shard).registry, cx);
+                self.coordinator.handle_applied(workers, &self.chains.store(shard).registry, cx);
             }
             _ => {}
         }

@@ -2,16 +2,16 @@
 //!
 //! Each direction of a link is a stream of messages, cut into numbered segments. All that waits for
 //! one peer leaves in one packet; a large backlog leaves in bulk packets, in the same sequence.
-//! Acknowledgements ride on other packets, unless loss has been seen lately (see `pace`). While the
+//! Acknowledgements ride on other packets, unless loss has been seen lately (see `rtt_estimator`). While the
 //! way to a machine is stalled, packets go round by another (see `paths`).
 //!
 //! Why it is safe: a link joins two *incarnations*, which every packet names, and its sequence
 //! numbers never wrap. So a late or repeated packet is always known for what it is.
 
-mod pace;
 mod packet;
 mod paths;
 mod receiver;
+mod rtt_estimator;
 mod sender;
 mod signal;
 #[cfg(test)]
@@ -21,10 +21,10 @@ pub use signal::Signal;
 
 use crate::job::Job;
 use crate::{Machine, NodeId, Slot, Time};
-use pace::Pace;
 use packet::{Flags, HEADER_ROOM, Packet};
 use paths::{Paths, Step};
 use receiver::Receiver;
+use rtt_estimator::RttEstimator;
 use sender::{Outgoing, Sender};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
@@ -87,7 +87,7 @@ pub struct Links {
     by_slot: Vec<Option<Link>>,
     ready: VecDeque<Slot>,
     alarms: BinaryHeap<Reverse<(Time, Slot)>>,
-    pace: Pace,
+    rtt_estimator: RttEstimator,
     paths: Paths,
     /// Signals that are ready to leave. Each answers an input, and all leave with the next poll.
     signals: VecDeque<Transmit>,
@@ -105,7 +105,7 @@ impl Links {
             by_slot: (0..job.slots()).map(|_| None).collect(),
             ready: VecDeque::new(),
             alarms: BinaryHeap::new(),
-            pace: Pace::new(job.failure_timeout),
+            rtt_estimator: RttEstimator::new(job.failure_timeout),
             paths: Paths::new(job.slot_of(me), job),
             signals: VecDeque::new(),
             overhead: Overhead::default(),
@@ -118,7 +118,7 @@ impl Links {
         for link in &mut self.by_slot {
             link.take_if(|link| !peers.contains(&link.peer));
         }
-        self.pace.ask_for(ASKS_PER_CHANGE * peers.len());
+        self.rtt_estimator.ask_for(ASKS_PER_CHANGE * peers.len());
         for peer in peers {
             self.by_slot[self.job.slot_of(peer).index()].get_or_insert_with(|| Link {
                 peer,
@@ -167,7 +167,9 @@ impl Links {
             (None, _) => return self.handle_link_packet(from, relay, bytes, now, deliver),
             (Some(Signal::Detour { .. }), _) => return Err(Refusal::Malformed),
             (Some(Signal::Ping(sent)), _) => self.signal(from, relay, Signal::Pong(sent)),
-            (Some(Signal::Pong(sent)), None) => self.paths.handle_pong(from, now - sent, &mut self.pace),
+            (Some(Signal::Pong(sent)), None) => {
+                self.paths.handle_pong(from, now - sent, &mut self.rtt_estimator)
+            }
             (Some(Signal::Pong(sent)), Some(relay)) => {
                 if self.paths.handle_scout(from, relay, sent) {
                     self.resend_to(self.job.machine_of(from), now);
@@ -227,11 +229,11 @@ impl Links {
             return Err(Refusal::NotForMe);
         }
         let is_new = packet.segment.is_some_and(|(sequence, _)| link.receiver.lacks(sequence));
-        let acknowledged = link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.pace);
-        link.receiver.handle_packet(&packet, now, &mut self.pace, |message| deliver(peer, message));
+        let acknowledged = link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.rtt_estimator);
+        link.receiver.handle_packet(&packet, now, &mut self.rtt_estimator, |message| deliver(peer, message));
         self.wake(from);
         match (relay, acknowledged) {
-            (None, Some(sent)) => self.paths.handle_acknowledged(from, sent, &self.pace),
+            (None, Some(sent)) => self.paths.handle_acknowledged(from, sent, &self.rtt_estimator),
             (Some(relay), _) if is_new && self.paths.handle_overtaken(from, relay, now) => {
                 self.resend_to(self.job.machine_of(from), now)
             }
@@ -250,12 +252,12 @@ impl Links {
             self.alarms.pop();
             if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.alarm == Some(at)) {
                 link.alarm = None;
-                link.sender.handle_timeout(now, &self.pace);
+                link.sender.handle_timeout(now, &self.rtt_estimator);
                 self.wake(slot);
             }
         }
         let is_peer = |slot: Slot| self.by_slot[slot.index()].is_some();
-        for Step { ping, scout } in self.paths.handle_timeout(now, &self.pace, is_peer) {
+        for Step { ping, scout } in self.paths.handle_timeout(now, &self.rtt_estimator, is_peer) {
             self.signal(ping, None, Signal::Ping(now));
             if scout.is_some() {
                 self.signal(ping, scout, Signal::Ping(now));
@@ -281,7 +283,8 @@ impl Links {
         let link = self.by_slot[to.index()].as_mut()?;
         let ack_is_due = link.receiver.poll_timeout().is_some_and(|at| at <= now);
         let bare = || ack_is_due.then_some(Outgoing { flags: Flags::default(), segment: None });
-        let Outgoing { flags, segment } = link.sender.poll(self.room, now, &mut self.pace).or_else(bare)?;
+        let Outgoing { flags, segment } =
+            link.sender.poll(self.room, now, &mut self.rtt_estimator).or_else(bare)?;
         let (ack, owed) = link.receiver.take_ack();
         let generations = (self.job.generation_of(self.me), self.job.generation_of(link.peer));
         let bytes = Packet { flags: flags | owed, generations, ack, segment }.encode();
@@ -294,7 +297,7 @@ impl Links {
             self.overhead.resent_bytes += carried as u64;
         }
         if carried > 0 {
-            self.paths.handle_sent(to, now, &self.pace);
+            self.paths.handle_sent(to, now, &self.rtt_estimator);
         }
         if let Some(relay) = self.paths.relay(to).filter(|_| carried <= self.room) {
             self.detour(to, relay, &bytes);
@@ -322,7 +325,7 @@ impl Links {
 
     /// From now on, acknowledges everything at once and asks the same of others.
     pub fn hurry(&mut self, now: Time) {
-        self.pace.hurried = true;
+        self.rtt_estimator.hurried = true;
         for slot in (0..self.job.slots()).map(Slot) {
             if let Some(link) = &mut self.by_slot[slot.index()] {
                 link.receiver.hurry(now);

@@ -7,7 +7,7 @@
 //!
 //! Why it is safe: to a link, a detour is one more way for a packet to be late or repeated.
 
-use super::pace::Pace;
+use super::rtt_estimator::RttEstimator;
 use crate::job::Job;
 use crate::{Machine, Slot, Time};
 use std::time::Duration;
@@ -94,28 +94,28 @@ impl Paths {
     }
 
     /// A segment leaves.
-    pub fn handle_sent(&mut self, to: Slot, now: Time, pace: &Pace) {
+    pub fn handle_sent(&mut self, to: Slot, now: Time, rtt_estimator: &RttEstimator) {
         let Some(path) = self.path(to) else { return };
         path.last_sent = now;
         if path.doubt.is_none() {
-            self.doubt(to, now, now + UNPROVEN_WAIT + pace.retry());
+            self.doubt(to, now, now + UNPROVEN_WAIT + rtt_estimator.retry());
         }
     }
 
     /// An acknowledgement has come straight back, of a segment that left at `sent`.
-    pub fn handle_acknowledged(&mut self, by: Slot, sent: Time, pace: &Pace) {
+    pub fn handle_acknowledged(&mut self, by: Slot, sent: Time, rtt_estimator: &RttEstimator) {
         let Some(path) = self.path(by) else { return };
         let proven = path.doubt.take_if(|doubt| doubt.relay.is_none() && doubt.since <= sent).is_some();
         let last_sent = path.last_sent;
         if proven && sent < last_sent {
-            self.doubt(by, last_sent, last_sent + UNPROVEN_WAIT + pace.retry());
+            self.doubt(by, last_sent, last_sent + UNPROVEN_WAIT + rtt_estimator.retry());
         }
     }
 
-    pub fn handle_pong(&mut self, from: Slot, round_trip: Duration, pace: &mut Pace) {
+    pub fn handle_pong(&mut self, from: Slot, round_trip: Duration, rtt_estimator: &mut RttEstimator) {
         if self.path(from).and_then(|path| path.doubt.take()).is_some() {
             // One stall says little about the next round trip.
-            pace.handle_round_trip(round_trip.min(2 * pace.retry()));
+            rtt_estimator.handle_round_trip(round_trip.min(2 * rtt_estimator.retry()));
         }
     }
 
@@ -148,12 +148,17 @@ impl Paths {
     }
 
     /// Takes each doubt that is due a step further.
-    pub fn handle_timeout(&mut self, now: Time, pace: &Pace, is_peer: impl Fn(Slot) -> bool) -> Vec<Step> {
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        rtt_estimator: &RttEstimator,
+        is_peer: impl Fn(Slot) -> bool,
+    ) -> Vec<Step> {
         if self.alarm.is_none_or(|alarm| now < alarm) {
             return Vec::new();
         }
-        let steps =
-            (0..self.job.machines).filter_map(|machine| self.step(Machine(machine), now, pace, &is_peer));
+        let steps = (0..self.job.machines)
+            .filter_map(|machine| self.step(Machine(machine), now, rtt_estimator, &is_peer));
         let steps = steps.collect();
         self.alarm =
             self.by_machine.iter().filter_map(|path| Some(path.doubt?.due.max(now + SHORTEST_WAIT))).min();
@@ -164,7 +169,7 @@ impl Paths {
         &mut self,
         machine: Machine,
         now: Time,
-        pace: &Pace,
+        rtt_estimator: &RttEstimator,
         is_peer: impl Fn(Slot) -> bool,
     ) -> Option<Step> {
         let index = usize::from(machine.0);
@@ -176,7 +181,7 @@ impl Paths {
             via != machine && via != self.home && is_peer(slot) && doubt.is_none_or(|doubt| doubt.pings == 0)
         };
         let scout = if doubt.pings > 0 { self.choose(0..self.job.slots(), is_clear) } else { None };
-        let wait = pace.backoff(doubt.pings).max(SHORTEST_WAIT);
+        let wait = rtt_estimator.backoff(doubt.pings).max(SHORTEST_WAIT);
         (doubt.due, doubt.pings, doubt.unanswered) = (now + wait, doubt.pings + 1, doubt.unanswered + wait);
         self.by_machine[index].doubt = Some(doubt);
         Some(Step { ping, scout })

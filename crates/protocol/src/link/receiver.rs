@@ -1,7 +1,7 @@
 //! The receiving half of a link: puts segments in order, finds the messages in them, and owes acknowledgements.
 
-use super::pace::{ACK_DELAY, Pace};
 use super::packet::{Ack, Flags, Packet, take_number};
+use super::rtt_estimator::{ACK_DELAY, RttEstimator};
 use super::sender::WINDOW_SEGMENTS;
 use crate::Time;
 use std::collections::BTreeMap;
@@ -32,7 +32,7 @@ impl Receiver {
         &mut self,
         packet: &Packet,
         now: Time,
-        pace: &mut Pace,
+        rtt_estimator: &mut RttEstimator,
         mut deliver: impl FnMut(&[u8]),
     ) {
         if packet.flags.has(Flags::ASK) {
@@ -44,7 +44,7 @@ impl Receiver {
         };
         if packet.flags.has(Flags::RESENT) {
             self.owed |= Flags::MENDED;
-            pace.handle_loss();
+            rtt_estimator.handle_loss();
         }
         if sequence == self.next {
             self.consume(bytes, &mut deliver);
@@ -56,7 +56,7 @@ impl Receiver {
         }
         self.unacknowledged += 1;
         let gap = !self.early.is_empty() && !packet.flags.has(Flags::BEHIND_BULK);
-        if gap || self.unacknowledged >= ACK_EVERY || pace.hurried {
+        if gap || self.unacknowledged >= ACK_EVERY || rtt_estimator.hurried {
             self.ack_at = Some(now);
         } else {
             self.ack_at.get_or_insert(now + ACK_DELAY);

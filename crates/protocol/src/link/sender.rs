@@ -1,8 +1,8 @@
 //! The sending half of a link: cuts the stream into segments, and keeps each until it is acknowledged.
 
 use super::LARGEST_PACKET;
-use super::pace::{Pace, UNASKED_WAIT};
 use super::packet::{Ack, Flags, HEADER_ROOM, LONGEST_NUMBER, put_number};
+use super::rtt_estimator::{RttEstimator, UNASKED_WAIT};
 use crate::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -30,8 +30,8 @@ struct Segment {
 }
 
 impl Segment {
-    fn patience(&self, now: Time, pace: &Pace) -> Duration {
-        if self.bulk { pace.bulk_retry(self.resends, now) } else { pace.retry() }
+    fn patience(&self, now: Time, rtt_estimator: &RttEstimator) -> Duration {
+        if self.bulk { rtt_estimator.bulk_retry(self.resends, now) } else { rtt_estimator.retry() }
     }
 }
 
@@ -82,7 +82,7 @@ impl Sender {
         self.retry_at
     }
 
-    pub fn handle_timeout(&mut self, now: Time, pace: &Pace) {
+    pub fn handle_timeout(&mut self, now: Time, rtt_estimator: &RttEstimator) {
         if self.retry_at.is_none_or(|at| now < at) {
             return;
         }
@@ -92,39 +92,45 @@ impl Sender {
             self.resend(0, now);
         }
         self.tries += 1;
-        let wait = pace.backoff(self.tries);
+        let wait = rtt_estimator.backoff(self.tries);
         self.unanswered += wait;
         self.retry_at = Some(now + wait);
     }
 
     /// Gives the time at which the newest segment that this acknowledges was first sent.
-    pub fn handle_ack(&mut self, ack: Ack, flags: Flags, now: Time, pace: &mut Pace) -> Option<Time> {
+    pub fn handle_ack(
+        &mut self,
+        ack: Ack,
+        flags: Flags,
+        now: Time,
+        rtt_estimator: &mut RttEstimator,
+    ) -> Option<Time> {
         let arrived = ack.next.checked_sub(self.first).filter(|&n| n <= self.flight.len() as u64)?;
         let newest = (arrived as usize).checked_sub(1).map(|index| &self.flight[index]);
         let sent = newest.map(|newest| newest.first_sent);
         if let Some(newest) = newest {
             let timed = flags.has(Flags::ANSWER) && !flags.has(Flags::MENDED) && self.flight_bulks == 0;
             if timed && newest.asked {
-                pace.handle_round_trip(now - newest.first_sent);
+                rtt_estimator.handle_round_trip(now - newest.first_sent);
             }
-            self.retire(arrived as usize, now, pace);
+            self.retire(arrived as usize, now, rtt_estimator);
         } else if flags.has(Flags::ANSWER) {
-            self.handle_empty_answer(now, pace);
+            self.handle_empty_answer(now, rtt_estimator);
         }
         if ack.beyond != 0 {
-            self.fill_gaps(ack.beyond, now, pace);
+            self.fill_gaps(ack.beyond, now, rtt_estimator);
         }
         if flags.has(Flags::MENDED) {
-            pace.handle_loss();
-            self.resend_overdue(now, pace);
+            rtt_estimator.handle_loss();
+            self.resend_overdue(now, rtt_estimator);
         }
         sent
     }
 
-    fn retire(&mut self, count: usize, now: Time, pace: &mut Pace) {
+    fn retire(&mut self, count: usize, now: Time, rtt_estimator: &mut RttEstimator) {
         for segment in self.flight.drain(..count) {
             if segment.bulk && segment.resends == 0 {
-                pace.handle_bulk_trip(segment.first_sent, now);
+                rtt_estimator.handle_bulk_trip(segment.first_sent, now);
             }
             self.flight_bytes -= segment.bytes.len();
             self.flight_bulks -= usize::from(segment.bulk);
@@ -134,37 +140,37 @@ impl Sender {
         self.unanswered = Duration::ZERO;
         self.last_progress = Some(now);
         let ends = self.flight.front().zip(self.flight.back());
-        self.retry_at = ends.map(|(front, back)| front.due.min(back.due).max(now + pace.retry()));
+        self.retry_at = ends.map(|(front, back)| front.due.min(back.due).max(now + rtt_estimator.retry()));
     }
 
     /// The peer hears us, yet lacks the first segment. If that is bulk, it is slow or its connection broke.
-    fn handle_empty_answer(&mut self, now: Time, pace: &Pace) {
+    fn handle_empty_answer(&mut self, now: Time, rtt_estimator: &RttEstimator) {
         let Some(front) = self.flight.front() else { return };
         if !front.bulk || front.resends < BULK_TRIES {
             self.unanswered = Duration::ZERO;
         }
         let since = self.last_progress.map_or(front.last_sent, |progress| progress.max(front.last_sent));
-        if front.bulk && now - since > front.patience(now, pace) {
+        if front.bulk && now - since > front.patience(now, rtt_estimator) {
             self.resend(0, now);
         }
     }
 
-    fn fill_gaps(&mut self, beyond: u64, now: Time, pace: &Pace) {
+    fn fill_gaps(&mut self, beyond: u64, now: Time, rtt_estimator: &RttEstimator) {
         let reported = (beyond.ilog2() as usize + 2).min(self.flight.len());
         for index in 0..reported {
             let segment = &mut self.flight[index];
             segment.arrived |= index > 0 && beyond >> (index - 1) & 1 == 1;
-            let untried = segment.resends == 0 || now - segment.last_sent > pace.retry();
+            let untried = segment.resends == 0 || now - segment.last_sent > rtt_estimator.retry();
             if !segment.arrived && !segment.bulk && untried {
                 self.resend(index, now);
             }
         }
     }
 
-    fn resend_overdue(&mut self, now: Time, pace: &Pace) {
+    fn resend_overdue(&mut self, now: Time, rtt_estimator: &RttEstimator) {
         for index in 0..self.flight.len().min(RESEND_BURST) {
             let segment = &self.flight[index];
-            if !segment.arrived && now - segment.last_sent > segment.patience(now, pace) {
+            if !segment.arrived && now - segment.last_sent > segment.patience(now, rtt_estimator) {
                 self.resend(index, now);
             }
         }
@@ -187,12 +193,12 @@ impl Sender {
     }
 
     /// The next thing to send, in packets that carry `room` bytes unless they are bulk.
-    pub fn poll(&mut self, room: usize, now: Time, pace: &mut Pace) -> Option<Outgoing<'_>> {
+    pub fn poll(&mut self, room: usize, now: Time, rtt_estimator: &mut RttEstimator) -> Option<Outgoing<'_>> {
         let behind = Flags::BEHIND_BULK.when(self.flight_bulks > 0);
         while let Some(sequence) = self.to_resend.pop_front() {
             if let Some(index) = sequence.checked_sub(self.first) {
                 if self.tries == 0 && !self.flight[index as usize].bulk {
-                    self.retry_by(now + pace.retry());
+                    self.retry_by(now + rtt_estimator.retry());
                 }
                 let segment = Some((sequence, &self.flight[index as usize].bytes[..]));
                 return Some(Outgoing { flags: Flags::RESENT | Flags::ASK | behind, segment });
@@ -206,21 +212,21 @@ impl Sender {
             return None;
         }
         let sequence = self.first + self.flight.len() as u64;
-        let segment = self.launch(room, now, pace);
+        let segment = self.launch(room, now, rtt_estimator);
         Some(Outgoing {
             flags: Flags::ASK.when(segment.asked) | behind,
             segment: Some((sequence, &segment.bytes)),
         })
     }
 
-    fn launch(&mut self, room: usize, now: Time, pace: &mut Pace) -> &Segment {
+    fn launch(&mut self, room: usize, now: Time, rtt_estimator: &mut RttEstimator) -> &Segment {
         let bulk = self.stream.len() - self.cut > SMALL_BURST * room;
         let bytes = self.cut_off(if bulk { LARGEST_PACKET - HEADER_ROOM } else { room });
         self.flight_bytes += bytes.len();
         self.flight_bulks += usize::from(bulk);
-        let asked = bulk || pace.take_ask();
+        let asked = bulk || rtt_estimator.take_ask();
         let prompt = asked && self.flight_bulks == 0;
-        let due = now + pace.retry() + if prompt { Duration::ZERO } else { UNASKED_WAIT };
+        let due = now + rtt_estimator.retry() + if prompt { Duration::ZERO } else { UNASKED_WAIT };
         if self.tries == 0 {
             self.retry_by(due);
         }

@@ -148,8 +148,8 @@ fn once_loss_is_seen_the_last_packet_is_resent_without_the_long_wait() {
         pair.drain();
         mended
     };
-    assert!(!lose_one(pace::ACK_DELAY));
-    assert!(lose_one(pace::ACK_DELAY / 10));
+    assert!(!lose_one(rtt_estimator::ACK_DELAY));
+    assert!(lose_one(rtt_estimator::ACK_DELAY / 10));
 }
 
 #[test]

@@ -18,7 +18,7 @@ pub struct Seat {
     pub asked: u64,
 }
 
-/// The steward's leave for some workers to meet by themselves.
+/// The coordinator's leave for some workers to meet by themselves.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
     /// The circle.

@@ -1,7 +1,7 @@
 //! The messages of a lock.
 
 use crate::NodeId;
-use crate::store::{News, Span};
+use crate::store::{LockUpdate, ReleaseBatch};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -13,7 +13,7 @@ pub struct Visit(pub u32);
 
 /// A request for a lock's token.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Bid {
+pub struct TokenRequest {
     /// Which request.
     pub visit: Visit,
     /// The clock through which the asker has the lock's bytes.
@@ -26,7 +26,7 @@ pub struct Trier {
     /// Who.
     pub node: NodeId,
     /// Its request.
-    pub bid: Bid,
+    pub token_request: TokenRequest,
     /// It has made that request before, for waiters that gave up, and is in line already.
     pub is_in_line: bool,
 }
@@ -46,7 +46,7 @@ pub struct Probe {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToLockHome {
     /// Send me the token.
-    Acquire(Bid),
+    Acquire(TokenRequest),
     /// Send this node the token if nobody holds the lock or waits for it. From that node, or from one that was
     /// probed for it and has just returned the token.
     Try(Trier),
@@ -55,7 +55,7 @@ pub enum ToLockHome {
     /// In answer to a probe: nobody waits here, and the token of that visit has gone on.
     Passed(Visit, Trier),
     /// Save these releases. Answered by [`ToLockUser::Saved`].
-    Submit(Arc<Span>),
+    Submit(Arc<ReleaseBatch>),
     /// Tell me when this clock, which another node has submitted, is saved.
     Await(Clock),
     /// Here is the token back, at this clock.
@@ -67,7 +67,7 @@ pub enum ToLockHome {
         /// The clock since which I can pass the lock's bytes on.
         since: Clock,
     },
-    /// Send me all that is logged of the lock's bytes on a page that is lent to it.
+    /// Send me all that is logged of the lock's bytes on a page that is delegated to it.
     Check {
         /// The page.
         page: Page,
@@ -95,19 +95,19 @@ pub enum ToLockUser {
     /// The token, from the home or from the node before.
     Token {
         /// What has changed.
-        news: News,
+        lock_update: LockUpdate,
         /// Keep it until somebody else asks.
         keep: bool,
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
-    CatchUp(News),
+    CatchUp(LockUpdate),
     /// You are in line for a lock that is new to you. Its sections have been writing these pages.
     Expect(Vec<Page>),
     /// Pass the token of this visit on when you are done.
-    Follow(Visit, Follower),
+    Follow(Visit, Successor),
     /// If a worker of yours holds the lock or waits for it, tell the trier. Otherwise tell the home.
     Probe(Probe),
-    /// The answer to a [`ToLockHome::Try`] that failed, with the visit of its bid.
+    /// The answer to a [`ToLockHome::Try`] that failed, with the visit of its token request.
     Busy(Visit),
     /// Every release through this clock is on all copies.
     Saved(Clock),
@@ -130,7 +130,7 @@ pub enum ToLockUser {
 
 /// The node that gets a token next.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Follower {
+pub struct Successor {
     /// Who.
     pub node: NodeId,
     /// It needs the changes after this clock.

@@ -5,16 +5,16 @@
 
 mod circle;
 mod copy;
-mod keeper;
+mod disk;
 mod lock;
 mod page;
 mod purpose;
 
-pub use crate::store::{Extent, News, Op, Owner, PageWrite, Piece, Seq, Source, Span};
+pub use crate::store::{Extent, LockUpdate, Op, Owner, PageWrite, Piece, ReleaseBatch, Seq, Source};
 pub use circle::{Charter, Seat, ToCircle};
 pub use copy::ToCopy;
-pub use keeper::ToKeeper;
-pub use lock::{Bid, Follower, Probe, ToLockHome, ToLockUser, Trier, Visit};
+pub use disk::DiskMessage;
+pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 pub use page::{ToPageHome, ToPageUser};
 pub use purpose::Purpose;
 
@@ -24,9 +24,9 @@ use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};
 use serde::{Deserialize, Serialize};
 
-/// Pairs an agent's errand with its answer.
+/// Pairs an agent's pending request with its answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ticket(pub u64);
+pub struct RequestId(pub u64);
 
 /// One message between nodes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,21 +47,21 @@ pub enum Message {
     /// To a node that uses a block.
     PageUser(Block, ToPageUser),
     /// To a condition variable's home.
-    Cond(CondId, Ticket, ToCondHome),
+    Cond(CondId, RequestId, ToCondHome),
     /// A worker has been taken from a condition variable's queue.
     Wake(WorkerId),
-    /// To these locks' home: fold their saved bytes into their pages.
-    Fold(Ticket, Vec<LockId>),
-    /// The errand is complete.
-    Done(Ticket),
+    /// To these locks' home: write back their saved bytes into their pages.
+    WriteBack(RequestId, Vec<LockId>),
+    /// The pending request is complete.
+    Done(RequestId),
     /// To another copy of a shard.
     Copy(ShardId, ToCopy),
     /// To the registry's primary.
-    Steward(ToSteward),
+    Coordinator(ToCoordinator),
     /// From the registry's primary.
-    Bulletin(Bulletin),
+    FromCoordinator(FromCoordinator),
     /// About the data folders.
-    Keeper(ToKeeper),
+    Disk(DiskMessage),
     /// To another node of a circle.
     Circle(CircleId, ToCircle),
     /// The sender has a lock call to make: end your circles.
@@ -86,8 +86,8 @@ pub enum ToCondHome {
 
 /// To the registry's primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum ToSteward {
-    /// Questions of the sender's workers, and news of their deaths.
+pub enum ToCoordinator {
+    /// Questions of the sender's workers, and lock update of their deaths.
     Asks(Vec<Ask>),
     /// The sender has done its part of the round.
     RoundDone {
@@ -95,12 +95,12 @@ pub enum ToSteward {
         floor: Stamp,
         /// Its time.
         time: Stamp,
-        /// Its unlocks are all folded, and it will say so when it makes another.
+        /// Its unlocks are all written back, and it will say so when it makes another.
         quiet: bool,
     },
     /// The sender is no longer quiet.
     Stirring,
-    /// What dead nodes left unfinished at the sender's shards is now saved and folded, or gone for good.
+    /// What dead nodes left unfinished at the sender's shards is now saved and written back, or gone for good.
     Recovered,
     /// The sender knows that the job has ended.
     Heard,
@@ -110,7 +110,7 @@ pub enum ToSteward {
 
 /// From the registry's primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Bulletin {
+pub enum FromCoordinator {
     /// The facts that follow those which the receiver has.
     Facts {
         /// The facts.
@@ -120,12 +120,12 @@ pub enum Bulletin {
     },
     /// Answers to the receiver's workers, each with the number of its question.
     Answers(Vec<(WorkerId, u64, Outcome)>),
-    /// Fold every lock, doubt every lent page, and say when that is done.
+    /// Write back every lock, doubt every delegated page, and say when that is done.
     Round {
         /// The latest time of any node in the round before.
         time: Stamp,
-        /// Every write earlier than this is at its page's home, unless the page is lent.
-        horizon: Stamp,
+        /// Every write earlier than this is at its page's home, unless the page is delegated.
+        low_watermark: Stamp,
         /// The nodes of each circle that is proposed. A node is quiet only if it pledges to end them.
         circles: Vec<Vec<NodeId>>,
     },
@@ -133,7 +133,7 @@ pub enum Bulletin {
     Charter(Charter),
     /// Every node has recovered, so locks that dead nodes held may be granted again.
     Settled,
-    /// Answer with [`ToSteward::Heard`].
+    /// Answer with [`ToCoordinator::Heard`].
     Farewell,
     /// Every node knows that the job has ended.
     Dismiss,
@@ -144,7 +144,7 @@ impl Message {
     pub(crate) fn is_timeless(&self) -> bool {
         matches!(
             self,
-            Self::PageUser(_, ToPageUser::Notice { .. })
+            Self::PageUser(_, ToPageUser::WriteNotice { .. })
                 | Self::PageHome(_, ToPageHome::Noticed { .. } | ToPageHome::Using(_))
         )
     }
@@ -156,7 +156,9 @@ impl Message {
                 !matches!(message, ToLockHome::Submit(_) | ToLockHome::Holding { .. })
             }
             Self::PageHome(..) => !self.is_timeless(),
-            Self::Fold(..) | Self::Steward(_) | Self::Bulletin(Bulletin::Round { .. }) => true,
+            Self::WriteBack(..)
+            | Self::Coordinator(_)
+            | Self::FromCoordinator(FromCoordinator::Round { .. }) => true,
             _ => false,
         }
     }

@@ -1,9 +1,9 @@
 //! The messages of a block of pages.
 
-use super::{Owner, Ticket};
+use super::{Owner, RequestId};
 use crate::request::Surrender;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Clock, Page, PageSet, Parcel};
+use lockclock_memory::{Clock, EncodedDiff, Page, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -20,13 +20,13 @@ pub enum ToPageHome {
         have: Vec<(Page, Clock)>,
     },
     /// Keep these unlocked writes. Answered by [`ToPageUser::Published`].
-    Publish(Ticket, Arc<Parcel>),
+    Publish(RequestId, Arc<EncodedDiff>),
     /// Take these pages as published, though the stores to them changed nothing. Answered alike.
-    Silent(Ticket, PageSet),
-    /// Keep these bytes of saved releases. Answered by [`ToPageUser::Folded`].
-    /// Each lock named wants the page beside it lent to it, or does not.
-    Fold(Arc<Parcel>, Vec<(Page, LockId, bool)>),
-    /// This lock writes this page. If it asks, and no other lock does, answer [`ToPageUser::Lendable`].
+    Silent(RequestId, PageSet),
+    /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
+    /// Each lock named wants the page beside it delegated to it, or does not.
+    WriteBack(Arc<EncodedDiff>, Vec<(Page, LockId, bool)>),
+    /// This lock writes this page. If it asks, and no other lock does, answer [`ToPageUser::Delegable`].
     Written {
         /// The page.
         page: Page,
@@ -36,9 +36,9 @@ pub enum ToPageHome {
         asks: bool,
     },
     /// Make these pages exclusive to a worker. Answered by [`ToPageUser::Claimed`].
-    Claim(Ticket, WorkerId, PageSet),
+    Claim(RequestId, WorkerId, PageSet),
     /// Take them back. Answered by [`super::Message::Done`].
-    Surrender(Ticket, WorkerId, Arc<Surrender>),
+    Surrender(RequestId, WorkerId, Arc<Surrender>),
     /// The worker whose pages were recalled is dead.
     Lost(WorkerId, PageSet),
     /// These are all the pages that my workers may still read or write without asking you, or have unsent
@@ -49,7 +49,7 @@ pub enum ToPageHome {
     /// I have had a notice.
     Noticed {
         /// Which.
-        wave: u64,
+        notice_batch: u64,
     },
 }
 
@@ -65,9 +65,9 @@ pub enum ToPageUser {
         /// The block's version.
         version: Clock,
         /// What the asker lacked.
-        changes: Parcel,
-        /// Those that are lent to a lock, which may have newer bytes.
-        lenders: Vec<(Page, LockId)>,
+        changes: EncodedDiff,
+        /// Those that are delegated to a lock, which may have newer bytes.
+        delegates: Vec<(Page, LockId)>,
     },
     /// The other answer to it: a page that was needed has died with its owner.
     Lost {
@@ -79,29 +79,29 @@ pub enum ToPageUser {
         owner: Owner,
     },
     /// These pages have changed. There will be no more word of them until they are fetched again.
-    Notice {
+    WriteNotice {
         /// For the acknowledgement.
-        wave: u64,
+        notice_batch: u64,
         /// The pages.
         pages: PageSet,
     },
     /// The writes are on all copies, and every other node that caches them has had a notice.
     Published {
-        /// The errand.
-        ticket: Ticket,
+        /// The pending request.
+        request_id: RequestId,
         /// Pages that only this node has used for a while, which it may claim.
         offer: PageSet,
         /// Pages that another node had.
         shared: PageSet,
     },
-    /// The same for a fold, with the loans granted.
-    Folded(Vec<(Page, LockId)>),
-    /// This lock may have its page lent to it, or keep it.
-    Lendable(LockId),
+    /// The same for a write-back, with the delegations granted.
+    WrittenBack(Vec<(Page, LockId)>),
+    /// This lock may have its page delegated to it, or keep it.
+    Delegable(LockId),
     /// Pages that you once fetched could become exclusive. Answered by [`ToPageHome::Using`].
     Inquiry,
     /// The pages granted to a claim.
-    Claimed(Ticket, PageSet),
+    Claimed(RequestId, PageSet),
     /// Have this worker surrender these pages.
     Recall(WorkerId, PageSet),
 }

@@ -13,7 +13,7 @@ pub enum Purpose {
     Replication,
     /// Pages, and bytes that a lazy grant left out.
     Fetches,
-    /// Unlocked writes, folds and notices.
+    /// Unlocked writes, write-backs and notices.
     Publications,
     /// Condition variables.
     Conditions,
@@ -65,16 +65,20 @@ impl Message {
                 ToPageUser::Fetched { .. } | ToPageUser::Lost { .. } | ToPageUser::Recall(..),
             ) => Purpose::Fetches,
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
-            Self::PageHome(..) | Self::PageUser(..) | Self::Fold(..) | Self::Done(_) => Purpose::Publications,
+            Self::PageHome(..) | Self::PageUser(..) | Self::WriteBack(..) | Self::Done(_) => {
+                Purpose::Publications
+            }
             Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
                 Purpose::Replication
             }
             Self::Circle(_, ToCircle::Arrived(_)) => Purpose::Publications,
-            Self::Steward(_) | Self::Bulletin(_) | Self::Circle(..) | Self::Recess | Self::Recessed => {
-                Purpose::Barriers
-            }
-            Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } | Self::Keeper(_) => Purpose::Repair,
+            Self::Coordinator(_)
+            | Self::FromCoordinator(_)
+            | Self::Circle(..)
+            | Self::Recess
+            | Self::Recessed => Purpose::Barriers,
+            Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } | Self::Disk(_) => Purpose::Repair,
         }
     }
 }

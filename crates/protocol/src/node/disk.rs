@@ -1,7 +1,7 @@
 //! A node of a job with `--data`, as its driver sees it.
 
 use super::Node;
-use crate::disk::{Chore, Done};
+use crate::disk::{DiskTask, Done};
 
 #[derive(Clone, Copy)]
 pub(super) struct Data {
@@ -16,14 +16,14 @@ impl Node {
         Self { data: Some(Data { resume, boot }), ..self }
     }
 
-    /// The next chore for the disk, once the last is done. Ask after each batch of inputs and events.
-    pub fn poll_chore(&mut self) -> Option<Chore> {
+    /// The next disk task for the disk, once the last is done. Ask after each batch of inputs and events.
+    pub fn poll_disk_task(&mut self) -> Option<DiskTask> {
         let is_active = self.is_active();
-        self.service.as_mut().filter(|_| is_active)?.engine.poll_chore()
+        self.service.as_mut().filter(|_| is_active)?.engine.poll_disk_task()
     }
 
-    /// Learns how the last chore went.
+    /// Learns how the last disk task went.
     pub fn handle_done(&mut self, done: Done) {
-        self.service.as_mut().expect("only a member has chores").engine.handle_done(done);
+        self.service.as_mut().expect("only a member has disk tasks").engine.handle_done(done);
     }
 }

@@ -21,7 +21,7 @@ use crate::link::Refusal;
 use crate::request::{Reply, Request};
 use crate::view::{Member, Membership, Turn, View};
 use crate::{Epoch, NodeId, Slot, Time, WorkerId};
-use service::{Service, Trouble};
+use service::{PacketError, Service};
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -147,9 +147,9 @@ impl Node {
                 }
                 return true;
             }
-            Err(Trouble::Refused(Refusal::Stranger(node))) => self.membership.handle_stranger(node),
-            Err(Trouble::Refused(_)) => {}
-            Err(trouble @ Trouble::Unreadable(_)) => self.stop(Event::GaveUp(trouble.to_string())),
+            Err(PacketError::Refused(Refusal::Stranger(node))) => self.membership.handle_stranger(node),
+            Err(PacketError::Refused(_)) => {}
+            Err(trouble @ PacketError::Unreadable(_)) => self.stop(Event::GaveUp(trouble.to_string())),
         }
         false
     }
@@ -194,7 +194,7 @@ impl Node {
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
         self.advance(now);
         if let Some(transmit) = self.membership.poll_transmit() {
-            self.traffic.count_note(transmit.bytes.len());
+            self.traffic.count_control_message(transmit.bytes.len());
             return Some(transmit);
         }
         let is_active = self.is_active();
@@ -232,19 +232,19 @@ impl Node {
     /// The job as this node sees it.
     pub fn status(&self) -> Status {
         let Some(service) = &self.service else { return Status::default() };
-        let roster = self.membership.roster();
+        let configuration = self.membership.configuration();
         let describe = |&Member { id, slot }: &Member| NodeStatus {
             id,
             slot,
-            state: if roster.is_joining(id) { NodeState::Joining } else { NodeState::Up },
+            state: if configuration.is_joining(id) { NodeState::Joining } else { NodeState::Up },
         };
         Status {
             id: Some(service.me),
             epoch: Some(service.epoch),
             nodes: self.members.iter().map(describe).collect(),
-            under_replicated: roster.under_replicated(),
+            under_replicated: configuration.under_replicated(),
             leader: self.membership.leader(),
-            voters: roster.voters().to_vec(),
+            voters: configuration.voters().to_vec(),
             leased: self.membership.is_leased(self.now),
         }
     }
@@ -261,11 +261,11 @@ impl Node {
 
     /// The latest view that this node knows, once it is a member.
     pub fn view(&self) -> Option<&View> {
-        self.service.as_ref().map(|_| self.membership.roster().view())
+        self.service.as_ref().map(|_| self.membership.configuration().view())
     }
 
     fn job(&self) -> &Job {
-        self.membership.roster().job()
+        self.membership.configuration().job()
     }
 
     fn is_active(&self) -> bool {
@@ -301,7 +301,7 @@ impl Node {
                 }
             }
         }
-        let (is_active, view) = (self.is_active(), self.membership.roster().view());
+        let (is_active, view) = (self.is_active(), self.membership.configuration().view());
         if let Some(service) = self.service.as_mut().filter(|service| is_active && service.epoch < view.epoch)
         {
             service.handle_view(view);
@@ -318,7 +318,7 @@ impl Node {
         let view = if job.generation_of(me) == 0 {
             View::first(job)
         } else {
-            self.membership.roster().view().clone()
+            self.membership.configuration().view().clone()
         };
         let members = view.members.clone();
         self.service = Some(Service::new(me, job, view, self.packet_limit, self.data));

@@ -13,7 +13,7 @@ const KEPT_BUFFER: usize = 1 << 20;
 
 /// Why a packet had no effect, or too little.
 #[derive(Debug, thiserror::Error)]
-pub enum Trouble {
+pub enum PacketError {
     #[error(transparent)]
     Refused(#[from] Refusal),
     #[error(
@@ -49,11 +49,11 @@ impl Service {
         self.engine.handle_view(view.clone());
     }
 
-    pub fn handle_packet(&mut self, from: Slot, bytes: &[u8], now: Time) -> Result<(), Trouble> {
+    pub fn handle_packet(&mut self, from: Slot, bytes: &[u8], now: Time) -> Result<(), PacketError> {
         let mut outcome = Ok(());
         self.links.handle_packet(from, bytes, now, |peer, bytes| match postcard::from_bytes(bytes) {
             Ok(message) if outcome.is_ok() => self.engine.handle_message(peer, message),
-            _ => outcome = Err(Trouble::Unreadable(peer.0)),
+            _ => outcome = Err(PacketError::Unreadable(peer.0)),
         })?;
         outcome
     }

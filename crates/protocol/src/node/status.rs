@@ -76,7 +76,7 @@ impl Traffic {
         self.messages[purpose as usize] += bytes as u64;
     }
 
-    pub(super) fn count_note(&mut self, bytes: usize) {
+    pub(super) fn count_control_message(&mut self, bytes: usize) {
         self.count_packet(bytes);
         self.membership += bytes as u64;
     }

@@ -2,7 +2,7 @@
 //!
 //! A barrier that a death has broken still gathers the survivors that can be expected, so that they all
 //! see each other's writes, and all get `EOWNERDEAD` in the same phase. But a survivor may never come, so
-//! the steward's patience is limited, and once it has run out that barrier holds nobody any more. One that
+//! the coordinator's patience is limited, and once it has run out that barrier holds nobody any more. One that
 //! only lacks threads works again once enough have been created.
 
 use super::Registry;

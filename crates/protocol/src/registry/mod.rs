@@ -5,8 +5,8 @@
 //! kept, so a question that is put again after a failure gets the same answer and has no second effect.
 
 mod barriers;
+pub(crate) mod coordinator;
 mod rulings;
-pub(crate) mod steward;
 
 pub use rulings::{CircleId, Meeting};
 
@@ -29,7 +29,7 @@ const SIGSEGV: i32 = 11;
 pub enum Ask {
     /// A worker's question, with its number.
     Question(WorkerId, u64, Question),
-    /// The same for [`Question::Spawn`], once the steward has chosen a node.
+    /// The same for [`Question::Spawn`], once the coordinator has chosen a node.
     Spawn(WorkerId, u64, Vec<u8>, NodeId),
     /// A worker's process ended without leaving, and it is settled which of its writes were saved.
     Exit(WorkerId, Exit),
@@ -238,7 +238,7 @@ impl Registry {
                 // After a round every node has the fact, so the next holder cannot miss it.
                 return self.answer(worker, Ok(Answer::Done), true);
             }
-            Question::Spawn { .. } => unreachable!("the steward turns it into Ask::Spawn"),
+            Question::Spawn { .. } => unreachable!("the coordinator turns it into Ask::Spawn"),
             Question::Child(parent, index) => {
                 let child =
                     self.workers.get(parent.0 as usize).and_then(|it| it.children.get(index as usize));

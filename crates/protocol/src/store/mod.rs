@@ -3,16 +3,16 @@
 //! Locks and blocks merge in any order, so a new copy can take pieces while the log goes on.
 
 mod extent;
-mod ledger;
-mod news;
+mod home_block;
+mod lock_state;
+mod lock_update;
 mod op;
-mod sheaf;
 
 pub use extent::Extent;
-pub(crate) use ledger::Ledger;
-pub use news::{News, Span};
+pub(crate) use home_block::{BYGONE, HomeBlock, STAMPS_PER_PAGE};
+pub(crate) use lock_state::LockState;
+pub use lock_update::{LockUpdate, ReleaseBatch};
 pub use op::{Op, Owner, PageWrite, Seq, Source};
-pub(crate) use sheaf::{BYGONE, STAMPS_PER_PAGE, Sheaf};
 
 use crate::job::Job;
 use crate::registry::Registry;
@@ -28,9 +28,9 @@ use std::sync::LazyLock;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
     /// A lock.
-    Lock(LockId, Ledger),
+    Lock(LockId, LockState),
     /// A block.
-    Block(Block, Sheaf),
+    Block(Block, HomeBlock),
 }
 
 /// The name of a piece.
@@ -49,32 +49,34 @@ pub(crate) enum Effect {
 
 #[derive(Default)]
 pub(crate) struct Store {
-    locks: FxHashMap<LockId, Ledger>,
+    locks: FxHashMap<LockId, LockState>,
     /// The locks that have bytes.
-    unfolded: BTreeSet<LockId>,
-    blocks: FxHashMap<Block, Sheaf>,
+    dirty: BTreeSet<LockId>,
+    blocks: FxHashMap<Block, HomeBlock>,
     /// Empty, except in the registry's shard.
     pub registry: Registry,
 }
 
 impl Store {
-    pub fn ledger(&self, lock: LockId) -> &Ledger {
-        static UNUSED: LazyLock<Ledger> = LazyLock::new(Ledger::default);
+    pub fn lock_state(&self, lock: LockId) -> &LockState {
+        static UNUSED: LazyLock<LockState> = LazyLock::new(LockState::default);
         self.locks.get(&lock).unwrap_or_else(|| &UNUSED)
     }
 
-    pub fn sheaf(&self, block: Block) -> &Sheaf {
-        static UNUSED: LazyLock<Sheaf> = LazyLock::new(Sheaf::default);
+    pub fn home_block(&self, block: Block) -> &HomeBlock {
+        static UNUSED: LazyLock<HomeBlock> = LazyLock::new(HomeBlock::default);
         self.blocks.get(&block).unwrap_or_else(|| &UNUSED)
     }
 
-    pub fn unfolded(&self) -> impl Iterator<Item = LockId> {
-        self.unfolded.iter().copied()
+    pub fn dirty(&self) -> impl Iterator<Item = LockId> {
+        self.dirty.iter().copied()
     }
 
     pub fn apply(&mut self, seq: Seq, op: &Op, whole: bool, job: &Job) -> Effect {
         match op {
-            Op::Save(lock, span, _) => self.change_lock(*lock, |ledger| ledger.save(span)),
+            Op::Save(lock, release_batch, _) => {
+                self.change_lock(*lock, |lock_state| lock_state.save(release_batch))
+            }
             Op::Forget(locks) => self.forget(locks),
             Op::Write(write) => {
                 return Effect::Changed(self.blocks.entry(write.block).or_default().write(seq, write, whole));
@@ -90,18 +92,18 @@ impl Store {
 
     pub fn forget(&mut self, locks: &[(LockId, Clock)]) {
         for &(lock, clock) in locks {
-            self.change_lock(lock, |ledger| ledger.forget(clock));
+            self.change_lock(lock, |lock_state| lock_state.forget(clock));
         }
     }
 
-    fn change_lock(&mut self, lock: LockId, change: impl FnOnce(&mut Ledger)) {
-        let ledger = self.locks.entry(lock).or_default();
-        let was_empty = ledger.changes().is_empty();
-        change(ledger);
-        if ledger.changes().is_empty() {
-            self.unfolded.remove(&lock);
+    fn change_lock(&mut self, lock: LockId, change: impl FnOnce(&mut LockState)) {
+        let lock_state = self.locks.entry(lock).or_default();
+        let was_empty = lock_state.changes().is_empty();
+        change(lock_state);
+        if lock_state.changes().is_empty() {
+            self.dirty.remove(&lock);
         } else if was_empty {
-            self.unfolded.insert(lock);
+            self.dirty.insert(lock);
         }
     }
 
@@ -127,28 +129,28 @@ impl Store {
         const OVERHEAD: usize = 32;
         match key {
             Key::Lock(lock) => {
-                let ledger = self.ledger(lock);
-                (Piece::Lock(lock, ledger.clone()), OVERHEAD + ledger.changes().len())
+                let lock_state = self.lock_state(lock);
+                (Piece::Lock(lock, lock_state.clone()), OVERHEAD + lock_state.changes().len())
             }
             Key::Block(block) => {
-                let sheaf = self.sheaf(block);
-                (Piece::Block(block, sheaf.clone()), OVERHEAD + sheaf.len())
+                let home_block = self.home_block(block);
+                (Piece::Block(block, home_block.clone()), OVERHEAD + home_block.len())
             }
         }
     }
 
-    /// Makes what an earlier job saved ready for this one. Recovery will then fold every lock.
+    /// Makes what an earlier job saved ready for this one. Recovery will then write back every lock.
     pub fn restart(&mut self, shard: ShardId, job: &Job, discarded: &[Range<Address>]) {
         if shard == ShardId::REGISTRY {
             self.registry.restart(job);
         }
-        self.locks.values_mut().for_each(Ledger::mark);
-        self.blocks.retain(|&block, sheaf| sheaf.restart(block, discarded));
+        self.locks.values_mut().for_each(LockState::mark);
+        self.blocks.retain(|&block, home_block| home_block.restart(block, discarded));
     }
 
     pub fn absorb(&mut self, piece: &Piece) {
         match piece {
-            Piece::Lock(lock, other) => self.change_lock(*lock, |ledger| ledger.absorb(other)),
+            Piece::Lock(lock, other) => self.change_lock(*lock, |lock_state| lock_state.absorb(other)),
             Piece::Block(block, other) => self.blocks.entry(*block).or_default().absorb(other),
         }
     }

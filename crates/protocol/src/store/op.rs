@@ -1,9 +1,9 @@
 //! The changes in a shard's log.
 
-use super::news::Span;
+use super::lock_update::ReleaseBatch;
 use crate::registry::Ask;
 use crate::{LockId, NodeId, WorkerId};
-use lockclock_memory::{Block, Clock, Page, PageSet, Parcel, Stamp};
+use lockclock_memory::{Block, Clock, EncodedDiff, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -15,7 +15,7 @@ pub struct Seq(pub u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Op {
     /// Releases of a lock. The last copy tells their sender that they are saved.
-    Save(LockId, Arc<Span>, NodeId),
+    Save(LockId, Arc<ReleaseBatch>, NodeId),
     /// These locks' bytes, through these clocks, are now in their pages.
     Forget(Vec<(LockId, Clock)>),
     /// Bytes for pages.
@@ -34,13 +34,13 @@ pub struct PageWrite {
     /// The block.
     pub block: Block,
     /// The bytes.
-    pub changes: Arc<Parcel>,
+    pub changes: Arc<EncodedDiff>,
     /// Where they come from.
     pub source: Source,
-    /// Pages that are lent to a lock from now on, or no longer.
-    pub lenders: Vec<(Page, Option<LockId>)>,
+    /// Pages that are delegated to a lock from now on, or no longer.
+    pub delegates: Vec<(Page, Option<LockId>)>,
     /// Stamps before this one need no longer be told apart.
-    pub horizon: Stamp,
+    pub low_watermark: Stamp,
 }
 
 /// Where a page's bytes come from.
@@ -49,7 +49,7 @@ pub enum Source {
     /// From this node's unlocked writes.
     Publication(NodeId),
     /// From saved releases.
-    Fold,
+    WriteBack,
     /// From a worker that gives up these exclusive pages.
     Surrender(PageSet),
 }

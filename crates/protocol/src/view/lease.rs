@@ -1,12 +1,12 @@
 //! A node's lease: its right to act, which it holds while a majority of the voters have lately granted it.
 //!
 //! Why it is safe: a node is dropped only once it has been condemned, and a majority of the voters
-//! have each seen that and outwaited their last grant (see `watch`). Any two majorities share a voter,
+//! have each seen that and outwaited their last grant (see `failure_detector`). Any two majorities share a voter,
 //! and that voter's wait began later than the lease and is longer. Who leads Raft plays no part, so an
 //! election interrupts no lease and a deposed leader can extend none.
 
-use super::note::Grant;
-use super::roster::{Roster, Session};
+use super::configuration::{Configuration, Session};
+use super::control_message::Grant;
 use super::timing::Timing;
 use crate::{NodeId, Time};
 
@@ -29,16 +29,16 @@ pub struct Lease {
 
 impl Lease {
     /// A lease that has not been granted yet.
-    pub fn new(timing: Timing, roster: &Roster) -> Self {
+    pub fn new(timing: Timing, configuration: &Configuration) -> Self {
         let grantors =
-            roster.voters().iter().map(|&voter| Grantor { voter, until: Time(0), deaf: 0 }).collect();
-        Self { timing, session: roster.session(), grantors, until: Time(0) }
+            configuration.voters().iter().map(|&voter| Grantor { voter, until: Time(0), deaf: 0 }).collect();
+        Self { timing, session: configuration.session(), grantors, until: Time(0) }
     }
 
     /// When the voters change, the lease runs on, but its renewal starts afresh.
-    pub fn follow(&mut self, roster: &Roster) {
-        if self.session != roster.session() {
-            *self = Self { until: self.until, ..Self::new(self.timing, roster) };
+    pub fn follow(&mut self, configuration: &Configuration) {
+        if self.session != configuration.session() {
+            *self = Self { until: self.until, ..Self::new(self.timing, configuration) };
         }
     }
 

@@ -1,9 +1,9 @@
-//! One process's way through a job: a newcomer, then a member, and at last gone.
+//! One process's way through a job: a joiner, then a member, and at last gone.
 
-use super::insider::{Insider, Step};
-use super::newcomer::{Entry, Newcomer};
-use super::note::{Note, Outbox};
-use super::roster::Roster;
+use super::configuration::Configuration;
+use super::control_message::{ControlMessage, Outbox};
+use super::joiner::{Entry, Joiner};
+use super::local_member::{LocalMember, Step};
 use super::timing::Timing;
 use crate::job::{Ending, Job};
 use crate::link::{Links, Transmit};
@@ -11,7 +11,7 @@ use crate::{Epoch, NodeId, ShardId, Slot, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// What the rest of the node must act on. New views are read from the roster.
+/// What the rest of the node must act on. New views are read from the configuration.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Turn {
     /// It is a member now.
@@ -27,17 +27,17 @@ pub enum Turn {
 }
 
 enum Stage {
-    Newcomer(Newcomer),
-    Insider(Box<Insider>),
+    Joiner(Joiner),
+    LocalMember(Box<LocalMember>),
     Gone,
 }
 
 pub struct Membership {
     slot: Slot,
     timing: Timing,
-    roster: Roster,
+    configuration: Configuration,
     stage: Stage,
-    /// Notes made in the current step, some of them for this node itself.
+    /// Control messages made in the current step, some of them for this node itself.
     outbox: Outbox,
     transmits: VecDeque<Transmit>,
     turns: VecDeque<Turn>,
@@ -46,84 +46,89 @@ pub struct Membership {
 impl Membership {
     pub fn new(slot: Slot, job: &Job, boot: u64, now: Time) -> Self {
         let timing = Timing::new(job.failure_timeout);
-        let stage = Stage::Newcomer(Newcomer::new(slot, boot, timing, now));
+        let stage = Stage::Joiner(Joiner::new(slot, boot, timing, now));
         let (outbox, transmits, turns) = Default::default();
-        Self { slot, timing, roster: Roster::new(job), stage, outbox, transmits, turns }
+        Self { slot, timing, configuration: Configuration::new(job), stage, outbox, transmits, turns }
     }
 
-    pub fn roster(&self) -> &Roster {
-        &self.roster
+    pub fn configuration(&self) -> &Configuration {
+        &self.configuration
     }
 
-    fn insider(&self) -> Option<&Insider> {
-        if let Stage::Insider(insider) = &self.stage { Some(insider) } else { None }
+    fn local_member(&self) -> Option<&LocalMember> {
+        if let Stage::LocalMember(local_member) = &self.stage { Some(local_member) } else { None }
     }
 
     /// Whether this node may act: no view without it can exist yet.
     pub fn is_leased(&self, now: Time) -> bool {
-        self.insider().is_some_and(|insider| insider.is_leased(now))
+        self.local_member().is_some_and(|local_member| local_member.is_leased(now))
     }
 
     /// The voter that last claimed to lead.
     pub fn leader(&self) -> Option<NodeId> {
-        self.insider()?.leader()
+        self.local_member()?.leader()
     }
 
     pub fn heartbeat_interval(&self) -> Duration {
-        self.timing.beat()
+        self.timing.heartbeat()
     }
 
-    /// Notes that tell the other voters that this node is busy.
+    /// Control messages that tell the other voters that this node is busy.
     pub fn excuses(&self) -> impl Iterator<Item = Transmit> {
-        let me = self.insider().map(Insider::id);
-        let others = self.roster.voters().iter().filter(move |&&voter| Some(voter) != me);
+        let me = self.local_member().map(LocalMember::id);
+        let others = self.configuration.voters().iter().filter(move |&&voter| Some(voter) != me);
         others.filter_map(move |&voter| {
-            Some(Transmit { to: self.roster.job().slot_of(voter), bytes: Note::Busy(me?).encode() })
+            Some(Transmit {
+                to: self.configuration.job().slot_of(voter),
+                bytes: ControlMessage::Busy(me?).encode(),
+            })
         })
     }
 
     /// Whether a packet is for [`Self::handle_packet`], rather than for a link.
     pub fn owns(packet: &[u8]) -> bool {
-        Note::is_in(packet)
+        ControlMessage::is_in(packet)
     }
 
     /// Returns whether the packet made sense.
     pub fn handle_packet(&mut self, from: Slot, packet: &[u8], now: Time) -> bool {
-        let Some(note) = Note::decode(packet) else { return false };
-        self.handle_note(from, note, now);
+        let Some(control_message) = ControlMessage::decode(packet) else { return false };
+        self.handle_control_message(from, control_message, now);
         self.finish_step(now);
         true
     }
 
     /// A link's packet came from `node`, which is not in the view. If it is out for good, it is told.
     pub fn handle_stranger(&mut self, node: NodeId) {
-        if self.roster.is_out(node) {
-            self.transmits
-                .push_back(Transmit { to: self.roster.job().slot_of(node), bytes: Note::Out(node).encode() });
+        if self.configuration.is_out(node) {
+            self.transmits.push_back(Transmit {
+                to: self.configuration.job().slot_of(node),
+                bytes: ControlMessage::Out(node).encode(),
+            });
         }
     }
 
     /// A link has taken a bulk packet from this slot.
     pub fn handle_bulk(&mut self, from: Slot) {
-        let [sender, mine] = [from, self.slot].map(|slot| self.roster.job().machine_of(slot));
-        if let Stage::Insider(insider) = &mut self.stage
+        let [sender, mine] = [from, self.slot].map(|slot| self.configuration.job().machine_of(slot));
+        if let Stage::LocalMember(local_member) = &mut self.stage
             && sender != mine
         {
-            insider.handle_bulk(sender);
+            local_member.handle_bulk(sender);
         }
     }
 
     /// This node's copy of `shard` became whole in `epoch`.
     pub fn handle_filled(&mut self, shard: ShardId, epoch: Epoch) {
-        if let Stage::Insider(insider) = &mut self.stage {
-            insider.handle_filled(shard, epoch);
+        if let Stage::LocalMember(local_member) = &mut self.stage {
+            local_member.handle_filled(shard, epoch);
         }
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
         match &self.stage {
-            Stage::Newcomer(newcomer) => Some(newcomer.poll_timeout()),
-            Stage::Insider(insider) => Some(insider.poll_timeout()),
+            Stage::Joiner(joiner) => Some(joiner.poll_timeout()),
+            Stage::LocalMember(local_member) => Some(local_member.poll_timeout()),
             Stage::Gone => None,
         }
     }
@@ -131,18 +136,18 @@ impl Membership {
     /// `links` are asked which peers do not answer.
     pub fn handle_timeout(&mut self, links: Option<&Links>, now: Time) {
         match &mut self.stage {
-            Stage::Newcomer(newcomer) => {
-                let entry = newcomer.handle_timeout(&self.roster, now, &mut self.outbox);
+            Stage::Joiner(joiner) => {
+                let entry = joiner.handle_timeout(&self.configuration, now, &mut self.outbox);
                 self.enter(entry, now);
             }
-            Stage::Insider(insider) if insider.poll_timeout() <= now => {
+            Stage::LocalMember(local_member) if local_member.poll_timeout() <= now => {
                 let out_of_reach =
                     links.into_iter().flat_map(|links| links.out_of_reach(self.timing.reach()));
-                insider.handle_timeout(
+                local_member.handle_timeout(
                     out_of_reach,
-                    &mut Step { roster: &mut self.roster, outbox: &mut self.outbox, now },
+                    &mut Step { configuration: &mut self.configuration, outbox: &mut self.outbox, now },
                 );
-                if let Some(reason) = insider.why_stranded(&self.roster) {
+                if let Some(reason) = local_member.why_stranded(&self.configuration) {
                     self.end(Turn::Stranded(reason));
                 }
             }
@@ -154,8 +159,8 @@ impl Membership {
     /// Stops taking part. With an `ending`, it tells the others that the job is over and this node gone.
     pub fn leave(&mut self, ending: Option<Ending>) {
         self.stage = Stage::Gone;
-        if let Some(bytes) = ending.map(|ending| Note::Farewell(ending).encode()) {
-            let others = self.roster.view().members.iter().filter(|member| member.slot != self.slot);
+        if let Some(bytes) = ending.map(|ending| ControlMessage::Farewell(ending).encode()) {
+            let others = self.configuration.view().members.iter().filter(|member| member.slot != self.slot);
             self.transmits.extend(others.map(|member| Transmit { to: member.slot, bytes: bytes.clone() }));
         }
     }
@@ -172,19 +177,29 @@ impl Membership {
         self.turns.pop_front()
     }
 
-    fn handle_note(&mut self, from: Slot, note: Note, now: Time) {
-        match (&mut self.stage, note) {
-            (Stage::Newcomer(newcomer), note) => {
-                let entry = newcomer.handle_note(from, note, &mut self.roster, now, &mut self.outbox);
+    fn handle_control_message(&mut self, from: Slot, control_message: ControlMessage, now: Time) {
+        match (&mut self.stage, control_message) {
+            (Stage::Joiner(joiner), control_message) => {
+                let entry = joiner.handle_control_message(
+                    from,
+                    control_message,
+                    &mut self.configuration,
+                    now,
+                    &mut self.outbox,
+                );
                 self.enter(entry, now);
             }
-            (Stage::Insider(insider), Note::Out(node)) if node == insider.id() => self.resign(node),
-            (Stage::Insider(_), Note::Farewell(ending)) => self.turns.push_back(Turn::Farewell(from, ending)),
-            (Stage::Insider(insider), note) => {
-                insider.handle_note(
+            (Stage::LocalMember(local_member), ControlMessage::Out(node)) if node == local_member.id() => {
+                self.resign(node)
+            }
+            (Stage::LocalMember(_), ControlMessage::Farewell(ending)) => {
+                self.turns.push_back(Turn::Farewell(from, ending))
+            }
+            (Stage::LocalMember(local_member), control_message) => {
+                local_member.handle_control_message(
                     from,
-                    note,
-                    &mut Step { roster: &mut self.roster, outbox: &mut self.outbox, now },
+                    control_message,
+                    &mut Step { configuration: &mut self.configuration, outbox: &mut self.outbox, now },
                 );
             }
             (Stage::Gone, _) => {}
@@ -194,8 +209,13 @@ impl Membership {
     fn enter(&mut self, entry: Option<Entry>, now: Time) {
         match entry {
             Some(Entry::Member(id, formation)) => {
-                self.stage =
-                    Stage::Insider(Box::new(Insider::new(id, formation, self.timing, &self.roster, now)));
+                self.stage = Stage::LocalMember(Box::new(LocalMember::new(
+                    id,
+                    formation,
+                    self.timing,
+                    &self.configuration,
+                    now,
+                )));
                 self.turns.push_back(Turn::Entered(id));
             }
             Some(Entry::Refused(reason)) => self.end(Turn::Refused(reason)),
@@ -204,8 +224,8 @@ impl Membership {
     }
 
     fn resign(&mut self, me: NodeId) {
-        let voters = self.roster.voters().iter().map(|&voter| self.roster.job().slot_of(voter));
-        self.outbox.extend(voters.map(|slot| (slot, Note::Resigned(me))));
+        let voters = self.configuration.voters().iter().map(|&voter| self.configuration.job().slot_of(voter));
+        self.outbox.extend(voters.map(|slot| (slot, ControlMessage::Resigned(me))));
         self.end(Turn::Expelled);
     }
 
@@ -216,12 +236,18 @@ impl Membership {
 
     fn finish_step(&mut self, now: Time) {
         loop {
-            if let Some(me) = self.insider().map(Insider::id).filter(|&me| self.roster.is_out(me)) {
+            if let Some(me) =
+                self.local_member().map(LocalMember::id).filter(|&me| self.configuration.is_out(me))
+            {
                 self.resign(me);
             }
             match self.outbox.pop_front() {
-                Some((to, note)) if to == self.slot => self.handle_note(to, note, now),
-                Some((to, note)) => self.transmits.push_back(Transmit { to, bytes: note.encode() }),
+                Some((to, control_message)) if to == self.slot => {
+                    self.handle_control_message(to, control_message, now)
+                }
+                Some((to, control_message)) => {
+                    self.transmits.push_back(Transmit { to, bytes: control_message.encode() })
+                }
                 None => return,
             }
         }

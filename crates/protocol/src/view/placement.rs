@@ -1,6 +1,6 @@
 //! Where each shard's copies are, and how they move when nodes leave and join.
 //!
-//! Every node computes this for itself from the same decrees, so it depends on nothing else. It keeps
+//! Every node computes this for itself from the same view changes, so it depends on nothing else. It keeps
 //! the rules at the top of `layout`: copies are only ever inserted unfilled, or removed.
 
 use super::{Chain, Copy, View};
@@ -17,7 +17,7 @@ const FEWEST_SHARDS: usize = 64;
 pub struct Placement {
     job: Job,
     chains: Vec<Chain>,
-    /// The copy that each over-long chain gives up, once the newcomer's is filled.
+    /// The copy that each over-long chain gives up, once the joiner's is filled.
     leaving: BTreeMap<usize, NodeId>,
 }
 
@@ -113,18 +113,17 @@ impl Placement {
         self.replenish(members);
     }
 
-    /// Gives each of the `newcomers` among `members` its share, as copies still to be filled.
-    pub fn grow_to(&mut self, members: &[NodeId], newcomers: &[NodeId]) {
+    /// Gives each of the `joiners` among `members` its share, as copies still to be filled.
+    pub fn grow_to(&mut self, members: &[NodeId], joiners: &[NodeId]) {
         self.replenish(members);
         for duty in [Duty::Primary, Duty::Backup] {
             let mut loads = self.loads(members, |position| Duty::of(position) == duty);
-            // In turns, so that no newcomer finds every chain taken by the others.
-            while newcomers.iter().filter(|&&newcomer| self.relieve(newcomer, duty, &mut loads)).count() > 0 {
-            }
+            // In turns, so that no joiner finds every chain taken by the others.
+            while joiners.iter().filter(|&&joiner| self.relieve(joiner, duty, &mut loads)).count() > 0 {}
         }
     }
 
-    /// Drops the copies that newcomers have replaced. All copies must be filled.
+    /// Drops the copies that joiners have replaced. All copies must be filled.
     pub fn settle(&mut self) {
         assert!(self.is_all_filled(), "a copy is given up only for a filled one");
         for (shard, node) in std::mem::take(&mut self.leaving) {
@@ -146,24 +145,24 @@ impl Placement {
         }
     }
 
-    /// Lets `newcomer` take one place of `duty` from the most loaded node, if that evens them out.
-    fn relieve(&mut self, newcomer: NodeId, duty: Duty, loads: &mut BTreeMap<NodeId, usize>) -> bool {
+    /// Lets `joiner` take one place of `duty` from the most loaded node, if that evens them out.
+    fn relieve(&mut self, joiner: NodeId, duty: Duty, loads: &mut BTreeMap<NodeId, usize>) -> bool {
         let movable =
-            |&(shard, _): &(usize, &Chain)| !self.leaving.contains_key(&shard) && self.fits(shard, newcomer);
+            |&(shard, _): &(usize, &Chain)| !self.leaving.contains_key(&shard) && self.fits(shard, joiner);
         let places = self.chains.iter().enumerate().filter(movable).flat_map(|(shard, chain)| {
             let copies = chain.copies.iter().enumerate().filter(|&(position, _)| Duty::of(position) == duty);
             copies.map(move |(_, copy)| (shard, copy.node))
         });
         let busiest = places.max_by_key(|(_, node)| loads[node]);
-        let Some((shard, node)) = busiest.filter(|(_, node)| loads[node] > loads[&newcomer] + 1) else {
+        let Some((shard, node)) = busiest.filter(|(_, node)| loads[node] > loads[&joiner] + 1) else {
             return false;
         };
         let copies = &mut self.chains[shard].copies;
         let position = if duty == Duty::Primary { 1 } else { copies.len() };
-        copies.insert(position, Copy { node: newcomer, filled: false });
+        copies.insert(position, Copy { node: joiner, filled: false });
         self.leaving.insert(shard, node);
         *loads.entry(node).or_default() -= 1;
-        *loads.entry(newcomer).or_default() += 1;
+        *loads.entry(joiner).or_default() += 1;
         true
     }
 

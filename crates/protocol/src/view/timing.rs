@@ -11,9 +11,9 @@ pub const FORMATION_PATIENCE: Duration = Duration::from_secs(60);
 pub const STRANDED_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Ticks from one heartbeat to the next.
-pub const BEAT_TICKS: u32 = 2;
+pub const HEARTBEAT_TICKS: u32 = 2;
 /// Silence up to this many ticks is an ordinary lost heartbeat.
-pub const LATE_TICKS: u32 = 2 * BEAT_TICKS + 1;
+pub const LATE_TICKS: u32 = 2 * HEARTBEAT_TICKS + 1;
 
 const TICKS_PER_TIMEOUT: u32 = 20;
 const SHORTEST_TICK: Duration = Duration::from_millis(1);
@@ -31,8 +31,8 @@ impl Timing {
     }
 
     /// The time from one heartbeat to the next.
-    pub fn beat(&self) -> Duration {
-        self.tick * BEAT_TICKS
+    pub fn heartbeat(&self) -> Duration {
+        self.tick * HEARTBEAT_TICKS
     }
 
     /// How long a node acts on a grant, from when it *sent* the heartbeat.
@@ -53,7 +53,7 @@ impl Timing {
 
     /// Silence beyond this is failure. A pause may begin just before a heartbeat is due, hence the extra.
     pub fn silence_ticks(&self) -> u32 {
-        self.ticks_in(self.timeout) + BEAT_TICKS + 1
+        self.ticks_in(self.timeout) + HEARTBEAT_TICKS + 1
     }
 
     /// How long a node does without a majority before it gives up.

@@ -6,7 +6,7 @@
 use super::standing::Standing;
 use crate::call::{Access, Memory};
 use crate::request::Surrender;
-use lockclock_memory::{BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageSet, Patch, Stamp};
+use lockclock_memory::{BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp};
 use rustc_hash::FxHashMap;
 use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
@@ -60,14 +60,14 @@ struct Twin {
 }
 
 impl Twin {
-    fn diff(&mut self, now: &PageBytes, stamp: Stamp) -> Patch {
-        let mut patch = Patch::diff(if self.blank { &BLANK } else { &self.bytes }, now, stamp);
+    fn diff(&mut self, now: &PageBytes, stamp: Stamp) -> PageDiff {
+        let mut diff = PageDiff::diff(if self.blank { &BLANK } else { &self.bytes }, now, stamp);
         for offsets in self.rewritten.drain(..) {
-            patch.merge(&Patch::written(offsets.start, &now[offsets], stamp));
+            diff.merge(&PageDiff::written(offsets.start, &now[offsets], stamp));
         }
-        self.unchanged = if patch.is_empty() { self.unchanged.saturating_add(1) } else { 0 };
-        self.blank &= patch.is_empty();
-        patch
+        self.unchanged = if diff.is_empty() { self.unchanged.saturating_add(1) } else { 0 };
+        self.blank &= diff.is_empty();
+        diff
     }
 }
 
@@ -192,7 +192,7 @@ impl Frames {
         stamp: Stamp,
         which: Closing,
         memory: &mut impl Memory,
-    ) -> Vec<(Page, Patch)> {
+    ) -> Vec<(Page, PageDiff)> {
         let few = self.twins.len() <= SPARE_TWINS;
         let stands = |(&page, twin): (&Page, &Twin)| match which {
             Closing::All => false,
@@ -204,15 +204,15 @@ impl Frames {
         self.protect_closing(&mut closing, &among, memory);
         let mut written = Vec::new();
         for (&page, twin) in self.twins.range_mut(among) {
-            let patch = twin.diff(memory.bytes(page), stamp);
+            let diff = twin.diff(memory.bytes(page), stamp);
             if closing.binary_search(&page).is_err() {
-                patch.write_to(&mut twin.bytes);
+                diff.write_to(&mut twin.bytes);
             }
-            written.push((page, patch));
+            written.push((page, diff));
         }
         closing.into_iter().for_each(|page| self.drop_twin(page));
         if which == Closing::AfterSection {
-            self.standing.note(written.iter().filter(|(_, patch)| !patch.is_empty()).map(|&(page, _)| page));
+            self.standing.note(written.iter().filter(|(_, diff)| !diff.is_empty()).map(|&(page, _)| page));
         }
         written
     }
@@ -253,7 +253,7 @@ impl Frames {
     }
 
     /// Gives the changes of an open page that is about to be discarded or filled anew.
-    pub fn changes(&mut self, page: Page, stamp: Stamp, memory: &impl Memory) -> Patch {
+    pub fn changes(&mut self, page: Page, stamp: Stamp, memory: &impl Memory) -> PageDiff {
         self.twins.get_mut(&page).expect("the page is open").diff(memory.bytes(page), stamp)
     }
 

@@ -322,9 +322,9 @@ impl Worker {
         }
         let left = except.map_or(Used::None, Used::One);
         let used = std::mem::replace(&mut self.used, left);
-        let folds = used != Used::None && used != left;
+        let write_backs = used != Used::None && used != left;
         let begun = self.ahead.finish();
-        (folds || begun || !changes.is_empty())
+        (write_backs || begun || !changes.is_empty())
             .then_some(Request::Publish { changes, part: Part::Last { except } })
     }
 
@@ -357,7 +357,7 @@ impl Worker {
         self.time = self.time.next(self.id.0);
         let compared = self.frames.close(blocks.start.start()..blocks.end.start(), self.time, which, memory);
         self.note_compared(&compared, which);
-        compared.into_iter().for_each(|(page, patch)| self.writes.bind(page, patch));
+        compared.into_iter().for_each(|(page, diff)| self.writes.bind(page, diff));
     }
 
     fn shed_if_crowded(&mut self, memory: &mut impl Memory) {

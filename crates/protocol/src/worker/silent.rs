@@ -12,7 +12,7 @@ use super::Worker;
 use super::frames::Closing;
 use crate::call::Memory;
 use crate::request::Request;
-use lockclock_memory::{Block, Page, PageSet, Patch};
+use lockclock_memory::{Block, Page, PageDiff, PageSet};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -72,15 +72,11 @@ impl Silent {
 
 impl Worker {
     /// Watches the pages that a barrier has closed unchanged. One that has changed needs no more watching.
-    pub(super) fn note_compared(&mut self, compared: &[(Page, Patch)], which: Closing) {
+    pub(super) fn note_compared(&mut self, compared: &[(Page, PageDiff)], which: Closing) {
         for pages in compared.chunk_by(|a, b| a.0.block() == b.0.block()) {
             let block = pages[0].0.block();
             let those = |unchanged| -> PageSet {
-                pages
-                    .iter()
-                    .filter(|(_, patch)| patch.is_empty() == unchanged)
-                    .map(|&(page, _)| page)
-                    .collect()
+                pages.iter().filter(|(_, diff)| diff.is_empty() == unchanged).map(|&(page, _)| page).collect()
             };
             if let Some(watch) = self.silent.watches.get_mut(&block) {
                 watch.pages &= !those(false);

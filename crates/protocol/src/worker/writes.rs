@@ -3,7 +3,7 @@
 //! They stay in the worker until a release or a publication, so a worker that dies takes them with it.
 
 use crate::LockId;
-use lockclock_memory::{Block, Changes, Page, PageSet, Parcel, Patch, Stamp};
+use lockclock_memory::{Block, Changes, EncodedDiff, Page, PageDiff, PageSet, Stamp};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
@@ -20,7 +20,7 @@ pub(super) struct Section {
 }
 
 struct Unpublished {
-    patch: Patch,
+    diff: PageDiff,
     /// How far each lock has already carried these bytes.
     carried: BTreeMap<LockId, Stamp>,
     /// How far they have been sent ahead.
@@ -29,19 +29,19 @@ struct Unpublished {
 
 impl Unpublished {
     fn has_unsent(&self) -> bool {
-        self.patch.latest() > self.sent
+        self.diff.latest() > self.sent
     }
 
-    fn unsent(&self) -> Cow<'_, Patch> {
+    fn unsent(&self) -> Cow<'_, PageDiff> {
         if self.sent == Stamp::ZERO {
-            Cow::Borrowed(&self.patch)
+            Cow::Borrowed(&self.diff)
         } else {
-            Cow::Owned(self.patch.stamped_after(self.sent))
+            Cow::Owned(self.diff.stamped_after(self.sent))
         }
     }
 
-    fn into_unsent(self) -> Patch {
-        if self.sent == Stamp::ZERO { self.patch } else { self.patch.stamped_after(self.sent) }
+    fn into_unsent(self) -> PageDiff {
+        if self.sent == Stamp::ZERO { self.diff } else { self.diff.stamped_after(self.sent) }
     }
 }
 
@@ -73,29 +73,29 @@ impl Writes {
     ///
     /// A twin cannot see a store of the value that was already there. If the worker put that value there
     /// itself, unlocked, nobody else has it; so a section takes along the page's unpublished bytes.
-    pub fn bind(&mut self, page: Page, patch: Patch) {
+    pub fn bind(&mut self, page: Page, diff: PageDiff) {
         if self.sections.is_empty() {
-            return self.keep_unpublished(page, patch);
+            return self.keep_unpublished(page, diff);
         }
         for section in &mut self.sections {
-            section.changes.add(page, &patch);
+            section.changes.add(page, &diff);
             if let Some(own) = self.unpublished.get_mut(&page) {
-                let carried = own.carried.insert(section.lock, own.patch.latest()).unwrap_or_default();
-                section.luggage.absorb(page, own.patch.stamped_after(carried));
+                let carried = own.carried.insert(section.lock, own.diff.latest()).unwrap_or_default();
+                section.luggage.absorb(page, own.diff.stamped_after(carried));
             }
         }
     }
 
-    fn keep_unpublished(&mut self, page: Page, patch: Patch) {
-        if patch.is_empty() {
+    fn keep_unpublished(&mut self, page: Page, diff: PageDiff) {
+        if diff.is_empty() {
             return;
         }
         match self.unpublished.get_mut(&page) {
-            Some(own) => _ = own.patch.merge(&patch),
+            Some(own) => _ = own.diff.merge(&diff),
             None => {
                 _ = self
                     .unpublished
-                    .insert(page, Unpublished { patch, carried: BTreeMap::new(), sent: Stamp::ZERO })
+                    .insert(page, Unpublished { diff, carried: BTreeMap::new(), sent: Stamp::ZERO })
             }
         }
     }
@@ -110,9 +110,9 @@ impl Writes {
             (std::mem::take(&mut section.changes), std::mem::take(&mut section.luggage));
         let mut completions = Changes::default();
         for other in self.sections.iter().filter(|other| !other.changes.is_empty()) {
-            for (page, patch) in changes.iter() {
+            for (page, diff) in changes.iter() {
                 if let Some(outer) = other.changes.get(page) {
-                    completions.add(page, &outer.in_words_of(patch));
+                    completions.add(page, &outer.in_words_of(diff));
                 }
             }
         }
@@ -143,13 +143,13 @@ impl Writes {
     }
 
     /// Gives those bytes to be sent ahead. Until their publication, a section must still take them along.
-    pub fn pack_unsent(&mut self, block: Block) -> Parcel {
+    pub fn pack_unsent(&mut self, block: Block) -> EncodedDiff {
         let pages = block.start()..block.next().start();
         let unsent: Vec<_> =
             self.unpublished.range(pages.clone()).map(|(&page, own)| (page, own.unsent())).collect();
-        let parcel = Parcel::of(unsent.iter().map(|(page, patch)| (*page, &**patch)));
-        self.unpublished.range_mut(pages).for_each(|(_, own)| own.sent = own.patch.latest());
-        parcel
+        let encoded_diff = EncodedDiff::of(unsent.iter().map(|(page, diff)| (*page, &**diff)));
+        self.unpublished.range_mut(pages).for_each(|(_, own)| own.sent = own.diff.latest());
+        encoded_diff
     }
 
     /// A block's unpublished bytes have all been sent, and their publication has begun.
@@ -158,19 +158,19 @@ impl Writes {
     }
 
     /// The worker's unsent bytes on a page, if it has any.
-    pub fn on(&self, page: Page) -> Option<Patch> {
+    pub fn on(&self, page: Page) -> Option<PageDiff> {
         let bound = self.sections.iter().filter_map(|section| section.changes.get(page));
-        let mut patches = bound.chain(self.unpublished.get(&page).map(|own| &own.patch));
-        let mut all = patches.next()?.clone();
-        patches.for_each(|patch| _ = all.merge(patch));
+        let mut diffs = bound.chain(self.unpublished.get(&page).map(|own| &own.diff));
+        let mut all = diffs.next()?.clone();
+        diffs.for_each(|diff| _ = all.merge(diff));
         Some(all)
     }
 
     /// Forgets unpublished bytes that have since been overwritten by writes which the node has.
-    pub fn drop_superseded(&mut self, page: Page, shown: &Patch) {
+    pub fn drop_superseded(&mut self, page: Page, shown: &PageDiff) {
         let Some(own) = self.unpublished.get_mut(&page) else { return };
-        own.patch.drop_superseded(shown);
-        if own.patch.is_empty() {
+        own.diff.drop_superseded(shown);
+        if own.diff.is_empty() {
             self.unpublished.remove(&page);
         }
     }
@@ -182,6 +182,6 @@ impl Writes {
             .iter()
             .flat_map(|section| [&section.changes, &section.luggage])
             .filter_map(Changes::oldest);
-        bound.chain(self.unpublished.values().filter_map(|own| own.patch.oldest())).min()
+        bound.chain(self.unpublished.values().filter_map(|own| own.diff.oldest())).min()
     }
 }

@@ -1,4 +1,4 @@
-//! A page that one lock alone writes, step after step, so that it is lent to that lock.
+//! A page that one lock alone writes, step after step, so that it is delegated to that lock.
 
 use super::arena::Arena;
 use super::mix::Mix;
@@ -20,7 +20,7 @@ pub struct Pot {
 }
 
 impl Pot {
-    /// Some are left idle for longer than a loan lasts.
+    /// Some are left idle for longer than a delegation lasts.
     pub fn draw(arena: &mut Arena, dice: &mut Dice) -> Self {
         let mut steps: Vec<u32> = (0..dice.roll(4..=12)).map(|_| dice.pick(&[0, 50, 100])).collect();
         if dice.chance(10) {

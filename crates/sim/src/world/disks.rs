@@ -1,9 +1,9 @@
-//! The disk thread's part: does a node's chores after a while, and is cut short with the node.
+//! The disk thread's part: does a node's disk tasks after a while, and is cut short with the node.
 
 use super::{Event, World};
 use crate::platter::Platter;
 use crate::{Oracle, trace};
-use lockclock_protocol::disk::{Chore, Log};
+use lockclock_protocol::disk::{DiskTask, Log};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::{Machine, Slot};
 use std::time::Duration;
@@ -16,9 +16,9 @@ pub struct Data {
     pub earlier: Option<Oracle>,
     /// See [`Log::new`].
     pub slack: usize,
-    /// The most that a chore usually takes.
+    /// The most that a disk task usually takes.
     pub latency: Duration,
-    /// Chores that are begun before all machines stop.
+    /// Disk tasks that are begun before all machines stop.
     pub fuse: u64,
 }
 
@@ -26,8 +26,8 @@ pub struct Data {
 pub(super) struct Disks {
     pub resume: bool,
     data: Data,
-    /// The log of each node, with the chore that it is doing.
-    logs: Vec<(Log<Platter>, Option<Chore>)>,
+    /// The log of each node, with the disk task that it is doing.
+    logs: Vec<(Log<Platter>, Option<DiskTask>)>,
 }
 
 impl Disks {
@@ -49,33 +49,37 @@ impl World {
         self.blackout
     }
 
-    pub(super) fn begin_chore(&mut self, slot: Slot) {
+    pub(super) fn begin_disk_task(&mut self, slot: Slot) {
         let (Some(disks), Some(node)) = (&mut self.disks, &mut self.hosts[slot.index()].node) else { return };
-        let Some(chore) = node.poll_chore() else { return };
-        assert!(disks.logs[slot.index()].1.replace(chore).is_none(), "a disk has one chore at a time");
+        let Some(disk_task) = node.poll_disk_task() else { return };
+        assert!(
+            disks.logs[slot.index()].1.replace(disk_task).is_none(),
+            "a disk has one disk task at a time"
+        );
         let longest = disks.data.latency * if self.dice.chance(3) { 20 } else { 1 };
-        self.agenda.after(self.dice.up_to(longest), Event::Chore(slot));
+        self.agenda.after(self.dice.up_to(longest), Event::DiskTask(slot));
         disks.data.fuse = disks.data.fuse.wrapping_sub(1);
         if disks.data.fuse == 0 {
             self.agenda.after(self.dice.up_to(disks.data.latency), Event::Blackout);
         }
     }
 
-    pub(super) fn finish_chore(&mut self, slot: Slot) {
-        let (log, chore) = &mut self.disks.as_mut().expect("only disks have chores").logs[slot.index()];
-        if let Some(done) = chore.take().map(|chore| log.perform(chore)) {
+    pub(super) fn finish_disk_task(&mut self, slot: Slot) {
+        let (log, disk_task) =
+            &mut self.disks.as_mut().expect("only disks have disk tasks").logs[slot.index()];
+        if let Some(done) = disk_task.take().map(|disk_task| log.perform(disk_task)) {
             self.input(slot, |node, _| node.handle_done(done));
         }
     }
 
-    /// The slot's node has gone, perhaps in the middle of a chore, and perhaps with its machine's power.
+    /// The slot's node has gone, perhaps in the middle of a disk task, and perhaps with its machine's power.
     pub(super) fn stop_disk(&mut self, slot: Slot) {
         let Some(Disks { data, logs, .. }) = &mut self.disks else { return };
         let platter = &data.platters[slot.index()];
         let fresh = (Log::new(platter.clone(), data.slack), None);
-        if let (mut log, Some(chore)) = std::mem::replace(&mut logs[slot.index()], fresh) {
+        if let (mut log, Some(disk_task)) = std::mem::replace(&mut logs[slot.index()], fresh) {
             platter.fuse.set(Some(self.dice.pick(&[0, 1, 1, 1, 2, 2, 3, 4, 5, 6, 7, 8, 9])));
-            log.perform(chore);
+            log.perform(disk_task);
         }
         platter.fuse.set(None);
         if self.dice.chance(70) {

@@ -98,7 +98,7 @@ impl World {
         }
         transmits.into_iter().for_each(|transmit| self.transmit(slot, transmit));
         events.into_iter().for_each(|event| self.act_on(slot, event));
-        self.begin_chore(slot);
+        self.begin_disk_task(slot);
     }
 
     fn transmit(&mut self, from: Slot, Transmit { to, bytes }: Transmit) {

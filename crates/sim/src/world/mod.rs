@@ -85,8 +85,8 @@ enum Event {
     Timeout(Slot),
     /// A node has had a batch of inputs.
     Drain(Slot),
-    /// Its disk has done a chore.
-    Chore(Slot),
+    /// Its disk has done a disk task.
+    DiskTask(Slot),
     Blackout,
     /// The oldest message in a worker's ring reaches its node.
     ToNode(WorkerId),
@@ -154,7 +154,7 @@ impl World {
             Event::Packet { to: slot, .. }
             | Event::Timeout(slot)
             | Event::Drain(slot)
-            | Event::Chore(slot) => self.host(slot).paused_until,
+            | Event::DiskTask(slot) => self.host(slot).paused_until,
             Event::Blackout => Duration::ZERO,
             Event::ToNode(id) => self.host(self.processes[&id].slot).paused_until,
             Event::ToWorker(id) | Event::Resume(id) | Event::Deadline(id, _) => {
@@ -171,7 +171,7 @@ impl World {
             }
             Event::Timeout(slot) => self.timeout(slot),
             Event::Drain(slot) => self.drain(slot),
-            Event::Chore(slot) => self.finish_chore(slot),
+            Event::DiskTask(slot) => self.finish_disk_task(slot),
             Event::Blackout => self.black_out(),
             Event::ToNode(id) => self.ring_to_node(id),
             Event::ToWorker(id) => self.ring_to_worker(id),

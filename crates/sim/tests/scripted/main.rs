@@ -1,13 +1,13 @@
 //! Worlds driven by hand: stories of failures, and golden traces of the common paths.
 
 mod circles;
+mod delegations;
 mod detours;
 mod exclusive;
 mod failures;
 mod found;
 mod golden;
 mod halos;
-mod loans;
 mod races;
 mod silent;
 mod story;

@@ -42,10 +42,10 @@ fn a_primary_dies_with_the_releaser_before_the_backup_has_the_release() {
     story.settle();
     story.crash(0);
 
-    let (shown, folded) = (story.finishes(acquirer), story.finishes(folder));
+    let (shown, written_back) = (story.finishes(acquirer), story.finishes(folder));
     let kept = story.reads(4, lock, x);
     assert_eq!(kept, shown, "what an acquirer saw and went on from is saved");
-    assert!(folded <= kept, "what was folded into the page is saved");
+    assert!(written_back <= kept, "what was written back into the page is saved");
 }
 
 #[test]
@@ -90,7 +90,7 @@ fn a_nested_release_saves_whole_words() {
 }
 
 #[test]
-fn a_fold_does_not_restore_the_old_bytes_of_a_reused_block() {
+fn a_write_back_does_not_restore_the_old_bytes_of_a_reused_block() {
     let mut story = Story::new(4, 4);
     let block = story.page_at(&[0]);
     let (lock, range) = (story.lock_at(&[3], block), block..after(block, 8));
@@ -107,20 +107,20 @@ fn a_fold_does_not_restore_the_old_bytes_of_a_reused_block() {
 }
 
 #[test]
-fn a_lock_keeps_folded_bytes_until_every_cache_has_had_its_notice() {
+fn a_lock_keeps_written_back_bytes_until_every_cache_has_had_its_notice() {
     let mut story = Story::new(5, 5);
     let x = story.page_at(&[0, 4]);
     let lock = story.lock_at(&[3, 4], x);
     assert_eq!(story.does(2, async move |t| t.get(x).await), 0);
     story.writes(1, lock, x, 5);
     story.cut(0, 2);
-    let fold = story.blocks(1, async |t| t.just(Call::Publish).await);
+    let write_back = story.blocks(1, async |t| t.just(Call::Publish).await);
     let acquirer = story.starts(2, async move |t| read(&t, lock, x).await);
     story.settle();
     story.world.mend();
 
     assert_eq!(story.finishes(acquirer), 5);
-    story.finishes(fold);
+    story.finishes(write_back);
 }
 
 /// Worker 1 rewrites a page, barrier after barrier, until it is exclusive.
@@ -178,7 +178,7 @@ fn the_root_of_a_barrier_dies_having_answered_some_waiters() {
 }
 
 #[test]
-fn a_team_sees_an_outsider_s_write_though_the_steward_still_believes_in_a_lull() {
+fn a_team_sees_an_outsider_s_write_though_the_coordinator_still_believes_in_a_lull() {
     let mut story = Story::new(4, 4);
     let x = story.page_at(&[1, 2]);
     let lock = story.lock_at(&[2, 3], x);

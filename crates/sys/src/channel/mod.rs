@@ -10,9 +10,9 @@
 mod frames;
 mod layout;
 mod line;
-mod porter;
 mod ring;
 mod switchboard;
+mod wake_thread;
 
 pub use layout::MAX_LINES;
 pub use line::Line;

@@ -2,7 +2,7 @@
 
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
-use super::porter::Porter;
+use super::wake_thread::WakeThread;
 use super::{Garbled, Hints, LINE_VARIABLE};
 use crate::spin::Manner;
 use rustix::event::{EventfdFlags, eventfd};
@@ -35,7 +35,7 @@ pub struct Switchboard {
     unflushed: Vec<LineId>,
     /// Lines whose receivers have yet to be woken.
     posted: Vec<LineId>,
-    porter: Option<Porter>,
+    wake_thread: Option<WakeThread>,
     manner: Manner,
 }
 
@@ -87,15 +87,15 @@ impl Switchboard {
             scanned: false,
             unflushed: Vec::new(),
             posted: Vec::new(),
-            porter: None,
+            wake_thread: None,
             manner: Manner::Sleep,
         })
     }
 
     /// Leaves the waking of workers to another thread whenever there is much of it. That takes a core,
     /// so it is not done while they take turns on the spare ones.
-    pub fn hire_porter(&mut self) -> io::Result<()> {
-        self.porter = Some(Porter::hire()?);
+    pub fn start_wake_thread(&mut self) -> io::Result<()> {
+        self.wake_thread = Some(WakeThread::hire()?);
         Ok(())
     }
 
@@ -198,8 +198,10 @@ impl Switchboard {
     pub fn flush(&mut self) {
         self.post();
         for line in self.posted.drain(..) {
-            match (&self.lines[line.0], &mut self.porter) {
-                (Some(end), Some(porter)) if self.manner != Manner::Yield => porter.wake(&end.wires),
+            match (&self.lines[line.0], &mut self.wake_thread) {
+                (Some(end), Some(wake_thread)) if self.manner != Manner::Yield => {
+                    wake_thread.wake(&end.wires)
+                }
                 (Some(end), _) => end.wires.news.wake(),
                 (None, _) => {}
             }

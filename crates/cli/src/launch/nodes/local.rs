@@ -38,14 +38,14 @@ impl NodeOptions {
         // SAFETY: only a number can cross `exec`. It is open, and this process has opened nothing itself.
         let connection = unsafe { UnixStream::from_raw_fd(self.connection) };
         fcntl_setfd(&connection, FdFlags::CLOEXEC)?;
-        crate::heap::send_scout();
+        crate::heap::start_prefaulter();
         lockclock_node::serve(Slot(self.slot), connection, &self.program)?;
         Ok(0)
     }
 }
 
 /// Where the news and the output of a machine's nodes go. Any thread may call it.
-pub trait Audience: Send + Sync + 'static {
+pub trait Sink: Send + Sync + 'static {
     fn hear(&self, slot: Slot, news: News);
     fn show(&self, stream: Stream, bytes: &[u8]);
 }
@@ -74,7 +74,7 @@ impl Local {
         environment: Vec<(OsString, OsString)>,
         style: Style,
         input: Stdio,
-        audience: Arc<dyn Audience>,
+        audience: Arc<dyn Sink>,
     ) -> anyhow::Result<Self> {
         raise_descriptor_limit();
         adopt_orphans();
@@ -122,7 +122,7 @@ fn node_command(slot: Slot, connection: UnixStream, program: &[OsString]) -> std
     Ok(command)
 }
 
-fn listen(slot: Slot, mut node: Child, connection: &UnixStream, tags: &Tags, audience: &dyn Audience) {
+fn listen(slot: Slot, mut node: Child, connection: &UnixStream, tags: &Tags, audience: &dyn Sink) {
     let shortages = shortage::kills();
     let was_short = || shortage::kills() > shortages;
     tags.add(node.id(), None);

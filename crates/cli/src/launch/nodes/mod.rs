@@ -12,7 +12,7 @@ use super::setting::Setting;
 use crate::options::RunOptions;
 use crate::status::socket;
 use console::Console;
-use local::{Audience, Local};
+use local::{Local, Sink};
 use lockclock_node::control::Order;
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
@@ -74,7 +74,7 @@ struct Here {
     console: Arc<Console>,
 }
 
-impl Audience for Here {
+impl Sink for Here {
     fn hear(&self, slot: Slot, news: News) {
         let _ = self.events.send(Event::News(slot, news));
     }

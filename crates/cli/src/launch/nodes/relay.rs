@@ -3,7 +3,7 @@
 //! The plan, with the key in it, arrives on standard input. When that closes, everything here is killed.
 
 use super::Nodes;
-use super::local::{Audience, Local};
+use super::local::{Local, Sink};
 use super::output::{Stream, Style};
 use crate::launch::event::News;
 use anyhow::{Context, bail};
@@ -52,7 +52,7 @@ impl Head {
     }
 }
 
-impl Audience for Head {
+impl Sink for Head {
     fn hear(&self, slot: Slot, news: News) {
         Self::tell(&Up::News(slot, news));
     }

@@ -3,8 +3,8 @@
 mod diagnosis;
 mod forming;
 mod names;
-mod painter;
 mod stuck;
+mod summarizer;
 mod survey;
 
 use super::cluster::Role;
@@ -19,13 +19,13 @@ use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::job::{Ending, Exit, Mode, OnFailure};
 use lockclock_protocol::view::Member;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
-use painter::Painter;
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
-use stuck::Stillness;
+use stuck::DeadlockDetector;
+use summarizer::Summarizer;
 use survey::Survey;
 
 /// The longest that the loop sleeps.
@@ -44,13 +44,13 @@ pub struct Supervisor<'a> {
     setting: &'a Setting,
     nodes: Box<dyn Nodes>,
     survey: Survey,
-    painter: Painter<'a>,
+    summarizer: Summarizer<'a>,
     started: Instant,
     checked: Instant,
     /// Whether one of the launcher's nodes has been a member.
     formed: bool,
     forming: Forming,
-    stillness: Stillness,
+    stillness: DeadlockDetector,
     /// Askers for the round in progress, and for the next.
     served: Vec<UnixStream>,
     queued: Vec<UnixStream>,
@@ -71,12 +71,12 @@ impl<'a> Supervisor<'a> {
             setting,
             nodes,
             survey: Survey::new(setting.job.slots(), setting.own_slots()),
-            painter: Painter::new(setting, addresses),
+            summarizer: Summarizer::new(setting, addresses),
             started: Instant::now(),
             checked: Instant::now(),
             formed: false,
             forming: Forming::new(),
-            stillness: Stillness::default(),
+            stillness: DeadlockDetector::default(),
             served: Vec::new(),
             queued: Vec::new(),
             warnings: BTreeSet::new(),
@@ -105,7 +105,7 @@ impl<'a> Supervisor<'a> {
             self.advance_survey();
         }
         let ending = self.ending.take().map_or_else(|| self.bereaved(), |(ending, _)| ending);
-        let picture = self.painter.paint(&self.survey);
+        let picture = self.summarizer.paint(&self.survey);
         drop(self.nodes);
         // Output that was still on its way may have found its reader gone, or the disk full.
         let late = events.try_iter().find_map(|event| match event {
@@ -132,7 +132,7 @@ impl<'a> Supervisor<'a> {
     fn bereaved(&self) -> Ending {
         // `srun` exits with the worst status of its tasks, and it is for those still running to give that.
         let excused = matches!(self.setting.cluster.role, Role::Task(_))
-            && diagnosis::others_go_on(self.setting, self.painter.addresses());
+            && diagnosis::others_go_on(self.setting, self.summarizer.addresses());
         let reason = match self.setting.cluster.role {
             Role::Member(_) => "this machine has left the job; run the same command again to rejoin it",
             Role::Task(_) => "this machine has left the job",
@@ -244,7 +244,13 @@ impl<'a> Supervisor<'a> {
 
     fn record_failure(&mut self, slot: Slot, worker: Option<WorkerId>, what: String) {
         let (at_s, host) = (self.started.elapsed().as_secs_f64(), self.setting.host(slot).into());
-        self.painter.failures.push(Failure { at_s, host, slot: slot.0, worker: worker.map(|id| id.0), what });
+        self.summarizer.failures.push(Failure {
+            at_s,
+            host,
+            slot: slot.0,
+            worker: worker.map(|id| id.0),
+            what,
+        });
     }
 
     /// Says each thing once, however many nodes report it.
@@ -272,7 +278,7 @@ impl<'a> Supervisor<'a> {
         let mut orders = self.survey.poll_retry();
         if let Some(wide) = self.survey.poll_finished() {
             if !self.served.is_empty() {
-                socket::answer(std::mem::take(&mut self.served), &self.painter.paint(&self.survey));
+                socket::answer(std::mem::take(&mut self.served), &self.summarizer.paint(&self.survey));
             }
             if self.ending.is_none() {
                 self.examine(wide);
@@ -293,12 +299,12 @@ impl<'a> Supervisor<'a> {
         let whole = wide || !self.setting.is_apart();
         if self.formed {
             let stuck = !self.setting.allow_deadlock && self.stillness.observe(&self.survey, whole);
-            let verdict = stuck.then(|| self.painter.paint(&self.survey).deadlock());
+            let verdict = stuck.then(|| self.summarizer.paint(&self.survey).deadlock());
             if let Some(reason) = verdict.or_else(|| diagnosis::lost_majority(self.setting, &self.survey)) {
                 self.stop(reason);
             }
         } else {
-            match self.forming.observe(self.setting, self.painter.addresses(), &self.survey) {
+            match self.forming.observe(self.setting, self.summarizer.addresses(), &self.survey) {
                 Some(Obstacle::Lasting(reason)) => self.stop(reason),
                 Some(Obstacle::Passing(remark)) => self.warn("", remark),
                 None => {}

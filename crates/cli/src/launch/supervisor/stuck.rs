@@ -18,7 +18,7 @@ const BACKGROUND: [&str; 2] = ["membership", "link"];
 
 /// What would change if anything moved.
 #[derive(PartialEq, Eq)]
-struct Pose {
+struct Fingerprint {
     epoch: Option<Epoch>,
     workers: usize,
     requests: u64,
@@ -27,9 +27,9 @@ struct Pose {
 
 /// Watches one survey after another.
 #[derive(Default)]
-pub struct Stillness {
+pub struct DeadlockDetector {
     suspected: bool,
-    since: Option<(Pose, Instant)>,
+    since: Option<(Fingerprint, Instant)>,
 }
 
 fn is_blocked(worker: &WorkerState) -> bool {
@@ -44,7 +44,7 @@ fn is_still(node: &Snapshot) -> bool {
     node.status.leased && node.starting == 0 && !node.writing && node.workers.iter().all(is_blocked)
 }
 
-impl Stillness {
+impl DeadlockDetector {
     /// Whether this launcher's own workers are all blocked, so that it should look at the whole job.
     pub fn is_suspected(&self) -> bool {
         self.suspected
@@ -60,7 +60,7 @@ impl Stillness {
             survey.answers().filter(|node| node.status.epoch == status.epoch && node.status.id.is_some());
         let workers = || survey.answers().flat_map(|node| &node.workers);
         let purposes = survey.answers().flat_map(|node| &node.figures.bytes_by_purpose);
-        let pose = Pose {
+        let pose = Fingerprint {
             epoch: status.epoch,
             workers: workers().count(),
             requests: workers().map(|worker| worker.requests).sum(),

@@ -12,13 +12,13 @@ const SPARE_SHARE: u64 = 4;
 impl Cache {
     /// Counts again what a block costs.
     pub(super) fn recharge(&mut self, block: Block, cx: &Context) {
-        let Some(shelf) = cx.job.cache.and(self.shelves.get_mut(&block)) else { return };
-        let charge = shelf.cost();
-        if shelf.charge == 0 {
+        let Some(cached_block) = cx.job.cache.and(self.cached_blocks.get_mut(&block)) else { return };
+        let charge = cached_block.cost();
+        if cached_block.charge == 0 {
             self.charged.push_back(block);
-            shelf.evicted = false;
+            cached_block.evicted = false;
         }
-        self.charge = self.charge + charge - std::mem::replace(&mut shelf.charge, charge);
+        self.charge = self.charge + charge - std::mem::replace(&mut cached_block.charge, charge);
     }
 
     /// Evicts blocks until the pages of the node and its workers are within their share. A used one gets a second chance.
@@ -29,8 +29,9 @@ impl Cache {
                 return;
             }
             let Some(block) = self.charged.pop_front() else { return };
-            let shelf = self.shelves.get_mut(&block).expect("a charged block has a shelf");
-            if std::mem::take(&mut shelf.used) || shelf.is_busy() {
+            let cached_block =
+                self.cached_blocks.get_mut(&block).expect("a charged block has a cached block");
+            if std::mem::take(&mut cached_block.used) || cached_block.is_busy() {
                 self.charged.push_back(block);
             } else {
                 self.evict(block);
@@ -41,21 +42,21 @@ impl Cache {
 
     /// What locks showed must stay readable, so their bytes leave gaps.
     fn evict(&mut self, block: Block) {
-        let shelf = self.shelves.get_mut(&block).expect("a charged block has a shelf");
-        self.charge -= std::mem::take(&mut shelf.charge);
-        (shelf.valid, shelf.evicted, shelf.waiters) = (PageSet::NONE, true, Vec::new());
-        for (page, frame) in std::mem::take(&mut shelf.frames) {
+        let cached_block = self.cached_blocks.get_mut(&block).expect("a charged block has a cached block");
+        self.charge -= std::mem::take(&mut cached_block.charge);
+        (cached_block.valid, cached_block.evicted, cached_block.waiters) = (PageSet::NONE, true, Vec::new());
+        for (page, frame) in std::mem::take(&mut cached_block.frames) {
             for (lock, clock) in frame.locks {
-                shelf.widen_gap(lock, PageSet::of(page), Clock::ZERO, clock);
+                cached_block.widen_gap(lock, PageSet::of(page), Clock::ZERO, clock);
             }
         }
         // A gap's reader had the lock's earlier bytes only in the frames.
-        shelf.gaps.iter_mut().for_each(|gap| gap.since = Clock::ZERO);
-        for reader in &mut shelf.readers {
+        cached_block.gaps.iter_mut().for_each(|gap| gap.since = Clock::ZERO);
+        for reader in &mut cached_block.readers {
             if reader.outdate(!reader.exclusive) {
-                self.arrears.add(reader.worker, block);
+                self.pending_invalidations.add(reader.worker, block);
             }
-            self.arrears.press(reader.worker);
+            self.pending_invalidations.press(reader.worker);
         }
     }
 }

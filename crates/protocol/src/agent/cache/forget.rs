@@ -1,7 +1,7 @@
-//! The cache's part in a sweep (`agent::sweep`): the shelves that hold no page, and their gaps.
+//! The cache's part in a sweep (`agent::sweep`): the cached blocks that hold no page, and their gaps.
 
 use super::Cache;
-use super::shelf::{Gap, Shelf};
+use super::cached_block::{CachedBlock, Gap};
 use crate::LockId;
 use crate::context::Context;
 use crate::message::ToPageHome;
@@ -14,20 +14,25 @@ pub const ENTRIES_SHARE: u64 = 8;
 impl Cache {
     /// How many blocks it has an entry for.
     pub fn entries(&self) -> usize {
-        self.shelves.len()
+        self.cached_blocks.len()
     }
 
     /// The bytes that are not charged as pages. A table may be half empty.
     pub fn entries_cost(&self) -> usize {
-        let own = |shelf: &Shelf| if shelf.charge == 0 { 2 * size_of::<(Block, Shelf)>() } else { 0 };
-        let shelves = self.shelves.values().map(|shelf| own(shelf) + shelf.gaps.len() * size_of::<Gap>());
-        shelves.sum::<usize>() + self.arrears.cost()
+        let own = |cached_block: &CachedBlock| {
+            if cached_block.charge == 0 { 2 * size_of::<(Block, CachedBlock)>() } else { 0 }
+        };
+        let cached_blocks = self
+            .cached_blocks
+            .values()
+            .map(|cached_block| own(cached_block) + cached_block.gaps.len() * size_of::<Gap>());
+        cached_blocks.sum::<usize>() + self.pending_invalidations.cost()
     }
 
     /// The locks that have gaps, each with the clock that those reach.
     pub fn gaps(&self) -> BTreeMap<LockId, Clock> {
         let mut locks = BTreeMap::new();
-        for gap in self.shelves.values().flat_map(|shelf| &shelf.gaps) {
+        for gap in self.cached_blocks.values().flat_map(|cached_block| &cached_block.gaps) {
             let through = locks.entry(gap.lock).or_default();
             *through = gap.through.max(*through);
         }
@@ -35,15 +40,17 @@ impl Cache {
     }
 
     /// Forgets the gaps whose bytes are now in their pages, and the blocks of which nothing is then left.
-    pub fn forget(&mut self, folded: impl Fn(LockId) -> Clock, cx: &mut Context) {
+    pub fn forget(&mut self, written_back: impl Fn(LockId) -> Clock, cx: &mut Context) {
         if !cx.outlives_workers() {
-            self.arrears.forget_discarded();
+            self.pending_invalidations.forget_discarded();
         }
-        let bare = self.shelves.extract_if(|_, shelf| {
-            shelf.gaps.retain(|gap| gap.through > folded(gap.lock) || !gap.reading.is_empty());
-            shelf.is_bare()
+        let bare = self.cached_blocks.extract_if(|_, cached_block| {
+            cached_block.gaps.retain(|gap| gap.through > written_back(gap.lock) || !gap.reading.is_empty());
+            cached_block.is_bare()
         });
-        for (block, is_listed) in bare.map(|(block, shelf)| (block, shelf.listed)).collect::<Vec<_>>() {
+        for (block, is_listed) in
+            bare.map(|(block, cached_block)| (block, cached_block.listed)).collect::<Vec<_>>()
+        {
             cx.counters.blocks_forgotten += 1;
             if is_listed {
                 cx.tell_page_home(block, ToPageHome::Forgotten(self.in_use(block)));

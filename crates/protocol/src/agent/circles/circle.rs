@@ -2,12 +2,12 @@
 
 use super::takings::Takings;
 use crate::agent::cache::Cache;
-use crate::agent::errands::Errands;
+use crate::agent::pending_requests::PendingRequests;
 use crate::context::Context;
-use crate::message::{Charter, Message, Ticket, ToCircle, ToPageHome};
+use crate::message::{Charter, Message, RequestId, ToCircle, ToPageHome};
 use crate::registry::Meeting;
 use crate::{NodeId, WorkerId};
-use lockclock_memory::{Changes, Parcel};
+use lockclock_memory::{Changes, EncodedDiff};
 use std::sync::Arc;
 
 /// Meetings in a circle's term. With the ordinary barrier between two terms that makes an odd number, so that
@@ -34,7 +34,7 @@ pub(super) struct Circle {
     passed: u32,
     idle_ticks: u8,
     /// Once it has adjourned: the publications that are on their way.
-    homing: Option<Vec<Ticket>>,
+    homing: Option<Vec<RequestId>>,
 }
 
 impl Circle {
@@ -142,25 +142,25 @@ impl Circle {
     }
 
     /// Meets no more, and publishes what this node's members wrote.
-    pub fn adjourn(&mut self, errands: &mut Errands, cache: &mut Cache, cx: &mut Context) {
+    pub fn adjourn(&mut self, pending_requests: &mut PendingRequests, cache: &mut Cache, cx: &mut Context) {
         if !self.term_is_over() {
             self.tell_peers(&ToCircle::Adjourned, cx);
         }
         let publish = |(block, changes): (_, Changes)| {
-            let ticket = errands.ticket();
-            cx.tell_page_home(block, ToPageHome::Publish(ticket, Arc::new(Parcel::from(&changes))));
-            ticket
+            let request_id = pending_requests.request_id();
+            cx.tell_page_home(block, ToPageHome::Publish(request_id, Arc::new(EncodedDiff::from(&changes))));
+            request_id
         };
         self.homing = Some(self.takings.own(cache).into_iter().map(publish).collect());
         self.report_if_homed(cx);
     }
 
-    pub fn awaits(&self, ticket: Ticket) -> bool {
-        self.homing.as_ref().is_some_and(|homing| homing.contains(&ticket))
+    pub fn awaits(&self, request_id: RequestId) -> bool {
+        self.homing.as_ref().is_some_and(|homing| homing.contains(&request_id))
     }
 
-    pub fn handle_published(&mut self, ticket: Ticket, cx: &mut Context) {
-        self.homing.iter_mut().for_each(|homing| homing.retain(|&awaited| awaited != ticket));
+    pub fn handle_published(&mut self, request_id: RequestId, cx: &mut Context) {
+        self.homing.iter_mut().for_each(|homing| homing.retain(|&awaited| awaited != request_id));
         self.report_if_homed(cx);
     }
 

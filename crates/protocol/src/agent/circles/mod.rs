@@ -5,9 +5,9 @@
 //!
 //! Why it is safe. A meeting is passed only when every node has every arrival, so its writes are on as many machines
 //! as a page's are, and a node that adjourns stops all later meetings. Waiters then go to the registry, which rules
-//! for all of them. Whatever else a member does waits until the circle is wound up, as for an errand, and so does
+//! for all of them. Whatever else a member does waits until the circle is wound up, as for a pending request, and so does
 //! any worker's lock call ([`pledge`]). In a new epoch each node takes home all that it was brought, before its home
-//! counts as recovered. Until then the writes hold back the horizon, and their pages are neither evicted nor claimed.
+//! counts as recovered. Until then the writes hold back the low watermark, and their pages are neither evicted nor claimed.
 
 mod circle;
 mod pledge;
@@ -17,9 +17,9 @@ use super::Agent;
 use super::client::Task;
 use crate::call::{Answer, Barrier, Question};
 use crate::context::Context;
-use crate::message::{Charter, Message, Seat, Ticket, ToCircle, ToSteward};
+use crate::message::{Charter, Message, RequestId, Seat, ToCircle, ToCoordinator};
 use crate::registry::CircleId;
-use crate::registry::steward::may_form_circle;
+use crate::registry::coordinator::may_form_circle;
 use crate::{NodeId, WorkerId};
 use circle::Circle;
 use lockclock_memory::{Changes, Stamp};
@@ -48,8 +48,8 @@ impl Circles {
     }
 
     /// The circle that sent this publication.
-    pub fn awaiting(&self, ticket: Ticket) -> Option<CircleId> {
-        self.by_id.iter().find(|(_, circle)| circle.awaits(ticket)).map(|(&id, _)| id)
+    pub fn awaiting(&self, request_id: RequestId) -> Option<CircleId> {
+        self.by_id.iter().find(|(_, circle)| circle.awaits(request_id)).map(|(&id, _)| id)
     }
 
     /// Whether a lock call may go on. If not, every task is looked at again when it may.
@@ -73,7 +73,8 @@ impl Agent {
         client.habit.steps = is_step.then_some((barrier, before.saturating_add(1)));
         let circle = client.habit.circle.map(|id| self.circles.get(id));
         // A page that is valid here is exclusive to nobody.
-        let fits = is_step && client.errands == 1 && changes.pages().all(|page| self.cache.is_valid(page));
+        let fits =
+            is_step && client.pending_requests == 1 && changes.pages().all(|page| self.cache.is_valid(page));
         if let Some(circle) = circle.filter(|it| fits && it.is_open() && it.charter.barrier == barrier) {
             client.task = Task::Meet;
             cx.counters.published_bytes += changes.len() as u64;
@@ -104,7 +105,10 @@ impl Agent {
         let is_steady = client.habit.steps.is_some_and(|(_, steps)| steps >= STEADY_ARRIVALS);
         if is_steady && client.meeting.is_none() && may_form_circle(barrier, cx) {
             client.habit.wished = Some(client.asked);
-            cx.tell_steward(ToSteward::Wish(barrier, Seat { worker, node: cx.me, asked: client.asked }));
+            cx.tell_coordinator(ToCoordinator::Wish(
+                barrier,
+                Seat { worker, node: cx.me, asked: client.asked },
+            ));
         }
     }
 
@@ -122,7 +126,7 @@ impl Agent {
             let client = self.client(seat.worker);
             let is_waiting = matches!(client.task, Task::Answer { .. }) && client.asked == seat.asked;
             if is_waiting && client.habit.wished.take() == Some(seat.asked) {
-                (client.habit.circle, client.errands) = (Some(id), client.errands + 1);
+                (client.habit.circle, client.pending_requests) = (Some(id), client.pending_requests + 1);
             } else {
                 is_welcome = false;
             }
@@ -149,8 +153,8 @@ impl Agent {
         self.advance_circle(id, cx);
     }
 
-    pub(super) fn handle_homed(&mut self, id: CircleId, ticket: Ticket, cx: &mut Context) {
-        self.circles.get(id).handle_published(ticket, cx);
+    pub(super) fn handle_homed(&mut self, id: CircleId, request_id: RequestId, cx: &mut Context) {
+        self.circles.get(id).handle_published(request_id, cx);
         self.advance_circle(id, cx);
     }
 
@@ -180,7 +184,7 @@ impl Agent {
     /// Sends a circle's writes to their homes, and its waiters after them to the registry.
     fn send_home(&mut self, id: CircleId, cx: &mut Context) {
         let circle = self.circles.get(id);
-        circle.adjourn(&mut self.errands, &mut self.cache, cx);
+        circle.adjourn(&mut self.pending_requests, &mut self.cache, cx);
         for worker in circle.members_at(cx.me) {
             let client = self.clients.get_mut(&worker).expect("the worker is this node's");
             if matches!(client.task, Task::Meet) && client.habit.circle == Some(id) {
@@ -195,7 +199,7 @@ impl Agent {
         circle.takings.release(&mut self.cache, cx);
         for worker in circle.members_at(cx.me) {
             if self.client(worker).habit.circle.take_if(|seated| *seated == id).is_some() {
-                self.errand_done(worker, cx);
+                self.pending_request_done(worker, cx);
             }
         }
         self.answer_recess(cx);

@@ -6,7 +6,7 @@
 
 use crate::NodeId;
 use crate::context::Context;
-use crate::message::{Message, ToSteward};
+use crate::message::{Message, ToCoordinator};
 use crate::registry::Ask;
 use std::collections::BTreeSet;
 
@@ -63,7 +63,7 @@ impl Pledge {
         if let Some(nodes) = self.circles.iter().find(|nodes| !nodes.iter().any(|&node| cx.view.has(node))) {
             let machines: BTreeSet<u16> =
                 nodes.iter().map(|&node| cx.job.machine_of(cx.job.slot_of(node)).0).collect();
-            cx.tell_steward(ToSteward::Asks(vec![Ask::Stop(format!(
+            cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Stop(format!(
                 "data was lost: every copy of a team's latest writes may have gone with machines {machines:?} before \
                  it could be repaired; use a larger --copies to survive that"
             ))]));

@@ -39,13 +39,13 @@ impl Takings {
 
     /// Merges an arrival's writes, which stay in the cache until [`Self::release`]. Their `writer` is a local one.
     pub fn add(&mut self, changes: &Changes, writer: Option<WorkerId>, cache: &mut Cache, cx: &mut Context) {
-        for (page, patch) in changes.iter() {
+        for (page, diff) in changes.iter() {
             let written = self.blocks.entry(page.block()).or_insert_with(|| {
                 cache.begin_publishing(page.block());
                 Written::default()
             });
             *if writer.is_some() { &mut written.own } else { &mut written.foreign } |= PageSet::of(page);
-            self.stamps.extend(patch.stamps());
+            self.stamps.extend(diff.stamps());
             self.fresh.push(page);
         }
         self.oldest = self.oldest.into_iter().chain(changes.oldest()).min();

@@ -8,7 +8,7 @@
 use super::{Chains, Replica, place};
 use crate::ShardId;
 use crate::context::Context;
-use crate::disk::{Entry, Kept, Scribe, Sequel};
+use crate::disk::{AfterSync, Entry, Kept, LogWriter};
 use crate::message::{Message, Seq, ToCopy};
 use std::collections::BTreeMap;
 
@@ -17,7 +17,7 @@ use std::collections::BTreeMap;
 pub(super) struct Synced {
     /// At this copy, once the epoch's view is.
     here: Option<Seq>,
-    /// The last change that has to be. Those after it are fleeting.
+    /// The last change that has to be. Those after it are scratch.
     owed: Seq,
     /// At all copies before this one.
     before: Seq,
@@ -36,35 +36,35 @@ impl Chains {
     }
 
     pub(super) fn record_view(&mut self, cx: &mut Context) {
-        let Some(scribe) = &mut cx.scribe else { return };
-        scribe.enter(&cx.view);
+        let Some(log_writer) = &mut cx.log_writer else { return };
+        log_writer.enter(&cx.view);
         for (shard, replica) in cx.view.shards().zip(&mut self.replicas) {
             let Some(replica) = replica else { continue };
             replica.synced = Synced { owed: replica.received(), ..Synced::default() };
-            scribe.then(Sequel::Synced(shard, replica.received()));
+            log_writer.then(AfterSync::Synced(shard, replica.received()));
         }
     }
 
     /// Logs the change that was just appended.
     pub(super) fn record_change(&mut self, shard: ShardId, cx: &mut Context) {
-        let Some(scribe) = &mut cx.scribe else { return };
+        let Some(log_writer) = &mut cx.log_writer else { return };
         let replica = self.replica_mut(shard);
         let (op, _) = replica.log.back().expect("a change was just appended");
-        if scribe.append(shard, replica.received(), op, replica.log.len()) {
+        if log_writer.append(shard, replica.received(), op, replica.log.len()) {
             replica.synced.owed = replica.received();
         } else {
             self.pass_synced(shard, cx);
         }
     }
 
-    pub fn handle_sequel(&mut self, sequel: Sequel, cx: &mut Context) {
-        match sequel {
-            Sequel::Synced(shard, seq) => {
+    pub fn handle_after_sync(&mut self, after_sync: AfterSync, cx: &mut Context) {
+        match after_sync {
+            AfterSync::Synced(shard, seq) => {
                 self.replica_mut(shard).synced.here = Some(seq);
                 self.pass_synced(shard, cx);
             }
-            Sequel::Absorbed { shard, last } => super::acknowledge_pieces(shard, last, cx),
-            Sequel::Send(node, message) => cx.send(node, message),
+            AfterSync::Absorbed { shard, last } => super::acknowledge_pieces(shard, last, cx),
+            AfterSync::Send(node, message) => cx.send(node, message),
         }
     }
 
@@ -96,16 +96,16 @@ impl Chains {
         }
     }
 
-    /// Gives the scribe what it needs for a checkpoint, if it is time for one or one is under way.
-    pub fn checkpoint(&self, scribe: &mut Scribe) {
-        if scribe.wants_checkpoint() {
+    /// Gives the log writer what it needs for a checkpoint, if it is time for one or one is under way.
+    pub fn checkpoint(&self, log_writer: &mut LogWriter) {
+        if log_writer.wants_checkpoint() {
             let replicas = (0..).map(ShardId).zip(&self.replicas);
             let entries = replicas.flat_map(|(shard, replica)| {
                 replica.iter().flat_map(|replica| replica.entries()).map(move |entry| (shard, entry))
             });
-            scribe.begin_checkpoint(entries.collect());
+            log_writer.begin_checkpoint(entries.collect());
         }
-        scribe.continue_checkpoint(|shard| Some(&self.replicas[usize::from(shard.0)].as_ref()?.store));
+        log_writer.continue_checkpoint(|shard| Some(&self.replicas[usize::from(shard.0)].as_ref()?.store));
     }
 }
 

@@ -154,7 +154,7 @@ impl Chains {
         let seq = Seq(self.replica(shard).received().0 + 1);
         if let Some(next) = place(shard, cx).and_then(|place| place.after) {
             cx.send(next.node, Message::Copy(shard, ToCopy::Append(seq, op.clone())));
-        } else if cx.scribe.is_none() && has_enough_copies(shard, cx) {
+        } else if cx.log_writer.is_none() && has_enough_copies(shard, cx) {
             self.confirm(shard, seq, &op, cx);
         }
         self.replica_mut(shard).log.push_back((op, then));
@@ -165,8 +165,8 @@ impl Chains {
     fn confirm(&mut self, shard: ShardId, seq: Seq, op: &Op, cx: &mut Context) {
         self.replica_mut(shard).confirmed = seq;
         self.ripe.push(shard);
-        if let Op::Save(lock, span, releaser) = op {
-            cx.tell_lock_user(*releaser, *lock, ToLockUser::Saved(span.through));
+        if let Op::Save(lock, release_batch, releaser) = op {
+            cx.tell_lock_user(*releaser, *lock, ToLockUser::Saved(release_batch.through));
         }
         if op.is_urgent() {
             self.untold.remove(&shard);
@@ -196,7 +196,9 @@ impl Chains {
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         for shard in std::mem::take(&mut self.untold) {
-            self.confirmations(shard, cx).into_iter().for_each(|(to, message)| cx.riders.add(to, message));
+            self.confirmations(shard, cx)
+                .into_iter()
+                .for_each(|(to, message)| cx.piggybacks.add(to, message));
         }
     }
 
@@ -214,8 +216,8 @@ impl Chains {
                 self.ripe.push(shard);
             }
             ToCopy::Seed(seq, registry) => {
-                if let Some(scribe) = &mut cx.scribe {
-                    scribe.write(Record::Copy(shard, Entry::Seed(seq, registry.clone())));
+                if let Some(log_writer) = &mut cx.log_writer {
+                    log_writer.write(Record::Copy(shard, Entry::Seed(seq, registry.clone())));
                 }
                 (replica.applied, replica.store.registry) = (seq, *registry);
                 self.resume(shard, cx);
@@ -223,8 +225,8 @@ impl Chains {
             ToCopy::Fill { pieces, last } => {
                 pieces.iter().for_each(|piece| replica.store.absorb(piece));
                 replica.whole = last;
-                match &mut cx.scribe {
-                    Some(scribe) => scribe.absorb(shard, pieces, last),
+                match &mut cx.log_writer {
+                    Some(log_writer) => log_writer.absorb(shard, pieces, last),
                     None => acknowledge_pieces(shard, last, cx),
                 }
                 if last {

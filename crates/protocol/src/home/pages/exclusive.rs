@@ -4,7 +4,7 @@ use crate::NodeId;
 use crate::context::Context;
 use crate::message::{Owner, ToPageHome, ToPageUser};
 use crate::request::Surrender;
-use crate::store::Sheaf;
+use crate::store::HomeBlock;
 use lockclock_memory::{Block, Changes, Page, PageSet};
 
 #[derive(Default)]
@@ -23,18 +23,25 @@ impl Recalls {
     }
 
     /// Asks for the needed pages back, and for what their owners have of those read ahead.
-    pub fn recall(&mut self, block: Block, need: PageSet, ahead: PageSet, sheaf: &Sheaf, cx: &mut Context) {
+    pub fn recall(
+        &mut self,
+        block: Block,
+        need: PageSet,
+        ahead: PageSet,
+        home_block: &HomeBlock,
+        cx: &mut Context,
+    ) {
         for page in block.pages(need) {
-            let Some(owner) = sheaf.owner(page) else { continue };
+            let Some(owner) = home_block.owner(page) else { continue };
             let wanted = (need | ahead) & !self.recalled & !self.surrendered;
             if !wanted.contains(page) {
                 continue;
             }
             if !cx.view.has(owner.node) {
-                self.refuse(page, owner, sheaf, cx);
+                self.refuse(page, owner, home_block, cx);
                 continue;
             }
-            let pages = block.pages(wanted).filter(|&page| sheaf.owner(page) == Some(owner)).collect();
+            let pages = block.pages(wanted).filter(|&page| home_block.owner(page) == Some(owner)).collect();
             self.recalled |= pages;
             cx.tell_page_user(owner.node, block, ToPageUser::Recall(owner.worker, pages));
         }
@@ -45,14 +52,14 @@ impl Recalls {
         &mut self,
         surrender: &Surrender,
         owner: Owner,
-        sheaf: &Sheaf,
+        home_block: &HomeBlock,
     ) -> (PageSet, Changes) {
-        let owned = |page: &Page| sheaf.owner(*page) == Some(owner);
+        let owned = |page: &Page| home_block.owner(*page) == Some(owner);
         let pages = surrender.block.pages(surrender.pages).filter(owned).collect();
         self.surrendered |= pages;
         let contents = surrender.contents.iter().filter(|(page, _)| owned(page));
         let diffs = contents
-            .filter_map(|(page, bytes)| Some((*page, sheaf.diff(*page, bytes.first_chunk()?, owner))));
+            .filter_map(|(page, bytes)| Some((*page, home_block.diff(*page, bytes.first_chunk()?, owner))));
         (pages, diffs.collect())
     }
 
@@ -68,18 +75,18 @@ impl Recalls {
         block: Block,
         pages: PageSet,
         owner: Owner,
-        sheaf: &Sheaf,
+        home_block: &HomeBlock,
         cx: &mut Context,
     ) {
         let lost = pages & self.recalled & !self.surrendered;
         self.recalled &= !lost;
-        block.pages(lost).for_each(|page| self.refuse(page, owner, sheaf, cx));
+        block.pages(lost).for_each(|page| self.refuse(page, owner, home_block, cx));
     }
 
     /// Ends the requests that need a lost page. Only its own node knows whether a fetch can do without.
-    fn refuse(&mut self, page: Page, owner: Owner, sheaf: &Sheaf, cx: &mut Context) {
+    fn refuse(&mut self, page: Page, owner: Owner, home_block: &HomeBlock, cx: &mut Context) {
         self.parked.retain(|(from, message)| match *message {
-            _ if !wants(message, sheaf).0.contains(page) => true,
+            _ if !wants(message, home_block).0.contains(page) => true,
             ToPageHome::Fetch { need, ahead, .. } => {
                 cx.tell_page_user(*from, page.block(), ToPageUser::Lost { asked: need | ahead, page, owner });
                 false
@@ -93,15 +100,15 @@ impl Recalls {
 }
 
 /// The pages that a request cannot do without, and those that it reads ahead.
-pub(super) fn wants(message: &ToPageHome, sheaf: &Sheaf) -> (PageSet, PageSet) {
+pub(super) fn wants(message: &ToPageHome, home_block: &HomeBlock) -> (PageSet, PageSet) {
     match message {
         ToPageHome::Fetch { need, ahead, .. } => (*need, *ahead),
         ToPageHome::Silent(_, pages) => (*pages, PageSet::NONE),
         // A page that was lost before the job was resumed stays lost, and stops only those who touch it.
-        ToPageHome::Fold(changes, _) if !sheaf.owned().is_empty() => {
-            (changes.pages().collect::<PageSet>() & !sheaf.bygone(), PageSet::NONE)
+        ToPageHome::WriteBack(changes, _) if !home_block.owned().is_empty() => {
+            (changes.pages().collect::<PageSet>() & !home_block.bygone(), PageSet::NONE)
         }
-        ToPageHome::Publish(_, changes) | ToPageHome::Fold(changes, _) => {
+        ToPageHome::Publish(_, changes) | ToPageHome::WriteBack(changes, _) => {
             (changes.pages().collect(), PageSet::NONE)
         }
         _ => Default::default(),

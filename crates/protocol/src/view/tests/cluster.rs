@@ -3,7 +3,7 @@
 
 use crate::job::Job;
 use crate::link::{Links, Transmit};
-use crate::view::roster::Roster;
+use crate::view::configuration::Configuration;
 use crate::view::testing::Dice;
 use crate::view::{Membership, Turn};
 use crate::{Epoch, NodeId, Slot, Time};
@@ -62,7 +62,7 @@ impl Process {
         while let Some(turn) = self.membership.poll_turn() {
             if let Turn::Entered(id) = turn {
                 self.id = Some(id);
-                self.links = Some(Links::new(id, self.membership.roster().job(), 1_400));
+                self.links = Some(Links::new(id, self.membership.configuration().job(), 1_400));
             } else {
                 self.end = Some(turn);
             }
@@ -76,14 +76,14 @@ impl Process {
 
     /// In each epoch it greets every member, and has its new copies filled at once.
     fn follow_view(&mut self) {
-        let view = self.membership.roster().view();
+        let view = self.membership.configuration().view();
         let Some((me, links)) = self.id.zip(self.links.as_mut()).filter(|_| self.epoch < view.epoch) else {
             return;
         };
         self.epoch = view.epoch;
         links.set_members(view.nodes());
         view.nodes().for_each(|node| links.send(node, b"hello"));
-        let placement = self.membership.roster().placement();
+        let placement = self.membership.configuration().placement();
         for shard in view.shards().filter(|&shard| placement.awaits(shard, me)).collect::<Vec<_>>() {
             self.membership.handle_filled(shard, self.epoch);
         }
@@ -161,7 +161,7 @@ impl Cluster {
     /// Gives every link something to carry.
     pub fn chatter(&mut self) {
         for process in self.processes.iter_mut().flatten() {
-            let view = process.membership.roster().view();
+            let view = process.membership.configuration().view();
             process
                 .links
                 .iter_mut()
@@ -200,10 +200,13 @@ impl Cluster {
         process.membership.is_leased(process.clock(self.now))
     }
 
-    /// The longest roster that any process has.
-    pub fn roster(&self) -> &Roster {
-        let rosters = self.processes.iter().flatten().map(|process| process.membership.roster());
-        rosters.max_by_key(|roster| roster.decrees().len()).expect("some process is left")
+    /// The longest configuration that any process has.
+    pub fn configuration(&self) -> &Configuration {
+        let configurations =
+            self.processes.iter().flatten().map(|process| process.membership.configuration());
+        configurations
+            .max_by_key(|configuration| configuration.view_changes().len())
+            .expect("some process is left")
     }
 
     pub fn leading_machine(&self) -> u16 {
@@ -212,7 +215,8 @@ impl Cluster {
     }
 
     pub fn machines(&self) -> Vec<u16> {
-        let machines = self.roster().view().members.iter().map(|member| self.job.machine_of(member.slot).0);
+        let machines =
+            self.configuration().view().members.iter().map(|member| self.job.machine_of(member.slot).0);
         machines.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
@@ -225,7 +229,11 @@ impl Cluster {
     pub fn run_until(&mut self, done: impl Fn(&Self) -> bool) -> Duration {
         let start = self.now;
         while !done(self) {
-            assert!(self.now - start < Duration::from_secs(100), "stuck after {:?}", self.roster().decrees());
+            assert!(
+                self.now - start < Duration::from_secs(100),
+                "stuck after {:?}",
+                self.configuration().view_changes()
+            );
             self.step();
         }
         self.now - start
@@ -234,17 +242,17 @@ impl Cluster {
     /// Runs until the members are exactly the living, all leased and agreed, with nothing left to repair.
     pub fn heal(&mut self) {
         self.run_until(|cluster| {
-            let roster = cluster.roster();
+            let configuration = cluster.configuration();
             let is_whole = |process: &Process| {
-                process.id.is_some_and(|id| roster.is_in(id) && !roster.is_joining(id))
-                    && process.membership.roster().decrees() == roster.decrees()
-                    && process.membership.leader().is_some_and(|leader| roster.is_in(leader))
+                process.id.is_some_and(|id| configuration.is_in(id) && !configuration.is_joining(id))
+                    && process.membership.configuration().view_changes() == configuration.view_changes()
+                    && process.membership.leader().is_some_and(|leader| configuration.is_in(leader))
                     && cluster.is_leased(process)
             };
             cluster.living().all(is_whole)
-                && cluster.living().count() == roster.view().members.len()
-                && roster.voters().len() == roster.voters_wanted()
-                && roster.under_replicated() == 0
+                && cluster.living().count() == configuration.view().members.len()
+                && configuration.voters().len() == configuration.voters_wanted()
+                && configuration.under_replicated() == 0
         });
     }
 
@@ -273,12 +281,15 @@ impl Cluster {
     }
 
     fn check(&self) {
-        let roster = self.roster();
+        let configuration = self.configuration();
         for process in self.processes.iter().flatten() {
-            let is_dropped = process.id.is_some_and(|id| !roster.view().has(id));
+            let is_dropped = process.id.is_some_and(|id| !configuration.view().has(id));
             assert!(!(is_dropped && self.is_leased(process)), "{:?} was dropped under its lease", process.id);
-            let decrees = process.membership.roster().decrees();
-            assert!(decrees.last() == roster.decrees()[..decrees.len()].last(), "two nodes disagree");
+            let view_changes = process.membership.configuration().view_changes();
+            assert!(
+                view_changes.last() == configuration.view_changes()[..view_changes.len()].last(),
+                "two nodes disagree"
+            );
         }
     }
 }

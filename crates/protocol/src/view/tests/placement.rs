@@ -1,15 +1,15 @@
 //! Where shards are, through deaths and returns.
 
 use crate::view::View;
-use crate::view::roster::{Decree, Roster};
+use crate::view::configuration::{Configuration, ViewChange};
 use crate::view::testing::{Dice, job};
 use crate::{Machine, NodeId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
-fn decree(roster: &mut Roster, decree: Decree) {
-    let before = (roster.view().clone(), roster.placement().chains().to_vec());
-    roster.learn(roster.decrees().len(), decree);
-    let (job, view) = (roster.job(), roster.view());
+fn view_change(configuration: &mut Configuration, view_change: ViewChange) {
+    let before = (configuration.view().clone(), configuration.placement().chains().to_vec());
+    configuration.learn(configuration.view_changes().len(), view_change);
+    let (job, view) = (configuration.job(), configuration.view());
     if view.epoch == before.0.epoch {
         return;
     }
@@ -25,25 +25,28 @@ fn decree(roster: &mut Roster, decree: Decree) {
     }
 }
 
-fn kill(roster: &mut Roster, machine: u16) {
-    let nodes: Vec<_> = roster.nodes_on(Machine(machine)).collect();
-    decree(roster, Decree::Condemn(nodes.clone()));
-    decree(roster, Decree::Drop(nodes));
+fn kill(configuration: &mut Configuration, machine: u16) {
+    let nodes: Vec<_> = configuration.nodes_on(Machine(machine)).collect();
+    view_change(configuration, ViewChange::Condemn(nodes.clone()));
+    view_change(configuration, ViewChange::Drop(nodes));
 }
 
-fn admit(roster: &mut Roster, machine: u16) {
-    let per_host = roster.job().nodes_per_host;
-    decree(roster, Decree::Admit((0..per_host).map(|k| (Slot(machine * per_host + k), 0)).collect()));
+fn admit(configuration: &mut Configuration, machine: u16) {
+    let per_host = configuration.job().nodes_per_host;
+    view_change(
+        configuration,
+        ViewChange::Admit((0..per_host).map(|k| (Slot(machine * per_host + k), 0)).collect()),
+    );
 }
 
-fn repair(roster: &mut Roster) {
-    let view = roster.view();
+fn repair(configuration: &mut Configuration) {
+    let view = configuration.view();
     let copies =
         view.shards().flat_map(|shard| view.chain(shard).copies.iter().map(move |copy| (shard, copy.node)));
-    let filled = Decree::Filled(copies.collect());
-    decree(roster, filled);
-    if roster.placement().has_surplus() {
-        decree(roster, Decree::Settle);
+    let filled = ViewChange::Filled(copies.collect());
+    view_change(configuration, filled);
+    if configuration.placement().has_surplus() {
+        view_change(configuration, ViewChange::Settle);
     }
 }
 
@@ -69,27 +72,28 @@ fn the_first_view_is_even_and_spreads_a_machines_backups_widely() {
 
 #[test]
 fn a_death_is_repaired_by_many_nodes_at_once() {
-    let mut roster = Roster::new(&job(64, 4, 2));
-    kill(&mut roster, 9);
-    let unfilled = roster.view().chains.iter().flat_map(|chain| &chain.copies).filter(|copy| !copy.filled);
+    let mut configuration = Configuration::new(&job(64, 4, 2));
+    kill(&mut configuration, 9);
+    let unfilled =
+        configuration.view().chains.iter().flat_map(|chain| &chain.copies).filter(|copy| !copy.filled);
     assert_eq!(unfilled.map(|copy| copy.node).collect::<BTreeSet<_>>().len(), 64);
-    assert_eq!(roster.under_replicated(), 64);
-    repair(&mut roster);
-    assert_eq!(roster.under_replicated(), 0);
+    assert_eq!(configuration.under_replicated(), 64);
+    repair(&mut configuration);
+    assert_eq!(configuration.under_replicated(), 0);
 }
 
 #[test]
 fn a_machine_that_returns_gets_its_share_again() {
     for (machines, per_host) in [(3, 1), (8, 4), (64, 4)] {
-        let mut roster = Roster::new(&job(machines, per_host, 2));
-        let share = spread(roster.view(), 0).0;
-        kill(&mut roster, 1);
-        repair(&mut roster);
-        admit(&mut roster, 1);
-        assert_eq!(roster.placement().under_replicated(), 0);
-        repair(&mut roster);
+        let mut configuration = Configuration::new(&job(machines, per_host, 2));
+        let share = spread(configuration.view(), 0).0;
+        kill(&mut configuration, 1);
+        repair(&mut configuration);
+        admit(&mut configuration, 1);
+        assert_eq!(configuration.placement().under_replicated(), 0);
+        repair(&mut configuration);
         for position in 0..2 {
-            let (fewest, most) = spread(roster.view(), position);
+            let (fewest, most) = spread(configuration.view(), position);
             assert!(fewest + 2 >= share && most <= share + 2, "{machines}: {fewest}..{most} of {share}");
         }
     }
@@ -98,10 +102,10 @@ fn a_machine_that_returns_gets_its_share_again() {
 #[test]
 fn two_deaths_without_repair_lose_shards_unless_there_are_three_copies() {
     for copies in [2, 3] {
-        let mut roster = Roster::new(&job(5, 1, copies));
-        kill(&mut roster, 3);
-        kill(&mut roster, 4);
-        assert_eq!(lost(roster.view()) > 0, copies == 2);
+        let mut configuration = Configuration::new(&job(5, 1, copies));
+        kill(&mut configuration, 3);
+        kill(&mut configuration, 4);
+        assert_eq!(lost(configuration.view()) > 0, copies == 2);
     }
 }
 
@@ -109,21 +113,23 @@ fn two_deaths_without_repair_lose_shards_unless_there_are_three_copies() {
 fn the_rules_hold_whenever_deaths_and_returns_interrupt_each_other() {
     for seed in 0..100 {
         let (mut dice, copies) = (Dice(seed), 2 + seed as u8 % 2);
-        let mut roster = Roster::new(&job(6, 1 + seed as u16 % 3, copies));
+        let mut configuration = Configuration::new(&job(6, 1 + seed as u16 % 3, copies));
         for _ in 0..30 {
             let machine = dice.below(6) as u16;
-            if roster.nodes_on(Machine(machine)).next().is_none() {
-                admit(&mut roster, machine);
-            } else if roster.voters_wanted() > 2 && !roster.placement().depends_on(Machine(machine)) {
-                kill(&mut roster, machine);
+            if configuration.nodes_on(Machine(machine)).next().is_none() {
+                admit(&mut configuration, machine);
+            } else if configuration.voters_wanted() > 2
+                && !configuration.placement().depends_on(Machine(machine))
+            {
+                kill(&mut configuration, machine);
             }
             if dice.chance(40) {
-                repair(&mut roster);
+                repair(&mut configuration);
             }
-            assert_eq!(lost(roster.view()), 0);
+            assert_eq!(lost(configuration.view()), 0);
         }
-        repair(&mut roster);
-        let wanted = roster.voters_wanted().min(copies.into());
-        assert!(roster.view().chains.iter().all(|chain| chain.copies.len() == wanted));
+        repair(&mut configuration);
+        let wanted = configuration.voters_wanted().min(copies.into());
+        assert!(configuration.view().chains.iter().all(|chain| chain.copies.len() == wanted));
     }
 }

@@ -21,7 +21,7 @@ fn jobs_of_every_small_size_form_under_loss() {
             Cluster::empty(job(machines, 1 + machines % 2, machines.min(2) as u8), machines.into());
         (cluster.loss, cluster.jitter) = (20, 10);
         cluster.form();
-        assert_eq!(cluster.roster().view().epoch, Epoch::FIRST);
+        assert_eq!(cluster.configuration().view().epoch, Epoch::FIRST);
     }
 }
 
@@ -81,7 +81,7 @@ fn the_first_machine_comes_back_as_another_node_and_votes_again() {
         cluster.start(0);
         cluster.heal();
         assert_eq!(cluster.on(0).id, Some(NodeId(6 * generation)));
-        assert_eq!(cluster.roster().voters().len(), 3);
+        assert_eq!(cluster.configuration().voters().len(), 3);
     }
 }
 
@@ -90,10 +90,11 @@ fn thirteen_of_sixteen_die_and_each_is_dropped_promptly_though_it_led() {
     let mut cluster = Cluster::formed(job(16, 2, 2));
     for phase in 0..13 {
         cluster.run(Duration::from_millis(200 + 9 * phase));
-        let (victim, epoch) = (cluster.leading_machine(), cluster.roster().view().epoch);
+        let (victim, epoch) = (cluster.leading_machine(), cluster.configuration().view().epoch);
         cluster.kill(victim);
-        let took = cluster
-            .run_until(|it| it.living().all(|process| process.membership.roster().view().epoch > epoch));
+        let took = cluster.run_until(|it| {
+            it.living().all(|process| process.membership.configuration().view().epoch > epoch)
+        });
         assert!((TIMEOUT..TIMEOUT * 13 / 10).contains(&took), "{took:?}");
         cluster.heal();
     }
@@ -126,7 +127,7 @@ fn a_pause_or_cut_shorter_than_the_timeout_kills_nobody() {
         cluster.cuts.clear();
     }
     cluster.heal();
-    assert_eq!(cluster.roster().view().epoch, Epoch::FIRST);
+    assert_eq!(cluster.configuration().view().epoch, Epoch::FIRST);
 }
 
 #[test]
@@ -138,7 +139,7 @@ fn paused_observers_evict_nobody() {
         cluster.run(TIMEOUT * 10);
     }
     cluster.heal();
-    assert_eq!(cluster.roster().view().epoch, Epoch::FIRST);
+    assert_eq!(cluster.configuration().view().epoch, Epoch::FIRST);
 }
 
 #[test]
@@ -154,7 +155,7 @@ fn a_busy_node_loses_its_lease_but_not_its_place() {
     assert!(!cluster.is_leased(cluster.on(0)));
     cluster.pause(0, false);
     cluster.run(TIMEOUT * 3);
-    assert_eq!(cluster.roster().view().epoch, Epoch::FIRST);
+    assert_eq!(cluster.configuration().view().epoch, Epoch::FIRST);
 }
 
 #[test]
@@ -169,7 +170,7 @@ fn a_machine_whose_heartbeats_queue_behind_bulk_loses_its_lease_but_not_its_plac
         cluster.queues.clear();
         cluster.haul(flooded, 5, TIMEOUT * 2);
         cluster.run(TIMEOUT * 3);
-        assert_eq!(cluster.roster().view().epoch, Epoch::FIRST);
+        assert_eq!(cluster.configuration().view().epoch, Epoch::FIRST);
     }
 }
 
@@ -199,7 +200,7 @@ fn a_minority_blocks_even_with_the_leader_and_learns_its_fate_later() {
     cluster.run(TIMEOUT * 5);
     for machine in minority {
         assert!(!cluster.is_leased(cluster.on(machine)));
-        assert!(cluster.on(machine).membership.roster().decrees().is_empty());
+        assert!(cluster.on(machine).membership.configuration().view_changes().is_empty());
     }
     cluster.cuts.clear();
     cluster.heal();
@@ -216,7 +217,7 @@ fn when_no_side_has_a_majority_all_go_on_after_the_healing() {
     cluster.cuts.clear();
     cluster.run(TIMEOUT * 3);
     cluster.heal();
-    assert_eq!(cluster.roster().view().epoch, Epoch::FIRST);
+    assert_eq!(cluster.configuration().view().epoch, Epoch::FIRST);
 }
 
 #[test]
@@ -240,7 +241,7 @@ fn the_leader_may_die_at_any_point_of_a_change_of_voters() {
         cluster.form();
         let leader = cluster.leading_machine();
         cluster.kill((leader + 1) % 5);
-        cluster.run_until(|cluster| cluster.roster().voters().len() < 5);
+        cluster.run_until(|cluster| cluster.configuration().voters().len() < 5);
         cluster.run(Duration::from_millis(seed % 10 * 2));
         cluster.kill(leader);
         cluster.heal();

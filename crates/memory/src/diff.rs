@@ -1,0 +1,311 @@
+//! One page's sparse bytes, each with the stamp of the write that made it and the clock at which it arrived.
+//!
+//! Bytes written together share a stamp and a clock, so these are kept once for each *layer*, beside a mask of
+//! the layer's bytes. All values lie in one buffer, at their own offsets. Every operation is then a pass over
+//! the layers that works on 64 bytes at a time, however ragged the bytes are.
+
+use crate::line::{self, LINE_SIZE, LINES};
+use crate::mask::{Bitmap, Mask, hull, lines_of};
+use crate::{Clock, Image, PageBytes, Stamp};
+use std::fmt;
+
+/// Values for some of a page's bytes. Merging is repeatable and order-free: the later stamp wins.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct PageDiff {
+    /// Disjoint, not empty, and strictly ascending by stamp and then clock.
+    pub(crate) layers: Vec<Layer>,
+    /// Spans exactly the layers' lines, and is zero where no layer has a byte.
+    pub(crate) values: Image,
+    /// The greatest clock, kept here so that looking for news need not visit the layers.
+    pub(crate) clock: Clock,
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Layer {
+    pub stamp: Stamp,
+    pub clock: Clock,
+    pub mask: Mask,
+}
+
+impl PageDiff {
+    /// Exactly the bytes in which `now` differs from `twin`.
+    pub fn diff(twin: &PageBytes, now: &PageBytes, stamp: Stamp) -> Self {
+        let mask = Mask::new(0, &line::differences(twin, now));
+        if mask.is_empty() {
+            return Self::default();
+        }
+        let mut values = Image::blank(mask.span());
+        line::blend(&mut values.lines, &line::of(now)[mask.span()], mask.bits());
+        Self::of_one_write(mask, values, stamp)
+    }
+
+    /// `bytes`, written at `offset`. They must fit in the page.
+    pub fn written(offset: usize, bytes: &[u8], stamp: Stamp) -> Self {
+        if bytes.is_empty() {
+            return Self::default();
+        }
+        let run = offset..offset + bytes.len();
+        let mut values = Image::blank(lines_of(&run));
+        values.lines.as_flattened_mut()[offset % LINE_SIZE..][..bytes.len()].copy_from_slice(bytes);
+        let mut bitmap = Bitmap::EMPTY;
+        bitmap.add_run(run);
+        Self::of_one_write(bitmap.take(values.span()), values, stamp)
+    }
+
+    fn of_one_write(mask: Mask, values: Image, stamp: Stamp) -> Self {
+        if mask.is_empty() {
+            return Self::default();
+        }
+        Self { layers: vec![Layer { stamp, clock: Clock::ZERO, mask }], values, clock: Clock::ZERO }
+    }
+
+    /// Whether no byte has a value.
+    pub fn is_empty(&self) -> bool {
+        self.layers.is_empty()
+    }
+
+    /// How many bytes have a value.
+    pub fn len(&self) -> usize {
+        self.masks().map(Mask::len).sum()
+    }
+
+    /// How many different pairs of stamp and clock the bytes have.
+    pub fn layers(&self) -> usize {
+        self.layers.len()
+    }
+
+    /// The bytes that it has on the heap.
+    pub fn footprint(&self) -> usize {
+        let masks: usize = self.masks().map(Mask::footprint).sum();
+        self.values.lines.capacity() * LINE_SIZE + self.layers.capacity() * size_of::<Layer>() + masks
+    }
+
+    /// The greatest stamp, or zero.
+    pub fn latest(&self) -> Stamp {
+        self.layers.last().map_or(Stamp::ZERO, |layer| layer.stamp)
+    }
+
+    /// The least stamp.
+    pub fn oldest(&self) -> Option<Stamp> {
+        self.layers.first().map(|layer| layer.stamp)
+    }
+
+    /// The stamps of its bytes, in order.
+    pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
+        self.layers.iter().map(|layer| layer.stamp)
+    }
+
+    /// The greatest clock, or zero.
+    pub fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    /// Takes each byte of `other`, with its clock, unless this diff has a stamp as late there. Tells whether
+    /// any was taken.
+    pub fn merge(&mut self, other: &Self) -> bool {
+        self.merge_with(other, None)
+    }
+
+    /// As [`Self::merge`], but the bytes taken get `clock`.
+    pub fn merge_at(&mut self, other: &Self, clock: Clock) -> bool {
+        self.merge_with(other, Some(clock))
+    }
+
+    /// Walks both diffs from the latest layer to the oldest; each byte goes to the first layer that claims it.
+    fn merge_with(&mut self, other: &Self, clock: Option<Clock>) -> bool {
+        let contested = other.values.span();
+        self.values.widen(contested.clone());
+        let mut claimed = Bitmap::EMPTY;
+        let claim = |mask: &mut Mask, claimed: &mut Bitmap| {
+            if mask.reaches(&contested) {
+                if mask.meets(claimed) {
+                    mask.retain(|line| !claimed.0[line]);
+                }
+                claimed.add(mask);
+            }
+        };
+        let own = self.layers.len();
+        let mut unvisited = own;
+        for theirs in other.layers.iter().rev() {
+            while unvisited > 0 && self.layers[unvisited - 1].stamp >= theirs.stamp {
+                unvisited -= 1;
+                claim(&mut self.layers[unvisited].mask, &mut claimed);
+            }
+            let mut mask = theirs.mask.clone();
+            claim(&mut mask, &mut claimed);
+            if !mask.is_empty() {
+                self.values.copy(&other.values, &mask);
+                self.layers.push(Layer { stamp: theirs.stamp, clock: clock.unwrap_or(theirs.clock), mask });
+            }
+        }
+        if self.layers.len() == own {
+            return false;
+        }
+        self.layers[own..].reverse();
+        self.layers[..unvisited].iter_mut().for_each(|layer| claim(&mut layer.mask, &mut claimed));
+        self.tidy();
+        true
+    }
+
+    /// Has the diff brought into the processor's cache, while the caller does something else.
+    pub fn prefetch(&self) {
+        line::prefetch(&self.values.lines);
+        self.masks().for_each(|mask| line::prefetch(mask.bits()));
+    }
+
+    /// Gives every byte this clock.
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.layers.iter_mut().for_each(|layer| layer.clock = clock);
+        self.tidy();
+    }
+
+    /// The bytes whose clock is greater than `clock`.
+    #[must_use]
+    pub fn since(&self, clock: Clock) -> Self {
+        if self.clock <= clock {
+            return Self::default();
+        }
+        self.part(self.layers.iter().filter(|layer| layer.clock > clock).cloned().collect())
+    }
+
+    /// The length of [`Self::since`].
+    pub fn len_since(&self, clock: Clock) -> usize {
+        if self.clock <= clock {
+            return 0;
+        }
+        self.layers.iter().filter(|layer| layer.clock > clock).map(|layer| layer.mask.len()).sum()
+    }
+
+    /// Drops the bytes whose clock is `clock` or less.
+    pub fn forget_through(&mut self, clock: Clock) {
+        if self.layers.iter().any(|layer| layer.clock <= clock) {
+            *self = self.since(clock);
+        }
+    }
+
+    /// The bytes whose stamp is later than `stamp`.
+    #[must_use]
+    pub fn stamped_after(&self, stamp: Stamp) -> Self {
+        self.part(self.layers[self.layers.partition_point(|layer| layer.stamp <= stamp)..].to_vec())
+    }
+
+    /// The bytes whose stamp is chosen.
+    #[must_use]
+    pub fn stamped(&self, is_chosen: impl Fn(Stamp) -> bool) -> Self {
+        self.part(self.layers.iter().filter(|layer| is_chosen(layer.stamp)).cloned().collect())
+    }
+
+    /// Drops the bytes for which `by` has a strictly later stamp.
+    pub fn drop_superseded(&mut self, by: &Self) {
+        let mut later = Bitmap::EMPTY;
+        let mut rivals = by.layers.iter().rev().peekable();
+        let mut dropped = false;
+        for layer in self.layers.iter_mut().rev() {
+            while let Some(rival) = rivals.next_if(|rival| rival.stamp > layer.stamp) {
+                later.add(&rival.mask);
+            }
+            if layer.mask.meets(&later) {
+                layer.mask.retain(|line| !later.0[line]);
+                dropped = true;
+            }
+        }
+        if dropped {
+            let layers = std::mem::take(&mut self.layers);
+            *self = self.part(layers);
+        }
+    }
+
+    /// This diff's bytes in each aligned 8-byte word in which `other` has a byte.
+    #[must_use]
+    pub fn in_words_of(&self, other: &Self) -> Self {
+        let mut words: Bitmap = other.masks().collect();
+        words.0[other.values.span()].iter_mut().for_each(|bits| *bits = line::whole_words(*bits));
+        let mut layers: Vec<Layer> =
+            self.layers.iter().filter(|layer| layer.mask.meets(&words)).cloned().collect();
+        layers.iter_mut().for_each(|layer| layer.mask.retain(|index| words.0[index]));
+        self.part(layers)
+    }
+
+    /// Makes one layer of all that are stamped before `low_watermark`, with their greatest stamp and greatest clock.
+    pub fn collapse(&mut self, low_watermark: Stamp) {
+        self.unite(|stamp| stamp < low_watermark);
+    }
+
+    /// The same for all whose stamp is chosen.
+    pub fn unite(&mut self, is_chosen: impl Fn(Stamp) -> bool) {
+        let chosen = || self.layers.iter().filter(|layer| is_chosen(layer.stamp));
+        let Some(newest) = chosen().skip(1).last() else { return };
+        let one = Layer {
+            stamp: newest.stamp,
+            clock: chosen().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max),
+            mask: chosen().map(|layer| &layer.mask).collect::<Bitmap>().take(0..LINES),
+        };
+        self.layers.retain(|layer| !is_chosen(layer.stamp));
+        self.layers.insert(self.layers.partition_point(|layer| layer.stamp < one.stamp), one);
+    }
+
+    /// Stores the bytes that have a value, and leaves the others.
+    pub fn write_to(&self, page: &mut PageBytes) {
+        let present: Bitmap = self.masks().collect();
+        let span = self.values.span();
+        line::blend(&mut line::of_mut(page)[span.clone()], &self.values.lines, &present.0[span]);
+    }
+
+    /// The page that has these values, and zeroes elsewhere.
+    pub fn image(&self) -> Image {
+        self.values.clone()
+    }
+
+    pub(crate) fn masks(&self) -> impl Iterator<Item = &Mask> {
+        self.layers.iter().map(|layer| &layer.mask)
+    }
+
+    /// A diff of `layers`, which cover only bytes that this one has values for.
+    fn part(&self, layers: Vec<Layer>) -> Self {
+        let mut values = Image::blank(hull(layers.iter().map(|layer| layer.mask.span())));
+        layers.iter().for_each(|layer| values.copy(&self.values, &layer.mask));
+        let mut part = Self { layers, values, clock: Clock::ZERO };
+        part.tidy();
+        part
+    }
+
+    /// Restores the order of the layers, and the greatest clock.
+    fn tidy(&mut self) {
+        self.layers.retain(|layer| !layer.mask.is_empty());
+        if !self.layers.is_sorted_by(|a, b| a.order() < b.order()) {
+            self.layers.sort_by_key(Layer::order);
+            self.layers.dedup_by(|next, kept| {
+                let alike = next.order() == kept.order();
+                if alike {
+                    kept.mask = Bitmap::from_iter([&kept.mask, &next.mask]).take(0..LINES);
+                }
+                alike
+            });
+        }
+        self.clock = self.layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
+    }
+}
+
+impl Layer {
+    pub fn order(&self) -> (Stamp, Clock) {
+        (self.stamp, self.clock)
+    }
+}
+
+/// Each layer as `first..end`, its count of bytes if it has gaps, its stamp and its clock.
+impl fmt::Debug for PageDiff {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_list().entries(&self.layers).finish()
+    }
+}
+
+impl fmt::Debug for Layer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bytes = self.mask.edges().next().unwrap_or(0)..self.mask.edges().last().unwrap_or(0);
+        write!(f, "{bytes:?}")?;
+        if self.mask.len() < bytes.len() {
+            write!(f, "({})", self.mask.len())?;
+        }
+        write!(f, " s{} c{}", self.stamp, self.clock.0)
+    }
+}

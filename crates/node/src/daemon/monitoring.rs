@@ -1,0 +1,118 @@
+//! What the daemon does for launchers, beside the protocol: snapshots, surveys of other nodes, and stopping the job.
+
+use super::{Daemon, Phase};
+use crate::clock::{self, now};
+use crate::control::Notice;
+use crate::disk::Disk;
+use crate::net::{Contact, MAX_PACKET};
+use crate::out_of_band::OutOfBand;
+use crate::seal::Lane;
+use crate::snapshot::Snapshot;
+use lockclock_protocol::job::Ending;
+use lockclock_protocol::node::Event;
+use lockclock_protocol::{NodeId, Slot};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+impl Daemon<'_> {
+    /// Ends the job here, and tells every other node, each of which does the same.
+    pub(super) fn stop(&mut self, ending: Ending) {
+        if self.phase == Phase::Running {
+            let (me, out_of_band) = (self.slot, OutOfBand::Stop(self.node.status().id, ending.clone()));
+            for other in (0..self.plan.job.slots()).map(Slot).filter(|&other| other != me) {
+                self.send_out_of_band(other, &out_of_band);
+            }
+            self.handle_event(Event::Ended(ending));
+            self.handle_event(Event::Finished);
+        }
+    }
+
+    pub(super) fn survey(&mut self, round: u64, others: &[Slot]) {
+        let snapshot = self.snapshot(Some(round));
+        // A node that is still outside the job tries every machine, so that the next survey can say why.
+        for (slot, &contact) in (0..).map(Slot).zip(&snapshot.contacts) {
+            if contact != Contact::Made && slot != self.slot && slot.0 % self.plan.job.nodes_per_host == 0 {
+                self.network.greet(slot, now());
+            }
+        }
+        if let Some(address) = self.network.tcp_blocked() {
+            self.complain(format!("large transfers are stuck: UDP reaches {address} and TCP does not; open that port for TCP too"));
+        }
+        self.launcher.tell(Notice::Snapshot(snapshot));
+        others.iter().for_each(|&other| self.send_out_of_band(other, &OutOfBand::Ask(round)));
+    }
+
+    pub(super) fn handle_out_of_band(&mut self, from: Slot, out_of_band: OutOfBand) {
+        match out_of_band {
+            OutOfBand::Ask(round) => {
+                self.send_out_of_band(from, &OutOfBand::Tell(self.snapshot(Some(round))))
+            }
+            OutOfBand::Tell(snapshot) if snapshot.slot == from => {
+                if snapshot.round.is_none() {
+                    self.farewell.handle_answer(from);
+                    self.send_out_of_band(from, &OutOfBand::Thanks);
+                }
+                self.launcher.tell(Notice::Snapshot(snapshot));
+            }
+            OutOfBand::Tell(_) => {}
+            // A node that has been dropped, or cannot get back in, has no say over a running job.
+            OutOfBand::Stop(sender, ending) => {
+                if self.node.view().is_none_or(|view| sender.is_some_and(|sender| view.has(sender))) {
+                    self.stop(ending);
+                }
+            }
+            OutOfBand::Thanks => self.farewell.handle_answer(from),
+        }
+    }
+
+    pub(super) fn send_out_of_band(&mut self, to: Slot, out_of_band: &OutOfBand) {
+        let bytes = postcard::to_stdvec(out_of_band).expect("an aside can be encoded");
+        if bytes.len() <= MAX_PACKET {
+            self.network.send(to, Lane::OutOfBand, bytes, now());
+        }
+    }
+
+    pub(super) fn snapshot(&self, round: Option<u64>) -> Box<Snapshot> {
+        let (status, traffic) = (self.node.status(), self.node.traffic());
+        let mut figures = self.workers.figures();
+        figures.wire = self.network.wire();
+        figures.bytes_by_purpose = traffic.by_purpose().map(|(name, bytes)| (name.into(), bytes)).collect();
+        figures.counters = self.node.engine().map(|engine| by_name(engine.counters())).unwrap_or_default();
+        figures.counters.insert("resent_packets".into(), traffic.resent_packets);
+        figures.counters.insert("bare_acks".into(), traffic.bare_acks);
+        figures.counters.insert("detours".into(), traffic.detours);
+        let mut shards = FxHashMap::<NodeId, usize>::default();
+        for copy in self.node.view().iter().flat_map(|view| &view.chains).flat_map(|chain| &chain.copies) {
+            *shards.entry(copy.node).or_default() += 1;
+        }
+        let workers = self.workers.states();
+        Box::new(Snapshot {
+            slot: self.slot,
+            round,
+            pid: std::process::id(),
+            contacts: if status.id.is_none() { self.network.contacts() } else { Vec::new() },
+            shards: status.nodes.iter().map(|node| shards.get(&node.id).copied().unwrap_or(0)).collect(),
+            status,
+            writing: self.disk.as_ref().is_some_and(Disk::is_writing),
+            starting: self.workers.count() - workers.len(),
+            workers,
+            busiest: self.workers.busiest(),
+            figures,
+            resident_bytes: resident_bytes().unwrap_or(0),
+            processor_time: clock::processor_time(),
+        })
+    }
+}
+
+/// The numeric fields of a struct, so that a new counter reaches the report without being listed here.
+fn by_name(counters: &impl serde::Serialize) -> BTreeMap<String, u64> {
+    let Ok(serde_json::Value::Object(fields)) = serde_json::to_value(counters) else {
+        return BTreeMap::new();
+    };
+    fields.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?))).collect()
+}
+
+fn resident_bytes() -> Option<u64> {
+    let pages: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * lockclock_memory::PAGE_SIZE as u64)
+}

@@ -1,0 +1,96 @@
+//! How soon a node expects acknowledgements: one estimate for all its links, since each alone is too quiet to learn.
+
+use crate::Time;
+use std::time::Duration;
+
+/// How long an acknowledgement waits for a packet to ride on.
+pub const ACK_DELAY: Duration = Duration::from_millis(200);
+/// How long a segment that did not ask for an acknowledgement waits for one, on top of the round trip.
+pub const UNASKED_WAIT: Duration = Duration::from_millis(250);
+
+/// How long a bulk segment may be on its way before it is sent again, at least and at most.
+const BULK_WAIT: Duration = Duration::from_millis(500);
+const BULK_DOUBLINGS: u32 = 3;
+/// Slow bulk is nearly always queued, not lost, and sending it again only lengthens the queue. So one that
+/// arrives makes the node wait so many times as long for the others, and ever less as that time passes.
+const BULK_MARGIN: u32 = 4;
+
+const FIRST_ROUND_TRIP: Duration = Duration::from_millis(10);
+const SHORTEST_RETRY: Duration = Duration::from_millis(3);
+const LONGEST_RETRY: Duration = Duration::from_millis(250);
+/// Retries that fit into one failure timeout at least, so that mere loss never looks like a cut.
+const RETRIES_PER_TIMEOUT: u32 = 20;
+
+/// Packets that ask for an acknowledgement after each proven loss. Asking doubles the packets, so
+/// this makes its cost proportional to the loss rate: 2% more at one loss in 10,000, all at 1 in 200.
+const ASKS_PER_LOSS: usize = 200;
+const MOST_ASKS_OWED: usize = 2_000;
+
+#[derive(Debug)]
+pub struct RttEstimator {
+    round_trip: Duration,
+    deviation: Duration,
+    longest_backoff: Duration,
+    asks: usize,
+    bulk_slow_until: Time,
+    /// The job is ending: speed matters now, and packets no longer do.
+    pub hurried: bool,
+}
+
+impl RttEstimator {
+    pub fn new(failure_timeout: Duration) -> Self {
+        Self {
+            round_trip: FIRST_ROUND_TRIP,
+            deviation: FIRST_ROUND_TRIP / 2,
+            longest_backoff: (failure_timeout / RETRIES_PER_TIMEOUT).min(LONGEST_RETRY),
+            asks: 0,
+            bulk_slow_until: Time(0),
+            hurried: false,
+        }
+    }
+
+    pub fn handle_round_trip(&mut self, sample: Duration) {
+        let sample = sample.min(LONGEST_RETRY);
+        self.deviation = (self.deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
+        self.round_trip = (self.round_trip * 7 + sample) / 8;
+    }
+
+    /// A bulk segment has arrived at its first sending.
+    pub fn handle_bulk_trip(&mut self, sent: Time, now: Time) {
+        self.bulk_slow_until = self.bulk_slow_until.max(now + (now - sent) * BULK_MARGIN);
+    }
+
+    pub fn handle_loss(&mut self) {
+        self.ask_for(ASKS_PER_LOSS);
+    }
+
+    /// Makes so many more packets ask.
+    pub fn ask_for(&mut self, packets: usize) {
+        self.asks = (self.asks + packets).min(MOST_ASKS_OWED);
+    }
+
+    /// Whether the next packet asks for an acknowledgement.
+    pub fn take_ask(&mut self) -> bool {
+        let asks = self.asks > 0 || self.hurried;
+        self.asks = self.asks.saturating_sub(1);
+        asks
+    }
+
+    /// How long the answer to an ask may take.
+    pub fn retry(&self) -> Duration {
+        (self.round_trip + self.deviation * 4).clamp(SHORTEST_RETRY, LONGEST_RETRY)
+    }
+
+    /// How long a bulk segment may take, having been sent again so many times.
+    pub fn bulk_retry(&self, resends: u32, now: Time) -> Duration {
+        let [least, most] =
+            [resends.min(BULK_DOUBLINGS), BULK_DOUBLINGS].map(|times| BULK_WAIT * (1 << times));
+        (self.bulk_slow_until - now).clamp(least, most)
+    }
+
+    /// How long to wait after so many retries in vain.
+    pub fn backoff(&self, tries: u32) -> Duration {
+        let retry = self.retry();
+        retry.saturating_mul(2u32.saturating_pow(tries)).min(self.longest_backoff.max(retry))
+    }
+}

@@ -1,0 +1,159 @@
+//! A block's stored state: its published bytes, and which of its pages are exclusive to a worker.
+
+use super::op::{Owner, PageWrite, Seq, Source};
+use crate::{LockId, NodeId};
+use lockclock_memory::{
+    Address, Block, Clock, EncodedDiff, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp,
+};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Stamps that a page may tell apart before those below the low watermark are merged.
+pub(crate) const STAMPS_PER_PAGE: usize = 8;
+
+/// Stands for any node of a job that has been resumed. It is in no view.
+pub(crate) const BYGONE: NodeId = NodeId(u32::MAX);
+
+/// One block's pages.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HomeBlock {
+    /// Counts the changes at this copy. It means nothing at another.
+    version: Clock,
+    pages: BTreeMap<Page, PageDiff>,
+    /// Pages that hold a saved write or have been delegated, and so are never exclusive.
+    saved: PageSet,
+    /// Each page's last change of owner. While a page is exclusive, its bytes here are its twin.
+    owners: BTreeMap<Page, (Seq, Option<Owner>)>,
+    owned: PageSet,
+    /// Each page's last change of delegate. A delegated page lacks writes below the low watermark.
+    delegates: BTreeMap<Page, (Seq, Option<LockId>)>,
+}
+
+impl HomeBlock {
+    pub(crate) fn version(&self) -> Clock {
+        self.version
+    }
+
+    pub(crate) fn saved(&self) -> PageSet {
+        self.saved
+    }
+
+    pub(crate) fn owned(&self) -> PageSet {
+        self.owned
+    }
+
+    pub(crate) fn owner(&self, page: Page) -> Option<Owner> {
+        self.owners.get(&page)?.1
+    }
+
+    pub(crate) fn delegate(&self, page: Page) -> Option<LockId> {
+        self.delegates.get(&page)?.1
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.pages.values().map(PageDiff::len).sum()
+    }
+
+    /// What a node with these versions lacks.
+    pub(crate) fn read(&self, block: Block, pages: PageSet, have: &[(Page, Clock)]) -> EncodedDiff {
+        let version =
+            |page| have.iter().find(|(had, _)| *had == page).map_or(Clock::ZERO, |&(_, version)| version);
+        EncodedDiff::since(
+            block.pages(pages).filter_map(|page| Some((page, self.pages.get(&page)?, version(page)))),
+        )
+    }
+
+    /// What a page's owner wrote while it was exclusive.
+    pub(crate) fn diff(&self, page: Page, contents: &PageBytes, owner: Owner) -> PageDiff {
+        let (mut twin, mut latest) = ([0; PAGE_SIZE], Stamp::ZERO);
+        if let Some(diff) = self.pages.get(&page) {
+            diff.write_to(&mut twin);
+            latest = diff.latest();
+        }
+        PageDiff::diff(&twin, contents, latest.next(owner.worker.0))
+    }
+
+    /// Applies a write, and gives the pages that it changed. Only a whole copy can rely on the low watermark.
+    pub(super) fn write(&mut self, seq: Seq, write: &PageWrite, whole: bool) -> PageSet {
+        self.version = self.version.next();
+        let mut changed = PageSet::NONE;
+        write.changes.for_each(|page, diff| {
+            self.pages.get(&page.next()).inspect(|next| next.prefetch());
+            let whole = whole && self.delegate(page).is_none();
+            let stored = self.pages.entry(page).or_default();
+            if whole && stored.layers() > STAMPS_PER_PAGE {
+                stored.collapse(write.low_watermark);
+            }
+            if stored.merge_at(diff, self.version) {
+                changed |= PageSet::of(page);
+            }
+        });
+        for &(page, delegate) in &write.delegates {
+            if self.delegate(page) != delegate {
+                changed |= PageSet::of(page);
+            }
+            self.note_delegate(page, seq, delegate);
+        }
+        match write.source {
+            Source::Publication(_) => {}
+            Source::WriteBack => {
+                let delegated = write.delegates.iter().map(|&(page, _)| page);
+                self.saved |= write.changes.pages().chain(delegated).collect();
+            }
+            Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None),
+        }
+        changed
+    }
+
+    pub(super) fn set_owner(&mut self, seq: Seq, block: Block, pages: PageSet, owner: Option<Owner>) {
+        block.pages(pages).for_each(|page| self.note_owner(page, seq, owner));
+    }
+
+    fn note_delegate(&mut self, page: Page, seq: Seq, delegate: Option<LockId>) {
+        if self.delegates.get(&page).is_none_or(|&(known, _)| known <= seq) {
+            self.delegates.insert(page, (seq, delegate));
+        }
+    }
+
+    fn note_owner(&mut self, page: Page, seq: Seq, owner: Option<Owner>) {
+        if self.owners.get(&page).is_none_or(|&(known, _)| known < seq) {
+            self.owners.insert(page, (seq, owner));
+            self.owned &= !PageSet::of(page);
+            self.owned |= if owner.is_some() { PageSet::of(page) } else { PageSet::NONE };
+        }
+    }
+
+    /// The pages that went with a worker of a job that has been resumed.
+    pub(crate) fn bygone(&self) -> PageSet {
+        let is_bygone = |owner: &Option<Owner>| owner.is_some_and(|owner| owner.node == BYGONE);
+        self.owners.iter().filter(|(_, (_, owner))| is_bygone(owner)).map(|(&page, _)| page).collect()
+    }
+
+    /// The job is resumed, without these regions and without any owner. Tells whether anything is left.
+    pub(super) fn restart(&mut self, block: Block, discarded: &[Range<Address>]) -> bool {
+        let is_kept = |page: &Page| !discarded.iter().any(|region| region.contains(&page.start()));
+        let kept: PageSet = block.pages(PageSet::ALL).filter(is_kept).collect();
+        self.pages.retain(|&page, _| kept.contains(page));
+        self.owners.retain(|&page, _| kept.contains(page));
+        self.owned &= kept;
+        self.delegates.clear();
+        self.owners.values_mut().flat_map(|(_, owner)| owner).for_each(|owner| owner.node = BYGONE);
+        !(self.pages.is_empty() && self.owners.is_empty())
+    }
+
+    /// Takes in another state of the same block, as when a new copy is filled.
+    pub(super) fn absorb(&mut self, other: &Self) {
+        self.version = self.version.next();
+        for (&page, diff) in &other.pages {
+            self.pages.entry(page).or_default().merge_at(diff, self.version);
+        }
+        self.saved |= other.saved;
+        for (&page, &(seq, delegate)) in &other.delegates {
+            self.note_delegate(page, seq, delegate);
+        }
+        for (&page, &(seq, owner)) in &other.owners {
+            self.note_owner(page, seq, owner);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! A lock's saved state: the latest value of each byte bound to it. There is no history to trim.
+
+use super::extent::Extent;
+use super::lock_update::{LockUpdate, ReleaseBatch};
+use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// The most bytes for which a lock counts as one record, which its token can always carry whole.
+const RECORD_BYTES: usize = 512;
+
+/// One lock's bytes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LockState {
+    clock: Clock,
+    /// Bytes through this clock are in their pages, and forgotten here.
+    written_back: Clock,
+    /// The last release that was made while another lock was held.
+    nested: Clock,
+    /// Bytes in the last release.
+    section: usize,
+    changes: Changes,
+    /// Pages by their last change, so that a grant costs only what has changed. Empty while there is
+    /// only one page, as for most locks, which then have no tree to miss the cache on.
+    #[serde(skip)]
+    recent: BTreeSet<(Clock, Page)>,
+}
+
+impl LockState {
+    pub(crate) fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    pub(crate) fn changes(&self) -> &Changes {
+        &self.changes
+    }
+
+    /// Whether it has bytes that are bound to another lock too, and not yet in their pages.
+    pub(crate) fn is_marked(&self) -> bool {
+        self.nested > self.written_back
+    }
+
+    pub(super) fn mark(&mut self) {
+        self.nested = self.clock;
+    }
+
+    /// Whether it is small, and a section rewrites nearly all of it.
+    pub(crate) fn is_record(&self) -> bool {
+        self.changes.page_count() <= 2
+            && self.changes.len() <= RECORD_BYTES.min(self.section + self.section / 8)
+    }
+
+    pub(super) fn save(&mut self, release_batch: &ReleaseBatch) {
+        self.merge(&release_batch.changes);
+        self.clock = self.clock.max(release_batch.through);
+        self.section = release_batch.changes.len();
+        if release_batch.nested {
+            self.nested = self.nested.max(release_batch.through);
+        }
+    }
+
+    /// Takes in an earlier state of the same lock, as when a new copy is filled.
+    pub(super) fn absorb(&mut self, other: &Self) {
+        self.merge(&other.changes);
+        self.clock = self.clock.max(other.clock);
+        self.nested = self.nested.max(other.nested);
+        self.section = self.section.max(other.section);
+        self.forget(other.written_back);
+    }
+
+    fn merge(&mut self, changes: &Changes) {
+        for (page, diff) in changes.iter() {
+            let old = self.changes.get(page).map(PageDiff::clock);
+            self.changes.add(page, diff);
+            if !self.recent.is_empty() {
+                old.inspect(|&old| _ = self.recent.remove(&(old, page)));
+                self.recent.extend(self.changes.get(page).map(|new| (new.clock(), page)));
+            } else if self.changes.page_count() > 1 {
+                self.recent.extend(self.changes.iter().map(|(page, diff)| (diff.clock(), page)));
+            }
+        }
+    }
+
+    /// The pages that changed after `since`, in order of their last change.
+    fn changed_after(&self, since: Clock) -> impl Iterator<Item = (Clock, Page)> {
+        let only =
+            self.changes.iter().take(self.recent.is_empty().into()).map(|(page, it)| (it.clock(), page));
+        only.filter(move |&(clock, _)| clock > since)
+            .chain(self.recent.range((since.next(), Page(0))..).copied())
+    }
+
+    pub(super) fn forget(&mut self, through: Clock) {
+        self.written_back = self.written_back.max(through);
+        self.changes.forget_through(self.written_back);
+        self.recent.retain(|&(clock, _)| clock > self.written_back && self.changes.page_count() > 1);
+    }
+
+    /// What changed after `since`: the bytes if they are few, else only where they are.
+    pub(crate) fn lock_update(&self, since: Clock) -> LockUpdate {
+        let mut lock_update =
+            LockUpdate { since, saved: self.clock, clock: self.clock, ..LockUpdate::default() };
+        let changed = || self.changed_after(since);
+        let diff = |page| self.changes.get(page).expect("recent pages have bytes");
+        let room = LockUpdate::push_limit(self.section);
+        if changed().try_fold(room, |room, (_, page)| room.checked_sub(diff(page).len_since(since))).is_some()
+        {
+            lock_update.changes = changed().map(|(_, page)| (page, diff(page).since(since))).collect();
+        } else {
+            lock_update.lazy = Extent::join(changed().map(|(clock, page)| Extent::of(page, clock)).collect());
+        }
+        lock_update
+    }
+
+    /// What changed after `since` on some of a block's pages, and which of its other pages changed.
+    pub(crate) fn read(&self, block: Block, pages: PageSet, since: Clock) -> (Changes, PageSet) {
+        let changed = |page| self.changes.get(page).filter(|diff| diff.clock() > since);
+        let bytes = block.pages(pages).filter_map(|page| Some((page, changed(page)?.since(since)))).collect();
+        (bytes, block.pages(!pages).filter(|&page| changed(page).is_some()).collect())
+    }
+}

@@ -1,0 +1,72 @@
+//! A lock's releases in bulk: a [`ReleaseBatch`] on its way to be saved, and [`LockUpdate`] on its way to an acquirer.
+
+use super::extent::Extent;
+use lockclock_memory::{Changes, Clock};
+use serde::{Deserialize, Serialize};
+
+/// Consecutive releases of a lock, merged. They are saved together or not at all.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReleaseBatch {
+    /// The clock before the first.
+    pub after: Clock,
+    /// The clock of the last.
+    pub through: Clock,
+    /// Their bytes, each with the clock of its release.
+    pub changes: Changes,
+    /// One of them was made while its worker held another lock.
+    pub nested: bool,
+}
+
+/// What changed under a lock between two clocks, with `since <= saved <= clock`.
+///
+/// Whatever may be unsaved is in `changes`, whole, so anyone who has the lock update can get it saved.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LockUpdate {
+    /// The clock before the first release told of.
+    pub since: Clock,
+    /// Releases through this one are known to be saved.
+    pub saved: Clock,
+    /// The last release.
+    pub clock: Clock,
+    /// The latest value of each byte, with the clock at which it changed.
+    pub changes: Changes,
+    /// Pages with saved changes that are left out, to be read from the home when they are touched.
+    pub lazy: Vec<Extent>,
+    /// An unsaved release was made while its worker held another lock.
+    pub nested: bool,
+}
+
+impl LockUpdate {
+    /// The most saved bytes that are pushed to an acquirer, for a lock whose sections change `section`.
+    /// It will probably want about as many as a section changes, and a fault for them costs a round trip.
+    pub(crate) fn push_limit(section: usize) -> usize {
+        1024 + 2 * section
+    }
+
+    /// The releases that may be unsaved.
+    pub(crate) fn unsaved(&self) -> ReleaseBatch {
+        ReleaseBatch {
+            after: self.saved,
+            through: self.clock,
+            changes: self.changes.since(self.saved),
+            nested: self.nested,
+        }
+    }
+
+    /// Leaves out what a node that has everything through `clock` does not need.
+    pub(crate) fn trim(&mut self, clock: Clock) {
+        self.since = self.since.max(clock.min(self.saved));
+        self.changes.forget_through(self.since);
+        self.lazy.retain(|extent| extent.through > self.since);
+    }
+
+    /// Names the pages of the saved changes instead of carrying them, if they are more than `limit` bytes.
+    pub(crate) fn lighten(&mut self, limit: usize) {
+        if self.changes.len() - self.changes.len_since(self.saved) > limit {
+            let pages =
+                self.changes.iter().map(|(page, diff)| Extent::of(page, diff.clock().min(self.saved)));
+            self.lazy = Extent::join(pages.chain(self.lazy.drain(..)).collect());
+            self.changes.forget_through(self.saved);
+        }
+    }
+}

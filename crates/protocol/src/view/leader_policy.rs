@@ -1,0 +1,239 @@
+//! The leader's judgement: what to put to the vote next.
+//!
+//! Only one rule here bears on safety: a node is dropped when a majority of one session's voters report
+//! its lease expired. All else is policy, and all that the leader policy knows is told again to its successor.
+
+use super::configuration::{Configuration, ViewChange};
+use super::control_message::{CONTROL_MESSAGE_ENTRIES, Heartbeat, JoinRequest, Report};
+use super::failure_detector::FailureDetector;
+use super::raft_group::{Learner, Proposal};
+use super::timing::{HEARTBEAT_TICKS, LATE_TICKS, Timing};
+use crate::{Epoch, Machine, NodeId, ShardId, Slot};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Ticks for which a report or a knock counts.
+const FRESH_TICKS: u32 = 3;
+/// Ticks for which complaints and knocks are gathered, so that one epoch serves all with one cause.
+const GATHER_TICKS: u32 = 2 * HEARTBEAT_TICKS;
+
+#[derive(Debug)]
+struct Applicant {
+    boot: u64,
+    since: u32,
+    heard: u32,
+}
+
+#[derive(Debug)]
+pub struct LeaderPolicy {
+    me: NodeId,
+    timing: Timing,
+    ticks: u32,
+    /// Each voter's latest report, and the tick when it came.
+    reports: BTreeMap<NodeId, (u32, Report)>,
+    applicants: BTreeMap<Slot, Applicant>,
+    filled: BTreeSet<(Epoch, ShardId, NodeId)>,
+    /// Ticks for which some pair of members has been reported cut off from each other.
+    cut_ticks: u32,
+}
+
+impl LeaderPolicy {
+    pub fn new(me: NodeId, timing: Timing) -> Self {
+        let (reports, applicants, filled) = Default::default();
+        Self { me, timing, ticks: 0, reports, applicants, filled, cut_ticks: 0 }
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.ticks += 1;
+        self.reports.retain(|_, (heard, _)| self.ticks - *heard <= FRESH_TICKS);
+        self.applicants.retain(|_, applicant| self.ticks - applicant.heard <= LATE_TICKS);
+        let any_cut = self.reports.values().any(|(_, report)| !report.cut.is_empty());
+        self.cut_ticks = if any_cut { self.cut_ticks + 1 } else { 0 };
+    }
+
+    pub fn handle_report(&mut self, report: Report) {
+        self.reports.insert(report.from, (self.ticks, report));
+    }
+
+    pub fn handle_heartbeat(&mut self, heartbeat: &Heartbeat) {
+        self.filled.extend(heartbeat.filled.iter().map(|&shard| (heartbeat.epoch, shard, heartbeat.from)));
+    }
+
+    pub fn handle_join_request(
+        &mut self,
+        slot: Slot,
+        join_request: &JoinRequest,
+        configuration: &Configuration,
+    ) {
+        if configuration.is_open_to(slot, join_request.known) {
+            let since = self.applicants.get(&slot).map_or(self.ticks, |applicant| applicant.since);
+            self.applicants.insert(slot, Applicant { boot: join_request.boot, since, heard: self.ticks });
+        }
+    }
+
+    /// The most urgent proposal. Fills come first, since a new epoch would throw them away.
+    pub fn decide(
+        &mut self,
+        configuration: &Configuration,
+        failure_detector: &FailureDetector,
+        learner: Option<Learner>,
+    ) -> Option<Proposal> {
+        let urgent =
+            self.record_fills(configuration).or_else(|| self.condemn_silent(configuration, failure_detector));
+        if urgent.is_some() || !configuration.condemned().is_empty() {
+            return urgent.or_else(|| self.drop_expired(configuration)).map(Proposal::ViewChange);
+        }
+        if let Some(proposal) = self.mend_voters(configuration, failure_detector, learner) {
+            return Some(proposal);
+        }
+        let may_settle = configuration.placement().has_surplus() && configuration.placement().is_all_filled();
+        let settle = || may_settle.then_some(ViewChange::Settle);
+        self.condemn_cut(configuration, failure_detector)
+            .or_else(settle)
+            .or_else(|| self.admit(configuration))
+            .map(Proposal::ViewChange)
+    }
+
+    fn record_fills(&mut self, configuration: &Configuration) -> Option<ViewChange> {
+        self.filled.retain(|&(epoch, shard, node)| {
+            epoch == configuration.view().epoch && configuration.placement().awaits(shard, node)
+        });
+        let copies = self.filled.iter().take(CONTROL_MESSAGE_ENTRIES).map(|&(_, shard, node)| (shard, node));
+        some(copies.collect()).map(ViewChange::Filled)
+    }
+
+    fn drop_expired(&self, configuration: &Configuration) -> Option<ViewChange> {
+        let expired = self.agreed(configuration, |report| &report.expired);
+        configuration
+            .condemned()
+            .is_subset(&expired)
+            .then(|| ViewChange::Drop(configuration.condemned().iter().copied().collect()))
+    }
+
+    /// A silent node takes its whole machine along, unless the voter there cannot be spared.
+    fn condemn_silent(
+        &self,
+        configuration: &Configuration,
+        failure_detector: &FailureDetector,
+    ) -> Option<ViewChange> {
+        let mut doomed = BTreeSet::new();
+        for node in self
+            .agreed(configuration, |report| &report.silent)
+            .into_iter()
+            .filter(|&node| configuration.is_in(node))
+        {
+            let with_machine = configuration
+                .nodes_on(configuration.job().machine_of_node(node))
+                .chain(doomed.clone())
+                .collect();
+            let alone = doomed.iter().copied().chain([node]).collect();
+            let spared = [with_machine, alone]
+                .into_iter()
+                .find(|nodes| can_spare(nodes, configuration, failure_detector));
+            doomed = spared.unwrap_or(doomed);
+        }
+        some(doomed.into_iter().filter(|&node| configuration.is_in(node)).collect()).map(ViewChange::Condemn)
+    }
+
+    /// Of machines that reach the voters but not each other, the one that is cut off from most goes. One
+    /// with the last copy of a shard is spared, until it is plain that the network will not heal.
+    fn condemn_cut(
+        &mut self,
+        configuration: &Configuration,
+        failure_detector: &FailureDetector,
+    ) -> Option<ViewChange> {
+        if self.cut_ticks < GATHER_TICKS {
+            return None;
+        }
+        let mut cut_from: BTreeMap<Machine, BTreeSet<Machine>> = BTreeMap::new();
+        let pairs = self.reports.values().flat_map(|(_, report)| &report.cut);
+        for &(node, peer) in
+            pairs.filter(|&&(node, peer)| configuration.is_in(node) && configuration.is_in(peer))
+        {
+            let [one, other] = [node, peer].map(|node| configuration.job().machine_of_node(node));
+            cut_from.entry(one).or_default().insert(other);
+            cut_from.entry(other).or_default().insert(one);
+        }
+        let is_hopeless = self.cut_ticks > self.timing.ticks_in(self.timing.patience());
+        cut_from.retain(|&machine, _| {
+            (is_hopeless || !configuration.placement().depends_on(machine))
+                && can_spare(&configuration.nodes_on(machine).collect(), configuration, failure_detector)
+        });
+        let (&machine, _) = cut_from.iter().max_by_key(|&(machine, others)| (others.len(), machine))?;
+        self.cut_ticks = 0;
+        Some(ViewChange::Condemn(configuration.nodes_on(machine).collect()))
+    }
+
+    fn mend_voters(
+        &self,
+        configuration: &Configuration,
+        failure_detector: &FailureDetector,
+        learner: Option<Learner>,
+    ) -> Option<Proposal> {
+        let (voters, wanted) = (configuration.voters(), configuration.voters_wanted());
+        if let Some(learner) =
+            learner.filter(|learner| !configuration.is_in(learner.node) || voters.len() >= wanted)
+        {
+            return Some(Proposal::Remove(learner.node));
+        }
+        if !failure_detector.is_calm() {
+            return None;
+        }
+        if let Some(&dead) = voters.iter().find(|&&voter| !configuration.is_in(voter)) {
+            return Some(Proposal::Remove(dead));
+        }
+        if voters.len() > wanted {
+            let others = voters.iter().copied().filter(|&voter| voter != self.me);
+            return others.max_by_key(|&voter| !failure_detector.hears(voter)).map(Proposal::Remove);
+        }
+        if let Some(learner) = learner {
+            return learner.caught_up.then_some(Proposal::Promote(learner.node));
+        }
+        let machine = |node| configuration.job().machine_of_node(node);
+        let is_apart = |node| voters.iter().all(|&voter| machine(voter) != machine(node));
+        let candidates =
+            configuration.view().nodes().filter(|&node| failure_detector.hears(node) && is_apart(node));
+        candidates.take(wanted - voters.len()).next().map(Proposal::AddLearner)
+    }
+
+    fn admit(&mut self, configuration: &Configuration) -> Option<ViewChange> {
+        self.applicants.retain(|&slot, _| configuration.is_open_to(slot, configuration.view_changes().len()));
+        let gathered = self.applicants.values().any(|applicant| self.ticks - applicant.since >= GATHER_TICKS);
+        let take = |(slot, applicant): (Slot, Applicant)| (slot, applicant.boot);
+        gathered
+            .then(|| ViewChange::Admit(std::mem::take(&mut self.applicants).into_iter().map(take).collect()))
+    }
+
+    /// The nodes that a majority of this session's voters name in one list of their reports.
+    fn agreed(
+        &self,
+        configuration: &Configuration,
+        list: impl Fn(&Report) -> &Vec<NodeId>,
+    ) -> BTreeSet<NodeId> {
+        let reports = configuration.voters().iter().filter_map(|voter| self.reports.get(voter));
+        let mut votes: BTreeMap<NodeId, usize> = BTreeMap::new();
+        for (_, report) in reports.filter(|(_, report)| report.session == configuration.session()) {
+            list(report).iter().for_each(|&node| *votes.entry(node).or_default() += 1);
+        }
+        votes
+            .into_iter()
+            .filter(|&(_, votes)| votes >= configuration.majority())
+            .map(|(node, _)| node)
+            .collect()
+    }
+}
+
+/// Whether a working majority of the voters is left without `nodes`.
+fn can_spare(
+    nodes: &BTreeSet<NodeId>,
+    configuration: &Configuration,
+    failure_detector: &FailureDetector,
+) -> bool {
+    let works = |&&voter: &&NodeId| {
+        configuration.is_in(voter) && failure_detector.hears(voter) && !nodes.contains(&voter)
+    };
+    configuration.voters().iter().filter(works).count() >= configuration.majority()
+}
+
+fn some<T>(items: Vec<T>) -> Option<Vec<T>> {
+    (!items.is_empty()).then_some(items)
+}

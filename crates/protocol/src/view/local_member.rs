@@ -1,0 +1,354 @@
+//! A member's part in keeping the view: heartbeats and news for all, a watch and Raft for voters, and the
+//! leader policy for whichever of them leads.
+
+use super::configuration::{Configuration, ViewChange, first_voters};
+use super::control_message::{
+    CONTROL_MESSAGE_ENTRIES, ControlMessage, Formation, Grant, Heartbeat, JoinRequest, Outbox, ViewChanges,
+};
+use super::failure_detector::FailureDetector;
+use super::joiner::mismatch;
+use super::leader_policy::LeaderPolicy;
+use super::lease::Lease;
+use super::raft_group::RaftGroup;
+use super::timing::{LATE_TICKS, Timing};
+use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+/// How soon a node without a lease first asks again. It backs off to once a tick.
+const FIRST_RETRY: Duration = Duration::from_millis(5);
+
+/// What a member works with in one step.
+pub struct Step<'a> {
+    pub configuration: &'a mut Configuration,
+    pub outbox: &'a mut Outbox,
+    pub now: Time,
+}
+
+impl Step<'_> {
+    fn send(&mut self, to: NodeId, control_message: ControlMessage) {
+        self.outbox.push_back((self.configuration.job().slot_of(to), control_message));
+    }
+}
+
+pub struct LocalMember {
+    me: NodeId,
+    formation: Formation,
+    timing: Timing,
+    tick_at: Time,
+    heartbeat_at: Time,
+    retry: Duration,
+    lease: Lease,
+    ticks_unleased: u32,
+    leader: Option<NodeId>,
+    /// The view changes that it has acted on.
+    followed: usize,
+    filled: BTreeSet<(Epoch, ShardId)>,
+    bulk_from: BTreeSet<Machine>,
+    out_of_reach: Vec<NodeId>,
+    failure_detector: Option<FailureDetector>,
+    /// Kept for life once made, even by a former voter: Raft must never forget a vote.
+    raft_group: Option<Box<RaftGroup>>,
+    leader_policy: Option<LeaderPolicy>,
+}
+
+impl LocalMember {
+    pub fn new(
+        me: NodeId,
+        formation: Formation,
+        timing: Timing,
+        configuration: &Configuration,
+        now: Time,
+    ) -> Self {
+        let job = configuration.job();
+        Self {
+            me,
+            formation,
+            timing,
+            tick_at: now + timing.tick,
+            heartbeat_at: now,
+            retry: FIRST_RETRY,
+            lease: Lease::new(timing, configuration),
+            ticks_unleased: 0,
+            leader: None,
+            followed: configuration.view_changes().len(),
+            filled: BTreeSet::new(),
+            bulk_from: BTreeSet::new(),
+            out_of_reach: Vec::new(),
+            failure_detector: configuration
+                .voters()
+                .contains(&me)
+                .then(|| FailureDetector::new(timing, configuration, now)),
+            raft_group: first_voters(job).contains(&me).then(|| Box::new(RaftGroup::new(me, job))),
+            leader_policy: None,
+        }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.me
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.leader
+    }
+
+    pub fn is_leased(&self, now: Time) -> bool {
+        self.lease.holds(now)
+    }
+
+    /// Why it is time to give up, if it has been without a lease for too long.
+    pub fn why_stranded(&self, configuration: &Configuration) -> Option<String> {
+        let patience = self.timing.patience();
+        (self.ticks_unleased > self.timing.ticks_in(patience - self.timing.lease())).then(|| {
+            let job = configuration.job();
+            let unheard = self
+                .lease
+                .voters()
+                .filter(|&(_, deaf)| deaf > LATE_TICKS)
+                .map(|(voter, _)| job.slot_of(voter));
+            format!(
+                "lost {} for {} s, and so the majority that keeps the job together; unless only this machine \
+                 was cut off, the saved writes whose copies were all on lost machines are lost with them",
+                job.name_machines(unheard),
+                patience.as_secs()
+            )
+        })
+    }
+
+    pub fn handle_filled(&mut self, shard: ShardId, epoch: Epoch) {
+        self.filled.insert((epoch, shard));
+    }
+
+    pub fn handle_bulk(&mut self, from: Machine) {
+        self.bulk_from.insert(from);
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.tick_at.min(self.heartbeat_at)
+    }
+
+    pub fn handle_timeout(&mut self, out_of_reach: impl Iterator<Item = NodeId>, step: &mut Step) {
+        if self.tick_at <= step.now {
+            self.out_of_reach = out_of_reach.take(CONTROL_MESSAGE_ENTRIES).collect();
+            self.tick(step);
+        }
+        if self.heartbeat_at <= step.now {
+            self.heartbeat(step);
+        }
+        self.advance(step);
+    }
+
+    fn tick(&mut self, step: &mut Step) {
+        // A tick that is a little late keeps the rhythm; one that is much later is simply lost.
+        self.tick_at = (self.tick_at + self.timing.tick).max(step.now + self.timing.tick / 2);
+        let leased = self.lease.holds(step.now);
+        self.ticks_unleased = if leased { 0 } else { self.ticks_unleased + 1 };
+        self.lease.handle_tick();
+        self.raft_group.iter_mut().for_each(|raft_group| raft_group.handle_tick());
+        self.leader_policy.iter_mut().for_each(LeaderPolicy::handle_tick);
+        if let Some(failure_detector) = &mut self.failure_detector {
+            failure_detector.handle_tick(leased);
+            failure_detector.excuse_the_flooded(step.configuration);
+        }
+        self.report(step);
+    }
+
+    fn heartbeat(&mut self, step: &mut Step) {
+        for (voter, deaf) in self.lease.voters() {
+            self.heartbeat_to(voter, deaf, step);
+        }
+        self.bulk_from.clear();
+        if self.lease.holds(step.now) {
+            self.heartbeat_at = step.now + self.timing.heartbeat();
+            self.retry = FIRST_RETRY;
+            return;
+        }
+        self.heartbeat_at = step.now + self.retry;
+        self.retry = (self.retry * 2).min(self.timing.tick);
+        // The voters that it knows may all have been replaced, and any member can say so.
+        let members = &step.configuration.view().members;
+        let other = members[(self.me.0 + self.ticks_unleased) as usize % members.len()].id;
+        if self.ticks_unleased > 0 && !step.configuration.voters().contains(&other) {
+            self.heartbeat_to(other, self.ticks_unleased, step);
+        }
+    }
+
+    fn heartbeat_to(&self, to: NodeId, deaf: u32, step: &mut Step) {
+        let epoch = step.configuration.view().epoch;
+        let filled = self.filled.iter().filter(|filled| filled.0 == epoch).map(|filled| filled.1);
+        let heartbeat = Heartbeat {
+            from: self.me,
+            sent: step.now,
+            known: step.configuration.view_changes().len(),
+            deaf,
+            leased: self.lease.holds(step.now),
+            bulk_from: self.bulk_from.iter().copied().take(CONTROL_MESSAGE_ENTRIES).collect(),
+            out_of_reach: self.out_of_reach.clone(),
+            filled: filled.take(CONTROL_MESSAGE_ENTRIES).collect(),
+            epoch,
+        };
+        step.send(to, ControlMessage::Heartbeat(heartbeat));
+    }
+
+    fn report(&self, step: &mut Step) {
+        let leader = self.raft_group.as_ref().and_then(|raft_group| raft_group.leader());
+        let Some((failure_detector, leader)) = self.failure_detector.as_ref().zip(leader) else { return };
+        let report = failure_detector.report(self.me, step.configuration, step.now);
+        if !report.is_empty() {
+            step.send(leader, ControlMessage::Report(report));
+        }
+    }
+
+    pub fn handle_control_message(&mut self, from: Slot, control_message: ControlMessage, step: &mut Step) {
+        match control_message {
+            // The two common control messages change nothing that cannot wait for the next tick.
+            ControlMessage::Heartbeat(heartbeat) => return self.handle_heartbeat(&heartbeat, step),
+            ControlMessage::Grant(grant) if grant.to == self.me => return self.handle_grant(&grant, step),
+            ControlMessage::Busy(node) => self
+                .failure_detector
+                .iter_mut()
+                .for_each(|failure_detector| failure_detector.handle_busy(node)),
+            ControlMessage::Resigned(node) => self
+                .failure_detector
+                .iter_mut()
+                .for_each(|failure_detector| failure_detector.handle_resignation(node)),
+            ControlMessage::JoinRequest(join_request) => self.handle_join_request(from, &join_request, step),
+            ControlMessage::ViewChanges(news) => {
+                if news.tell(step.configuration) {
+                    self.heartbeat_at = step.now;
+                }
+            }
+            ControlMessage::Report(report) => {
+                if let Some(leader_policy) = &mut self.leader_policy {
+                    leader_policy.handle_report(report);
+                }
+            }
+            ControlMessage::Raft { from, to, message }
+                if to == self.me && !step.configuration.is_out(from) =>
+            {
+                let raft_group = self
+                    .raft_group
+                    .get_or_insert_with(|| Box::new(RaftGroup::new(to, step.configuration.job())));
+                raft_group.handle_message(&message);
+            }
+            _ => return,
+        }
+        self.advance(step);
+    }
+
+    fn handle_heartbeat(&mut self, heartbeat: &Heartbeat, step: &mut Step) {
+        if step.configuration.is_out(heartbeat.from) {
+            return step.send(heartbeat.from, ControlMessage::Out(heartbeat.from));
+        }
+        if heartbeat.known < step.configuration.view_changes().len() {
+            step.send(
+                heartbeat.from,
+                ControlMessage::ViewChanges(ViewChanges::after(heartbeat.known, step.configuration)),
+            );
+        }
+        if let Some(failure_detector) =
+            self.failure_detector.as_mut().filter(|_| step.configuration.is_in(heartbeat.from))
+        {
+            failure_detector.handle_heartbeat(heartbeat, step.configuration, step.now);
+            self.leader_policy.iter_mut().for_each(|leader_policy| leader_policy.handle_heartbeat(heartbeat));
+            let (session, leads) = (step.configuration.session(), self.leader_policy.is_some());
+            step.send(
+                heartbeat.from,
+                ControlMessage::Grant(Grant {
+                    from: self.me,
+                    to: heartbeat.from,
+                    sent: heartbeat.sent,
+                    session,
+                    leads,
+                }),
+            );
+        }
+    }
+
+    fn handle_grant(&mut self, grant: &Grant, step: &mut Step) {
+        if self.lease.handle_grant(grant) > LATE_TICKS {
+            // That voter takes this node for deaf, and may be about to accuse it.
+            self.heartbeat_to(grant.from, 0, step);
+        }
+        if grant.leads {
+            self.leader = Some(grant.from);
+        }
+    }
+
+    fn handle_join_request(&mut self, from: Slot, join_request: &JoinRequest, step: &mut Step) {
+        let (configuration, job) = (&*step.configuration, step.configuration.job());
+        let answer = if join_request.job == *job {
+            if let Some(leader_policy) =
+                self.leader_policy.as_mut().filter(|_| join_request.pledge != Some(self.formation))
+            {
+                leader_policy.handle_join_request(from, join_request, configuration);
+            }
+            ControlMessage::Running(self.formation, ViewChanges::after(join_request.known, configuration))
+        } else {
+            ControlMessage::Refused {
+                boot: join_request.boot,
+                reason: mismatch(from, &join_request.job, job),
+            }
+        };
+        step.outbox.push_back((from, answer));
+    }
+
+    /// Lets Raft and the leader policy do all that they can, and acts on each view change before anything else happens.
+    fn advance(&mut self, step: &mut Step) {
+        loop {
+            self.raft_group
+                .iter_mut()
+                .for_each(|raft_group| raft_group.drive(step.configuration, step.outbox));
+            self.follow(step);
+            let Some((raft_group, failure_detector)) =
+                self.raft_group.as_mut().filter(|it| it.leads()).zip(self.failure_detector.as_ref())
+            else {
+                self.leader_policy = None;
+                return;
+            };
+            let leader_policy =
+                self.leader_policy.get_or_insert_with(|| LeaderPolicy::new(self.me, self.timing));
+            if !raft_group.may_propose(step.configuration) {
+                return;
+            }
+            let Some(proposal) =
+                leader_policy.decide(step.configuration, failure_detector, raft_group.learner())
+            else {
+                return;
+            };
+            raft_group.propose(&proposal);
+        }
+    }
+
+    fn follow(&mut self, step: &mut Step) {
+        let configuration = &*step.configuration;
+        let new = &configuration.view_changes()[self.followed..];
+        if new.is_empty() {
+            return;
+        }
+        let is_urgent = new.iter().any(|view_change| !matches!(view_change, ViewChange::Filled(_)));
+        if is_urgent && self.leader_policy.is_some() {
+            // Fills travel with heartbeats, so a member may lack those just before.
+            let earlier = configuration.view_changes()[..self.followed].iter().rev();
+            let fills = earlier
+                .take_while(|view_change| matches!(view_change, ViewChange::Filled(_)))
+                .take(LATE_TICKS as usize);
+            let news = ViewChanges::after(self.followed - fills.count(), configuration);
+            let others = configuration.view().members.iter().filter(|member| member.id != self.me);
+            step.outbox.extend(others.map(|member| (member.slot, ControlMessage::ViewChanges(news.clone()))));
+        }
+        self.followed = configuration.view_changes().len();
+        self.filled.retain(|&(epoch, shard)| {
+            epoch == configuration.view().epoch && configuration.placement().awaits(shard, self.me)
+        });
+        self.lease.follow(configuration);
+        if configuration.voters().contains(&self.me) {
+            self.failure_detector
+                .get_or_insert_with(|| FailureDetector::new(self.timing, configuration, step.now))
+                .follow(configuration, step.now);
+        } else {
+            self.failure_detector = None;
+        }
+        self.report(step);
+    }
+}
