@@ -1,10 +1,10 @@
 //! What a broken worker can do to its node: scribble on its ring, or make requests that no runtime would.
 
 use crate::{job, pieces};
-use lockclock_protocol::engine::{Engine, Output};
 use lockclock_protocol::job::{Exit, Mode};
+use lockclock_protocol::node::engine::{Engine, Output};
 use lockclock_protocol::request::Request;
-use lockclock_protocol::view::View;
+use lockclock_protocol::types::view::View;
 use lockclock_protocol::{NodeId, WorkerId};
 use lockclock_sys::channel::Switchboard;
 use std::cell::RefCell;

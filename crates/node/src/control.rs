@@ -7,7 +7,7 @@ use crate::net::frames;
 use crate::plan::Plan;
 use crate::snapshot::Snapshot;
 use lockclock_protocol::job::{Ending, Exit};
-use lockclock_protocol::view::Member;
+use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{Slot, WorkerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -1,13 +1,13 @@
 //! What the agent and the home both know, and the outbox that both write to.
 
-use crate::disk::LogWriter;
-use crate::job::{Ending, Job, OnFailure};
-use crate::message::{Message, Owner, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
-use crate::piggybacks::Piggybacks;
 use crate::registry::Ask;
-use crate::request::Reply;
+use crate::replication::disk::LogWriter;
 use crate::store::BYGONE;
-use crate::view::View;
+use crate::transport::piggybacks::Piggybacks;
+use crate::types::job::{Ending, Job, OnFailure};
+use crate::types::view::View;
+use crate::wire::request::Reply;
+use crate::wire::{Message, Owner, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Page, Stamp};
 use serde::{Deserialize, Serialize};

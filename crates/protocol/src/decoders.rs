@@ -1,8 +1,8 @@
 //! The ways in to the decoders that are private to this crate, for the fuzzer.
 
-use crate::job::Job;
-use crate::link::Links;
-use crate::view::ControlMessage;
+use crate::membership::ControlMessage;
+use crate::transport::Links;
+use crate::types::job::Job;
 use crate::{NodeId, Slot, Time};
 use protobuf::Message as _;
 

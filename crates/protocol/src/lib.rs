@@ -4,23 +4,21 @@
 //! runtime and the simulator all drive this one copy.
 #![forbid(unsafe_code)]
 
-mod agent;
-pub mod call;
+mod barrier;
 mod context;
 pub mod decoders;
-pub mod disk;
-pub mod engine;
-mod home;
-mod ids;
-pub mod job;
-mod link;
-pub mod message;
+mod lock;
+pub mod membership;
 pub mod node;
-mod piggybacks;
+mod page;
 pub mod registry;
-pub mod request;
+pub mod replication;
 mod store;
-pub mod view;
+mod transport;
+pub mod types;
+pub mod wire;
 pub mod worker;
 
-pub use ids::{CondId, Epoch, LockId, Machine, NodeId, ShardId, Slot, Time, WorkerId};
+pub use types::ids::{CondId, Epoch, LockId, Machine, NodeId, ShardId, Slot, Time, WorkerId};
+pub use types::{call, job};
+pub use wire::request;

@@ -7,20 +7,25 @@
 //! the engine and their replies inside the node. So by the time a view drops this node and its locks go
 //! to others, it has stopped granting from its cached tokens, and no unlock here returns any more.
 
+pub(crate) mod agent;
+pub(crate) mod coordinator;
 mod disk;
+pub mod engine;
+pub(crate) mod home;
 mod service;
 mod status;
 
-pub use crate::link::{LARGEST_PACKET, Signal, Transmit};
-pub use crate::view::{FORMATION_PATIENCE, STRANDED_PATIENCE};
+pub use crate::membership::{FORMATION_PATIENCE, STRANDED_PATIENCE};
+pub use crate::transport::{LARGEST_PACKET, Signal, Transmit};
 pub use status::{NodeState, NodeStatus, Status, Traffic};
 
-use crate::engine::{Engine, Output};
-use crate::job::{Ending, Exit, Job};
-use crate::link::Refusal;
-use crate::request::{Reply, Request};
-use crate::view::{Member, Membership, Turn, View};
+use crate::membership::{Membership, Turn};
+use crate::transport::Refusal;
+use crate::types::job::{Ending, Exit, Job};
+use crate::types::view::{Member, View};
+use crate::wire::request::{Reply, Request};
 use crate::{Epoch, NodeId, Slot, Time, WorkerId};
+use engine::{Engine, Output};
 use service::{PacketError, Service};
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -2,10 +2,10 @@
 
 use super::Traffic;
 use super::disk::Data;
-use crate::engine::{Engine, Output, TICK};
-use crate::job::Job;
-use crate::link::{Links, Refusal};
-use crate::view::View;
+use super::engine::{Engine, Output, TICK};
+use crate::transport::{Links, Refusal};
+use crate::types::job::Job;
+use crate::types::view::View;
 use crate::{Epoch, NodeId, Slot, Time};
 
 /// The encoding buffer is kept for the next message, unless it has grown beyond this.

@@ -1,7 +1,7 @@
 //! What a node tells about itself and the job.
 
-use crate::link::Overhead;
-use crate::message::Purpose;
+use crate::transport::Overhead;
+use crate::wire::Purpose;
 use crate::{Epoch, NodeId, Slot};
 use serde::{Deserialize, Serialize};
 

@@ -7,8 +7,8 @@
 
 use super::Registry;
 use crate::WorkerId;
-use crate::call::{Answer, Barrier, Refusal};
-use crate::job::{Job, Mode};
+use crate::types::call::{Answer, Barrier, Refusal};
+use crate::types::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -99,14 +99,14 @@ impl Registry {
     }
 
     /// The barriers whose waiters are sure to get `EOWNERDEAD`.
-    pub(super) fn doomed_barriers(&self) -> impl Iterator<Item = Barrier> {
+    pub(crate) fn doomed_barriers(&self) -> impl Iterator<Item = Barrier> {
         let doomed =
             |barrier: &Barrier| self.barriers.some[barrier].dead > 0 || self.living < count(*barrier);
         (self.deaths > 0).then_some(&self.barriers.busy).into_iter().flatten().copied().filter(doomed)
     }
 
     /// Whether no death has broken a barrier.
-    pub(super) fn is_sound(&self, barrier: Barrier) -> bool {
+    pub(crate) fn is_sound(&self, barrier: Barrier) -> bool {
         let gathering =
             if barrier == Barrier::All { Some(&self.barriers.all) } else { self.barriers.some.get(&barrier) };
         gathering.is_some_and(|gathering| gathering.dead == 0)

@@ -5,13 +5,12 @@
 //! kept, so a question that is put again after a failure gets the same answer and has no second effect.
 
 mod barriers;
-pub(crate) mod coordinator;
 mod rulings;
 
 pub use rulings::{CircleId, Meeting};
 
-use crate::call::{Answer, Barrier, Outcome, Question, Refusal};
-use crate::job::{Consistency, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
+use crate::types::call::{Answer, Barrier, Outcome, Question, Refusal};
+use crate::types::job::{Consistency, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
 use crate::{LockId, NodeId, WorkerId};
 use barriers::Barriers;
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
@@ -59,12 +58,12 @@ pub enum Fact {
 }
 
 impl Fact {
-    fn concerns(&self, node: NodeId) -> bool {
+    pub(crate) fn concerns(&self, node: NodeId) -> bool {
         !matches!(*self, Self::Spawned(_, at, _) if at != node)
     }
 
     /// Without what this node has no use for.
-    fn for_node(&self, node: NodeId) -> Self {
+    pub(crate) fn for_node(&self, node: NodeId) -> Self {
         match *self {
             Self::Spawned(worker, at, _) if at != node => Self::Spawned(worker, at, Vec::new()),
             _ => self.clone(),
@@ -73,7 +72,7 @@ impl Fact {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Life {
+pub(crate) enum Life {
     Living,
     Left(u64),
     Dead,
@@ -89,19 +88,19 @@ enum Term {
 
 /// An answer, and whether a round must pass before it is given.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Verdict {
-    outcome: Outcome,
-    after_round: bool,
+pub(crate) struct Verdict {
+    pub(crate) outcome: Outcome,
+    pub(crate) after_round: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-struct Record {
-    node: NodeId,
-    life: Life,
+pub(crate) struct Record {
+    pub(crate) node: NodeId,
+    pub(crate) life: Life,
     children: Vec<WorkerId>,
     /// The number of its last question, and the answer once there is one.
-    asked: u64,
-    verdict: Option<Verdict>,
+    pub(crate) asked: u64,
+    pub(crate) verdict: Option<Verdict>,
     /// The last of its circles' meetings that was ruled on, and whether it counts as passed.
     ruling: Option<((CircleId, u32), bool)>,
 }
@@ -109,20 +108,20 @@ struct Record {
 /// Regions, workers, barriers and the job's end.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Registry {
-    workers: Vec<Record>,
-    living: usize,
+    pub(crate) workers: Vec<Record>,
+    pub(crate) living: usize,
     deaths: usize,
     regions: BTreeMap<(Term, String), (Address, u64)>,
     /// Bytes of the shared address space that have been dealt.
     dealt: u64,
     barriers: Barriers,
     /// Who waits for whom to finish.
-    joining: BTreeMap<WorkerId, WorkerId>,
+    pub(crate) joining: BTreeMap<WorkerId, WorkerId>,
     publishing: BTreeSet<LockId>,
-    facts: Vec<Fact>,
+    pub(crate) facts: Vec<Fact>,
     /// The first rank that exited with a status other than 0, under `--on-failure continue`.
     failure: Option<Ending>,
-    ended: bool,
+    pub(crate) ended: bool,
     /// Workers whose answers the last change settled.
     #[serde(skip)]
     answered: Vec<WorkerId>,

@@ -5,7 +5,7 @@
 //! everybody may. The first word to be logged holds for all the members.
 
 use super::Registry;
-use crate::call::{Answer, Barrier};
+use crate::types::call::{Answer, Barrier};
 use crate::{Epoch, WorkerId};
 use serde::{Deserialize, Serialize};
 

@@ -14,8 +14,8 @@ pub(crate) use lock_state::LockState;
 pub use lock_update::{LockUpdate, ReleaseBatch};
 pub use op::{Op, Owner, PageWrite, Seq, Source};
 
-use crate::job::Job;
 use crate::registry::Registry;
+use crate::types::job::Job;
 use crate::{LockId, ShardId, WorkerId};
 use lockclock_memory::{Address, Block, Clock, PageSet};
 use rustc_hash::FxHashMap;

@@ -10,8 +10,8 @@
 use super::Worker;
 use super::frames::Closing;
 use super::plan::Step;
-use crate::call::Memory;
-use crate::request::{AHEAD_PAGES, BULK_PAGES, Request};
+use crate::types::call::Memory;
+use crate::wire::request::{AHEAD_PAGES, BULK_PAGES, Request};
 use lockclock_memory::{BLOCK_PAGES, Block};
 use std::collections::BTreeSet;
 use std::ops::Range;

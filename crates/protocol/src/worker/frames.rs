@@ -4,8 +4,8 @@
 //! exactly the bytes that changed; or it is exclusive, and then its home keeps the twin.
 
 use super::standing::Standing;
-use crate::call::{Access, Memory};
-use crate::request::Surrender;
+use crate::types::call::{Access, Memory};
+use crate::wire::request::Surrender;
 use lockclock_memory::{BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp};
 use rustc_hash::FxHashMap;
 use serde_bytes::ByteBuf;

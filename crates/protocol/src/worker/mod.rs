@@ -14,9 +14,9 @@ mod silent;
 mod standing;
 mod writes;
 
-use crate::call::{Access, Answer, Call, Memory, Outcome, Refusal};
-use crate::job::{Consistency, Job, Mode};
-use crate::request::{Done, Part, Reply, Request};
+use crate::types::call::{Access, Answer, Call, Memory, Outcome, Refusal};
+use crate::types::job::{Consistency, Job, Mode};
+use crate::wire::request::{Done, Part, Reply, Request};
 use crate::{LockId, WorkerId};
 use ahead::{Ahead, EVERYWHERE};
 use frames::{Closing, Frames};

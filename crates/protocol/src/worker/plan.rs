@@ -2,9 +2,9 @@
 
 use super::Worker;
 use super::frames::Closing;
-use crate::call::{Access, Barrier, Call, Question, Refusal};
-use crate::job::{Consistency, Mode};
-use crate::request::Request;
+use crate::types::call::{Access, Barrier, Call, Question, Refusal};
+use crate::types::job::{Consistency, Mode};
+use crate::wire::request::Request;
 use crate::{CondId, LockId};
 use lockclock_memory::{Address, Block, Page};
 use std::ops::Range;

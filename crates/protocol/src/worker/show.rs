@@ -2,8 +2,8 @@
 
 use super::Worker;
 use super::frames::protect;
-use crate::call::{Access, Memory};
-use crate::request::Contents;
+use crate::types::call::{Access, Memory};
+use crate::wire::request::Contents;
 use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageSet};
 
 impl Worker {

@@ -10,8 +10,8 @@
 
 use super::Worker;
 use super::frames::Closing;
-use crate::call::Memory;
-use crate::request::Request;
+use crate::types::call::Memory;
+use crate::wire::request::Request;
 use lockclock_memory::{Block, Page, PageDiff, PageSet};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;

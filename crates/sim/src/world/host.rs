@@ -4,7 +4,7 @@ use super::{Event, Setup, World};
 use crate::{Dice, trace};
 use lockclock_protocol::job::{Ending, Mode};
 use lockclock_protocol::node::{self, Node, Transmit};
-use lockclock_protocol::view::Member;
+use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
 use std::time::Duration;
 

@@ -2,9 +2,9 @@
 
 use lockclock_memory::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page};
 use lockclock_protocol::call::{Barrier, Question};
-use lockclock_protocol::engine::Counters;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure, SHARED_BASE};
-use lockclock_protocol::view::View;
+use lockclock_protocol::node::engine::Counters;
+use lockclock_protocol::types::view::View;
 use lockclock_protocol::{LockId, Machine, ShardId, WorkerId};
 use lockclock_sim::program::Thread;
 use lockclock_sim::{Dice, Setup, Weather, World};

@@ -17,7 +17,7 @@ use crate::terminal::say;
 use forming::{Forming, Obstacle};
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::job::{Ending, Exit, Mode, OnFailure};
-use lockclock_protocol::view::Member;
+use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;

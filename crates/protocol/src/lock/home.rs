@@ -1,0 +1,334 @@
+//! A lock's home: the line of nodes that want its token, and the order of its releases.
+//!
+//! Why it is safe. There is one token, and the home grants it only when it has come back and every release
+//! made under it is in the log. Releases are logged in clock order without gaps. A grant gives confirmed
+//! bytes, and whatever is not yet confirmed whole, so that its receiver can have it saved after a crash.
+
+use crate::context::Context;
+use crate::replication::chain::Chains;
+use crate::wire::{Op, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
+use crate::{LockId, NodeId, ShardId};
+use lockclock_memory::Clock;
+use rustc_hash::FxHashMap;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+/// Grants in a row to one node after which it keeps the token.
+const GRANTS_TO_KEEP: u8 = 3;
+/// Machines that are lined up from where the token was last heard of. That is enough to hide the round
+/// trip that extends the line; all others wait in the pool, where one machine's nodes find each other.
+const MACHINES_AHEAD: usize = 5;
+
+/// A node that has the token, or will have.
+#[derive(Clone, Copy)]
+struct Place {
+    node: NodeId,
+    visit: Visit,
+    /// Its token brings the changes after this clock. Never less than that of the place before.
+    since: Clock,
+}
+
+/// An end of a line. A busy lock nearly always has a waiter at the last place, while the home's word of the first
+/// is stale. But only the first leads to a holder whose successors have all given up.
+#[derive(Clone, Copy)]
+enum End {
+    First,
+    Last,
+}
+
+#[derive(Default)]
+struct Line {
+    /// Each has been told who follows it. The first few may already have passed the token on.
+    places: VecDeque<Place>,
+    /// Nodes that have asked and have no place yet, in order of asking.
+    pool: VecDeque<(NodeId, TokenRequest)>,
+    /// The token is with a node that has a place.
+    out: bool,
+    /// The clock at which it came back.
+    due: Clock,
+    /// The node that returned it, if some releases had yet to come. It keeps them until they are saved.
+    debtor: Option<NodeId>,
+    /// Releases that are logged and not confirmed, and releases that came before their predecessors.
+    unsaved: VecDeque<Arc<ReleaseBatch>>,
+    early: Vec<(Arc<ReleaseBatch>, NodeId)>,
+    /// Requests that wait for a clock to be saved.
+    awaiting: Vec<(NodeId, ToLockHome)>,
+    /// The last node granted to, and how many times in a row.
+    regular: Option<(NodeId, u8)>,
+}
+
+#[derive(Default)]
+pub(crate) struct Locks {
+    lines: FxHashMap<LockId, Line>,
+    /// Nodes that may have had a token or unlogged releases in an earlier epoch, until the job has settled.
+    former: FxHashMap<LockId, Vec<NodeId>>,
+    /// Shards taken over since the job last settled, of whose tokens nothing is known.
+    inherited: BTreeSet<ShardId>,
+}
+
+impl Locks {
+    pub fn enter(&mut self, inherited: &[ShardId], chains: &Chains, cx: &Context) {
+        self.inherited.extend(inherited);
+        for (lock, line) in self.lines.drain().filter(|(_, line)| line.out || line.debtor.is_some()) {
+            let holders = line.places.iter().filter(|_| line.out).map(|place| place.node);
+            self.former.entry(lock).or_default().extend(holders.chain(line.debtor));
+        }
+        for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
+            for op in chains.unconfirmed(shard) {
+                if let Op::Save(lock, release_batch, _) = op {
+                    self.lines.entry(*lock).or_default().unsaved.push_back(release_batch.clone());
+                }
+            }
+        }
+    }
+
+    /// Whether a dead node may have held the lock. Then part of its section may have been saved through
+    /// another lock, and the next holder must wait until that has been written back into the pages.
+    fn is_suspect(&self, lock: LockId, cx: &Context) -> bool {
+        self.inherited.contains(&cx.view.shard_of_lock(lock))
+            || self.former.get(&lock).is_some_and(|nodes| nodes.iter().any(|&node| !cx.view.has(node)))
+    }
+
+    pub fn handle_settled(&mut self, chains: &Chains, cx: &mut Context) {
+        self.former.clear();
+        self.inherited.clear();
+        for (&lock, line) in &mut self.lines {
+            line.grant(lock, chains, cx);
+        }
+    }
+
+    pub fn handle(
+        &mut self,
+        from: NodeId,
+        lock: LockId,
+        message: ToLockHome,
+        chains: &mut Chains,
+        cx: &mut Context,
+    ) {
+        let shard = cx.view.shard_of_lock(lock);
+        let suspect = self.is_suspect(lock, cx);
+        let line = self.lines.entry(lock).or_default();
+        let saved = chains.store(shard).lock_state(lock).clock();
+        match message {
+            ToLockHome::Acquire(token_request) => {
+                line.forget_through(from);
+                line.pool.push_back((from, token_request));
+            }
+            ToLockHome::Try(trier) => {
+                if !trier.is_in_line {
+                    line.forget_through(trier.node);
+                }
+                line.probe(lock, End::Last, trier, chains, cx);
+            }
+            ToLockHome::Vacant(trier) => line.probe(lock, End::First, trier, chains, cx),
+            ToLockHome::Passed(visit, trier) => {
+                line.places.drain(..line.position(from, visit).map_or(0, |index| index + 1));
+                line.probe(lock, End::Last, trier, chains, cx);
+            }
+            ToLockHome::Return(visit, clock) => {
+                let returner = line.position(from, visit);
+                line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
+                (line.out, line.due) = (false, clock);
+                line.debtor = (line.logged(saved) < clock).then_some(from);
+            }
+            ToLockHome::Holding { visit, since } => {
+                assert!(!line.out, "two nodes hold {lock:?}");
+                line.places.push_back(Place { node: from, visit, since });
+                line.out = true;
+            }
+            ToLockHome::Submit(release_batch) => {
+                line.forget_before(from);
+                line.early.push((release_batch, from));
+                line.log(lock, chains, cx);
+            }
+            ToLockHome::Await(_) | ToLockHome::Read { .. } | ToLockHome::Check { .. } => {
+                line.answer_once_saved(from, lock, message, chains, cx)
+            }
+        }
+        line.extend(lock, chains, cx);
+        if !suspect {
+            line.grant(lock, chains, cx);
+        }
+    }
+
+    /// The oldest unconfirmed release batch of a lock has been confirmed.
+    pub fn handle_saved(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
+        let line = self.lines.get_mut(&lock).expect("a lock with a logged release has a line");
+        line.unsaved.pop_front();
+        for (from, message) in std::mem::take(&mut line.awaiting) {
+            self.handle(from, lock, message, chains, cx);
+        }
+    }
+}
+
+impl Line {
+    fn logged(&self, saved: Clock) -> Clock {
+        self.unsaved.back().map_or(saved, |release_batch| release_batch.through)
+    }
+
+    /// Answers from the lock state, or waits until that has come far enough.
+    fn answer_once_saved(
+        &mut self,
+        from: NodeId,
+        lock: LockId,
+        message: ToLockHome,
+        chains: &mut Chains,
+        cx: &mut Context,
+    ) {
+        let shard = cx.view.shard_of_lock(lock);
+        let lock_state = chains.store(shard).lock_state(lock);
+        let saved = lock_state.clock();
+        match message {
+            ToLockHome::Await(clock) if clock <= saved => {
+                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved))
+            }
+            ToLockHome::Read { block, pages, since, through } if through <= saved => {
+                let (changes, others) = lock_state.read(block, pages, since);
+                let covers = (since, saved);
+                cx.tell_lock_user(from, lock, ToLockUser::Bytes { block, pages, changes, others, covers });
+            }
+            ToLockHome::Check { page, round, through: Clock::ZERO } if !self.unsaved.is_empty() => {
+                self.awaiting.push((from, ToLockHome::Check { page, round, through: self.logged(saved) }));
+                chains.hurry(shard, cx);
+            }
+            ToLockHome::Check { page, round, through } if through <= saved => {
+                let changes =
+                    lock_state.changes().get(page).map(|diff| (page, diff.clone())).into_iter().collect();
+                cx.tell_lock_user(from, lock, ToLockUser::Checked(page, round, changes));
+            }
+            _ => {
+                self.awaiting.push((from, message));
+                chains.hurry(shard, cx);
+            }
+        }
+    }
+
+    fn position(&self, node: NodeId, visit: Visit) -> Option<usize> {
+        self.places.iter().position(|place| (place.node, place.visit) == (node, visit))
+    }
+
+    /// A node that asks again has passed the token on, and so have all before it.
+    fn forget_through(&mut self, node: NodeId) {
+        if let Some(index) = self.places.iter().position(|place| place.node == node) {
+            self.places.drain(..=index);
+        }
+    }
+
+    /// A node that releases has the token.
+    fn forget_before(&mut self, node: NodeId) {
+        if let Some(index) = self.places.iter().position(|place| place.node == node) {
+            self.places.drain(..index);
+        }
+    }
+
+    /// Gives places to nodes in the pool: first to those on the last place's machine, since a hop inside a
+    /// machine costs far less than one between machines.
+    fn extend(&mut self, lock: LockId, chains: &Chains, cx: &mut Context) {
+        while !self.pool.is_empty() {
+            let machine = |node| cx.job.machine_of(cx.job.slot_of(node));
+            let machines = || self.places.iter().map(|place| machine(place.node));
+            let last = machines().next_back();
+            let hops = machines().zip(machines().skip(1)).filter(|(from, to)| from != to).count();
+            let beside = self.pool.iter().position(|&(node, _)| Some(machine(node)) == last);
+            let next = beside.or((hops + 1 < MACHINES_AHEAD).then_some(0));
+            let Some((node, token_request)) = next.and_then(|index| self.pool.remove(index)) else { return };
+            self.join(lock, node, token_request, chains, cx);
+        }
+    }
+
+    fn join(
+        &mut self,
+        lock: LockId,
+        node: NodeId,
+        token_request: TokenRequest,
+        chains: &Chains,
+        cx: &mut Context,
+    ) {
+        let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
+        let saved = lock_state.clock();
+        let last = self.places.back().copied();
+        let least = last.map_or(Clock::ZERO, |last| last.since);
+        let mut since = token_request.known.min(saved);
+        if least == Clock::ZERO
+            && lock_state.is_record()
+            && (last.is_some() || token_request.known < self.logged(saved))
+        {
+            // It costs next to nothing, and then the token alone serves whoever follows.
+            since = Clock::ZERO;
+        } else if since < least {
+            cx.tell_lock_user(node, lock, ToLockUser::CatchUp(lock_state.lock_update(since)));
+            since = saved;
+        }
+        if let Some(last) = last {
+            if token_request.known == Clock::ZERO && saved > Clock::ZERO && lock_state.is_record() {
+                cx.tell_lock_user(node, lock, ToLockUser::Expect(lock_state.changes().pages().collect()));
+            }
+            cx.tell_lock_user(
+                last.node,
+                lock,
+                ToLockUser::Follow(last.visit, Successor { node, since, saved }),
+            );
+        }
+        self.places.push_back(Place { node, visit: token_request.visit, since });
+    }
+
+    /// Takes a try a step further. It joins only an empty line, where it has nobody to wait for.
+    fn probe(&mut self, lock: LockId, end: End, trier: Trier, chains: &Chains, cx: &mut Context) {
+        let index = match end {
+            End::First => 0,
+            End::Last => self.places.len().saturating_sub(1),
+        };
+        match self.places.get(index) {
+            Some(&Place { node, visit, .. }) => {
+                cx.tell_lock_user(node, lock, ToLockUser::Probe(Probe { trier, visit, is_first: index == 0 }))
+            }
+            None if trier.is_in_line => {}
+            None => self.join(lock, trier.node, trier.token_request, chains, cx),
+        }
+    }
+
+    /// Logs the submitted releases whose turn has come.
+    fn log(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
+        let shard = cx.view.shard_of_lock(lock);
+        let saved = chains.store(shard).lock_state(lock).clock();
+        while let Some(index) =
+            self.early.iter().position(|(release_batch, _)| release_batch.after <= self.logged(saved))
+        {
+            let (release_batch, from) = self.early.swap_remove(index);
+            if release_batch.through > self.logged(saved) {
+                self.unsaved.push_back(release_batch.clone());
+                chains.append(shard, Op::Save(lock, release_batch, from), None, cx);
+            } else if release_batch.through > saved {
+                self.awaiting.push((from, ToLockHome::Await(release_batch.through)));
+            } else {
+                cx.tell_lock_user(from, lock, ToLockUser::Saved(saved));
+            }
+        }
+        if !self.awaiting.is_empty() {
+            chains.hurry(shard, cx);
+        }
+    }
+
+    fn grant(&mut self, lock: LockId, chains: &Chains, cx: &mut Context) {
+        let Some(&first) = self.places.front().filter(|_| !self.out) else { return };
+        let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
+        if self.logged(lock_state.clock()) < self.due {
+            return;
+        }
+        let mut lock_update = lock_state.lock_update(first.since);
+        for release_batch in &self.unsaved {
+            lock_update.changes.merge(&release_batch.changes);
+            lock_update.clock = release_batch.through;
+            lock_update.nested |= release_batch.nested;
+        }
+        let grants =
+            self.regular.filter(|&(node, _)| node == first.node).map_or(1, |(_, n)| n.saturating_add(1));
+        self.regular = Some((first.node, grants));
+        self.out = true;
+        cx.tell_lock_user(
+            first.node,
+            lock,
+            ToLockUser::Token { lock_update, keep: grants >= GRANTS_TO_KEEP },
+        );
+    }
+}

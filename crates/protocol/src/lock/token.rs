@@ -1,0 +1,419 @@
+//! One lock at an agent: its token while that is here, the local line for it, and what is not yet saved.
+//!
+//! Why it is safe. Only the node with the token adds to a lock's clock. A node keeps every release that it
+//! has made or been shown, whole, until it hears that it is saved, and submits them all again in each new
+//! epoch. So the next holder can start before a release is saved: if the releaser dies, it is saved anyway.
+
+use super::tries::Tries;
+use crate::context::Context;
+use crate::page::cache::Cache;
+use crate::wire::{
+    LockUpdate, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit,
+};
+use crate::{LockId, WorkerId};
+use lockclock_memory::{Changes, Clock, Page};
+use smallvec::SmallVec;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+/// Sections that a token serves in one visit, unless it is to be kept and no other node has asked.
+const TURNS_PER_VISIT: u32 = 32;
+/// Local waiters that are woken ahead of their turn.
+const WOKEN_AHEAD: usize = 2;
+/// Unsaved bytes that a token may carry on. With more it waits until they are saved.
+const UNSAVED_BYTES: usize = 16 << 10;
+/// About what a diff takes besides its bytes.
+const DIFF_BYTES: usize = 256;
+/// The most pages that a section is predicted to write.
+const PREDICTED_PAGES: usize = 2;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Whereabouts {
+    #[default]
+    Away,
+    Tried,
+    Asked,
+    Here,
+}
+
+#[derive(Default)]
+pub(crate) struct Token {
+    whereabouts: Whereabouts,
+    visit: Visit,
+    keep: bool,
+    turns: u32,
+    successor: Option<Successor>,
+    /// A token that overtook the bytes which the home sent ahead of it.
+    early: Option<Box<LockUpdate>>,
+    /// The cache has the lock's bytes, or gaps for them, through `lock_update.clock`. The changes themselves are
+    /// kept only while they may have to be passed on or submitted.
+    lock_update: LockUpdate,
+    /// The home will tell this node when this clock is saved.
+    awaited: Clock,
+    /// Releases made here and not yet submitted. While the token stays, and either one submission is on its way
+    /// or it [is rushed](Self::is_rushed), they gather here, to be saved as one.
+    gathered: Option<ReleaseBatch>,
+    /// Bytes in the last section seen here.
+    section: usize,
+    pub holder: Option<WorkerId>,
+    pub waiters: VecDeque<WorkerId>,
+    pub tries: Tries,
+    /// Workers that wait for a clock to be saved.
+    pub watchers: SmallVec<[WorkerId; 2]>,
+    /// Where the next section will probably write.
+    pub predicted: SmallVec<[Page; PREDICTED_PAGES]>,
+    /// Through this clock the lock is known to be written back.
+    pub written_back: Clock,
+    /// It was released here by a worker with unlocked writes that it did not pass on.
+    pub withheld: bool,
+}
+
+impl Token {
+    pub fn clock(&self) -> Clock {
+        self.lock_update.clock
+    }
+
+    pub fn saved(&self) -> Clock {
+        self.lock_update.saved
+    }
+
+    pub fn is_saved(&self, clock: Clock) -> bool {
+        clock <= self.lock_update.saved
+    }
+
+    /// Whether a worker here holds the lock or waits for it, so that a try must fail.
+    pub fn is_in_demand(&self) -> bool {
+        self.holder.is_some() || !self.waiters.is_empty()
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.successor.is_some()
+    }
+
+    fn is_coming(&self) -> bool {
+        matches!(self.whereabouts, Whereabouts::Asked | Whereabouts::Tried)
+    }
+
+    /// Whether word of a visit is about one that has not ended.
+    fn is_current(&self, visit: Visit) -> bool {
+        visit == self.visit && self.whereabouts != Whereabouts::Away
+    }
+
+    /// The bytes that it takes. A table may be half empty, and a diff of one byte takes some lines.
+    pub fn cost(&self) -> usize {
+        let changes = self.lock_update.changes.len() + self.lock_update.changes.page_count() * DIFF_BYTES;
+        let lazy =
+            self.lock_update.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
+        2 * size_of::<(LockId, Self)>() + changes + lazy.sum::<usize>()
+    }
+
+    /// Whether nobody here has a use for it, and all that it has shown is in the pages.
+    pub fn is_spent(&self) -> bool {
+        let is_wanted = self.is_in_demand() || self.successor.is_some() || self.is_coming();
+        let is_awaited = !(self.tries.is_empty() && self.watchers.is_empty());
+        !is_wanted && !is_awaited && self.lock_update.clock <= self.lock_update.saved.min(self.written_back)
+    }
+
+    /// Ends a token that is spent.
+    pub fn forget(mut self, lock: LockId, cx: &mut Context) {
+        cx.counters.locks_forgotten += 1;
+        if self.whereabouts == Whereabouts::Here {
+            self.give_back(lock, cx);
+        }
+    }
+
+    /// Whether workers here and another node are all waiting. Then the turns come first: a worker whose unlock
+    /// returned would only compete with them for the processor, while the whole line waits. But one that holds
+    /// another lock may have a line of its own.
+    fn is_rushed(&self) -> bool {
+        let can_wait = |release_batch: &ReleaseBatch| {
+            !release_batch.nested && release_batch.changes.len() < UNSAVED_BYTES / 2
+        };
+        self.successor.is_some() && !self.waiters.is_empty() && self.gathered.as_ref().is_none_or(can_wait)
+    }
+
+    /// Whether it keeps releases back that nothing else will make it submit.
+    pub fn is_holding_back(&self) -> bool {
+        self.gathered.is_some() && self.is_saved(self.awaited)
+    }
+
+    /// Gives the next local worker its turn; or else moves the token on, or sends for it.
+    pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
+        if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
+            if (self.keep && self.successor.is_none()) || self.turns < TURNS_PER_VISIT {
+                self.holder = self.tries.take_winner().or_else(|| self.waiters.pop_front());
+            }
+            if self.holder.is_some() {
+                self.turns = self.turns.saturating_add(1);
+                return self.holder;
+            }
+            match self.successor {
+                Some(successor) => self.pass(lock, successor, cx),
+                None if !self.keep => self.give_back(lock, cx),
+                None => {}
+            }
+        }
+        match self.whereabouts {
+            Whereabouts::Away if !(self.waiters.is_empty() && self.tries.is_empty()) => self.ask(lock, cx),
+            Whereabouts::Asked if self.tries.begin_asking() => self.send_try(lock, cx),
+            _ => {}
+        }
+        None
+    }
+
+    /// The waiters that the turn just given has brought near to theirs.
+    pub fn coming_up(&self) -> impl Iterator<Item = WorkerId> {
+        let told = if self.turns == 1 { 0 } else { WOKEN_AHEAD - 1 };
+        self.waiters.iter().copied().take(WOKEN_AHEAD).skip(told)
+    }
+
+    fn ask(&mut self, lock: LockId, cx: &mut Context) {
+        self.visit = cx.next_visit();
+        if self.tries.begin_asking() {
+            self.whereabouts = Whereabouts::Tried;
+            self.send_try(lock, cx);
+        } else {
+            self.whereabouts = Whereabouts::Asked;
+            cx.tell_lock_home(lock, ToLockHome::Acquire(self.token_request()));
+        }
+    }
+
+    fn token_request(&self) -> TokenRequest {
+        TokenRequest { visit: self.visit, known: self.lock_update.clock }
+    }
+
+    fn send_try(&self, lock: LockId, cx: &mut Context) {
+        let is_in_line = self.whereabouts == Whereabouts::Asked;
+        cx.tell_lock_home(
+            lock,
+            ToLockHome::Try(Trier { node: cx.me, token_request: self.token_request(), is_in_line }),
+        );
+    }
+
+    fn pass(&mut self, lock: LockId, successor: Successor, cx: &mut Context) {
+        self.note_saved(successor.saved);
+        self.submit(lock, cx);
+        self.await_saved(lock, cx);
+        if self.lock_update.changes.len_since(self.lock_update.saved) > UNSAVED_BYTES {
+            self.turns = TURNS_PER_VISIT;
+            return;
+        }
+        let mut lock_update = self.lock_update.clone();
+        lock_update.trim(successor.since);
+        lock_update.lighten(LockUpdate::push_limit(self.section));
+        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update, keep: false });
+        cx.counters.tokens_passed += 1;
+        self.depart();
+    }
+
+    fn give_back(&mut self, lock: LockId, cx: &mut Context) {
+        self.submit(lock, cx);
+        self.await_saved(lock, cx);
+        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.lock_update.clock));
+        self.depart();
+    }
+
+    fn depart(&mut self) {
+        (self.whereabouts, self.successor, self.early) = (Whereabouts::Away, None, None);
+        self.tidy();
+    }
+
+    /// Keeps no more than may still be needed.
+    fn tidy(&mut self) {
+        self.lock_update.nested &= !self.is_saved(self.lock_update.clock);
+        if self.whereabouts == Whereabouts::Here
+            && self.keep
+            && self.successor.is_none()
+            && self.waiters.is_empty()
+        {
+            // It may stay for good, like thousands of others.
+            self.lock_update.lighten(self.section + self.section / 2);
+        } else if self.whereabouts == Whereabouts::Here {
+            self.lock_update.lighten(UNSAVED_BYTES.max(LockUpdate::push_limit(self.section)));
+        } else if self.is_saved(self.lock_update.clock) {
+            let clock = self.lock_update.clock;
+            self.lock_update = LockUpdate { since: clock, saved: clock, clock, ..LockUpdate::default() };
+        }
+    }
+
+    /// Makes sure that this node will hear when all that it has is saved.
+    pub fn await_saved(&mut self, lock: LockId, cx: &mut Context) {
+        if self.gathered.is_none() && self.lock_update.clock > self.awaited.max(self.lock_update.saved) {
+            self.awaited = self.lock_update.clock;
+            cx.tell_lock_home(lock, ToLockHome::Await(self.awaited));
+        }
+    }
+
+    /// Makes the holder's changes the lock's next release, and gives the clock that must be saved.
+    pub fn commit(
+        &mut self,
+        lock: LockId,
+        mut changes: Changes,
+        nested: bool,
+        cache: &mut Cache,
+        cx: &mut Context,
+    ) -> Clock {
+        if changes.is_empty() {
+            self.predicted.clear();
+            self.await_saved(lock, cx);
+            return self.lock_update.clock;
+        }
+        let (after, through) = (self.lock_update.clock, self.lock_update.clock.next());
+        changes.set_clock(through);
+        cache.merge(&changes, Some(lock), self.holder, cx);
+        self.lock_update.changes.merge(&changes);
+        self.lock_update.clock = through;
+        self.lock_update.nested |= nested;
+        self.section = changes.len();
+        self.predict(&changes);
+        match &mut self.gathered {
+            Some(release_batch) => {
+                release_batch.changes.merge(&changes);
+                (release_batch.through, release_batch.nested) = (through, release_batch.nested | nested);
+            }
+            None => self.gathered = Some(ReleaseBatch { after, through, changes, nested }),
+        }
+        if (self.is_saved(self.awaited) && !self.is_rushed()) || self.waiters.is_empty() {
+            self.submit(lock, cx);
+        }
+        through
+    }
+
+    pub fn submit(&mut self, lock: LockId, cx: &mut Context) {
+        if let Some(release_batch) = self.gathered.take() {
+            self.awaited = release_batch.through;
+            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(release_batch)));
+        }
+    }
+
+    fn predict(&mut self, changes: &Changes) {
+        self.predicted.clear();
+        if changes.page_count() <= PREDICTED_PAGES {
+            self.predicted.extend(changes.pages());
+        }
+    }
+
+    pub fn handle_token(
+        &mut self,
+        lock: LockId,
+        lock_update: LockUpdate,
+        keep: bool,
+        cache: &mut Cache,
+        cx: &mut Context,
+    ) {
+        if lock_update.since > self.lock_update.clock {
+            self.early = Some(Box::new(lock_update));
+            return;
+        }
+        assert!(self.is_coming(), "a token came unasked");
+        assert!(lock_update.clock >= self.lock_update.clock, "the clock of {lock:?} went back");
+        if !lock_update.changes.is_empty() || !lock_update.lazy.is_empty() {
+            self.predict(&lock_update.changes);
+        }
+        if !lock_update.lazy.is_empty() {
+            self.predicted.clear();
+        }
+        (self.whereabouts, self.keep, self.turns) = (Whereabouts::Here, keep, 0);
+        self.tries.end_asking();
+        cx.counters.tokens += 1;
+        self.learn(lock, lock_update, cache, cx);
+    }
+
+    pub fn handle_catch_up(
+        &mut self,
+        lock: LockId,
+        lock_update: LockUpdate,
+        cache: &mut Cache,
+        cx: &mut Context,
+    ) {
+        if lock_update.clock > self.lock_update.clock {
+            self.learn(lock, lock_update, cache, cx);
+            self.tidy();
+        }
+        if let Some(token) = self.early.take() {
+            self.handle_token(lock, *token, false, cache, cx);
+        }
+    }
+
+    /// What was unsaved here is either saved by now or among the lock update, so the lock update replace it.
+    fn learn(&mut self, lock: LockId, mut lock_update: LockUpdate, cache: &mut Cache, cx: &mut Context) {
+        cx.counters.received_bytes += lock_update.changes.len() as u64;
+        cx.counters.lazy_grants += u64::from(!lock_update.lazy.is_empty());
+        if lock_update.clock > self.lock_update.clock {
+            cache.merge(&lock_update.changes, Some(lock), None, cx);
+        }
+        for extent in lock_update.lazy.iter().filter(|extent| extent.through > self.lock_update.clock) {
+            cache.add_gaps(lock, self.lock_update.clock, extent);
+        }
+        lock_update.saved = lock_update.saved.max(self.lock_update.saved);
+        self.lock_update = lock_update;
+    }
+
+    pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
+        self.note_saved(clock);
+        if self.is_saved(self.awaited) {
+            self.submit(lock, cx);
+        }
+    }
+
+    fn note_saved(&mut self, clock: Clock) {
+        self.lock_update.saved = self.lock_update.saved.max(clock.min(self.lock_update.clock));
+        self.tidy();
+    }
+
+    pub fn handle_follow(&mut self, visit: Visit, successor: Successor) {
+        if self.is_current(visit) {
+            self.successor = Some(successor);
+        }
+    }
+
+    pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
+        let Probe { trier, visit, is_first } = probe;
+        if self.is_in_demand() {
+            cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.token_request.visit));
+        } else if !self.is_current(visit) {
+            cx.tell_lock_home(lock, ToLockHome::Passed(visit, trier));
+        } else if self.whereabouts == Whereabouts::Here {
+            self.give_back(lock, cx);
+            cx.tell_lock_home(lock, ToLockHome::Try(trier));
+        } else if is_first {
+            self.tries.parked.push(probe);
+        } else {
+            cx.tell_lock_home(lock, ToLockHome::Vacant(trier));
+        }
+    }
+
+    /// Looks again at the probes that wait here, once this node's own workers have had their chance.
+    pub fn resume_probes(&mut self, lock: LockId, cx: &mut Context) {
+        for probe in std::mem::take(&mut self.tries.parked) {
+            self.handle_probe(lock, probe, cx);
+        }
+    }
+
+    /// Gives the workers whose tries have failed.
+    pub fn handle_busy(&mut self, visit: Visit) -> Vec<WorkerId> {
+        if !self.is_current(visit) {
+            return Vec::new();
+        }
+        if self.whereabouts == Whereabouts::Tried {
+            self.whereabouts = Whereabouts::Away;
+        }
+        self.tries.take_refused()
+    }
+
+    /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
+    pub fn enter(&mut self, lock: LockId, cx: &mut Context) {
+        if !self.is_saved(self.lock_update.clock) {
+            self.gathered = Some(self.lock_update.unsaved());
+            self.submit(lock, cx);
+        }
+        self.tries.end_asking();
+        self.tries.parked.clear();
+        if self.holder.is_some() {
+            (self.keep, self.successor) = (false, None);
+            cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.lock_update.since });
+        } else {
+            self.depart();
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! What the voters have decided, and the view that follows from it.
+//!
+//! The first view follows from the job's settings, and each later one from a short list of view changes.
+//! So nodes pass on view changes of a few bytes, never views, and may take them from anyone: a view change is
+//! committed before it is told, and every node's list is a prefix of the same list.
+
+use super::placement::Placement;
+use crate::types::job::Job;
+use crate::types::view::{Member, View};
+use crate::{Epoch, Machine, NodeId, ShardId, Slot};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// One decision of the voters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ViewChange {
+    /// The processes with these boot numbers take these vacant slots. A new epoch.
+    Admit(Vec<(Slot, u64)>),
+    /// These nodes get no more leases.
+    Condemn(Vec<NodeId>),
+    /// The leases of these condemned nodes have run out. A new epoch.
+    Drop(Vec<NodeId>),
+    /// These copies were filled in the current epoch.
+    Filled(Vec<(ShardId, NodeId)>),
+    /// The copies that joiners have replaced are given up. A new epoch.
+    Settle,
+    /// These are the voters now: one more or one fewer than before.
+    Voters(Vec<NodeId>),
+}
+
+/// Counts the changes of voters. Leases and accusations are only ever added up within one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session(u32);
+
+/// The latest node to have had a slot.
+#[derive(Clone, Copy, Debug)]
+struct Occupant {
+    node: NodeId,
+    boot: Option<u64>,
+    /// How many view changes there were once it had been dropped.
+    vacated: Option<usize>,
+}
+
+#[derive(Debug)]
+pub struct Configuration {
+    job: Job,
+    view_changes: Vec<ViewChange>,
+    view: View,
+    placement: Placement,
+    occupants: Vec<Occupant>,
+    condemned: BTreeSet<NodeId>,
+    joining: BTreeSet<NodeId>,
+    voters: Vec<NodeId>,
+    session: Session,
+}
+
+/// How many voters suit so many machines. Two machines both vote, so that neither goes on alone with
+/// the only copy of everything.
+pub fn voters_for(machines: usize) -> usize {
+    match machines {
+        5.. => 5,
+        3.. => 3,
+        _ => machines,
+    }
+}
+
+/// The last node on each of the first machines, since slot 0 has enough to do.
+pub fn first_voters(job: &Job) -> Vec<NodeId> {
+    let machines = 1..=voters_for(job.machines.into()) as u32;
+    machines.map(|machine| NodeId(machine * u32::from(job.nodes_per_host) - 1)).collect()
+}
+
+impl View {
+    /// The view in which a job is formed.
+    pub fn first(job: &Job) -> Self {
+        let members =
+            (0..job.slots()).map(|slot| Member { id: NodeId(slot.into()), slot: Slot(slot) }).collect();
+        Self { epoch: Epoch::FIRST, members, chains: Placement::first(job).chains().to_vec() }
+    }
+}
+
+impl Configuration {
+    pub fn new(job: &Job) -> Self {
+        let view = View::first(job);
+        Self {
+            job: job.clone(),
+            view_changes: Vec::new(),
+            occupants: view.nodes().map(|node| Occupant { node, boot: None, vacated: None }).collect(),
+            view,
+            placement: Placement::first(job),
+            condemned: BTreeSet::new(),
+            joining: BTreeSet::new(),
+            voters: first_voters(job),
+            session: Session::default(),
+        }
+    }
+
+    /// Takes view change number `index`, if it is the next one.
+    pub fn learn(&mut self, index: usize, view_change: ViewChange) {
+        if index != self.view_changes.len() {
+            return;
+        }
+        match &view_change {
+            ViewChange::Admit(applicants) => self.admit(applicants),
+            ViewChange::Condemn(nodes) => self.condemned.extend(nodes),
+            ViewChange::Drop(nodes) => self.drop_nodes(nodes),
+            ViewChange::Filled(copies) => {
+                copies.iter().for_each(|&(shard, node)| self.placement.mark_filled(shard, node))
+            }
+            ViewChange::Settle => {
+                self.placement.settle();
+                self.begin_epoch();
+            }
+            ViewChange::Voters(voters) => {
+                self.voters.clone_from(voters);
+                self.session.0 += 1;
+            }
+        }
+        if !self.joining.is_empty() && self.placement.is_all_filled() && !self.placement.has_surplus() {
+            self.joining.clear();
+        }
+        self.view_changes.push(view_change);
+    }
+
+    fn admit(&mut self, applicants: &[(Slot, u64)]) {
+        let mut joiners = Vec::new();
+        for &(slot, boot) in applicants {
+            let occupant = &mut self.occupants[slot.index()];
+            assert!(occupant.vacated.is_some(), "only a vacant slot is given away");
+            let node = self.job.node_in(slot, self.job.generation_of(occupant.node) + 1);
+            *occupant = Occupant { node, boot: Some(boot), vacated: None };
+            joiners.push(node);
+        }
+        self.placement.grow_to(&self.seated(), &joiners);
+        self.joining.extend(joiners);
+        self.begin_epoch();
+    }
+
+    fn drop_nodes(&mut self, nodes: &[NodeId]) {
+        for node in nodes {
+            assert!(self.condemned.remove(node), "only a condemned node is dropped");
+            self.occupants[self.job.slot_of(*node).index()].vacated = Some(self.view_changes.len() + 1);
+        }
+        self.placement.shrink_to(&self.seated());
+        self.begin_epoch();
+    }
+
+    fn seated(&self) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self
+            .occupants
+            .iter()
+            .filter(|occupant| occupant.vacated.is_none())
+            .map(|occupant| occupant.node)
+            .collect();
+        nodes.sort_unstable();
+        nodes
+    }
+
+    fn begin_epoch(&mut self) {
+        let epoch = Epoch(self.view.epoch.0 + 1);
+        let members = self.seated().into_iter().map(|id| Member { id, slot: self.job.slot_of(id) }).collect();
+        self.view = View { epoch, members, chains: self.placement.chains_after(&self.view, epoch) };
+    }
+
+    pub fn job(&self) -> &Job {
+        &self.job
+    }
+
+    pub fn view_changes(&self) -> &[ViewChange] {
+        &self.view_changes
+    }
+
+    pub fn view(&self) -> &View {
+        &self.view
+    }
+
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    pub fn voters(&self) -> &[NodeId] {
+        &self.voters
+    }
+
+    pub fn session(&self) -> Session {
+        self.session
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    pub fn condemned(&self) -> &BTreeSet<NodeId> {
+        &self.condemned
+    }
+
+    /// Whether `node` is still taking over its share of the shards.
+    pub fn is_joining(&self, node: NodeId) -> bool {
+        self.joining.contains(&node)
+    }
+
+    /// Whether `node` is a member, and not condemned.
+    pub fn is_in(&self, node: NodeId) -> bool {
+        let occupant = self.occupants[self.job.slot_of(node).index()];
+        occupant.node == node && occupant.vacated.is_none() && !self.condemned.contains(&node)
+    }
+
+    /// Whether `node` was condemned or dropped. One that is neither in nor out is not heard of yet.
+    pub fn is_out(&self, node: NodeId) -> bool {
+        node <= self.occupants[self.job.slot_of(node).index()].node && !self.is_in(node)
+    }
+
+    /// The id under which the process with this boot number was admitted, if it is in.
+    pub fn admitted(&self, slot: Slot, boot: u64) -> Option<NodeId> {
+        let occupant = self.occupants[slot.index()];
+        (occupant.boot == Some(boot) && self.is_in(occupant.node)).then_some(occupant.node)
+    }
+
+    /// Whether `slot` is free for a process that knows `known` view changes. A late packet from the slot's
+    /// last holder cannot know of that holder's end.
+    pub fn is_open_to(&self, slot: Slot, known: usize) -> bool {
+        self.occupants[slot.index()].vacated.is_some_and(|vacated| vacated <= known)
+    }
+
+    pub fn nodes_on(&self, machine: Machine) -> impl Iterator<Item = NodeId> {
+        self.view.nodes().filter(move |&node| self.job.machine_of_node(node) == machine)
+    }
+
+    /// How many voters suit the machines that are left.
+    pub fn voters_wanted(&self) -> usize {
+        voters_for(
+            self.view.nodes().map(|node| self.job.machine_of_node(node)).collect::<BTreeSet<_>>().len(),
+        )
+    }
+
+    /// Shards that lack a filled copy. The view counts as one more while it lacks a living voter.
+    pub fn under_replicated(&self) -> usize {
+        let living = self.voters.iter().filter(|&&voter| self.is_in(voter)).count();
+        self.placement.under_replicated() + usize::from(living < self.voters_wanted().max(self.voters.len()))
+    }
+}

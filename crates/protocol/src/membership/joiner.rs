@@ -1,0 +1,263 @@
+//! A process that is not a member yet. It cannot know whether the job is forming or running, so it knocks.
+//!
+//! Why a job is formed only once: the process in slot 0 forms it when every slot has pledged itself to
+//! that very process, and a process pledges once in its life, and never after it has seen the job run.
+//! So while any process of the job lives, no second formation gathers all its pledges. And a pledge
+//! answers a call that names the pledger, so whoever held its slot before had gone before the job began.
+
+use super::configuration::Configuration;
+use super::control_message::{ControlMessage, Formation, JoinRequest, Outbox, ViewChanges};
+use super::timing::{FORMATION_PATIENCE, Timing};
+use crate::types::job::Job;
+use crate::{NodeId, Slot, Time};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+const COORDINATOR: Slot = Slot(0);
+const LONGEST_JOIN_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// A pledge counts only while it is repeated, so that the job is not formed round a process long dead.
+const PLEDGE_LIFE: Duration = Duration::from_secs(5);
+/// How long slot 0 stays to tell the others that the job cannot be formed.
+const REFUSAL_LINGER: Duration = Duration::from_secs(1);
+
+/// How the knocking ends.
+#[derive(Debug)]
+pub enum Entry {
+    Member(NodeId, Formation),
+    Refused(String),
+}
+
+#[derive(Debug)]
+pub struct Joiner {
+    slot: Slot,
+    boot: u64,
+    interval: Duration,
+    pledge: Option<Formation>,
+    /// The formation that made the job, once it has been seen to run.
+    running: Option<Formation>,
+    knocks: u16,
+    join_request_at: Time,
+    give_up_at: Time,
+    /// In slot 0: when each slot last pledged itself.
+    pledged: BTreeMap<Slot, Time>,
+    /// In slot 0: why the job cannot be formed.
+    refusal: Option<String>,
+}
+
+impl Joiner {
+    pub fn new(slot: Slot, boot: u64, timing: Timing, now: Time) -> Self {
+        Self {
+            slot,
+            boot,
+            interval: timing.tick.min(LONGEST_JOIN_REQUEST_INTERVAL),
+            pledge: (slot == COORDINATOR).then_some(Formation(boot)),
+            running: None,
+            knocks: 0,
+            join_request_at: now,
+            give_up_at: now + FORMATION_PATIENCE,
+            pledged: BTreeMap::new(),
+            refusal: None,
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Time {
+        self.join_request_at
+    }
+
+    pub fn handle_timeout(
+        &mut self,
+        configuration: &Configuration,
+        now: Time,
+        outbox: &mut Outbox,
+    ) -> Option<Entry> {
+        if now < self.join_request_at {
+            return None;
+        }
+        if now >= self.give_up_at {
+            return Some(Entry::Refused(
+                self.refusal.take().unwrap_or_else(|| self.why_not(configuration.job(), now)),
+            ));
+        }
+        self.join_request_at = now + self.interval;
+        self.knocks = self.knocks.wrapping_add(1);
+        // Any door may be a dead one, so each time it also tries another machine. And any may not have heard that
+        // the job has formed, so each time round the machines it tries another of their nodes.
+        let job = configuration.job();
+        let each = usize::from(job.nodes_per_host);
+        let (knocks, laps) = (usize::from(self.knocks), usize::from(self.knocks / job.machines));
+        let other = (self.slot.index() + knocks * each + laps % each) % usize::from(job.slots());
+        let mut doors = BTreeSet::from([COORDINATOR, Slot(other as u16)]);
+        if self.running.is_some() {
+            doors.extend(configuration.voters().iter().map(|&voter| job.slot_of(voter)));
+        }
+        doors.into_iter().for_each(|door| self.join_request(door, configuration, outbox));
+        None
+    }
+
+    fn join_request(&self, door: Slot, configuration: &Configuration, outbox: &mut Outbox) {
+        let join_request = JoinRequest {
+            boot: self.boot,
+            job: configuration.job().clone(),
+            pledge: self.pledge,
+            known: configuration.view_changes().len(),
+        };
+        outbox.push_back((door, ControlMessage::JoinRequest(Box::new(join_request))));
+    }
+
+    pub fn handle_control_message(
+        &mut self,
+        from: Slot,
+        control_message: ControlMessage,
+        configuration: &mut Configuration,
+        now: Time,
+        outbox: &mut Outbox,
+    ) -> Option<Entry> {
+        match control_message {
+            ControlMessage::JoinRequest(join_request)
+                if self.slot == COORDINATOR && self.running.is_none() =>
+            {
+                self.coordinate(from, &join_request, configuration.job(), now, outbox);
+            }
+            ControlMessage::Call { boot, formation }
+                if boot == self.boot && self.pledge.is_none() && self.running.is_none() =>
+            {
+                self.pledge = Some(formation);
+                self.join_request(from, configuration, outbox);
+            }
+            ControlMessage::Running(formation, news) => {
+                self.running = Some(formation);
+                return self.catch_up(from, news, configuration, outbox);
+            }
+            ControlMessage::Refused { boot, reason } if boot == self.boot => {
+                return Some(Entry::Refused(reason));
+            }
+            ControlMessage::ViewChanges(news) => return self.catch_up(from, news, configuration, outbox),
+            _ => {}
+        }
+        None
+    }
+
+    /// A founder is one however late it hears of it, and then shares the fate of its machine.
+    fn catch_up(
+        &self,
+        from: Slot,
+        news: ViewChanges,
+        configuration: &mut Configuration,
+        outbox: &mut Outbox,
+    ) -> Option<Entry> {
+        let formation = self.running?;
+        if news.tell(configuration) {
+            self.join_request(from, configuration, outbox);
+        }
+        let founder = (self.pledge == self.running).then(|| configuration.job().node_in(self.slot, 0));
+        founder
+            .or_else(|| configuration.admitted(self.slot, self.boot))
+            .map(|id| Entry::Member(id, formation))
+    }
+
+    fn coordinate(
+        &mut self,
+        from: Slot,
+        join_request: &JoinRequest,
+        job: &Job,
+        now: Time,
+        outbox: &mut Outbox,
+    ) {
+        let formation = Formation(self.boot);
+        if self.refusal.is_none() && join_request.job != *job {
+            self.refusal = Some(mismatch(from, &join_request.job, job));
+            self.give_up_at = now + REFUSAL_LINGER;
+        }
+        if let Some(reason) = self.refusal.clone() {
+            outbox.extend(
+                (from != self.slot)
+                    .then_some((from, ControlMessage::Refused { boot: join_request.boot, reason })),
+            );
+        } else if join_request.pledge.is_none() {
+            outbox.push_back((from, ControlMessage::Call { boot: join_request.boot, formation }));
+        } else if join_request.pledge == Some(formation) {
+            self.pledged.insert(from, now);
+            if self.missing(job, now).next().is_none() {
+                let running = |slot| (Slot(slot), ControlMessage::Running(formation, ViewChanges::default()));
+                outbox.extend((0..job.slots()).map(running));
+            }
+        }
+    }
+
+    fn missing(&self, job: &Job, now: Time) -> impl Iterator<Item = Slot> {
+        (0..job.slots())
+            .map(Slot)
+            .filter(move |slot| self.pledged.get(slot).is_none_or(|&at| now - at > PLEDGE_LIFE))
+    }
+
+    fn why_not(&self, job: &Job, now: Time) -> String {
+        let waited = FORMATION_PATIENCE.as_secs();
+        if self.running.is_some() {
+            return format!(
+                "the job is running, but did not let this machine back in within {waited} s: \
+                 it has not given up the machine's last run yet, or has lost its majority"
+            );
+        }
+        let cause = match (self.slot, self.pledge) {
+            (COORDINATOR, _) => format!("{} did not check in", job.name_machines(self.missing(job, now))),
+            (_, None) => "machine 0 did not answer".to_owned(),
+            (_, Some(_)) => "machine 0 has stopped, or still waits for another machine".to_owned(),
+        };
+        format!("the job did not form within {waited} s: {cause}; start the same command on every machine")
+    }
+}
+
+/// Tells the user which settings of the node in `slot` are not the job's.
+pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
+    let settings = |job: &Job| {
+        let Job {
+            machines,
+            nodes_per_host,
+            copies,
+            mode,
+            consistency,
+            on_failure,
+            failure_timeout,
+            memory,
+            cache,
+        } = job;
+        [
+            format!("{machines} machines"),
+            format!("--nodes-per-host {nodes_per_host}"),
+            format!("--copies {copies}"),
+            format!("{mode:?}"),
+            format!("--consistency {consistency:?}"),
+            format!("--on-failure {on_failure:?}"),
+            format!("--failure-timeout {failure_timeout:?}"),
+            format!("--memory {memory}"),
+            cache.map_or("no --cache".to_owned(), |cache| format!("--cache {cache}")),
+        ]
+    };
+    let differing = settings(theirs).into_iter().zip(settings(ours)).filter(|(theirs, ours)| theirs != ours);
+    let differences: Vec<_> =
+        differing.map(|(theirs, ours)| format!("{theirs} instead of {ours}").to_lowercase()).collect();
+    format!(
+        "machine {} was started with other settings than the job ({}); start the same command on every machine",
+        theirs.machine_of(slot).0,
+        differences.join(", ")
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::membership::testing::job;
+
+    /// Slot 0 may die just as it has told some that the job has formed, and they can be any.
+    #[test]
+    fn it_knocks_at_every_door_in_time() {
+        let job = job(3, 2, 2);
+        let (timing, configuration) = (Timing::new(job.failure_timeout), Configuration::new(&job));
+        let (mut joiner, mut outbox) = (Joiner::new(Slot(2), 7, timing, Time(0)), Outbox::default());
+        for _ in 0..2 * job.slots() {
+            joiner.handle_timeout(&configuration, joiner.poll_timeout(), &mut outbox);
+        }
+        let doors: BTreeSet<Slot> = outbox.into_iter().map(|(door, _)| door).collect();
+        assert_eq!(doors.len(), job.slots().into());
+    }
+}

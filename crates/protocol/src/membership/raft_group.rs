@@ -1,0 +1,176 @@
+//! Raft, which puts view changes in one order, and does nothing else.
+//!
+//! Its log is in memory. That is safe because a process that starts again is another node, with another
+//! id, and votes only after it has copied the log as a learner. The log is never cut: a failure adds a
+//! few hundred bytes to it.
+
+use super::configuration::{Configuration, ViewChange, first_voters};
+use super::control_message::{CONTROL_MESSAGE_BYTES, ControlMessage, Outbox};
+use crate::NodeId;
+use crate::types::job::Job;
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message};
+use raft::storage::MemStorage;
+use raft::{Config, RawNode, StateRole};
+
+/// Ticks without a leader after which the first voter stands. Each further voter waits one more: fixed
+/// turns instead of random ones, so that a run can be replayed.
+const ELECTION_TICKS: usize = 6;
+const ELECTION_TURNS: usize = 8;
+
+/// Something that the leader puts to the vote.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Proposal {
+    ViewChange(ViewChange),
+    AddLearner(NodeId),
+    Promote(NodeId),
+    Remove(NodeId),
+}
+
+/// A node that is copying the log in order to vote.
+#[derive(Clone, Copy, Debug)]
+pub struct Learner {
+    pub node: NodeId,
+    pub caught_up: bool,
+}
+
+pub struct RaftGroup {
+    me: NodeId,
+    raft: RawNode<MemStorage>,
+    /// The view changes applied from the log. The configuration may have more, by hearsay.
+    view_changes: usize,
+    voters: Vec<NodeId>,
+}
+
+impl RaftGroup {
+    pub fn new(me: NodeId, job: &Job) -> Self {
+        let config = Config {
+            id: raft_id(me),
+            heartbeat_tick: 1,
+            election_tick: ELECTION_TICKS,
+            max_election_tick: ELECTION_TICKS + ELECTION_TURNS,
+            pre_vote: true,
+            check_quorum: true,
+            max_size_per_msg: CONTROL_MESSAGE_BYTES as u64,
+            max_inflight_msgs: 16,
+            ..Config::default()
+        };
+        let voters = first_voters(job);
+        let log = MemStorage::new_with_conf_state((voters.iter().copied().map(raft_id), []));
+        let silence = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft = RawNode::new(&config, log, &silence).expect("the configuration is valid");
+        if voters[0] == me {
+            raft.campaign().expect("a voter may stand");
+        }
+        Self { me, raft, view_changes: 0, voters }
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        (self.raft.raft.leader_id != raft::INVALID_ID).then(|| node_id(self.raft.raft.leader_id))
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    /// Whether this node leads, and `configuration` is exactly what its log says. Only then does it propose, so
+    /// a proposal that passes is applied to the very configuration that it was made for.
+    pub fn may_propose(&self, configuration: &Configuration) -> bool {
+        let log = &self.raft.raft.raft_log;
+        self.leads()
+            && log.applied == log.last_index()
+            && self.view_changes == configuration.view_changes().len()
+    }
+
+    pub fn learner(&self) -> Option<Learner> {
+        let raft = &self.raft.raft;
+        let id = *raft.prs().conf().learners().iter().min()?;
+        Some(Learner { node: node_id(id), caught_up: raft.prs().get(id)?.matched >= raft.raft_log.committed })
+    }
+
+    pub fn propose(&mut self, proposal: &Proposal) {
+        let mut change = |change_type, node| {
+            let change = ConfChange { change_type, node_id: raft_id(node), ..ConfChange::default() };
+            self.raft.propose_conf_change(Vec::new(), change)
+        };
+        let proposed = match *proposal {
+            Proposal::AddLearner(node) => change(ConfChangeType::AddLearnerNode, node),
+            Proposal::Promote(node) => change(ConfChangeType::AddNode, node),
+            Proposal::Remove(node) => change(ConfChangeType::RemoveNode, node),
+            Proposal::ViewChange(ref view_change) => self.raft.propose(Vec::new(), view_change.encode()),
+        };
+        proposed.expect("a leader may propose");
+    }
+
+    pub fn handle_tick(&mut self) {
+        let turn = self.voters.iter().position(|&voter| voter == self.me).unwrap_or_default();
+        self.raft.raft.set_randomized_election_timeout(ELECTION_TICKS + turn);
+        self.raft.tick();
+    }
+
+    pub fn handle_message(&mut self, bytes: &[u8]) {
+        if let Ok(message) = Message::parse_from_bytes(bytes) {
+            // Raft refuses answers from nodes that it has removed, and nothing follows from that.
+            self.raft.step(message).ok();
+        }
+    }
+
+    /// Sends what Raft has to say, and adds what it has committed to `configuration`.
+    pub fn drive(&mut self, configuration: &mut Configuration, outbox: &mut Outbox) {
+        while self.raft.has_ready() {
+            let mut ready = self.raft.ready();
+            let mut messages = ready.take_messages();
+            messages.extend(ready.take_persisted_messages());
+            let mut log = self.raft.store().wl();
+            log.append(ready.entries()).expect("memory takes any entry");
+            if let Some(state) = ready.hs() {
+                log.set_hardstate(state.clone());
+            }
+            drop(log);
+            let mut committed = ready.take_committed_entries();
+            let mut rest = self.raft.advance_append(ready);
+            messages.extend(rest.take_messages());
+            committed.extend(rest.take_committed_entries());
+            for view_change in committed.iter().filter_map(|entry| self.apply(entry)).collect::<Vec<_>>() {
+                configuration.learn(self.view_changes, view_change);
+                self.view_changes += 1;
+            }
+            self.raft.advance_apply();
+            for message in messages {
+                let (to, message) = (node_id(message.to), message.write_to_bytes().expect("Raft made it"));
+                outbox.push_back((
+                    configuration.job().slot_of(to),
+                    ControlMessage::Raft { from: self.me, to, message },
+                ));
+            }
+            // A voter can be elected while its removal is in the log. Raft would let it lead for ever.
+            if self.leads() && !self.voters.contains(&self.me) {
+                self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+            }
+        }
+    }
+
+    fn apply(&mut self, entry: &Entry) -> Option<ViewChange> {
+        if entry.entry_type == EntryType::EntryNormal {
+            let is_view_change = !entry.data.is_empty();
+            return is_view_change.then(|| postcard::from_bytes(&entry.data).expect("a leader encoded it"));
+        }
+        let change = ConfChange::parse_from_bytes(&entry.data).expect("a leader encoded it");
+        let state = self.raft.apply_conf_change(&change).expect("some voter always remains");
+        let mut voters: Vec<NodeId> = state.voters.into_iter().map(node_id).collect();
+        voters.sort_unstable();
+        (voters != self.voters).then(|| {
+            self.voters.clone_from(&voters);
+            ViewChange::Voters(voters)
+        })
+    }
+}
+
+/// Raft keeps 0 for "nobody".
+fn raft_id(node: NodeId) -> u64 {
+    u64::from(node.0) + 1
+}
+
+fn node_id(raft_id: u64) -> NodeId {
+    NodeId((raft_id - 1) as u32)
+}

@@ -1,0 +1,87 @@
+//! Keeping what a node remembers of locks and blocks within its share of `--cache`.
+//!
+//! Why it is safe. What an acquire has shown must stay readable, so a lock's bytes that are not in the cache leave
+//! gaps. Once the lock has written back, a fetch of the page brings those bytes, and any older copy has had a notice. So a
+//! sweep first has locks write back, and then forgets only the gaps and idle tokens that the write-back has covered. A node
+//! without a lock's token entry is like one that has never met the lock.
+
+use super::Agent;
+use crate::context::Context;
+use crate::page::cache::ENTRIES_SHARE;
+use crate::{LockId, WorkerId};
+use lockclock_memory::Clock;
+
+/// What a new entry is taken to cost until it has been measured.
+const ENTRY_BYTES: u64 = 1024;
+
+#[derive(Default)]
+pub(super) struct Sweep {
+    /// The worker that began the sweep under way. Its next unlock waits for the write-back, so it cannot outrun that.
+    sweeper: Option<WorkerId>,
+    /// The [`Agent::intake`] at which the entries are next measured.
+    due: u64,
+    /// A token that is forgotten had been released by a worker with unlocked writes.
+    pub withheld: bool,
+}
+
+impl Agent {
+    /// Grows at least as fast as the entries do, and costs nothing to find.
+    fn intake(&self, cx: &Context) -> u64 {
+        let entries = (self.tokens.len() + self.cache.entries()) as u64 + cx.counters.lazy_grants;
+        entries * ENTRY_BYTES + cx.counters.changed_bytes + cx.counters.received_bytes
+    }
+
+    /// Gives the bytes that the entries take, and settles when to look again. Those that are in use cannot be
+    /// forgotten, so the more there are, the later.
+    fn measure(&mut self, half_share: u64, cx: &Context) -> u64 {
+        let bytes = (self.tokens.values().map(|token| token.cost()).sum::<usize>()
+            + self.cache.entries_cost()) as u64;
+        self.sweep.due = self.intake(cx) + half_share.max(bytes / 2);
+        bytes
+    }
+
+    /// Begins a sweep, if the entries could otherwise outgrow their share before the next look.
+    pub(super) fn sweep_if_due(&mut self, worker: WorkerId, cx: &mut Context) {
+        let Some(half_share) = half_share(cx) else { return };
+        if self.sweep.sweeper.is_some()
+            || self.intake(cx) < self.sweep.due
+            || self.measure(half_share, cx) <= half_share
+        {
+            return;
+        }
+        let mut locks = self.cache.gaps();
+        for (&lock, token) in &self.tokens {
+            // A gap reaches beyond what is saved only for a release that is still on its way.
+            let through = locks.entry(lock).or_default();
+            *through =
+                if token.is_saved(token.clock()) { token.saved().max(*through) } else { token.saved() };
+        }
+        self.write_back_through(worker, locks, cx);
+        self.sweep.sweeper = Some(worker);
+        self.finish_sweep(worker, cx);
+    }
+
+    /// Forgets what has been written back, if this worker began a sweep and has no pending requests left.
+    pub(super) fn finish_sweep(&mut self, worker: WorkerId, cx: &mut Context) {
+        if self.sweep.sweeper != Some(worker) || self.client(worker).pending_requests > 0 {
+            return;
+        }
+        self.sweep.sweeper = None;
+        let written_back =
+            |lock: LockId| self.tokens.get(&lock).map_or(Clock::ZERO, |token| token.written_back);
+        self.cache.forget(written_back, cx);
+        for (lock, token) in self.tokens.extract_if(|_, token| token.is_spent()) {
+            self.sweep.withheld |= token.withheld;
+            token.forget(lock, cx);
+        }
+        for client in self.clients.values_mut() {
+            client.used.retain(|lock| self.tokens.contains_key(lock));
+            client.used_publishing.retain(|lock| self.tokens.contains_key(lock));
+        }
+        self.measure(half_share(cx).expect("only a job with --cache sweeps"), cx);
+    }
+}
+
+fn half_share(cx: &Context) -> Option<u64> {
+    cx.job.cache.map(|cache| cache / ENTRIES_SHARE / 2)
+}

@@ -1,0 +1,284 @@
+//! The coordinator: the registry's primary, which runs rounds and gives out facts and answers.
+//!
+//! Why it is safe. A barrier's waiters are answered only after a round that began after the last of them
+//! arrived, and in a round every lock writes back what it has saved, or has its delegated pages doubted; or else
+//! in a [lull]. A death is logged only after a round too. The coordinator keeps nothing that
+//! matters: a new epoch has a new one, and agents ask again.
+
+pub(crate) use crate::barrier::charters::may_form_circle;
+pub(crate) use crate::barrier::lull::Stir;
+
+use crate::barrier::arrivals::{Arrivals, RoundNumber};
+use crate::barrier::charters::Wishes;
+use crate::barrier::lull::Lull;
+use crate::context::{Context, TICK};
+use crate::registry::{Ask, Life, Registry};
+use crate::types::call::{Answer, Barrier, Outcome, Question};
+use crate::types::job::Exit;
+use crate::wire::{Charter, FromCoordinator, Message, ToCoordinator};
+use crate::{NodeId, WorkerId};
+use lockclock_memory::Stamp;
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// Ticks for which a broken barrier waits for its survivors: five seconds.
+const PATIENCE_TICKS: u128 = Duration::from_secs(5).as_micros() / TICK.as_micros();
+
+/// An answer, with the node to send it to and the number of its question.
+type Reply = (NodeId, (WorkerId, u64, Outcome));
+
+/// What waits for a round.
+#[derive(Default)]
+struct Waiting {
+    answers: Vec<Reply>,
+    deaths: Vec<Ask>,
+    /// A barrier will be waiting too, once the registry has confirmed its last arrival.
+    expected: bool,
+    /// Circles that are chartered if every node is quiet.
+    proposals: Vec<Charter>,
+}
+
+impl Waiting {
+    fn is_empty(&self) -> bool {
+        self.answers.is_empty() && self.deaths.is_empty() && !self.expected
+    }
+}
+
+struct Round {
+    waiting: Waiting,
+    outstanding: usize,
+    floor: Stamp,
+}
+
+#[derive(Default)]
+pub(crate) struct Coordinator {
+    /// How many facts each node has, and of how many all have what concerns them.
+    told: BTreeMap<NodeId, usize>,
+    weighed: usize,
+    recovered: usize,
+    begun: RoundNumber,
+    round: Option<Round>,
+    next: Waiting,
+    arrivals: Arrivals,
+    wishes: Wishes,
+    lull: Lull,
+    /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
+    /// home once one more round has passed; and then the floor becomes the low watermark.
+    floor: Stamp,
+    low_watermark: Stamp,
+    /// Acknowledgements of the job's end that are still to come, once it has been announced.
+    farewells: Option<usize>,
+    /// Inputs that are ready for the log.
+    asks: Vec<Ask>,
+    spawned: usize,
+    /// Broken barriers that have waiters, and the ticks for which they have had them.
+    doomed: BTreeMap<Barrier, u128>,
+}
+
+impl Coordinator {
+    pub fn handle_report(&mut self, from: NodeId, facts: u32) {
+        self.told.insert(from, facts as usize);
+    }
+
+    pub fn handle_message(&mut self, message: ToCoordinator, registry: &Registry, cx: &mut Context) {
+        match message {
+            ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
+            ToCoordinator::RoundDone { floor, time, quiet } => {
+                cx.time = cx.time.max(time);
+                if !quiet {
+                    self.lull.disturb();
+                }
+                self.handle_round_done(floor, registry, cx);
+            }
+            ToCoordinator::Stirring => self.lull.disturb(),
+            ToCoordinator::Wish(barrier, seat) => self.wishes.add(barrier, seat),
+            ToCoordinator::Heard => self.handle_heard(cx),
+            ToCoordinator::Recovered => {
+                self.recovered += 1;
+                if self.recovered == cx.view.members.len() {
+                    self.settle(registry, cx);
+                }
+            }
+        }
+        self.advance(registry, cx);
+    }
+
+    /// Gives out what a confirmed change to the registry has settled.
+    pub fn handle_applied(&mut self, answered: Vec<WorkerId>, registry: &Registry, cx: &mut Context) {
+        self.tell_facts(registry, cx);
+        let (mut now, mut passed, mut arrivals) = (Vec::new(), Vec::new(), Vec::new());
+        for worker in answered {
+            let record = &registry.workers[worker.0 as usize];
+            let Some(verdict) = record.verdict else { continue };
+            let arrival = self.arrivals.remove(worker);
+            self.wishes.remove(worker);
+            let replies = match verdict.outcome {
+                Ok(Answer::Passed { .. }) => {
+                    arrivals.push(arrival);
+                    &mut passed
+                }
+                _ if verdict.after_round => &mut self.next.answers,
+                _ => &mut now,
+            };
+            replies.push((record.node, (worker, record.asked, verdict.outcome)));
+        }
+        if !passed.is_empty() {
+            self.round_for(&arrivals, registry).map_or(&mut now, |round| &mut round.answers).extend(passed);
+        }
+        answer(now, cx);
+        self.advance(registry, cx);
+    }
+
+    /// The round that the waiters of complete barriers must still wait for, given the first round after each
+    /// one's arrival.
+    fn round_for(&mut self, arrivals: &[Option<RoundNumber>], registry: &Registry) -> Option<&mut Waiting> {
+        if self.is_lull_for(arrivals.iter().flatten().count(), registry) {
+            self.lull.count_barrier();
+            return None;
+        }
+        match arrivals.iter().map(|arrival| arrival.unwrap_or(self.begun + 1)).max()?.cmp(&self.begun) {
+            Ordering::Less => None,
+            Ordering::Equal => self.round.as_mut().map(|round| &mut round.waiting),
+            Ordering::Greater => Some(&mut self.next),
+        }
+    }
+
+    fn is_lull_for(&self, waiters: usize, registry: &Registry) -> bool {
+        // A charter must come before its members' answers.
+        let mut rounds = self.round.iter().map(|round| &round.waiting).chain([&self.next]);
+        self.lull.holds()
+            && rounds.all(|waiting| waiting.proposals.is_empty())
+            && waiters + registry.joining.len() >= registry.living
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        !self.doomed.is_empty()
+    }
+
+    pub fn handle_tick(&mut self) {
+        self.doomed.values_mut().for_each(|ticks| *ticks += 1);
+        let expired = self.doomed.extract_if(.., |_, ticks| *ticks >= PATIENCE_TICKS);
+        self.asks.extend(expired.map(|(barrier, _)| Ask::GiveUp(barrier)));
+    }
+
+    /// Inputs for the registry's log.
+    pub fn poll_asks(&mut self) -> Option<Vec<Ask>> {
+        (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))
+    }
+
+    fn admit(&mut self, ask: Ask, registry: &Registry, cx: &Context) {
+        match ask {
+            Ask::Question(worker, _, Question::Barrier(barrier)) | Ask::Resume(worker, _, barrier, _) => {
+                let gathered = self.arrivals.add(worker, barrier, self.begun + 1);
+                let count =
+                    if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };
+                if gathered >= count && self.lull.holds() {
+                    self.next.proposals.extend(self.wishes.propose(barrier, count, cx));
+                }
+                self.next.expected |= gathered >= count && !self.is_lull_for(gathered, registry);
+                self.asks.push(ask);
+            }
+            Ask::Question(worker, number, Question::Spawn { start }) => {
+                self.spawned += 1;
+                let node = cx.view.members[self.spawned % cx.view.members.len()].id;
+                self.asks.push(Ask::Spawn(worker, number, start, node));
+            }
+            Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
+                self.asks.push(ask)
+            }
+            Ask::Exit(worker, _) => {
+                self.arrivals.remove(worker);
+                self.next.deaths.push(ask);
+            }
+            _ => self.asks.push(ask),
+        }
+    }
+
+    fn settle(&mut self, registry: &Registry, cx: &mut Context) {
+        self.tell_facts(registry, cx);
+        for (index, record) in registry.workers.iter().enumerate() {
+            if record.life == Life::Living && !cx.view.has(record.node) {
+                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);
+            }
+        }
+        cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled));
+    }
+
+    /// A node hears of threads that start elsewhere only with the next fact that concerns it.
+    fn tell_facts(&mut self, registry: &Registry, cx: &mut Context) {
+        let count = registry.facts.len();
+        let weighed = std::mem::replace(&mut self.weighed, count);
+        if weighed == count {
+            return;
+        }
+        for node in cx.view.nodes().collect::<Vec<_>>() {
+            let told = self.told.entry(node).or_default();
+            if registry.facts.iter().skip(weighed.max(*told)).any(|fact| fact.concerns(node)) {
+                let untold = &registry.facts[std::mem::replace(told, count)..];
+                let facts = untold.iter().map(|fact| fact.for_node(node)).collect();
+                cx.send(node, Message::FromCoordinator(FromCoordinator::Facts { facts, time: cx.time }));
+            }
+        }
+    }
+
+    fn advance(&mut self, registry: &Registry, cx: &mut Context) {
+        let waited = |barrier| (barrier, self.doomed.get(&barrier).copied().unwrap_or(0));
+        self.doomed = registry.doomed_barriers().map(waited).collect();
+        let members = cx.view.members.len();
+        if registry.ended && self.farewells.is_none() {
+            // A round may be waiting for a page that is lost, so the end does not wait for it.
+            self.tell_facts(registry, cx);
+            self.farewells = Some(members);
+            cx.broadcast(&Message::FromCoordinator(FromCoordinator::Farewell));
+        }
+        let wanted = self.lull.wants_round() || !self.next.is_empty();
+        if wanted && self.round.is_none() && !registry.ended {
+            let waiting = std::mem::take(&mut self.next);
+            self.begun += 1;
+            self.lull.begin_round();
+            let circles = waiting.proposals.iter().map(|charter| charter.nodes.clone()).collect();
+            self.round = Some(Round { waiting, outstanding: members, floor: Stamp(u64::MAX) });
+            cx.broadcast(&Message::FromCoordinator(FromCoordinator::Round {
+                time: cx.time,
+                low_watermark: self.low_watermark,
+                circles,
+            }));
+        }
+    }
+
+    fn handle_round_done(&mut self, floor: Stamp, registry: &Registry, cx: &mut Context) {
+        let round = self.round.as_mut().expect("only a round is answered");
+        round.floor = round.floor.min(floor);
+        round.outstanding -= 1;
+        if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
+            self.low_watermark = std::mem::replace(&mut self.floor, round.floor);
+            self.lull.end_round();
+            let is_granted = |charter: &&Charter| self.lull.holds() && registry.is_sound(charter.barrier);
+            for charter in round.waiting.proposals.iter().filter(is_granted) {
+                let bulletin = Message::FromCoordinator(FromCoordinator::Charter(charter.clone()));
+                charter.nodes.iter().for_each(|&node| cx.send(node, bulletin.clone()));
+            }
+            answer(round.waiting.answers, cx);
+            self.asks.extend(round.waiting.deaths);
+        }
+    }
+
+    fn handle_heard(&mut self, cx: &mut Context) {
+        let outstanding = self.farewells.as_mut().expect("only a farewell is answered");
+        *outstanding -= 1;
+        if *outstanding == 0 {
+            cx.broadcast(&Message::FromCoordinator(FromCoordinator::Dismiss));
+        }
+    }
+}
+
+fn answer(replies: Vec<Reply>, cx: &mut Context) {
+    let mut by_node: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+    for (node, answer) in replies {
+        by_node.entry(node).or_default().push(answer);
+    }
+    for (node, answers) in by_node {
+        cx.send(node, Message::FromCoordinator(FromCoordinator::Answers(answers)));
+    }
+}

@@ -1,0 +1,254 @@
+//! One node's agent and home, and the epochs that fence them.
+//!
+//! Why it is safe. Failure has one path. On entering an epoch a node drops every message of earlier ones,
+//! voids each token that no worker is using, and reports to the homes what it still holds and what it has
+//! not seen saved. A home serves nothing until every member has reported. So within an epoch each lock has
+//! one token, and nothing that a dropped node sends later, or sent and is still on its way, has any effect.
+
+mod disk;
+
+use super::agent::Agent;
+pub use super::agent::LockStatus;
+use super::home::Home;
+use crate::context::Context;
+pub use crate::context::{Counters, Output, TICK};
+use crate::replication::disk::Startup;
+use crate::types::job::{Ending, Exit, Job};
+use crate::types::view::View;
+use crate::wire::request::Request;
+use crate::wire::{FromCoordinator, Message, ToCoordinator, ToPageUser};
+use crate::{Epoch, NodeId, ShardId, WorkerId};
+use rustc_hash::FxHashMap;
+
+/// Everything that a node does for locks, pages and barriers.
+pub struct Engine {
+    cx: Context,
+    agent: Agent,
+    home: Home,
+    /// The epoch that each peer last announced.
+    peers: FxHashMap<NodeId, Epoch>,
+    /// Messages of epochs that this node has yet to enter.
+    early: Vec<(NodeId, Epoch, Message)>,
+    /// Requests that came while the home was recovering.
+    parked: Vec<(NodeId, Message)>,
+    /// A shard has no copy left, so nothing more may be done.
+    halted: bool,
+    /// With `--data`, until the copies are in place.
+    startup: Option<Box<Startup>>,
+}
+
+impl Engine {
+    /// A node that founds the job, if the view is the first, or else joins it with nothing.
+    pub fn new(me: NodeId, job: Job, view: View) -> Self {
+        let mut engine = Self::idle(me, job, view.clone());
+        engine.agent.start_first_workers(&mut engine.cx);
+        if view.epoch != Epoch::FIRST {
+            engine.enter(view, Epoch(0));
+        }
+        engine
+    }
+
+    fn idle(me: NodeId, job: Job, view: View) -> Self {
+        let cx = Context::new(me, job, view);
+        let (agent, peers, early, parked) = Default::default();
+        Self { home: Home::new(&cx), cx, agent, peers, early, parked, halted: false, startup: None }
+    }
+
+    /// Enters a later epoch.
+    pub fn handle_view(&mut self, view: View) {
+        match self.startup {
+            _ if view.epoch <= self.cx.view.epoch || self.halted => {}
+            Some(_) => self.handle_view_while_startup(view),
+            None => self.enter(view, self.cx.view.epoch),
+        }
+    }
+
+    /// Takes the next message of a member's link.
+    pub fn handle_message(&mut self, from: NodeId, message: Message) {
+        if let Message::Entered(epoch) = message {
+            self.peers.insert(from, epoch);
+        } else if !self.halted {
+            self.admit(from, self.peers.get(&from).copied().unwrap_or(Epoch::FIRST), message);
+            self.run();
+        }
+    }
+
+    /// Takes a worker's next request.
+    pub fn handle_request(&mut self, worker: WorkerId, request: Request) {
+        if !self.halted {
+            self.agent.handle_request(worker, request, &mut self.cx);
+            self.run();
+        }
+    }
+
+    /// Learns that a worker's process has ended, after the last of its requests.
+    pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit) {
+        if !self.halted {
+            self.agent.handle_exit(worker, exit, &mut self.cx);
+            self.run();
+        }
+    }
+
+    /// Whether [`Self::handle_tick`] should be called within [`TICK`].
+    pub fn wants_tick(&self) -> bool {
+        !self.halted
+            && (self.agent.wants_tick()
+                || self.home.wants_tick()
+                || !self.cx.piggybacks.is_empty()
+                || self.agent.has_open_circles()
+                || self.cx.log_writer.as_ref().is_some_and(|it| it.wants_tick()))
+    }
+
+    /// Sends what was held back in the hope of company.
+    pub fn handle_tick(&mut self) {
+        if !self.halted {
+            self.agent.submit_held_back(&mut self.cx);
+            self.home.handle_tick(&mut self.cx);
+            self.agent.adjourn_idle_circles(&mut self.cx);
+            self.cx.tell_witnesses();
+            self.cx.send_stranded_piggybacks();
+            self.run();
+        }
+    }
+
+    /// The next thing for the driver to do.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.cx.outputs.pop_front()
+    }
+
+    /// What this node has done so far.
+    pub fn counters(&self) -> &Counters {
+        &self.cx.counters
+    }
+
+    /// The locks that this node's workers hold or wait for.
+    pub fn locks(&self) -> Vec<LockStatus> {
+        self.agent.locks()
+    }
+
+    fn enter(&mut self, view: View, previous: Epoch) {
+        let lost: Vec<ShardId> = view.shards().filter(|&shard| view.chain(shard).copies.is_empty()).collect();
+        if !lost.is_empty() {
+            return self.halt(&lost, &view);
+        }
+        self.cx.view = view;
+        self.cx.piggybacks = Default::default();
+        self.parked.clear();
+        self.cx.greet_joiners();
+        self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
+        self.home.enter(previous, &mut self.cx);
+        self.agent.enter(previous, &mut self.cx);
+        self.cx.broadcast_once_synced(&Message::Reported { facts: self.agent.facts() });
+        for (from, epoch, message) in std::mem::take(&mut self.early) {
+            self.admit(from, epoch, message);
+        }
+        self.run();
+    }
+
+    fn halt(&mut self, lost: &[ShardId], view: &View) {
+        let gone = self.cx.view.members.iter().filter(|member| !view.has(member.id));
+        let mut machines: Vec<u16> = gone.map(|member| self.cx.job.machine_of(member.slot).0).collect();
+        machines.sort_unstable();
+        machines.dedup();
+        let reason = format!(
+            "data was lost: every copy of {} of the {} shards of locks and pages{} went with machines {machines:?} \
+             before it could be repaired; use a larger --copies to survive that",
+            lost.len(),
+            view.chains.len(),
+            if lost.contains(&ShardId::REGISTRY) { ", the job's registry among them," } else { "" },
+        );
+        self.halted = true;
+        self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
+        self.cx.emit(Output::Dismissed);
+    }
+
+    /// The fence.
+    fn admit(&mut self, from: NodeId, epoch: Epoch, message: Message) {
+        if let Message::Disk(message) = message {
+            self.handle_disk_message(from, message);
+        } else if epoch > self.cx.view.epoch || self.startup.is_some() {
+            self.early.push((from, epoch, message));
+        } else if self.cx.view.has(from) && (epoch == self.cx.view.epoch || message.is_timeless()) {
+            self.dispatch(from, message);
+        }
+    }
+
+    /// Does all that follows from an input without hearing from anyone else.
+    fn run(&mut self) {
+        if self.startup.is_some() {
+            return self.run_startup();
+        }
+        loop {
+            self.home.advance(&mut self.cx);
+            if self.home.is_serving() {
+                for (from, message) in std::mem::take(&mut self.parked) {
+                    self.dispatch(from, message);
+                    self.home.advance(&mut self.cx);
+                }
+            }
+            if !self.agent.has_orphans(&self.cx) && self.home.take_recovery() {
+                self.cx.tell_coordinator(ToCoordinator::Recovered);
+            }
+            if self.home.take_finished_round() {
+                self.agent.finish_round(&mut self.cx);
+            }
+            let Some(message) = self.cx.loopback.pop_front() else { return };
+            self.dispatch(self.cx.me, message);
+        }
+    }
+
+    fn dispatch(&mut self, from: NodeId, message: Message) {
+        if message.needs_recovery() && !(self.home.is_serving() && self.parked.is_empty()) {
+            return self.parked.push((from, message));
+        }
+        log::trace!("from n{}: {message:?}", from.0);
+        let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
+        match message {
+            Message::Entered(_) | Message::Disk(_) => {}
+            Message::Reported { facts } => home.handle_report(from, facts, cx),
+            Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
+            Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
+            Message::Cond(cond, request_id, message) => home.handle_cond(from, cond, request_id, message, cx),
+            Message::WriteBack(request_id, locks) => home.handle_write_back(from, request_id, locks),
+            Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
+            Message::Coordinator(message) => home.handle_coordinator(message, cx),
+            Message::PageUser(_, ToPageUser::WrittenBack(delegated)) => home.handle_written_back(&delegated),
+            Message::PageUser(_, ToPageUser::Delegable(lock)) => home.handle_delegable(lock, cx),
+            Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
+            Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
+            Message::Wake(worker) => agent.handle_wake(worker, cx),
+            Message::Done(request_id) => agent.handle_done(request_id, cx),
+            Message::Circle(id, message) => agent.handle_circle(from, id, message, cx),
+            Message::Recess => agent.handle_recess(from, cx),
+            Message::Recessed => agent.handle_recessed(cx),
+            Message::FromCoordinator(bulletin) => self.handle_from_coordinator(bulletin),
+        }
+    }
+
+    fn handle_from_coordinator(&mut self, bulletin: FromCoordinator) {
+        let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
+        match bulletin {
+            FromCoordinator::Facts { facts, time } => {
+                cx.time = cx.time.max(time);
+                facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));
+            }
+            FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
+            FromCoordinator::Round { time, low_watermark, circles } => {
+                cx.time = cx.time.max(time);
+                cx.low_watermark = cx.low_watermark.max(low_watermark);
+                cx.counters.rounds += 1;
+                agent.begin_round(circles);
+                home.begin_round();
+            }
+            FromCoordinator::Charter(charter) => agent.handle_charter(charter, cx),
+            FromCoordinator::Settled => {
+                agent.handle_settled(cx);
+                home.handle_settled(cx);
+                // With `--data` they have waited until now, when all that was restored is in its pages.
+                agent.start_first_workers(cx);
+            }
+            FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
+            FromCoordinator::Dismiss => cx.emit(Output::Dismissed),
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The home: a node as keeper of some shards' locks, pages and condition variables.
+//!
+//! What must outlive a crash is in each shard's [`store`](crate::store), and changes only through the log in [`chain`].
+//! All else ([`locks`], [`pages`], [`conds`], [`write_back`]) is the primary's alone, and is rebuilt in each epoch.
+
+use super::coordinator::Coordinator;
+use crate::context::Context;
+use crate::lock::condvars::Conds;
+use crate::lock::home::Locks;
+use crate::page::delegations;
+use crate::page::home::Pages;
+use crate::page::write_back::{Occasion, WriteBacks};
+use crate::replication::chain::{Applied, Chains};
+use crate::replication::disk::{AfterSync, Kept, LogWriter};
+use crate::store::Effect;
+use crate::wire::{Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome};
+use crate::{CondId, Epoch, LockId, NodeId, ShardId};
+use lockclock_memory::{Block, Page};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// What the primary does when a change is confirmed. It is dropped with its epoch.
+pub(crate) enum Then {
+    Send(NodeId, Message),
+    Published(NodeId, RequestId),
+    WriteBack,
+    Recover,
+}
+
+/// How far the home has come in this epoch.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// This many members have yet to report.
+    Gathering(usize),
+    /// This many shards have yet to confirm what was reported and inherited.
+    Confirming(usize),
+    /// It serves, but the coordinator hears so only once the notices through this notice batch are acknowledged.
+    Noticing(u64),
+    Serving,
+}
+
+pub(crate) struct Home {
+    stage: Stage,
+    chains: Chains,
+    locks: Locks,
+    pages: Pages,
+    conds: Conds,
+    write_backs: WriteBacks,
+    /// Idle, except at the registry's primary.
+    coordinator: Coordinator,
+    round_finished: bool,
+}
+
+impl Home {
+    pub fn new(cx: &Context) -> Self {
+        Self {
+            stage: Stage::Serving,
+            chains: Chains::new(cx),
+            locks: Locks::default(),
+            pages: Pages::default(),
+            conds: Conds::default(),
+            write_backs: WriteBacks::default(),
+            coordinator: Coordinator::default(),
+            round_finished: false,
+        }
+    }
+
+    pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
+        let inherited = |&shard: &ShardId| cx.is_primary(shard) && cx.view.has_new_primary(shard, previous);
+        let inherited: Vec<ShardId> = cx.view.shards().filter(inherited).collect();
+        self.stage = Stage::Gathering(cx.view.members.len());
+        self.chains.enter(cx);
+        self.locks.enter(&inherited, &self.chains, cx);
+        self.pages.enter(cx);
+        self.write_backs.enter(previous, cx);
+        (self.conds, self.coordinator) = Default::default();
+    }
+
+    pub fn is_serving(&self) -> bool {
+        matches!(self.stage, Stage::Noticing(_) | Stage::Serving)
+    }
+
+    pub fn handle_report(&mut self, from: NodeId, facts: u32, cx: &mut Context) {
+        let Stage::Gathering(unreported) = self.stage else {
+            unreachable!("a member reports once in an epoch")
+        };
+        self.coordinator.handle_report(from, facts);
+        self.stage = Stage::Gathering(unreported - 1);
+        if unreported == 1 {
+            let shards: Vec<ShardId> = cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect();
+            self.confirming(shards.len());
+            shards.into_iter().for_each(|shard| self.chains.append(shard, Op::Mark, Some(Then::Recover), cx));
+        }
+    }
+
+    fn confirming(&mut self, shards: usize) {
+        self.stage = if shards > 0 { Stage::Confirming(shards) } else { Stage::Serving };
+        if shards == 0 {
+            self.write_backs.ask(Occasion::Recovery);
+        }
+    }
+
+    pub fn handle_settled(&mut self, cx: &mut Context) {
+        self.locks.handle_settled(&self.chains, cx);
+    }
+
+    pub fn handle_lock(&mut self, from: NodeId, lock: LockId, message: ToLockHome, cx: &mut Context) {
+        self.locks.handle(from, lock, message, &mut self.chains, cx);
+    }
+
+    pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageHome, cx: &mut Context) {
+        self.pages.handle(from, block, message, &mut self.chains, cx);
+    }
+
+    pub fn handle_cond(
+        &mut self,
+        from: NodeId,
+        cond: CondId,
+        request_id: RequestId,
+        message: ToCondHome,
+        cx: &mut Context,
+    ) {
+        self.conds.handle(from, cond, message, cx);
+        cx.send(from, Message::Done(request_id));
+    }
+
+    pub fn handle_write_back(&mut self, from: NodeId, request_id: RequestId, locks: Vec<LockId>) {
+        self.write_backs.ask(Occasion::Publisher(from, request_id, locks));
+    }
+
+    pub fn handle_written_back(&mut self, delegated: &[(Page, LockId)]) {
+        self.write_backs.handle_acknowledged(delegated);
+    }
+
+    pub fn handle_delegable(&mut self, lock: LockId, cx: &Context) {
+        self.write_backs
+            .handle_delegable(lock, self.chains.store(cx.view.shard_of_lock(lock)).lock_state(lock).clock());
+    }
+
+    pub fn begin_round(&mut self) {
+        self.write_backs.ask(Occasion::Round);
+    }
+
+    pub fn take_finished_round(&mut self) -> bool {
+        std::mem::take(&mut self.round_finished)
+    }
+
+    pub fn handle_copy(&mut self, shard: ShardId, message: ToCopy, cx: &mut Context) {
+        self.chains.handle_message(shard, message, cx);
+    }
+
+    pub fn handle_coordinator(&mut self, message: ToCoordinator, cx: &mut Context) {
+        self.coordinator.handle_message(message, &self.chains.store(ShardId::REGISTRY).registry, cx);
+    }
+
+    pub fn restore(&mut self, copies: BTreeMap<ShardId, Kept>) {
+        self.chains.restore(copies);
+    }
+
+    pub fn checkpoint(&self, log_writer: &mut LogWriter) {
+        self.chains.checkpoint(log_writer);
+    }
+
+    pub fn handle_after_sync(&mut self, after_sync: AfterSync, cx: &mut Context) {
+        match (&after_sync, self.stage) {
+            // Some member may not have this view on its disk yet. The mark that ends this stage is synced too.
+            (&AfterSync::Synced(shard, _), Stage::Gathering(_)) if cx.is_primary(shard) => {}
+            _ => self.chains.handle_after_sync(after_sync, cx),
+        }
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        self.chains.wants_tick() || self.coordinator.wants_tick()
+    }
+
+    pub fn handle_tick(&mut self, cx: &mut Context) {
+        self.chains.handle_tick(cx);
+        self.coordinator.handle_tick();
+    }
+
+    /// Acts on all that has been confirmed or acknowledged.
+    pub fn advance(&mut self, cx: &mut Context) {
+        loop {
+            if let Some(asks) = self.coordinator.poll_asks() {
+                self.chains.append(ShardId::REGISTRY, Op::Register(Arc::new(asks)), None, cx);
+            }
+            if let Some(occasions) = self.write_backs.advance(&mut self.chains, cx) {
+                occasions.into_iter().for_each(|occasion| self.finish_write_back(occasion, cx));
+            } else if let Some(applied) = self.chains.poll_applied(cx) {
+                self.act(applied, cx);
+            } else {
+                break;
+            }
+        }
+    }
+
+    /// True once in each epoch, when the coordinator may be told that this home has recovered.
+    pub fn take_recovery(&mut self) -> bool {
+        let recovered = matches!(self.stage, Stage::Noticing(notice_batch) if self.pages.notice_batches.have_ended(notice_batch));
+        if recovered {
+            self.stage = Stage::Serving;
+        }
+        recovered
+    }
+
+    fn finish_write_back(&mut self, occasion: Occasion, cx: &mut Context) {
+        match occasion {
+            Occasion::Publisher(node, request_id, _) => cx.send(node, Message::Done(request_id)),
+            Occasion::Round => self.round_finished = true,
+            Occasion::Delegation(_) => {}
+            Occasion::Recovery => self.stage = Stage::Noticing(self.pages.notice_batches.last()),
+        }
+    }
+
+    fn act(&mut self, Applied { shard, op, effect, then }: Applied, cx: &mut Context) {
+        if let (Op::Write(write), Effect::Changed(pages)) = (&op, &effect) {
+            return self.pages.handle_written(write, *pages, then, &mut self.chains, cx);
+        }
+        match (then, self.stage) {
+            (Some(Then::Send(node, message)), _) => cx.send(node, message),
+            (Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(&[]),
+            (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1),
+            _ => {}
+        }
+        match (op, effect) {
+            (Op::Save(lock, release_batch, _), _) => {
+                delegations::announce(lock, &release_batch, self.chains.store(shard), cx);
+                self.locks.handle_saved(lock, &mut self.chains, cx);
+            }
+            (Op::Own(block, pages, _), _) => self.pages.handle_owned(block, pages, &mut self.chains, cx),
+            // What is inherited is not given out: its askers ask again, once the coordinator knows them all.
+            (_, Effect::Answered(workers)) if self.is_serving() => {
+                self.coordinator.handle_applied(workers, &self.chains.store(shard).registry, cx);
+            }
+            _ => {}
+        }
+    }
+}

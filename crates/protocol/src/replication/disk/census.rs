@@ -1,0 +1,234 @@
+//! Which copy of each shard a job resumes from, or why it must not start.
+//!
+//! Why it is safe. A change is confirmed only when it is synced at every copy, and its view at every member. So
+//! while most machines' disks are good, nothing was confirmed in a later view than the newest on any disk. Only
+//! that view's own whole copies are *heirs*; each has every confirmed change unless its disk is an old one, and
+//! then another heir is ahead of it. A shard with no heir is never taken from an earlier copy, and neither is
+//! one whose only heir is known to be old.
+
+use super::image::Image;
+use super::record::{Label, Lineage, Metadata, Run};
+use crate::store::Seq;
+use crate::types::job::{Job, Mode};
+use crate::types::view::{Chain, Copy};
+use crate::{Epoch, NodeId, ShardId, Slot};
+use lockclock_memory::Address;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+/// The epoch of a disk whose node had not begun, or whose log does not say so yet.
+const UNBEGUN: Epoch = Epoch(0);
+
+/// What a founder has in its folder.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inventory {
+    resume: bool,
+    lineage: Option<Lineage>,
+    damage: Option<String>,
+    standing: Metadata,
+    /// Of each whole copy: the earliest place in the log from which it can bring another up, and its own.
+    copies: BTreeMap<ShardId, (Seq, Seq)>,
+    /// The scratch regions in its copy of the registry.
+    scratch: Vec<Range<Address>>,
+}
+
+/// Where a shard comes from.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    pub node: NodeId,
+    /// Those whose copies lack at most its last few changes.
+    pub successors: Vec<NodeId>,
+}
+
+/// How a run starts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    pub run: Run,
+    /// One for each shard, or none if the job starts from nothing.
+    pub sources: Vec<Source>,
+    pub discarded: Vec<Range<Address>>,
+}
+
+/// Why a job does not start.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum Refusal {
+    #[error("only some machines were given --resume; start the same command on every machine")]
+    Disagreement,
+    #[error(
+        "the data folders of {0} hold an earlier job's data; add --resume to go on from there, or give --data \
+         an empty folder"
+    )]
+    Used(String),
+    #[error(
+        "there is nothing to resume: the data folders hold no saved job; check --data, or leave out --resume"
+    )]
+    Nothing,
+    #[error(
+        "the data folders of {0} belong to another job than the rest; put the right ones back, or remove them"
+    )]
+    Foreign(String),
+    #[error("the data folder of node {0} was written by node {1}; put each folder back under its own name")]
+    Misplaced(u16, u16),
+    #[error("the data is that of a threads program, which cannot be resumed; give --data another folder")]
+    Threads,
+    #[error(
+        "the data was saved by {machines} machines with --nodes-per-host {nodes_per_host} and --memory \
+         {memory}; resume with the same machines and nodes, and at least that memory"
+    )]
+    Shape { machines: u16, nodes_per_host: u16, memory: u64 },
+    #[error(
+        "too few good disks to be sure of every saved write, so nothing was resumed or changed: {0}; put \
+         those data folders back as the job left them"
+    )]
+    TooFew(String),
+}
+
+impl Inventory {
+    pub(super) fn of(image: &Image, resume: bool) -> Self {
+        let release_batch = |kept: &super::Kept| (Seq(kept.seq.0 - kept.recent.len() as u64), kept.seq);
+        let registry = image.whole.get(&ShardId::REGISTRY).map(|kept| &kept.store.registry);
+        Self {
+            resume,
+            lineage: image.lineage,
+            damage: image.damage.clone(),
+            standing: image.standing.clone(),
+            copies: image.whole.iter().map(|(&shard, kept)| (shard, release_batch(kept))).collect(),
+            scratch: registry.into_iter().flat_map(|registry| registry.scratch()).collect(),
+        }
+    }
+}
+
+/// Whether the `last` view must really be the last. Two or more machines whose disks are now bad may have gone
+/// on by themselves, unless the good ones outnumber them.
+fn has_quorum(last: &Label, good: &BTreeMap<NodeId, Epoch>) -> bool {
+    let machines = |only_bad: bool| {
+        let nodes = last.view.nodes().filter(|node| !(only_bad && good.contains_key(node)));
+        nodes.map(|node| last.job.machine_of_node(node)).collect::<BTreeSet<_>>().len()
+    };
+    machines(true) < 2 || 2 * machines(true) < machines(false)
+}
+
+/// The inventories of all slots, in order.
+pub struct Census<'a> {
+    pub job: &'a Job,
+    pub disks: &'a [Inventory],
+}
+
+impl Census<'_> {
+    /// The plan, with what the user should know of disks that it does without.
+    pub fn decide(&self, nonce: u64) -> Result<(Plan, Vec<String>), Refusal> {
+        if self.disks.iter().any(|disk| disk.resume != self.disks[0].resume) {
+            return Err(Refusal::Disagreement);
+        }
+        if self.disks[0].resume {
+            return self.resume(nonce);
+        }
+        if let Some(used) = self.machines(|disk| disk.lineage.is_some() || disk.damage.is_some()) {
+            return Err(Refusal::Used(used));
+        }
+        let run = Run { lineage: Lineage(nonce), number: 1, nonce };
+        Ok((Plan { run, sources: Vec::new(), discarded: Vec::new() }, Vec::new()))
+    }
+
+    fn slots(&self) -> impl Iterator<Item = (Slot, &Inventory)> {
+        (0..).map(Slot).zip(self.disks)
+    }
+
+    fn labels(&self) -> impl Iterator<Item = (Slot, &Label)> {
+        self.slots().filter_map(|(slot, disk)| Some((slot, disk.standing.label.as_ref()?)))
+    }
+
+    fn machines(&self, chosen: impl Fn(&Inventory) -> bool) -> Option<String> {
+        let mut slots = self.slots().filter(|(_, disk)| chosen(disk)).map(|(slot, _)| slot).peekable();
+        slots.peek().is_some().then(|| self.job.name_machines(slots))
+    }
+
+    fn resume(&self, nonce: u64) -> Result<(Plan, Vec<String>), Refusal> {
+        self.check_belonging()?;
+        let labels = self.labels().map(|(_, label)| label);
+        let Some(last) = labels.max_by_key(|label| (label.run.number, label.view.epoch)) else {
+            let damaged = self.machines(|disk| disk.damage.is_some());
+            return Err(damaged.map_or(Refusal::Nothing, |it| Refusal::TooFew(format!("damaged on {it}"))));
+        };
+        self.check_shape(&last.job)?;
+        let mut good = BTreeMap::new();
+        let mut bad = Vec::new();
+        for member in &last.view.members {
+            match self.judge(&self.disks[member.slot.index()], member.id, last) {
+                Ok(epoch) => drop(good.insert(member.id, epoch)),
+                Err(flaw) => bad.push(format!("the data folder of node {} is {flaw}", member.slot.0)),
+            }
+        }
+        let sources = last.view.shards().map(|shard| self.source(shard, last, &good));
+        let Some(sources) = sources.collect::<Option<Vec<_>>>().filter(|_| has_quorum(last, &good)) else {
+            return Err(Refusal::TooFew(bad.join(", ")));
+        };
+        let tried = self.disks.iter().flat_map(|disk| &disk.standing.ready_for).map(|run| run.number);
+        let run = Run { number: tried.fold(last.run.number, u32::max) + 1, nonce, ..last.run };
+        let discarded = self.disks[sources[usize::from(ShardId::REGISTRY.0)].node.0 as usize].scratch.clone();
+        let warnings =
+            bad.into_iter().map(|what| format!("{what}; it is being restored from the other copies"));
+        Ok((Plan { run, sources, discarded }, warnings.collect()))
+    }
+
+    fn check_shape(&self, earlier: &Job) -> Result<(), Refusal> {
+        let &Job { machines, nodes_per_host, memory, mode, .. } = earlier;
+        let is_alike = (machines, nodes_per_host) == (self.job.machines, self.job.nodes_per_host);
+        match mode {
+            Mode::Threads => Err(Refusal::Threads),
+            Mode::Ranks(_) if is_alike && memory <= self.job.memory => Ok(()),
+            Mode::Ranks(_) => Err(Refusal::Shape { machines, nodes_per_host, memory }),
+        }
+    }
+
+    fn check_belonging(&self) -> Result<(), Refusal> {
+        let share =
+            |lineage: &Lineage| self.disks.iter().filter(|disk| disk.lineage == Some(*lineage)).count();
+        let usual = self.disks.iter().filter_map(|disk| disk.lineage).max_by_key(share);
+        if let Some(foreign) = self.machines(|disk| disk.lineage.is_some() && disk.lineage != usual) {
+            return Err(Refusal::Foreign(foreign));
+        }
+        let mut writers = self.labels().map(|(slot, label)| (slot, label.job.slot_of(label.node)));
+        writers
+            .find(|(slot, writer)| slot != writer)
+            .map_or(Ok(()), |(slot, by)| Err(Refusal::Misplaced(slot.0, by.0)))
+    }
+
+    /// The epoch that the disk of a member of the `last` view had reached, or what is wrong with it.
+    fn judge(&self, disk: &Inventory, node: NodeId, last: &Label) -> Result<Epoch, String> {
+        let of_run =
+            |standing: &&Metadata| standing.label.as_ref().is_some_and(|label| label.run == last.run);
+        let is_entrusted = |chain: &Chain| chain.copies.contains(&Copy { node, filled: true });
+        let (epoch, progress) = match (&disk.damage, &disk.standing.label) {
+            (Some(damage), _) => return Err(format!("damaged ({damage})")),
+            (_, Some(label)) if (label.run, label.node) == (last.run, node) => {
+                (label.view.epoch, disk.standing.progress)
+            }
+            _ if disk.standing.ready_for.contains(&last.run) && last.job.generation_of(node) == 0 => {
+                (UNBEGUN, 0)
+            }
+            // It was just coming back, and nothing had been entrusted to it.
+            _ if disk.lineage.is_some() && !last.view.chains.iter().any(is_entrusted) => (UNBEGUN, 0),
+            (_, None) => return Err("missing or empty".to_owned()),
+            (_, Some(_)) => return Err("an old one".to_owned()),
+        };
+        let witnesses = self.disks.iter().map(|disk| &disk.standing).filter(of_run);
+        let known = witnesses.filter_map(|witness| witness.witnessed.get(&node)).max();
+        if known.is_some_and(|&known| known > progress) { Err("an old one".to_owned()) } else { Ok(epoch) }
+    }
+
+    /// The heir that has come furthest. Epochs count first: one that left the chain and came back may, on an
+    /// old disk, have changes that were never confirmed in places that others have since taken.
+    fn source(&self, shard: ShardId, last: &Label, good: &BTreeMap<NodeId, Epoch>) -> Option<Source> {
+        let heir = |&Copy { node, filled }: &Copy| {
+            let (slot, &epoch) = (last.job.slot_of(node), good.get(&node)?);
+            let &(oldest, seq) = self.disks[slot.index()].copies.get(&shard)?;
+            (filled || epoch == last.view.epoch).then_some((epoch, seq, oldest, self.job.node_in(slot, 0)))
+        };
+        let heirs = || last.view.chain(shard).copies.iter().filter_map(heir);
+        let (latest, _, oldest, node) = heirs().max_by_key(|&(epoch, seq, ..)| (epoch, seq))?;
+        let near = heirs().filter(|&(epoch, seq, ..)| epoch == latest && epoch != UNBEGUN && seq >= oldest);
+        Some(Source { node, successors: near.map(|(.., node)| node).collect() })
+    }
+}

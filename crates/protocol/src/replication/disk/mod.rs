@@ -1,0 +1,71 @@
+//! Saved writes on disk: `--data` and `--resume`. docs/DISKS.md tells the whole story.
+//!
+//! Each node keeps one [`Log`] of `record`s, in checksummed `frame`s. While the job runs, its `log_writer` gathers
+//! records into batches. When a job starts, each log is replayed into an `image`, a `census` of them all
+//! chooses the copies to start from, and the `startup` takes each to where it belongs.
+//!
+//! A node does no I/O for this. It hands its driver one [`DiskTask`] at a time, for [`Log::perform`].
+
+pub(crate) mod census;
+mod frame;
+mod image;
+mod log;
+mod log_size;
+mod log_writer;
+pub(crate) mod record;
+mod scratch;
+mod startup;
+
+pub use self::log::{Folder, Log};
+pub use log_size::USUAL_SLACK;
+
+pub(crate) use image::Kept;
+pub(crate) use log_writer::{AfterSync, LogWriter};
+pub(crate) use record::{Entry, Record};
+pub(crate) use startup::Startup;
+
+use image::Image;
+use log_size::Room;
+
+/// Work for a node's disk. It may block, so it is done off the event loop.
+pub struct DiskTask(Work);
+
+enum Work {
+    /// Find out whose the folder is.
+    Glance,
+    /// Read all of it.
+    Load,
+    /// Append these records, and sync.
+    Write(Vec<Record>),
+}
+
+/// How a [`DiskTask`] went.
+pub struct Done(pub(crate) Result<Progress, Failure>);
+
+pub(crate) enum Progress {
+    Read(Box<Image>),
+    Synced(Room),
+}
+
+/// Why a node cannot use its folder.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error("was written by another version of lockclock; use that version, or give --data another folder")]
+    Version,
+    #[error("cannot be written: {0}")]
+    Unwritable(#[from] std::io::Error),
+}
+
+impl DiskTask {
+    /// Whether it is one batch, which should not take long, rather than the reading of a whole log.
+    pub fn is_write(&self) -> bool {
+        matches!(self.0, Work::Write(_))
+    }
+}
+
+impl Done {
+    /// For a disk task that the driver no longer waits for.
+    pub fn overdue() -> Self {
+        Self(Err(std::io::Error::other("the disk does not answer").into()))
+    }
+}

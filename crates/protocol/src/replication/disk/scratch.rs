@@ -1,0 +1,71 @@
+//! Changes that a resumed job would discard anyway, and so that nobody waits for a disk to have.
+//!
+//! Why it is safe. A resumed registry keeps nothing of barriers, and a region is known here to be scratch only
+//! once that is confirmed. Each copy judges for itself; one that has not heard of the region merely waits.
+
+use crate::registry::Ask;
+use crate::store::{Op, Source};
+use crate::types::call::Question;
+use lockclock_memory::{Address, Page, PageSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// The scratch regions that a node has heard of.
+#[derive(Default)]
+pub struct Scratch {
+    ends: BTreeMap<Address, Address>,
+}
+
+impl Scratch {
+    pub fn add(&mut self, region: Range<Address>) {
+        self.ends.insert(region.start, region.end);
+    }
+
+    fn has(&self, page: Page) -> bool {
+        self.ends.range(..=page.start()).next_back().is_some_and(|(_, &end)| page.start() < end)
+    }
+
+    pub fn covers(&self, op: &Op) -> bool {
+        match op {
+            Op::Register(asks) => {
+                asks.iter().all(|ask| matches!(ask, Ask::Question(_, _, Question::Barrier(_))))
+            }
+            // A surrender may change nothing but the owner of its pages, and a delegation nothing but their delegate.
+            Op::Write(write) => {
+                let surrendered =
+                    if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
+                let delegated = write.delegates.iter().map(|&(page, _)| page);
+                write
+                    .changes
+                    .pages()
+                    .chain(write.block.pages(surrendered))
+                    .chain(delegated)
+                    .all(|page| self.has(page))
+            }
+            Op::Own(block, pages, _) => block.pages(*pages).all(|page| self.has(page)),
+            Op::Save(..) | Op::Forget(_) | Op::Mark => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::LockId;
+    use crate::store::PageWrite;
+    use lockclock_memory::Stamp;
+
+    /// Without it, replay would merge the page's stamps over bytes that the lock has yet to write back in.
+    #[test]
+    fn a_delegation_that_changes_no_byte_is_kept() {
+        let page = Page(1);
+        let delegation = PageWrite {
+            block: page.block(),
+            changes: Default::default(),
+            source: Source::WriteBack,
+            delegates: vec![(page, Some(LockId(page.start())))],
+            low_watermark: Stamp::ZERO,
+        };
+        assert!(!Scratch::default().covers(&Op::Write(delegation)));
+    }
+}

@@ -1,0 +1,353 @@
+//! Links: reliable, ordered, exactly-once messages between members, over packets that are none of these.
+//!
+//! Each direction of a link is a stream of messages, cut into numbered segments. All that waits for
+//! one peer leaves in one packet; a large backlog leaves in bulk packets, in the same sequence.
+//! Acknowledgements ride on other packets, unless loss has been seen lately (see `rtt_estimator`). While the
+//! way to a machine is stalled, packets go round by another (see `paths`).
+//!
+//! Why it is safe: a link joins two *incarnations*, which every packet names, and its sequence
+//! numbers never wrap. So a late or repeated packet is always known for what it is.
+
+mod packet;
+mod paths;
+pub(crate) mod piggybacks;
+mod receiver;
+mod rtt_estimator;
+mod sender;
+mod signal;
+#[cfg(test)]
+mod tests;
+
+pub use signal::Signal;
+
+use crate::types::job::Job;
+use crate::{Machine, NodeId, Slot, Time};
+use packet::{Flags, HEADER_ROOM, Packet};
+use paths::{Paths, Step};
+use receiver::Receiver;
+use rtt_estimator::RttEstimator;
+use sender::{Outgoing, Sender};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap, VecDeque};
+use std::time::Duration;
+
+/// The size of the largest bulk packet. It holds a whole block's changes, so those are not cut and joined again.
+pub const LARGEST_PACKET: usize = 320 << 10;
+
+/// Packets to each peer that ask for an acknowledgement after a change of members, since a peer that
+/// has not heard of the change yet drops them.
+const ASKS_PER_CHANGE: usize = 2;
+
+/// A packet to send. It may be lost.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Transmit {
+    /// Where to. Never the sender's own slot.
+    pub to: Slot,
+    /// If these are more than the node's packet limit, they go by the path for bulk.
+    pub bytes: Vec<u8>,
+}
+
+/// Why a packet was not taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("the packet is not a link's")]
+    Malformed,
+    #[error("the packet is for an earlier node in this slot")]
+    NotForMe,
+    #[error("{0:?} is not a member, as far as this node knows")]
+    Stranger(NodeId),
+}
+
+/// Bytes that links have sent besides each message once.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Overhead {
+    pub header_bytes: u64,
+    pub resent_bytes: u64,
+    pub resent_packets: u64,
+    pub bare_acks: u64,
+    pub detours: u64,
+}
+
+#[derive(Debug)]
+struct Link {
+    peer: NodeId,
+    sender: Sender,
+    receiver: Receiver,
+    /// Whether it is in the queue of links that may have something to send.
+    ready: bool,
+    /// The time of its entry in the heap of alarms. Entries with other times are stale.
+    alarm: Option<Time>,
+}
+
+/// One node's links to all other members.
+#[derive(Debug)]
+pub struct Links {
+    me: NodeId,
+    job: Job,
+    room: usize,
+    by_slot: Vec<Option<Link>>,
+    ready: VecDeque<Slot>,
+    alarms: BinaryHeap<Reverse<(Time, Slot)>>,
+    rtt_estimator: RttEstimator,
+    paths: Paths,
+    /// Signals that are ready to leave. Each answers an input, and all leave with the next poll.
+    signals: VecDeque<Transmit>,
+    overhead: Overhead,
+}
+
+impl Links {
+    /// No links yet. Packets other than bulk will have at most `packet_limit` bytes.
+    pub fn new(me: NodeId, job: &Job, packet_limit: usize) -> Self {
+        assert!(packet_limit > HEADER_ROOM, "a packet must have room for more than its header");
+        Self {
+            me,
+            job: job.clone(),
+            room: packet_limit.min(LARGEST_PACKET) - HEADER_ROOM,
+            by_slot: (0..job.slots()).map(|_| None).collect(),
+            ready: VecDeque::new(),
+            alarms: BinaryHeap::new(),
+            rtt_estimator: RttEstimator::new(job.failure_timeout),
+            paths: Paths::new(job.slot_of(me), job),
+            signals: VecDeque::new(),
+            overhead: Overhead::default(),
+        }
+    }
+
+    /// Keeps or opens a link to each of `members`, and forgets all others with whatever they still held.
+    pub fn set_members(&mut self, members: impl Iterator<Item = NodeId>) {
+        let peers: BTreeSet<NodeId> = members.filter(|&member| member != self.me).collect();
+        for link in &mut self.by_slot {
+            link.take_if(|link| !peers.contains(&link.peer));
+        }
+        self.rtt_estimator.ask_for(ASKS_PER_CHANGE * peers.len());
+        for peer in peers {
+            self.by_slot[self.job.slot_of(peer).index()].get_or_insert_with(|| Link {
+                peer,
+                sender: Sender::default(),
+                receiver: Receiver::default(),
+                ready: false,
+                alarm: None,
+            });
+        }
+    }
+
+    /// Forgets the link to a peer that has left.
+    pub fn close(&mut self, slot: Slot) {
+        self.by_slot[slot.index()] = None;
+    }
+
+    /// Queues a message, of any size. One for a node that is not a member is dropped.
+    pub fn send(&mut self, to: NodeId, message: &[u8]) {
+        let slot = self.job.slot_of(to);
+        if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.peer == to) {
+            link.sender.push(message);
+            self.wake(slot);
+        }
+    }
+
+    /// Takes in a packet, and delivers each message that it completes.
+    pub fn handle_packet(
+        &mut self,
+        from: Slot,
+        bytes: &[u8],
+        now: Time,
+        deliver: impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), Refusal> {
+        let (from, relay, bytes) = match Signal::decode(bytes) {
+            Some(Signal::Detour { from: origin, .. }) if !self.is_peer(from) || !self.is_peer(origin) => {
+                return Ok(());
+            }
+            Some(Signal::Detour { from: origin, to, .. }) if to != self.job.slot_of(self.me) => {
+                self.forward(from, origin, to, bytes);
+                return Ok(());
+            }
+            Some(Signal::Detour { from: origin, packet, .. }) => (origin, Some(from), packet),
+            _ => (from, None, bytes),
+        };
+        match (Signal::decode(bytes), relay) {
+            (None, _) => return self.handle_link_packet(from, relay, bytes, now, deliver),
+            (Some(Signal::Detour { .. }), _) => return Err(Refusal::Malformed),
+            (Some(Signal::Ping(sent)), _) => self.signal(from, relay, Signal::Pong(sent)),
+            (Some(Signal::Pong(sent)), None) => {
+                self.paths.handle_pong(from, now - sent, &mut self.rtt_estimator)
+            }
+            (Some(Signal::Pong(sent)), Some(relay)) => {
+                if self.paths.handle_scout(from, relay, sent) {
+                    self.resend_to(self.job.machine_of(from), now);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn is_peer(&self, slot: Slot) -> bool {
+        self.by_slot.get(slot.index()).is_some_and(Option::is_some)
+    }
+
+    /// Acts as a relay, but never as a second one.
+    fn forward(&mut self, from: Slot, origin: Slot, to: Slot, detour: &[u8]) {
+        if from == origin && self.is_peer(to) {
+            self.overhead.resent_bytes += detour.len() as u64;
+            self.signals.push_back(Transmit { to, bytes: detour.to_vec() });
+        }
+    }
+
+    fn signal(&mut self, to: Slot, relay: Option<Slot>, signal: Signal) {
+        let bytes = signal.encode();
+        if let Some(relay) = relay {
+            return self.detour(to, relay, &bytes);
+        }
+        self.overhead.header_bytes += bytes.len() as u64;
+        self.signals.push_back(Transmit { to, bytes });
+    }
+
+    fn detour(&mut self, to: Slot, relay: Slot, packet: &[u8]) {
+        let bytes = Signal::Detour { from: self.job.slot_of(self.me), to, packet }.encode();
+        self.overhead.resent_bytes += bytes.len() as u64;
+        self.signals.push_back(Transmit { to: relay, bytes });
+    }
+
+    fn resend_to(&mut self, machine: Machine, now: Time) {
+        for slot in self.job.slots_on(machine).map(Slot) {
+            self.by_slot[slot.index()].iter_mut().for_each(|link| link.sender.resend_small(now));
+            self.wake(slot);
+        }
+    }
+
+    fn handle_link_packet(
+        &mut self,
+        from: Slot,
+        relay: Option<Slot>,
+        bytes: &[u8],
+        now: Time,
+        mut deliver: impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), Refusal> {
+        let packet = Packet::decode(bytes).ok_or(Refusal::Malformed)?;
+        let peer = self.job.node_in(from, packet.generations.0);
+        let link = self.by_slot[from.index()].as_mut().filter(|link| link.peer == peer);
+        let link = link.ok_or(Refusal::Stranger(peer))?;
+        if packet.generations.1 != self.job.generation_of(self.me) {
+            return Err(Refusal::NotForMe);
+        }
+        let is_new = packet.segment.is_some_and(|(sequence, _)| link.receiver.lacks(sequence));
+        let acknowledged = link.sender.handle_ack(packet.ack, packet.flags, now, &mut self.rtt_estimator);
+        link.receiver.handle_packet(&packet, now, &mut self.rtt_estimator, |message| deliver(peer, message));
+        self.wake(from);
+        match (relay, acknowledged) {
+            (None, Some(sent)) => self.paths.handle_acknowledged(from, sent, &self.rtt_estimator),
+            (Some(relay), _) if is_new && self.paths.handle_overtaken(from, relay, now) => {
+                self.resend_to(self.job.machine_of(from), now)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// When to call [`Self::handle_timeout`], once [`Self::poll_transmit`] has nothing more.
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.alarms.peek().map(|&Reverse((at, _))| at).into_iter().chain(self.paths.poll_timeout()).min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Time) {
+        while let Some(&Reverse((at, slot))) = self.alarms.peek().filter(|alarm| alarm.0.0 <= now) {
+            self.alarms.pop();
+            if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.alarm == Some(at)) {
+                link.alarm = None;
+                link.sender.handle_timeout(now, &self.rtt_estimator);
+                self.wake(slot);
+            }
+        }
+        let is_peer = |slot: Slot| self.by_slot[slot.index()].is_some();
+        for Step { ping, scout } in self.paths.handle_timeout(now, &self.rtt_estimator, is_peer) {
+            self.signal(ping, None, Signal::Ping(now));
+            if scout.is_some() {
+                self.signal(ping, scout, Signal::Ping(now));
+            }
+        }
+    }
+
+    pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
+        if let Some(signal) = self.signals.pop_front() {
+            return Some(signal);
+        }
+        while let Some(&to) = self.ready.front() {
+            if let Some(bytes) = self.next_packet(to, now) {
+                return Some(Transmit { to, bytes });
+            }
+            self.ready.pop_front();
+            self.rest(to);
+        }
+        None
+    }
+
+    fn next_packet(&mut self, to: Slot, now: Time) -> Option<Vec<u8>> {
+        let link = self.by_slot[to.index()].as_mut()?;
+        let ack_is_due = link.receiver.poll_timeout().is_some_and(|at| at <= now);
+        let bare = || ack_is_due.then_some(Outgoing { flags: Flags::default(), segment: None });
+        let Outgoing { flags, segment } =
+            link.sender.poll(self.room, now, &mut self.rtt_estimator).or_else(bare)?;
+        let (ack, owed) = link.receiver.take_ack();
+        let generations = (self.job.generation_of(self.me), self.job.generation_of(link.peer));
+        let bytes = Packet { flags: flags | owed, generations, ack, segment }.encode();
+
+        let carried = segment.map_or(0, |(_, bytes)| bytes.len());
+        self.overhead.header_bytes += (bytes.len() - carried) as u64;
+        self.overhead.bare_acks += u64::from(segment.is_none());
+        if flags.has(Flags::RESENT) {
+            self.overhead.resent_packets += 1;
+            self.overhead.resent_bytes += carried as u64;
+        }
+        if carried > 0 {
+            self.paths.handle_sent(to, now, &self.rtt_estimator);
+        }
+        if let Some(relay) = self.paths.relay(to).filter(|_| carried <= self.room) {
+            self.detour(to, relay, &bytes);
+        }
+        Some(bytes)
+    }
+
+    fn wake(&mut self, slot: Slot) {
+        if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| !link.ready) {
+            link.ready = true;
+            self.ready.push_back(slot);
+        }
+    }
+
+    /// An alarm is only ever moved forward, so a busy link touches the heap a few times a second.
+    fn rest(&mut self, slot: Slot) {
+        let Some(link) = &mut self.by_slot[slot.index()] else { return };
+        link.ready = false;
+        let due = link.sender.poll_timeout().into_iter().chain(link.receiver.poll_timeout()).min();
+        if let Some(due) = due.filter(|&due| link.alarm.is_none_or(|alarm| due < alarm)) {
+            link.alarm = Some(due);
+            self.alarms.push(Reverse((due, slot)));
+        }
+    }
+
+    /// From now on, acknowledges everything at once and asks the same of others.
+    pub fn hurry(&mut self, now: Time) {
+        self.rtt_estimator.hurried = true;
+        for slot in (0..self.job.slots()).map(Slot) {
+            if let Some(link) = &mut self.by_slot[slot.index()] {
+                link.receiver.hurry(now);
+                self.wake(slot);
+            }
+        }
+    }
+
+    /// Whether every message has been acknowledged.
+    pub fn are_drained(&self) -> bool {
+        self.by_slot.iter().flatten().all(|link| link.sender.is_drained())
+    }
+
+    /// The peers that have left retries unanswered, or been reached only by a detour, for longer than `patience`.
+    pub fn out_of_reach(&self, patience: Duration) -> impl Iterator<Item = NodeId> {
+        let unanswered =
+            |link: &Link| link.sender.unanswered().max(self.paths.detoured(self.job.slot_of(link.peer)));
+        self.by_slot.iter().flatten().filter(move |link| unanswered(link) > patience).map(|link| link.peer)
+    }
+
+    pub fn overhead(&self) -> Overhead {
+        Overhead { detours: self.paths.detours, ..self.overhead }
+    }
+}

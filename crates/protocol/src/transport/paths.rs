@@ -1,0 +1,196 @@
+//! Paths: whether packets get to each other machine and back, and the detour to take while they do not.
+//!
+//! One link is too quiet to notice a stall soon, but an acknowledgement from any of a machine's nodes proves
+//! the path to all of them. A path that has gone unproven for a while is pinged. If that goes unanswered, a *scout*,
+//! a second ping, goes by way of a third machine. If the scout is back first, the path has stalled and not the
+//! machine, and every small packet is also sent the scout's way until a ping comes straight back.
+//!
+//! Why it is safe: to a link, a detour is one more way for a packet to be late or repeated.
+
+use super::rtt_estimator::RttEstimator;
+use crate::types::job::Job;
+use crate::{Machine, Slot, Time};
+use std::time::Duration;
+
+/// How long a path may go unproven before it is pinged, on top of the round trip.
+const UNPROVEN_WAIT: Duration = Duration::from_millis(40);
+/// The least time that a ping is given, and the least between two looks at all paths.
+const SHORTEST_WAIT: Duration = Duration::from_millis(5);
+
+#[derive(Clone, Copy, Debug)]
+struct Doubt {
+    /// When the oldest segment was sent that nothing has been heard of since.
+    since: Time,
+    due: Time,
+    pings: u32,
+    /// Summed from the waits between pings, so that a pause of this node adds nothing.
+    unanswered: Duration,
+    relay: Option<Slot>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Path {
+    last_sent: Time,
+    doubt: Option<Doubt>,
+}
+
+/// What to do about a path in doubt.
+pub struct Step {
+    pub ping: Slot,
+    /// Ping it through this member too.
+    pub scout: Option<Slot>,
+}
+
+#[derive(Debug)]
+pub struct Paths {
+    job: Job,
+    home: Machine,
+    by_machine: Vec<Path>,
+    alarm: Option<Time>,
+    /// Counts the choices of a relay or of a node to ping, so that each is a new one.
+    turn: usize,
+    /// Detours begun so far.
+    pub detours: u64,
+}
+
+impl Paths {
+    pub fn new(me: Slot, job: &Job) -> Self {
+        let by_machine = vec![Path { last_sent: Time(0), doubt: None }; job.machines.into()];
+        Self {
+            job: job.clone(),
+            home: job.machine_of(me),
+            by_machine,
+            alarm: None,
+            turn: me.index(),
+            detours: 0,
+        }
+    }
+
+    /// The place in `by_machine` of the path that leads to a slot.
+    fn index(&self, to: Slot) -> usize {
+        self.job.machine_of(to).0.into()
+    }
+
+    fn doubt_of(&self, to: Slot) -> Option<Doubt> {
+        self.by_machine[self.index(to)].doubt
+    }
+
+    /// Nothing, where no third machine could help.
+    fn path(&mut self, to: Slot) -> Option<&mut Path> {
+        let index = self.index(to);
+        (self.job.machine_of(to) != self.home && self.job.machines > 2).then(|| &mut self.by_machine[index])
+    }
+
+    /// The member that packets for `to` also go through.
+    pub fn relay(&self, to: Slot) -> Option<Slot> {
+        self.doubt_of(to)?.relay
+    }
+
+    /// For how long a detour to `to` has hidden from its link that the path is dead.
+    pub fn detoured(&self, to: Slot) -> Duration {
+        self.doubt_of(to)
+            .filter(|doubt| doubt.relay.is_some())
+            .map_or(Duration::ZERO, |doubt| doubt.unanswered)
+    }
+
+    /// A segment leaves.
+    pub fn handle_sent(&mut self, to: Slot, now: Time, rtt_estimator: &RttEstimator) {
+        let Some(path) = self.path(to) else { return };
+        path.last_sent = now;
+        if path.doubt.is_none() {
+            self.doubt(to, now, now + UNPROVEN_WAIT + rtt_estimator.retry());
+        }
+    }
+
+    /// An acknowledgement has come straight back, of a segment that left at `sent`.
+    pub fn handle_acknowledged(&mut self, by: Slot, sent: Time, rtt_estimator: &RttEstimator) {
+        let Some(path) = self.path(by) else { return };
+        let proven = path.doubt.take_if(|doubt| doubt.relay.is_none() && doubt.since <= sent).is_some();
+        let last_sent = path.last_sent;
+        if proven && sent < last_sent {
+            self.doubt(by, last_sent, last_sent + UNPROVEN_WAIT + rtt_estimator.retry());
+        }
+    }
+
+    pub fn handle_pong(&mut self, from: Slot, round_trip: Duration, rtt_estimator: &mut RttEstimator) {
+        if self.path(from).and_then(|path| path.doubt.take()).is_some() {
+            // One stall says little about the next round trip.
+            rtt_estimator.handle_round_trip(round_trip.min(2 * rtt_estimator.retry()));
+        }
+    }
+
+    /// A scout has come back through `relay`. Tells whether that begins a detour.
+    pub fn handle_scout(&mut self, from: Slot, relay: Slot, sent: Time) -> bool {
+        let doubt = self.path(from).and_then(|path| path.doubt.as_mut()).filter(|doubt| doubt.since <= sent);
+        let begins = doubt.is_some_and(|doubt| doubt.relay.replace(relay).is_none());
+        self.detours += u64::from(begins);
+        begins
+    }
+
+    /// A segment has come through `relay` first. Tells whether that begins a detour back the same way.
+    pub fn handle_overtaken(&mut self, from: Slot, relay: Slot, now: Time) -> bool {
+        if self.path(from).is_none() || self.relay(from).is_some() {
+            return false;
+        }
+        self.doubt(from, now, now);
+        self.handle_scout(from, relay, now)
+    }
+
+    fn doubt(&mut self, to: Slot, since: Time, due: Time) {
+        self.alarm = Some(self.alarm.map_or(due, |alarm| alarm.min(due)));
+        let doubt = Doubt { since, due, pings: 0, unanswered: Duration::ZERO, relay: None };
+        let index = self.index(to);
+        self.by_machine[index].doubt = Some(doubt);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Time> {
+        self.alarm
+    }
+
+    /// Takes each doubt that is due a step further.
+    pub fn handle_timeout(
+        &mut self,
+        now: Time,
+        rtt_estimator: &RttEstimator,
+        is_peer: impl Fn(Slot) -> bool,
+    ) -> Vec<Step> {
+        if self.alarm.is_none_or(|alarm| now < alarm) {
+            return Vec::new();
+        }
+        let steps = (0..self.job.machines)
+            .filter_map(|machine| self.step(Machine(machine), now, rtt_estimator, &is_peer));
+        let steps = steps.collect();
+        self.alarm =
+            self.by_machine.iter().filter_map(|path| Some(path.doubt?.due.max(now + SHORTEST_WAIT))).min();
+        steps
+    }
+
+    fn step(
+        &mut self,
+        machine: Machine,
+        now: Time,
+        rtt_estimator: &RttEstimator,
+        is_peer: impl Fn(Slot) -> bool,
+    ) -> Option<Step> {
+        let index = usize::from(machine.0);
+        let mut doubt = self.by_machine[index].doubt.take_if(|doubt| doubt.due <= now)?;
+        self.turn += 1;
+        let ping = self.choose(self.job.slots_on(machine), &is_peer)?;
+        let is_clear = |slot| {
+            let (via, doubt) = (self.job.machine_of(slot), self.doubt_of(slot));
+            via != machine && via != self.home && is_peer(slot) && doubt.is_none_or(|doubt| doubt.pings == 0)
+        };
+        let scout = if doubt.pings > 0 { self.choose(0..self.job.slots(), is_clear) } else { None };
+        let wait = rtt_estimator.backoff(doubt.pings).max(SHORTEST_WAIT);
+        (doubt.due, doubt.pings, doubt.unanswered) = (now + wait, doubt.pings + 1, doubt.unanswered + wait);
+        self.by_machine[index].doubt = Some(doubt);
+        Some(Step { ping, scout })
+    }
+
+    /// One of these slots that will do, starting from a different one each turn.
+    fn choose(&self, slots: std::ops::Range<u16>, will_do: impl Fn(Slot) -> bool) -> Option<Slot> {
+        const STRIDE: usize = 61;
+        let first = self.turn.wrapping_mul(STRIDE) % slots.len();
+        slots.clone().skip(first).chain(slots.take(first)).map(Slot).find(|&slot| will_do(slot))
+    }
+}

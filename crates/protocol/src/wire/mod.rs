@@ -1,0 +1,166 @@
+//! What nodes say to each other, over links that keep order and lose nothing between living nodes.
+//!
+//! A message belongs to the epoch that its sender last announced with [`Message::Entered`]. One from an
+//! earlier epoch than the receiver's is dropped, and whoever still wants its effect sends it again.
+
+mod circle;
+mod copy;
+mod disk;
+mod lock;
+mod page;
+mod purpose;
+pub mod request;
+
+pub use crate::store::{Extent, LockUpdate, Op, Owner, PageWrite, Piece, ReleaseBatch, Seq, Source};
+pub use circle::{Charter, Seat, ToCircle};
+pub use copy::ToCopy;
+pub use disk::DiskMessage;
+pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
+pub use page::{ToPageHome, ToPageUser};
+pub use purpose::Purpose;
+
+use crate::registry::{Ask, CircleId, Fact};
+use crate::types::call::{Barrier, Outcome};
+use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
+use lockclock_memory::{Block, Stamp};
+use serde::{Deserialize, Serialize};
+
+/// Pairs an agent's pending request with its answer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub u64);
+
+/// One message between nodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// What follows is of this epoch. The sender's locks and unsaved releases come first.
+    Entered(Epoch),
+    /// The sender has said all that it carries over from earlier epochs.
+    Reported {
+        /// How many of the registry's facts it has.
+        facts: u32,
+    },
+    /// To a lock's home.
+    LockHome(LockId, ToLockHome),
+    /// To an agent that uses a lock.
+    LockUser(LockId, ToLockUser),
+    /// To a block's home.
+    PageHome(Block, ToPageHome),
+    /// To a node that uses a block.
+    PageUser(Block, ToPageUser),
+    /// To a condition variable's home.
+    Cond(CondId, RequestId, ToCondHome),
+    /// A worker has been taken from a condition variable's queue.
+    Wake(WorkerId),
+    /// To these locks' home: write back their saved bytes into their pages.
+    WriteBack(RequestId, Vec<LockId>),
+    /// The pending request is complete.
+    Done(RequestId),
+    /// To another copy of a shard.
+    Copy(ShardId, ToCopy),
+    /// To the registry's primary.
+    Coordinator(ToCoordinator),
+    /// From the registry's primary.
+    FromCoordinator(FromCoordinator),
+    /// About the data folders.
+    Disk(DiskMessage),
+    /// To another node of a circle.
+    Circle(CircleId, ToCircle),
+    /// The sender has a lock call to make: end your circles.
+    Recess,
+    /// They are wound up.
+    Recessed,
+}
+
+/// To a condition variable's home. Each is answered by [`Message::Done`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToCondHome {
+    /// Queue this worker.
+    Enqueue(WorkerId),
+    /// Take it out, if it has not been woken.
+    Dequeue(WorkerId),
+    /// Wake the first waiter, or all.
+    Signal {
+        /// All.
+        all: bool,
+    },
+}
+
+/// To the registry's primary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToCoordinator {
+    /// Questions of the sender's workers, and lock update of their deaths.
+    Asks(Vec<Ask>),
+    /// The sender has done its part of the round.
+    RoundDone {
+        /// No write that it has yet to save or publish is earlier than this.
+        floor: Stamp,
+        /// Its time.
+        time: Stamp,
+        /// Its unlocks are all written back, and it will say so when it makes another.
+        quiet: bool,
+    },
+    /// The sender is no longer quiet.
+    Stirring,
+    /// What dead nodes left unfinished at the sender's shards is now saved and written back, or gone for good.
+    Recovered,
+    /// The sender knows that the job has ended.
+    Heard,
+    /// The arrival that follows is of a worker that would like to be in a circle.
+    Wish(Barrier, Seat),
+}
+
+/// From the registry's primary.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum FromCoordinator {
+    /// The facts that follow those which the receiver has.
+    Facts {
+        /// The facts.
+        facts: Vec<Fact>,
+        /// The sender's time, which a new worker starts from.
+        time: Stamp,
+    },
+    /// Answers to the receiver's workers, each with the number of its question.
+    Answers(Vec<(WorkerId, u64, Outcome)>),
+    /// Write back every lock, doubt every delegated page, and say when that is done.
+    Round {
+        /// The latest time of any node in the round before.
+        time: Stamp,
+        /// Every write earlier than this is at its page's home, unless the page is delegated.
+        low_watermark: Stamp,
+        /// The nodes of each circle that is proposed. A node is quiet only if it pledges to end them.
+        circles: Vec<Vec<NodeId>>,
+    },
+    /// The receiver is a node of this circle.
+    Charter(Charter),
+    /// Every node has recovered, so locks that dead nodes held may be granted again.
+    Settled,
+    /// Answer with [`ToCoordinator::Heard`].
+    Farewell,
+    /// Every node knows that the job has ended.
+    Dismiss,
+}
+
+impl Message {
+    /// Whether this holds in any epoch. Discarding a cached page is always safe, and pages stay in use.
+    pub(crate) fn is_timeless(&self) -> bool {
+        matches!(
+            self,
+            Self::PageUser(_, ToPageUser::WriteNotice { .. })
+                | Self::PageHome(_, ToPageHome::Noticed { .. } | ToPageHome::Using(_))
+        )
+    }
+
+    /// Whether a home must have recovered before it handles this.
+    pub(crate) fn needs_recovery(&self) -> bool {
+        match self {
+            Self::LockHome(_, message) => {
+                !matches!(message, ToLockHome::Submit(_) | ToLockHome::Holding { .. })
+            }
+            Self::PageHome(..) => !self.is_timeless(),
+            Self::WriteBack(..)
+            | Self::Coordinator(_)
+            | Self::FromCoordinator(FromCoordinator::Round { .. }) => true,
+            _ => false,
+        }
+    }
+}
