@@ -6,7 +6,7 @@ CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 TESTED_PROFILE ?= quick
 
-.PHONY: all quick demo install uninstall test needs fuzz lint comparisons clean
+.PHONY: all quick demo install uninstall test needs planted-bugs fuzz lint comparisons clean
 
 # With link-time optimisation, which takes minutes: for installing, and for benchmarks.
 all:
@@ -41,6 +41,10 @@ test: needs quick
 
 needs:
 	@tests/scripts/needs.sh
+
+# Proves that the simulator still catches each bug of crates/planted.
+planted-bugs:
+	$(CARGO) run --profile sim --package lockclock-sim --features planted-bugs -- bugs
 
 fuzz:
 	fuzz/run.sh

@@ -43,6 +43,7 @@ fn job(mode: Mode) -> Job {
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 30,
         cache: None,
+        limits: Default::default(),
     }
 }
 

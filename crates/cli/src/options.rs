@@ -153,6 +153,7 @@ impl RunOptions {
             failure_timeout,
             memory: self.memory.next_multiple_of(4096),
             cache: self.cache,
+            limits: Default::default(),
         })
     }
 }

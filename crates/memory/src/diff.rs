@@ -31,6 +31,8 @@ impl PageDiff {
     /// Exactly the bytes in which `now` differs from `twin`.
     pub fn diff(twin: &PageBytes, now: &PageBytes, stamp: Stamp) -> Self {
         let mask = Mask::new(0, &line::differences(twin, now));
+        planted::bug!(DiffWidenedToWords
+            => let mask = Mask::new(0, &line::differences(twin, now).map(line::whole_words)));
         if mask.is_empty() {
             return Self::default();
         }
@@ -128,6 +130,7 @@ impl PageDiff {
         let mut unvisited = own;
         for theirs in other.layers.iter().rev() {
             while unvisited > 0 && self.layers[unvisited - 1].stamp >= theirs.stamp {
+                planted::bug!(StampIgnored if self.layers[unvisited - 1].stamp > theirs.stamp => break);
                 unvisited -= 1;
                 claim(&mut self.layers[unvisited].mask, &mut claimed);
             }

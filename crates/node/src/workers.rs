@@ -332,6 +332,7 @@ mod tests {
             failure_timeout: Duration::from_secs(1),
             memory: 1 << 30,
             cache: None,
+            limits: Default::default(),
         };
         let (poll, worker) = (mio::Poll::new().unwrap(), WorkerId(1));
         let waker = Arc::new(Waker::new(poll.registry(), Source::Thread.into()).unwrap());

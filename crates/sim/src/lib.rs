@@ -18,7 +18,7 @@ mod world;
 
 pub use dice::Dice;
 pub use oracle::Oracle;
-pub use seed::run;
+pub use seed::{Scale, run};
 pub use tally::Tally;
 pub use trial::Trial;
 pub use world::{Main, Setup, Weather, World};

@@ -1,11 +1,15 @@
-//! `lockclock-sim`: runs many seeds, or replays one.
+//! `lockclock-sim`: runs many seeds, replays one, or hunts the planted bugs.
 
+mod case;
+#[cfg(feature = "planted-bugs")]
+mod hunt;
+
+use case::Case;
 use clap::{Parser, Subcommand};
-use lockclock_sim::{Tally, Trial, run, trace};
+use lockclock_sim::{Scale, Tally, Trial, trace};
 use log::Level;
-use std::cell::Cell;
 use std::io::Write;
-use std::panic;
+use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
@@ -19,6 +23,16 @@ struct Options {
     /// Also keep disks, stop all machines, spoil disks and resume.
     #[arg(long, global = true)]
     disks: bool,
+    /// The protocol's limits.
+    #[arg(long, global = true, value_enum, default_value_t = Scale::Usual)]
+    limits: Scale,
+    /// Switch this planted bug on.
+    #[cfg(feature = "planted-bugs")]
+    #[arg(long, global = true, value_enum)]
+    bug: Option<planted::Bug>,
+    /// How many seeds to run at once [default: one for each core].
+    #[arg(long, global = true)]
+    threads: Option<usize>,
     #[command(subcommand)]
     command: Command,
 }
@@ -32,9 +46,6 @@ enum Command {
         /// The first.
         #[arg(long, default_value_t = 0)]
         from: u64,
-        /// How many to run at once [default: one for each core].
-        #[arg(long)]
-        threads: Option<usize>,
         /// Gives up after this many have failed. More than one needs `--profile sim`.
         #[arg(long, default_value_t = 1)]
         failures: u64,
@@ -47,65 +58,78 @@ enum Command {
         #[arg(long, default_value = "trace")]
         level: Level,
     },
+    /// Switches each planted bug on in turn, or only `--bug`, and fails unless some seed catches it.
+    #[cfg(feature = "planted-bugs")]
+    Bugs {
+        /// Gives a bug up after this many seeds of each kind.
+        #[arg(long, default_value_t = 20_000)]
+        seeds: u64,
+    },
 }
 
-thread_local! {
-    static SEED: Cell<u64> = const { Cell::new(0) };
-}
+impl Options {
+    fn case(&self, seed: u64) -> Case {
+        let trial = match (self.disks, self.faults) {
+            (true, _) => Trial::Disks,
+            (_, true) => Trial::Faults,
+            _ => Trial::Noise,
+        };
+        Case {
+            seed,
+            trial,
+            scale: self.limits,
+            #[cfg(feature = "planted-bugs")]
+            bug: self.bug,
+        }
+    }
 
-fn main() -> ExitCode {
-    let Options { faults, disks, command } = Options::parse();
-    let (trial, flag) = match (disks, faults) {
-        (true, _) => (Trial::Disks, " --disks"),
-        (_, true) => (Trial::Faults, " --faults"),
-        _ => (Trial::Noise, ""),
-    };
-    panic::set_hook(Box::new(move |panic| {
-        let seed = SEED.get();
-        let place = panic.location().map(ToString::to_string).unwrap_or_default();
-        let what = panic.payload_as_str().unwrap_or_default();
-        eprintln!("seed {seed} failed at {place}: {what}\n  to see why: lockclock-sim replay {seed}{flag}");
-    }));
-    match command {
-        Command::Run { seeds, from, threads, failures } => {
-            let threads =
-                threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-            run_many(from..from + seeds, trial, threads, failures)
-        }
-        Command::Replay { seed, level } => {
-            SEED.set(seed);
-            trace::follow(move |line| {
-                if line.level <= level && writeln!(std::io::stdout(), "{line}").is_err() {
-                    std::process::exit(0);
-                }
-            });
-            println!("{:?}", run(seed, trial));
-            ExitCode::SUCCESS
-        }
+    /// Does the same work on each thread.
+    fn in_parallel<T: Send>(&self, work: impl Fn() -> T + Sync) -> Vec<T> {
+        let count =
+            self.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+        std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..count).map(|_| scope.spawn(&work)).collect();
+            threads.into_iter().map(|thread| thread.join().expect("panics are caught")).collect()
+        })
     }
 }
 
-fn run_many(seeds: std::ops::Range<u64>, trial: Trial, threads: usize, most_failures: u64) -> ExitCode {
+fn main() -> ExitCode {
+    let options = Options::parse();
+    case::report_failures();
+    let is_well = match options.command {
+        Command::Run { seeds, from, failures } => run_many(from..from + seeds, failures, &options),
+        Command::Replay { seed, level } => replay(options.case(seed), level),
+        #[cfg(feature = "planted-bugs")]
+        Command::Bugs { seeds } => hunt::catches_all(seeds, &options),
+    };
+    if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(case: Case, level: Level) -> bool {
+    trace::follow(move |line| {
+        if line.level <= level && writeln!(std::io::stdout(), "{line}").is_err() {
+            std::process::exit(0);
+        }
+    });
+    case.run().inspect(|tally| println!("{tally:?}")).is_ok()
+}
+
+fn run_many(seeds: Range<u64>, most_failures: u64, options: &Options) -> bool {
     let (start, next, failed) = (Instant::now(), AtomicU64::new(seeds.start), AtomicU64::new(0));
-    let work = || {
+    let totals = options.in_parallel(|| {
         let wanted = |seed: &u64| seeds.contains(seed) && failed.load(Relaxed) < most_failures;
         let mut total = Tally::default();
         for seed in std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(wanted) {
-            SEED.set(seed);
-            match panic::catch_unwind(|| run(seed, trial)) {
+            match options.case(seed).run() {
                 Ok(tally) => total = total + tally,
                 Err(_) => _ = failed.fetch_add(1, Relaxed),
             }
         }
         total
-    };
-    let total = std::thread::scope(|scope| {
-        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        threads
-            .into_iter()
-            .fold(Tally::default(), |sum, thread| sum + thread.join().expect("panics are caught"))
     });
+    let total = totals.into_iter().fold(Tally::default(), |sum, total| sum + total);
     let (passed, failed) = (total.finished + total.stopped + total.blocked, failed.into_inner());
     println!("{passed} seeds passed and {failed} failed in {:.1?}\n{total:?}", start.elapsed());
-    if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    failed == 0
 }

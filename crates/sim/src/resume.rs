@@ -5,6 +5,7 @@ use crate::program::RandomProgram;
 use crate::trial::{draw_setup, draw_workers, play, run_while_alive};
 use crate::world::Data;
 use crate::{Dice, Oracle, Setup, Tally, Trial, World};
+use lockclock_protocol::Limits;
 use lockclock_protocol::job::{Mode, OnFailure};
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,9 +28,9 @@ struct Saga {
     tally: Tally,
 }
 
-pub fn run(mut dice: Dice) -> Tally {
+pub fn run(limits: Limits, mut dice: Dice) -> Tally {
     let workers = draw_workers(&mut dice);
-    let mut setup = draw_setup(workers, Trial::Disks, &mut dice);
+    let mut setup = draw_setup(workers, Trial::Disks, limits, &mut dice);
     (setup.job.mode, setup.job.on_failure) = (Mode::Ranks(workers), OnFailure::Continue);
     log::info!("{setup:?}");
     let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));

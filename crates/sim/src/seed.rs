@@ -3,22 +3,44 @@
 use crate::program::RandomProgram;
 use crate::trial::{Trial, draw_setup, draw_workers, play};
 use crate::{Dice, Tally, World, resume, trace};
+use lockclock_protocol::Limits;
 use std::rc::Rc;
 use std::time::Duration;
+
+/// The limits that a seed's job runs with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scale {
+    /// Those of real jobs.
+    Usual,
+    /// So small that a seed's few pages take the paths meant for large programs.
+    Shrunk,
+    /// The same, and every changed page counts as bulk. Few teams then stay in step long enough to be circles.
+    AllBulk,
+}
+
+impl Scale {
+    fn limits(self) -> Limits {
+        match self {
+            Self::Usual => Limits::USUAL,
+            Self::Shrunk => Limits::SHRUNK,
+            Self::AllBulk => Limits { bulk_pages: 1, ..Limits::SHRUNK },
+        }
+    }
+}
 
 /// Runs the job that a seed stands for.
 ///
 /// # Panics
 /// If the job breaks a promise, hangs, or stops without a reason that the memory model allows.
-pub fn run(seed: u64, trial: Trial) -> Tally {
+pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     trace::set_time(Duration::ZERO);
     trace::set_actor(trace::Actor::Fate);
     let mut dice = Dice::new(seed);
     if trial == Trial::Disks {
-        return resume::run(dice);
+        return resume::run(scale.limits(), dice);
     }
     let workers = draw_workers(&mut dice);
-    let setup = draw_setup(workers, trial, &mut dice);
+    let setup = draw_setup(workers, trial, scale.limits(), &mut dice);
     log::info!("{setup:?}");
     let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
     let main = program.clone();

@@ -4,8 +4,8 @@ use crate::nemesis::{Excuses, Nemesis};
 use crate::program::RandomProgram;
 use crate::{Dice, Setup, Tally, Weather, World};
 use lockclock_memory::PAGE_SIZE;
-use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
+use lockclock_protocol::{Limits, WorkerId};
 use std::time::Duration;
 
 /// Failure timeouts without any call returning, after which a job has hung.
@@ -82,7 +82,7 @@ pub(crate) fn draw_workers(dice: &mut Dice) -> u32 {
     dice.pick(&[2, 3, 4, 5, 6, 8, 8, 12, 12, 16])
 }
 
-pub(crate) fn draw_setup(workers: u32, trial: Trial, dice: &mut Dice) -> Setup {
+pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut Dice) -> Setup {
     let machines =
         dice.pick(if trial == Trial::Noise { &[1, 2, 3, 3, 4, 6] } else { &[3, 3, 3, 4, 4, 5, 5, 7] });
     let job = Job {
@@ -100,6 +100,7 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, dice: &mut Dice) -> Setup {
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 36,
         cache: dice.pick(&[None, None, Some(2), Some(16)]).map(|pages| pages * PAGE_SIZE as u64),
+        limits,
     };
     Setup {
         job,

@@ -25,6 +25,7 @@ fn oracle() -> Oracle {
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 20,
         cache: None,
+        limits: Default::default(),
     })
 }
 

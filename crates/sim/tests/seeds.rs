@@ -1,11 +1,16 @@
 //! A small share of the seeds, for every run of the tests. `lockclock-sim` runs as many as there is time for.
 
-use lockclock_sim::{Tally, Trial, run};
+use lockclock_sim::{Scale, Tally, Trial, run};
 use std::panic::catch_unwind;
 
 fn run_all(seeds: u64, trial: Trial) -> Tally {
+    run_all_at(Scale::Usual, seeds, trial)
+}
+
+fn run_all_at(scale: Scale, seeds: u64, trial: Trial) -> Tally {
     let one = |seed| {
-        catch_unwind(|| run(seed, trial)).unwrap_or_else(|_| panic!("seed {seed} fails with {trial:?}"))
+        catch_unwind(|| run(seed, trial, scale))
+            .unwrap_or_else(|_| panic!("seed {seed} fails with {trial:?}, {scale:?}"))
     };
     (0..seeds).map(one).fold(Tally::default(), |sum, tally| sum + tally)
 }
@@ -35,6 +40,20 @@ fn saved_writes_outlive_jobs_and_disks() {
         tally.resumes > 200 && tally.refusals > 0 && tally.views > 0 && tally.releases_lost > 0,
         "{tally:?}"
     );
+}
+
+#[test]
+fn programs_are_right_with_shrunk_limits() {
+    for trial in [Trial::Noise, Trial::Faults, Trial::Disks] {
+        assert!(run_all_at(Scale::Shrunk, 100, trial).finished > 50);
+    }
+}
+
+#[test]
+fn programs_are_right_when_every_page_is_bulk() {
+    for trial in [Trial::Noise, Trial::Faults] {
+        assert!(run_all_at(Scale::AllBulk, 100, trial).finished > 50);
+    }
 }
 
 #[test]

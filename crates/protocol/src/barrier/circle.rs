@@ -10,9 +10,6 @@ use crate::{NodeId, WorkerId};
 use lockclock_memory::{Changes, EncodedDiff};
 use std::sync::Arc;
 
-/// Meetings in a circle's term. With the ordinary barrier between two terms that makes an odd number, so that
-/// each of two buffers has its turn to claim pages there.
-const TERM: u32 = 64;
 /// Ticks without a meeting, after which the circle adjourns. Whatever it waits for, the registry will know more.
 const PATIENCE_TICKS: u8 = 5;
 
@@ -60,8 +57,8 @@ impl Circle {
         self.homing.is_none()
     }
 
-    pub fn term_is_over(&self) -> bool {
-        self.passed == TERM
+    pub fn term_is_over(&self, cx: &Context) -> bool {
+        self.passed == cx.job.limits.circle_meetings
     }
 
     /// Whether all that was ever brought is at home, and no peer has more to say.
@@ -103,7 +100,7 @@ impl Circle {
         self.arrivals += 1;
         if self.arrivals == self.charter.seats.len() {
             (self.arrivals, self.complete) = (0, self.complete + 1);
-            self.takings.complete_meeting(cache);
+            self.takings.complete_meeting(cache, cx);
             self.tell_peers(&ToCircle::Complete, cx);
         }
     }
@@ -119,6 +116,7 @@ impl Circle {
     /// Passes the next meeting, if every node has every arrival.
     pub fn pass(&mut self) -> bool {
         let everywhere = self.peers.iter().map(|peer| peer.complete).fold(self.complete, u32::min);
+        planted::bug!(MeetingPassedAlone => let everywhere = self.complete);
         let passes = self.is_open() && everywhere > self.passed;
         if passes {
             (self.passed, self.idle_ticks) = (self.passed + 1, 0);
@@ -143,7 +141,7 @@ impl Circle {
 
     /// Meets no more, and publishes what this node's members wrote.
     pub fn adjourn(&mut self, pending_requests: &mut PendingRequests, cache: &mut Cache, cx: &mut Context) {
-        if !self.term_is_over() {
+        if !self.term_is_over(cx) {
             self.tell_peers(&ToCircle::Adjourned, cx);
         }
         let publish = |(block, changes): (_, Changes)| {

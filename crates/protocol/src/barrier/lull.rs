@@ -6,9 +6,6 @@
 //! link. So if every worker is waiting at the registry and none has stirred, every release is written back. Each
 //! epoch starts without a lull.
 
-/// Barriers that pass in a lull before a round is run beside them, so that the low watermark moves on.
-const BARRIERS_PER_ROUND: u32 = 8;
-
 /// What one node's unlocks have been doing.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Stir {
@@ -67,7 +64,7 @@ impl Lull {
         self.passed += 1;
     }
 
-    pub fn wants_round(&self) -> bool {
-        self.passed >= BARRIERS_PER_ROUND
+    pub fn wants_round(&self, barriers_per_round: u32) -> bool {
+        self.passed >= barriers_per_round
     }
 }

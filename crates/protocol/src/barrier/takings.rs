@@ -13,9 +13,6 @@ use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
 
-/// Layers that a page may have before the circle's are united.
-const LAYERS: usize = 3;
-
 /// The pages of one block that this node's members have written, and those that others have.
 #[derive(Default)]
 struct Written {
@@ -52,9 +49,11 @@ impl Takings {
         cache.merge(changes, None, writer, cx);
     }
 
-    pub fn complete_meeting(&mut self, cache: &mut Cache) {
+    pub fn complete_meeting(&mut self, cache: &mut Cache, cx: &Context) {
         for page in self.fresh.drain(..) {
-            if let Some(bytes) = cache.bytes_mut(page).filter(|bytes| bytes.layers() > LAYERS) {
+            if let Some(bytes) =
+                cache.bytes_mut(page).filter(|bytes| bytes.layers() > cx.job.limits.circle_layers)
+            {
                 bytes.unite(|stamp| self.stamps.contains(&stamp));
             }
         }
@@ -62,6 +61,7 @@ impl Takings {
 
     /// The other nodes cannot be relied on to publish what they brought.
     pub fn adopt_foreign(&mut self) {
+        planted::bug!(OrphansLeft => return);
         self.blocks.values_mut().for_each(|written| written.own |= written.foreign);
     }
 

@@ -13,8 +13,6 @@ use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-/// Grants in a row to one node after which it keeps the token.
-const GRANTS_TO_KEEP: u8 = 3;
 /// Machines that are lined up from where the token was last heard of. That is enough to hide the round
 /// trip that extends the line; all others wait in the pool, where one machine's nodes find each other.
 const MACHINES_AHEAD: usize = 5;
@@ -146,6 +144,7 @@ impl Locks {
             }
         }
         line.extend(lock, chains, cx);
+        planted::bug!(RegrantBeforeWriteBack => let suspect = false);
         if !suspect {
             line.grant(lock, chains, cx);
         }
@@ -256,7 +255,7 @@ impl Line {
             // It costs next to nothing, and then the token alone serves whoever follows.
             since = Clock::ZERO;
         } else if since < least {
-            cx.tell_lock_user(node, lock, ToLockUser::CatchUp(lock_state.lock_update(since)));
+            cx.tell_lock_user(node, lock, ToLockUser::CatchUp(lock_state.lock_update(since, &cx.job.limits)));
             since = saved;
         }
         if let Some(last) = last {
@@ -297,6 +296,8 @@ impl Line {
             let (release_batch, from) = self.early.swap_remove(index);
             if release_batch.through > self.logged(saved) {
                 self.unsaved.push_back(release_batch.clone());
+                planted::bug!(SavedBeforeBackup
+                    => cx.tell_lock_user(from, lock, ToLockUser::Saved(release_batch.through)));
                 chains.append(shard, Op::Save(lock, release_batch, from), None, cx);
             } else if release_batch.through > saved {
                 self.awaiting.push((from, ToLockHome::Await(release_batch.through)));
@@ -315,7 +316,11 @@ impl Line {
         if self.logged(lock_state.clock()) < self.due {
             return;
         }
-        let mut lock_update = lock_state.lock_update(first.since);
+        let mut lock_update = lock_state.lock_update(first.since, &cx.job.limits);
+        planted::bug!(GrantOneClockShort => {
+            lock_update = lock_state.lock_update(first.since.next(), &cx.job.limits);
+            lock_update.since = first.since;
+        });
         for release_batch in &self.unsaved {
             lock_update.changes.merge(&release_batch.changes);
             lock_update.clock = release_batch.through;
@@ -328,7 +333,7 @@ impl Line {
         cx.tell_lock_user(
             first.node,
             lock,
-            ToLockUser::Token { lock_update, keep: grants >= GRANTS_TO_KEEP },
+            ToLockUser::Token { lock_update, keep: grants >= cx.job.limits.grants_to_keep },
         );
     }
 }

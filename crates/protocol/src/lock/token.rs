@@ -16,12 +16,8 @@ use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-/// Sections that a token serves in one visit, unless it is to be kept and no other node has asked.
-const TURNS_PER_VISIT: u32 = 32;
 /// Local waiters that are woken ahead of their turn.
 const WOKEN_AHEAD: usize = 2;
-/// Unsaved bytes that a token may carry on. With more it waits until they are saved.
-const UNSAVED_BYTES: usize = 16 << 10;
 /// About what a diff takes besides its bytes.
 const DIFF_BYTES: usize = 256;
 /// The most pages that a section is predicted to write.
@@ -111,6 +107,8 @@ impl Token {
     pub fn is_spent(&self) -> bool {
         let is_wanted = self.is_in_demand() || self.successor.is_some() || self.is_coming();
         let is_awaited = !(self.tries.is_empty() && self.watchers.is_empty());
+        planted::bug!(TokenForgottenDirty
+            => return !is_wanted && !is_awaited && self.is_saved(self.lock_update.clock));
         !is_wanted && !is_awaited && self.lock_update.clock <= self.lock_update.saved.min(self.written_back)
     }
 
@@ -125,9 +123,9 @@ impl Token {
     /// Whether workers here and another node are all waiting. Then the turns come first: a worker whose unlock
     /// returned would only compete with them for the processor, while the whole line waits. But one that holds
     /// another lock may have a line of its own.
-    fn is_rushed(&self) -> bool {
+    fn is_rushed(&self, cx: &Context) -> bool {
         let can_wait = |release_batch: &ReleaseBatch| {
-            !release_batch.nested && release_batch.changes.len() < UNSAVED_BYTES / 2
+            !release_batch.nested && release_batch.changes.len() < cx.job.limits.unsaved_bytes / 2
         };
         self.successor.is_some() && !self.waiters.is_empty() && self.gathered.as_ref().is_none_or(can_wait)
     }
@@ -140,7 +138,7 @@ impl Token {
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
         if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
-            if (self.keep && self.successor.is_none()) || self.turns < TURNS_PER_VISIT {
+            if (self.keep && self.successor.is_none()) || self.turns < cx.job.limits.turns_per_visit {
                 self.holder = self.tries.take_winner().or_else(|| self.waiters.pop_front());
             }
             if self.holder.is_some() {
@@ -191,35 +189,35 @@ impl Token {
     }
 
     fn pass(&mut self, lock: LockId, successor: Successor, cx: &mut Context) {
-        self.note_saved(successor.saved);
+        self.note_saved(successor.saved, cx);
         self.submit(lock, cx);
         self.await_saved(lock, cx);
-        if self.lock_update.changes.len_since(self.lock_update.saved) > UNSAVED_BYTES {
-            self.turns = TURNS_PER_VISIT;
+        if self.lock_update.changes.len_since(self.lock_update.saved) > cx.job.limits.unsaved_bytes {
+            self.turns = cx.job.limits.turns_per_visit;
             return;
         }
         let mut lock_update = self.lock_update.clone();
         lock_update.trim(successor.since);
-        lock_update.lighten(LockUpdate::push_limit(self.section));
+        lock_update.lighten(cx.job.limits.push_limit(self.section));
         cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update, keep: false });
         cx.counters.tokens_passed += 1;
-        self.depart();
+        self.depart(cx);
     }
 
     fn give_back(&mut self, lock: LockId, cx: &mut Context) {
         self.submit(lock, cx);
         self.await_saved(lock, cx);
         cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.lock_update.clock));
-        self.depart();
+        self.depart(cx);
     }
 
-    fn depart(&mut self) {
+    fn depart(&mut self, cx: &Context) {
         (self.whereabouts, self.successor, self.early) = (Whereabouts::Away, None, None);
-        self.tidy();
+        self.tidy(cx);
     }
 
     /// Keeps no more than may still be needed.
-    fn tidy(&mut self) {
+    fn tidy(&mut self, cx: &Context) {
         self.lock_update.nested &= !self.is_saved(self.lock_update.clock);
         if self.whereabouts == Whereabouts::Here
             && self.keep
@@ -229,7 +227,7 @@ impl Token {
             // It may stay for good, like thousands of others.
             self.lock_update.lighten(self.section + self.section / 2);
         } else if self.whereabouts == Whereabouts::Here {
-            self.lock_update.lighten(UNSAVED_BYTES.max(LockUpdate::push_limit(self.section)));
+            self.lock_update.lighten(cx.job.limits.unsaved_bytes.max(cx.job.limits.push_limit(self.section)));
         } else if self.is_saved(self.lock_update.clock) {
             let clock = self.lock_update.clock;
             self.lock_update = LockUpdate { since: clock, saved: clock, clock, ..LockUpdate::default() };
@@ -268,12 +266,13 @@ impl Token {
         self.predict(&changes);
         match &mut self.gathered {
             Some(release_batch) => {
+                planted::bug!(GatheredReleaseDropped => let changes = Changes::default());
                 release_batch.changes.merge(&changes);
                 (release_batch.through, release_batch.nested) = (through, release_batch.nested | nested);
             }
             None => self.gathered = Some(ReleaseBatch { after, through, changes, nested }),
         }
-        if (self.is_saved(self.awaited) && !self.is_rushed()) || self.waiters.is_empty() {
+        if (self.is_saved(self.awaited) && !self.is_rushed(cx)) || self.waiters.is_empty() {
             self.submit(lock, cx);
         }
         through
@@ -328,7 +327,7 @@ impl Token {
     ) {
         if lock_update.clock > self.lock_update.clock {
             self.learn(lock, lock_update, cache, cx);
-            self.tidy();
+            self.tidy(cx);
         }
         if let Some(token) = self.early.take() {
             self.handle_token(lock, *token, false, cache, cx);
@@ -350,15 +349,16 @@ impl Token {
     }
 
     pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
-        self.note_saved(clock);
+        self.note_saved(clock, cx);
+        planted::bug!(GatheredNeverSubmitted => return);
         if self.is_saved(self.awaited) {
             self.submit(lock, cx);
         }
     }
 
-    fn note_saved(&mut self, clock: Clock) {
+    fn note_saved(&mut self, clock: Clock, cx: &Context) {
         self.lock_update.saved = self.lock_update.saved.max(clock.min(self.lock_update.clock));
-        self.tidy();
+        self.tidy(cx);
     }
 
     pub fn handle_follow(&mut self, visit: Visit, successor: Successor) {
@@ -369,7 +369,11 @@ impl Token {
 
     pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
         let Probe { trier, visit, is_first } = probe;
-        if self.is_in_demand() {
+        let is_busy = self.is_in_demand();
+        planted::bug!(TryRefusedByAPlace
+            => let is_busy = is_busy || (self.is_current(visit) && self.is_coming()));
+        planted::bug!(TryWaitsForAHolder => let is_first = true);
+        if is_busy {
             cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.token_request.visit));
         } else if !self.is_current(visit) {
             cx.tell_lock_home(lock, ToLockHome::Passed(visit, trier));
@@ -413,7 +417,7 @@ impl Token {
             (self.keep, self.successor) = (false, None);
             cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.lock_update.since });
         } else {
-            self.depart();
+            self.depart(cx);
         }
     }
 }

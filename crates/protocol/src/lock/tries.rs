@@ -49,6 +49,7 @@ impl Tries {
 
     /// The workers that a refusal is for. The lock may have been freed before the others began.
     pub fn take_refused(&mut self) -> Vec<WorkerId> {
+        planted::bug!(RefusalReused => self.covered = self.covered.map(|_| self.workers.len() as _));
         self.workers.drain(..self.covered.take().unwrap_or(0) as usize).collect()
     }
 

@@ -220,6 +220,7 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
             failure_timeout,
             memory,
             cache,
+            limits,
         } = job;
         [
             format!("{machines} machines"),
@@ -231,6 +232,7 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
             format!("--failure-timeout {failure_timeout:?}"),
             format!("--memory {memory}"),
             cache.map_or("no --cache".to_owned(), |cache| format!("--cache {cache}")),
+            format!("{limits:?}"),
         ]
     };
     let differing = settings(theirs).into_iter().zip(settings(ours)).filter(|(theirs, ours)| theirs != ours);

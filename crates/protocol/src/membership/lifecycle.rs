@@ -61,6 +61,7 @@ impl Membership {
 
     /// Whether this node may act: no view without it can exist yet.
     pub fn is_leased(&self, now: Time) -> bool {
+        planted::bug!(LeaseIgnored => return self.local_member().is_some());
         self.local_member().is_some_and(|local_member| local_member.is_leased(now))
     }
 

@@ -8,10 +8,6 @@ use crate::types::view::{Chain, Copy, View};
 use crate::{Epoch, Machine, NodeId, ShardId};
 use std::collections::BTreeMap;
 
-/// Shards that each node leads at first. More spread a repair wider; fewer batch better.
-const SHARDS_PER_SLOT: usize = 8;
-const FEWEST_SHARDS: usize = 64;
-
 /// The chains as they will be in the next epoch: the current ones, with the fills recorded since.
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -40,7 +36,12 @@ impl Placement {
         assert!((1..=job.machines).contains(&job.copies.into()), "each copy needs a machine of its own");
         let [slots, machines, per_host] = [job.slots(), job.machines, job.nodes_per_host].map(usize::from);
         let backups = usize::from(job.copies) - 1;
-        let rounds = FEWEST_SHARDS.div_ceil(slots).max(SHARDS_PER_SLOT).min(usize::from(u16::MAX) / slots);
+        let rounds = job
+            .limits
+            .fewest_shards
+            .div_ceil(slots)
+            .max(job.limits.shards_per_slot)
+            .min(usize::from(u16::MAX) / slots);
         let chain = |shard: usize| {
             let (round, primary) = (shard / slots, shard % slots);
             let turn = (round * per_host + primary % per_host) * backups;

@@ -16,6 +16,7 @@ pub fn job(machines: u16, nodes_per_host: u16, copies: u8) -> Job {
         failure_timeout: TIMEOUT,
         memory: 1 << 30,
         cache: None,
+        limits: Default::default(),
     }
 }
 

@@ -232,7 +232,7 @@ impl Coordinator {
             self.farewells = Some(members);
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Farewell));
         }
-        let wanted = self.lull.wants_round() || !self.next.is_empty();
+        let wanted = self.lull.wants_round(cx.job.limits.barriers_per_round) || !self.next.is_empty();
         if wanted && self.round.is_none() && !registry.ended {
             let waiting = std::mem::take(&mut self.next);
             self.begun += 1;

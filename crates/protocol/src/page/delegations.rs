@@ -20,21 +20,17 @@ use std::collections::BTreeMap;
 
 /// The most pages that a lock borrows. One with more writes back them all.
 const MOST_PAGES: usize = 4;
-/// Rounds after which a lock writes back and asks again, so that a delegation ends once the lock is idle or the page is shared.
-/// If it is neither halfway through, the term starts afresh: the write-back would make every node fetch the page again.
-const TERM: u64 = 64;
-/// The release at which a lock tells its pages' homes that it writes them, and that at which it asks for them.
-/// In between, its neighbours have time to do the first.
+/// The release at which a lock tells its pages' homes that it writes them. It asks for them later.
 const TELLS_AT: Clock = Clock(2);
-const ASKS_AT: Clock = Clock(32);
 
-/// A release batch of releases has been saved, which may bring its lock to one of those.
+/// A release batch of releases has been saved, which may bring its lock to tell of its pages or to ask for them.
 pub(crate) fn announce(lock: LockId, release_batch: &ReleaseBatch, store: &Store, cx: &mut Context) {
+    let asks_at = cx.job.limits.delegation_asks_at;
     let reaches = |clock| release_batch.after < clock && clock <= release_batch.through;
-    if (reaches(TELLS_AT) || reaches(ASKS_AT)) && store.lock_state(lock).changes().page_count() <= MOST_PAGES
+    if (reaches(TELLS_AT) || reaches(asks_at)) && store.lock_state(lock).changes().page_count() <= MOST_PAGES
     {
         for page in store.lock_state(lock).changes().pages() {
-            cx.tell_page_home(page.block(), ToPageHome::Written { page, lock, asks: reaches(ASKS_AT) });
+            cx.tell_page_home(page.block(), ToPageHome::Written { page, lock, asks: reaches(asks_at) });
         }
     }
 }
@@ -67,21 +63,22 @@ impl Delegates {
     }
 
     /// Gives the locks whose term is over. They write back in this round, even with no bytes.
-    pub fn begin_round(&mut self) -> Vec<LockId> {
+    pub fn begin_round(&mut self, term: u64) -> Vec<LockId> {
         self.round += 1;
         self.delegations
-            .retain(|_, delegation| !delegation.pages.is_empty() || delegation.round + TERM > self.round);
+            .retain(|_, delegation| !delegation.pages.is_empty() || delegation.round + term > self.round);
         self.delegations
             .iter()
-            .filter(|(_, delegation)| delegation.round + TERM <= self.round)
+            .filter(|(_, delegation)| delegation.round + term <= self.round)
             .map(|(&lock, _)| lock)
             .collect()
     }
 
     /// Asks for a fresh term for the busy locks that are halfway through theirs.
     pub fn ask_to_extend(&self, chains: &Chains, cx: &mut Context) {
+        let term = cx.job.limits.delegation_rounds;
         for (&lock, delegation) in
-            self.delegations.iter().filter(|(_, delegation)| delegation.round + TERM / 2 == self.round)
+            self.delegations.iter().filter(|(_, delegation)| delegation.round + term / 2 == self.round)
         {
             let is_busy =
                 delegation.clock < chains.store(cx.view.shard_of_lock(lock)).lock_state(lock).clock();

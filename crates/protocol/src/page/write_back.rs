@@ -15,9 +15,6 @@ use lockclock_memory::{Block, Changes, Clock, Page};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// Bytes that are sent before their acknowledgements are awaited.
-const WINDOW_BYTES: usize = 4 << 20;
-
 /// Why a write-back is wanted, and so of which locks.
 #[derive(PartialEq)]
 pub(crate) enum Occasion {
@@ -103,13 +100,16 @@ impl Occasion {
         let mut locks = match *self {
             Self::Publisher(.., ref locks) => return locks.clone(),
             Self::Delegation(_) => return Vec::new(),
-            Self::Round => delegates.begin_round(),
+            Self::Round => delegates.begin_round(cx.job.limits.delegation_rounds),
             Self::Recovery => Vec::new(),
         };
         for store in self.shards(cx).into_iter().map(|shard| chains.store(shard)) {
-            locks.extend(store.dirty().filter(|&lock| match self {
-                Self::Round => !delegates.covers(lock, store.lock_state(lock)),
-                _ => store.lock_state(lock).is_marked(),
+            locks.extend(store.dirty().filter(|&lock| {
+                let (lock_state, is_round) = (store.lock_state(lock), *self == Self::Round);
+                planted::bug!(WriteBackSkipped => return lock_state.is_marked());
+                planted::bug!(SmallNestedReleaseDirty if !is_round && lock_state.changes().page_count() <= 2
+                    => return false);
+                if is_round { !delegates.covers(lock, lock_state) } else { lock_state.is_marked() }
             }));
         }
         locks
@@ -134,11 +134,13 @@ impl Batch {
             locks.into_iter().collect()
         });
         let (mut blocks, mut bytes) = (BTreeMap::<Block, (Changes, Vec<_>)>::new(), 0);
-        while bytes < WINDOW_BYTES
+        while bytes < cx.job.limits.write_back_window_bytes
             && let Some(lock) = todo.pop()
         {
             let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
             for (page, diff) in lock_state.changes().iter() {
+                planted::bug!(DelegationEndsWithoutBytes if self.occasions == [Occasion::Round]
+                    && delegates.covers(lock, lock_state) => continue);
                 blocks.entry(page.block()).or_default().0.add(page, diff);
                 bytes += diff.len();
             }

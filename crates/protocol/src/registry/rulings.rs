@@ -37,6 +37,7 @@ impl Registry {
                 meeting.complete
             }
         };
+        planted::bug!(MeetingNotRuled => let met = meeting.complete);
         if met {
             self.answer(
                 worker,

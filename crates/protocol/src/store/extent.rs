@@ -59,6 +59,8 @@ impl Extent {
             let first = self.first.block().0;
             self.sieve.resize((end.div_ceil(BLOCK_PAGES) - first) as usize, PageSet::NONE);
             next.blocks().for_each(|(block, pages)| self.sieve[(block.0 - first) as usize] |= pages);
+            planted::bug!(SieveForgetsAPage
+                => next.blocks().for_each(|(block, pages)| self.sieve[(block.0 - first) as usize] = pages));
         }
         (self.count, self.through) = (end - self.first.0, self.through.max(next.through));
     }

@@ -1,16 +1,13 @@
 //! A block's stored state: its published bytes, and which of its pages are exclusive to a worker.
 
 use super::op::{Owner, PageWrite, Seq, Source};
-use crate::{LockId, NodeId};
+use crate::{Limits, LockId, NodeId};
 use lockclock_memory::{
     Address, Block, Clock, EncodedDiff, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
-
-/// Stamps that a page may tell apart before those below the low watermark are merged.
-pub(crate) const STAMPS_PER_PAGE: usize = 8;
 
 /// Stands for any node of a job that has been resumed. It is in no view.
 pub(crate) const BYGONE: NodeId = NodeId(u32::MAX);
@@ -75,14 +72,15 @@ impl HomeBlock {
     }
 
     /// Applies a write, and gives the pages that it changed. Only a whole copy can rely on the low watermark.
-    pub(super) fn write(&mut self, seq: Seq, write: &PageWrite, whole: bool) -> PageSet {
+    pub(super) fn write(&mut self, seq: Seq, write: &PageWrite, whole: bool, limits: &Limits) -> PageSet {
         self.version = self.version.next();
         let mut changed = PageSet::NONE;
         write.changes.for_each(|page, diff| {
             self.pages.get(&page.next()).inspect(|next| next.prefetch());
-            let whole = whole && self.delegate(page).is_none();
+            let is_delegated = self.delegate(page).is_some();
+            planted::bug!(DelegatedPageCollapsed => let is_delegated = false);
             let stored = self.pages.entry(page).or_default();
-            if whole && stored.layers() > STAMPS_PER_PAGE {
+            if whole && !is_delegated && stored.layers() > limits.stamps_per_page {
                 stored.collapse(write.low_watermark);
             }
             if stored.merge_at(diff, self.version) {

@@ -2,6 +2,7 @@
 
 use super::extent::Extent;
 use super::lock_update::{LockUpdate, ReleaseBatch};
+use crate::Limits;
 use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -96,12 +97,12 @@ impl LockState {
     }
 
     /// What changed after `since`: the bytes if they are few, else only where they are.
-    pub(crate) fn lock_update(&self, since: Clock) -> LockUpdate {
+    pub(crate) fn lock_update(&self, since: Clock, limits: &Limits) -> LockUpdate {
         let mut lock_update =
             LockUpdate { since, saved: self.clock, clock: self.clock, ..LockUpdate::default() };
         let changed = || self.changed_after(since);
         let diff = |page| self.changes.get(page).expect("recent pages have bytes");
-        let room = LockUpdate::push_limit(self.section);
+        let room = limits.push_limit(self.section);
         if changed().try_fold(room, |room, (_, page)| room.checked_sub(diff(page).len_since(since))).is_some()
         {
             lock_update.changes = changed().map(|(_, page)| (page, diff(page).since(since))).collect();

@@ -37,12 +37,6 @@ pub struct LockUpdate {
 }
 
 impl LockUpdate {
-    /// The most saved bytes that are pushed to an acquirer, for a lock whose sections change `section`.
-    /// It will probably want about as many as a section changes, and a fault for them costs a round trip.
-    pub(crate) fn push_limit(section: usize) -> usize {
-        1024 + 2 * section
-    }
-
     /// The releases that may be unsaved.
     pub(crate) fn unsaved(&self) -> ReleaseBatch {
         ReleaseBatch {

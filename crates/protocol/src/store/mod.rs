@@ -9,7 +9,7 @@ mod lock_update;
 mod op;
 
 pub use extent::Extent;
-pub(crate) use home_block::{BYGONE, HomeBlock, STAMPS_PER_PAGE};
+pub(crate) use home_block::{BYGONE, HomeBlock};
 pub(crate) use lock_state::LockState;
 pub use lock_update::{LockUpdate, ReleaseBatch};
 pub use op::{Op, Owner, PageWrite, Seq, Source};
@@ -79,7 +79,8 @@ impl Store {
             }
             Op::Forget(locks) => self.forget(locks),
             Op::Write(write) => {
-                return Effect::Changed(self.blocks.entry(write.block).or_default().write(seq, write, whole));
+                let home_block = self.blocks.entry(write.block).or_default();
+                return Effect::Changed(home_block.write(seq, write, whole, &job.limits));
             }
             Op::Own(block, pages, owner) => {
                 self.blocks.entry(*block).or_default().set_owner(seq, *block, *pages, Some(*owner));

@@ -1,6 +1,6 @@
 //! What every node of a job agrees on from the start, and how a job ends.
 
-use crate::{Machine, NodeId, Slot, WorkerId};
+use crate::{Limits, Machine, NodeId, Slot, WorkerId};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -29,6 +29,8 @@ pub struct Job {
     pub memory: u64,
     /// The most bytes that a node and its workers keep of pages stored elsewhere.
     pub cache: Option<u64>,
+    /// Where the protocol changes its course. Only the simulator departs from the usual ones.
+    pub limits: Limits,
 }
 
 impl Job {

@@ -1,7 +1,8 @@
-//! What every other module speaks of: ids, the job, the view, and the calls that a program makes.
+//! What every other module speaks of: ids, the job and its limits, the view, and the calls that a program makes.
 
 pub mod call;
 pub(crate) mod ids;
 pub mod job;
+pub(crate) mod limits;
 mod node_ids;
 pub mod view;

@@ -9,11 +9,6 @@ use lockclock_memory::{Block, Changes, EncodedDiff, Image, PAGE_SIZE, Page, Page
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-/// So many pages of one block are worth a message of their own, which can leave before the rest.
-pub(crate) const BULK_PAGES: usize = 40;
-/// Pages of one publication that can go in [`Request::Ahead`]. The rest go in parts that wait for room.
-pub(crate) const AHEAD_PAGES: usize = 2048;
-
 /// From a worker to its node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {

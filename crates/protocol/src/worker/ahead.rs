@@ -11,7 +11,7 @@ use super::Worker;
 use super::frames::Closing;
 use super::plan::Step;
 use crate::types::call::Memory;
-use crate::wire::request::{AHEAD_PAGES, BULK_PAGES, Request};
+use crate::wire::request::Request;
 use lockclock_memory::{BLOCK_PAGES, Block};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -77,7 +77,7 @@ impl Worker {
             self.frames.lay_tripwire(block.next(), memory);
         }
         let pages = self.writes.unsent(block).len();
-        if pages < BULK_PAGES || self.ahead.pages + pages > AHEAD_PAGES {
+        if pages < self.limits.bulk_pages || self.ahead.pages + pages > self.limits.ahead_pages {
             return;
         }
         self.ahead.pages += pages;
@@ -90,7 +90,7 @@ impl Worker {
 
     /// Whether many of a block's pages are open or have unsent bytes.
     fn is_bulky(&self, block: Block) -> bool {
-        (self.frames.opened(block) | self.writes.unsent(block)).len() >= BULK_PAGES
+        (self.frames.opened(block) | self.writes.unsent(block)).len() >= self.limits.bulk_pages
     }
 
     fn first_bulky(&self, from: Block) -> Option<Block> {

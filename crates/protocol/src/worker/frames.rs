@@ -4,6 +4,7 @@
 //! exactly the bytes that changed; or it is exclusive, and then its home keeps the twin.
 
 use super::standing::Standing;
+use crate::Limits;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::Surrender;
 use lockclock_memory::{BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp};
@@ -18,8 +19,6 @@ const RUN_BLOCKS: u64 = 8;
 const FILLER_PAGES: usize = 24;
 /// Twins kept for reuse, and twins kept across a barrier. More are freed.
 const SPARE_TWINS: usize = 4096;
-/// Barriers that a page stays open without a change. By then, comparing it has cost as much as a fault.
-const IDLE_BARRIERS: u8 = 16;
 
 static BLANK: PageBytes = [0; PAGE_SIZE];
 
@@ -93,9 +92,14 @@ pub(super) struct Frames {
     /// The runs that were opened in one piece.
     whole: BTreeSet<Run>,
     exclusive_pages: usize,
+    idle_barriers: u8,
 }
 
 impl Frames {
+    pub fn new(limits: &Limits) -> Self {
+        Self { standing: Standing::new(limits), idle_barriers: limits.idle_barriers, ..Self::default() }
+    }
+
     fn sets(&self, block: Block) -> Sets {
         self.blocks.get(&block).copied().unwrap_or_default()
     }
@@ -197,7 +201,7 @@ impl Frames {
         let stands = |(&page, twin): (&Page, &Twin)| match which {
             Closing::All => false,
             Closing::NotStanding | Closing::AfterSection => self.standing.contains(page),
-            Closing::Idle => few && twin.unchanged < IDLE_BARRIERS,
+            Closing::Idle => few && twin.unchanged < self.idle_barriers,
         };
         let mut closing: Vec<Page> =
             self.twins.range(among.clone()).filter(|&it| !stands(it)).map(|(&page, _)| page).collect();

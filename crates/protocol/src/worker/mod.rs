@@ -17,7 +17,7 @@ mod writes;
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Refusal};
 use crate::types::job::{Consistency, Job, Mode};
 use crate::wire::request::{Done, Part, Reply, Request};
-use crate::{LockId, WorkerId};
+use crate::{Limits, LockId, WorkerId};
 use ahead::{Ahead, EVERYWHERE};
 use frames::{Closing, Frames};
 use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
@@ -40,6 +40,7 @@ pub struct Worker {
     id: WorkerId,
     mode: Mode,
     consistency: Consistency,
+    limits: Limits,
     time: Stamp,
     frames: Frames,
     writes: Writes,
@@ -67,8 +68,9 @@ impl Worker {
             id,
             mode: job.mode,
             consistency: job.consistency,
+            limits: job.limits,
             time: Stamp::ZERO,
-            frames: Frames::default(),
+            frames: Frames::new(&job.limits),
             writes: Writes::default(),
             ahead: Ahead::default(),
             silent: Silent::default(),
@@ -316,7 +318,7 @@ impl Worker {
     }
 
     fn publish(&mut self, except: Option<LockId>) -> Option<Request> {
-        let changes = self.writes.take_unpublished();
+        let changes = self.writes.take_unpublished(self.limits.part_pages);
         if self.writes.has_unpublished() {
             return Some(self.publish_more(changes, Step::Publish(except)));
         }
@@ -330,7 +332,7 @@ impl Worker {
 
     /// A publication whose `last` part also asks the registry something, so that the worker need not wake between.
     fn publish_all(&mut self, step: &Step, last: impl FnOnce(Changes, Option<Stamp>) -> Request) -> Request {
-        let changes = self.writes.take_unpublished();
+        let changes = self.writes.take_unpublished(self.limits.part_pages);
         if self.writes.has_unpublished() {
             return self.publish_more(changes, step.clone());
         }

@@ -16,8 +16,6 @@ use lockclock_memory::{Block, Page, PageDiff, PageSet};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
-/// Unchanged pages in one block that are worth watching. Fewer cost little to compare.
-const WORTH_WATCHING: usize = 8;
 /// Reports on a block, after which its pages that are not yet exclusive are taken to be shared.
 const REPORTS: u8 = 12;
 
@@ -37,9 +35,9 @@ pub(super) struct Silent {
 }
 
 impl Silent {
-    fn watch(&mut self, block: Block, pages: PageSet) {
+    fn watch(&mut self, block: Block, pages: PageSet, worth_watching: usize) {
         let fresh = pages & !self.watches.get(&block).map_or(PageSet::NONE, |watch| watch.tried);
-        if fresh.len() >= WORTH_WATCHING {
+        if fresh.len() >= worth_watching {
             let watch = self.watches.entry(block).or_default();
             *watch = Watch { pages: watch.pages | fresh, reports: 0, tried: watch.tried | fresh };
         }
@@ -82,7 +80,11 @@ impl Worker {
                 watch.pages &= !those(false);
             }
             if which == Closing::Idle {
-                self.silent.watch(block, those(true) & !self.frames.opened(block));
+                self.silent.watch(
+                    block,
+                    those(true) & !self.frames.opened(block),
+                    self.limits.pages_worth_watching,
+                );
             }
         }
     }

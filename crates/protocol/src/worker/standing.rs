@@ -9,13 +9,10 @@
 //! A page to which sections store what is already there, such as a flag, shows that only by its faults. Once
 //! it stands there are none, so it is trusted for a good while and must then prove itself again.
 
+use crate::Limits;
 use lockclock_memory::Page;
 use smallvec::SmallVec;
 
-/// Pages that are watched at a time. While there are this many, others are not considered.
-const WATCHED: usize = 16;
-/// Changes after which a page stands open.
-const CHANGES: u8 = 4;
 /// Sections without a change after which it is forgotten.
 const PATIENCE: u8 = 4;
 /// The same, for a page that came to stand by a store that changed nothing.
@@ -30,22 +27,35 @@ struct Watched {
 
 #[derive(Default)]
 pub(super) struct Standing {
-    watched: SmallVec<[Watched; WATCHED]>,
+    watched: SmallVec<[Watched; Limits::USUAL.standing_pages]>,
     /// The pages on which the section in progress has faulted to store.
-    stored: SmallVec<[Page; WATCHED]>,
+    stored: SmallVec<[Page; Limits::USUAL.standing_pages]>,
+    most_pages: usize,
+    changes_to_stand: u8,
 }
 
 impl Standing {
+    pub fn new(limits: &Limits) -> Self {
+        Self {
+            most_pages: limits.standing_pages,
+            changes_to_stand: limits.changes_to_stand,
+            ..Self::default()
+        }
+    }
+
     pub fn contains(&self, page: Page) -> bool {
-        self.watched.iter().any(|watched| watched.page == page && watched.changes >= CHANGES)
+        self.watched.iter().any(|watched| watched.page == page && watched.changes >= self.changes_to_stand)
     }
 
     pub fn pages(&self) -> impl Iterator<Item = Page> {
-        self.watched.iter().filter(|watched| watched.changes >= CHANGES).map(|watched| watched.page)
+        self.watched
+            .iter()
+            .filter(|watched| watched.changes >= self.changes_to_stand)
+            .map(|watched| watched.page)
     }
 
     pub fn note_store(&mut self, page: Page) {
-        if self.stored.len() < WATCHED && !self.stored.contains(&page) {
+        if self.stored.len() < self.most_pages && !self.stored.contains(&page) {
             self.stored.push(page);
         }
     }
@@ -53,7 +63,7 @@ impl Standing {
     /// Takes the pages that a section has changed.
     pub fn note(&mut self, changed: impl Iterator<Item = Page>) {
         self.watched.iter_mut().for_each(|watched| watched.patience -= 1);
-        for page in changed.take(WATCHED) {
+        for page in changed.take(self.most_pages) {
             self.stored.retain(|stored| *stored != page);
             self.count(page, PATIENCE);
         }
@@ -67,8 +77,8 @@ impl Standing {
     fn count(&mut self, page: Page, patience: u8) {
         if let Some(watched) = self.watched.iter_mut().find(|watched| watched.page == page) {
             watched.changes = watched.changes.saturating_add(1);
-            watched.patience = if watched.changes >= CHANGES { patience } else { PATIENCE };
-        } else if self.watched.len() < WATCHED {
+            watched.patience = if watched.changes >= self.changes_to_stand { patience } else { PATIENCE };
+        } else if self.watched.len() < self.most_pages {
             self.watched.push(Watched { page, changes: 1, patience: PATIENCE });
         }
     }

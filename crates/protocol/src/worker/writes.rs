@@ -7,9 +7,6 @@ use lockclock_memory::{Block, Changes, EncodedDiff, Page, PageDiff, PageSet, Sta
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-/// Pages in one part of a publication: few enough to stay in the processor's cache while the node handles them.
-const PART_PAGES: usize = 64;
-
 /// A lock that is held.
 pub(super) struct Section {
     pub lock: LockId,
@@ -116,6 +113,7 @@ impl Writes {
                 }
             }
         }
+        planted::bug!(TornWord => let completions = Changes::default());
         changes.extend(completions.into_iter().chain(luggage));
         changes
     }
@@ -125,10 +123,10 @@ impl Writes {
     }
 
     /// Takes the next part of a publication.
-    pub fn take_unpublished(&mut self) -> Changes {
+    pub fn take_unpublished(&mut self, part_pages: usize) -> Changes {
         let pages = std::iter::from_fn(|| self.unpublished.pop_first());
         let unsent = pages.filter(|(_, own)| own.has_unsent());
-        unsent.take(PART_PAGES).map(|(page, own)| (page, own.into_unsent())).collect()
+        unsent.take(part_pages).map(|(page, own)| (page, own.into_unsent())).collect()
     }
 
     /// The first block from this one on that has unpublished bytes.

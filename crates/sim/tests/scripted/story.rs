@@ -41,6 +41,7 @@ impl Story {
             failure_timeout: TIMEOUT,
             memory: 1 << 36,
             cache: None,
+            limits: Default::default(),
         };
         let mut setup =
             Setup { job, weather: Weather::STILL, packet_limit: 1400, room: usize::MAX, mortal: true };

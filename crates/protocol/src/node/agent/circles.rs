@@ -50,6 +50,7 @@ impl Circles {
 
     /// Whether a lock call may go on. If not, every task is looked at again when it may.
     pub fn allow_locks(&mut self, cx: &mut Context) -> bool {
+        planted::bug!(PledgeBroken => { self.pledge.is_redeemed(cx); return true });
         self.pledge.is_redeemed(cx)
     }
 
@@ -157,7 +158,7 @@ impl Agent {
     fn advance_circle(&mut self, id: CircleId, cx: &mut Context) {
         let circle = self.circles.get(id);
         if circle.pass() {
-            let (first, is_last) = (circle.charter.seats[0].worker, circle.term_is_over());
+            let (first, is_last) = (circle.charter.seats[0].worker, circle.term_is_over(cx));
             for worker in circle.members_at(cx.me) {
                 cx.counters.meetings += 1;
                 self.resume(worker, Ok(Answer::Passed { serial: worker == first }), true, cx);

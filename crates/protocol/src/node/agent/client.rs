@@ -5,8 +5,8 @@ use crate::page::streaks::Streaks;
 use crate::registry::{Ask, CircleId, Meeting};
 use crate::types::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::types::job::Exit;
-use crate::wire::request::{AHEAD_PAGES, Part, Request};
-use crate::{CondId, LockId, WorkerId};
+use crate::wire::request::{Part, Request};
+use crate::{CondId, Limits, LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet, Stamp};
 use rustc_hash::FxHashSet;
 use std::collections::{BTreeMap, BTreeSet};
@@ -162,7 +162,7 @@ impl Client {
     }
 
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
-    pub fn may_send(&self, request: &Request) -> bool {
+    pub fn may_send(&self, request: &Request, limits: &Limits) -> bool {
         let holds = |lock: &LockId| self.held.iter().any(|held| held.lock == *lock);
         match request {
             _ if !request.is_in_range() => false,
@@ -174,7 +174,7 @@ impl Client {
             Request::Acquire { lock, .. } => !holds(lock),
             Request::Release { lock, .. } => holds(lock),
             Request::Ahead(_, encoded_diff) => {
-                self.held.is_empty() && self.publishing + encoded_diff.page_count() <= AHEAD_PAGES
+                self.held.is_empty() && self.publishing + encoded_diff.page_count() <= limits.ahead_pages
             }
             Request::Silent(..) => self.held.is_empty(),
             Request::Enqueue(_) => self.queued == Queued::No,

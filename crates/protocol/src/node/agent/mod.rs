@@ -30,8 +30,6 @@ use pending_requests::PendingRequests;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 
-/// Pages that one worker may have on their way to their homes. Beyond it the worker waits.
-const PUBLISHING_PAGES: usize = 1024;
 /// The signal that a worker counts as killed by, if it breaks the protocol.
 const SIGSYS: i32 = 31;
 
@@ -86,7 +84,7 @@ impl Agent {
 
     pub fn handle_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let Some(client) = self.living_client(worker) else { return };
-        if !client.may_send(&request) {
+        if !client.may_send(&request, &cx.job.limits) {
             cx.emit(Output::Warning(format!(
                 "{} broke the protocol, and counts as dead",
                 cx.job.name_of(worker)
@@ -305,7 +303,7 @@ impl Agent {
                 self.show_halos(worker, cx);
                 return Continue(Task::Claim);
             }
-            Task::Room if publishing < PUBLISHING_PAGES => Done::default(),
+            Task::Room if publishing < cx.job.limits.publishing_pages => Done::default(),
             Task::Claim if pending_requests == 0 && exit.is_none() => {
                 self.claim(worker, cx);
                 return Continue(Task::PendingRequests);

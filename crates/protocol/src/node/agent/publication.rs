@@ -23,7 +23,7 @@ impl Agent {
             ToPageUser::Fetched { asked, given, version, changes, delegates } => {
                 self.cache.handle_fetched(block, (asked, given), version, &changes, &delegates, cx);
                 self.retry_faults(block, cx);
-                for worker in self.cache.hungry_workers(block) {
+                for worker in self.cache.hungry_workers(block, cx) {
                     if self.client(worker).is_at_barrier() {
                         self.cache.feed(worker, block, cx);
                     }
@@ -157,7 +157,7 @@ impl Agent {
     /// A worker has come to a barrier. It can take in the halos that are at hand while it waits.
     pub(super) fn show_halos(&mut self, worker: WorkerId, cx: &mut Context) {
         if self.client(worker).exit.is_none() {
-            for block in self.cache.lacking_blocks(worker) {
+            for block in self.cache.lacking_blocks(worker, cx) {
                 self.cache.feed(worker, block, cx);
             }
         }

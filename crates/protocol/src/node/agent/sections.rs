@@ -199,6 +199,7 @@ impl Agent {
         except: Option<LockId>,
         cx: &mut Context,
     ) -> bool {
+        planted::bug!(ReleaseBeforeItsCauses if except.is_some() => return true);
         let held = self.clients[&worker].held.iter().filter(|held| Some(held.lock) != except);
         let unsaved = held
             .map(|held| (held.lock, held.shown))

@@ -170,6 +170,8 @@ impl Engine {
             self.early.push((from, epoch, message));
         } else if self.cx.view.has(from) && (epoch == self.cx.view.epoch || message.is_timeless()) {
             self.dispatch(from, message);
+        } else {
+            planted::bug!(FenceRemoved => self.dispatch(from, message));
         }
     }
 

@@ -84,6 +84,7 @@ impl Delegations {
 
     /// A round has begun. Gives the pages that this makes doubtful.
     pub fn doubt(&mut self) -> PageSet {
+        planted::bug!(DelegationNeverDoubted => return PageSet::NONE);
         std::mem::take(&mut self.current)
     }
 }

@@ -4,8 +4,6 @@ use super::{Cache, ENTRIES_SHARE};
 use crate::context::Context;
 use lockclock_memory::{Block, Clock, PageSet};
 
-/// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
-const LEAST_BLOCKS: usize = 4;
 /// One part in this many of `--cache` is left spare: a heap grows by huge pages, and gives memory back late.
 const SPARE_SHARE: u64 = 4;
 
@@ -25,7 +23,7 @@ impl Cache {
     pub fn trim(&mut self, cx: &mut Context) {
         let Some(limit) = cx.job.cache.map(pages_share) else { return };
         for _ in 0..2 * self.charged.len() {
-            if self.charge as u64 <= limit || self.charged.len() <= LEAST_BLOCKS {
+            if self.charge as u64 <= limit || self.charged.len() <= cx.job.limits.least_blocks {
                 return;
             }
             let Some(block) = self.charged.pop_front() else { return };

@@ -52,6 +52,7 @@ impl Cache {
         let offer = block.pages(offer & cached_block.ready() & !used).filter(unlocked).collect::<PageSet>();
         let reader = cached_block.reader(worker);
         let pages = offer & steady & reader.offered & reader.held;
+        planted::bug!(ExclusiveTooSoon => let pages = offer & reader.held);
         reader.offered |= offer;
         cached_block.valid &= !pages;
         pages

@@ -45,6 +45,8 @@ impl Cache {
             self.pending_invalidations.forget_discarded();
         }
         let bare = self.cached_blocks.extract_if(|_, cached_block| {
+            planted::bug!(GapForgottenDirty
+                => cached_block.gaps.retain(|gap| written_back(gap.lock) == Clock::ZERO || !gap.reading.is_empty()));
             cached_block.gaps.retain(|gap| gap.through > written_back(gap.lock) || !gap.reading.is_empty());
             cached_block.is_bare()
         });

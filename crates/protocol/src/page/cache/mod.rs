@@ -19,7 +19,6 @@ pub(crate) use forget::ENTRIES_SHARE;
 pub(crate) use show::Fault;
 
 use crate::context::Context;
-use crate::store::STAMPS_PER_PAGE;
 use crate::wire::{Extent, ToPageHome};
 use crate::{Epoch, LockId, WorkerId};
 use cached_block::CachedBlock;
@@ -87,7 +86,7 @@ impl Cache {
                 Err(index) => frame.locks.insert(index, (lock, diff.clock())),
             }
         } else if (cached_block.valid & !cached_block.delegations.delegated).contains(page)
-            && frame.bytes.layers() > STAMPS_PER_PAGE
+            && frame.bytes.layers() > cx.job.limits.stamps_per_page
         {
             frame.bytes.collapse(cx.low_watermark);
         }
@@ -150,7 +149,9 @@ impl Cache {
         for page in block.pages(given) {
             let Some(frame) = cached_block.frames.get_mut(&page) else { continue };
             frame.version = version;
-            if frame.bytes.layers() > STAMPS_PER_PAGE && !cached_block.delegations.delegated.contains(page) {
+            if frame.bytes.layers() > cx.job.limits.stamps_per_page
+                && !cached_block.delegations.delegated.contains(page)
+            {
                 frame.bytes.collapse(cx.low_watermark);
             }
         }

@@ -13,8 +13,6 @@ use lockclock_memory::{BLOCK_PAGES, PAGE_SIZE, Page, PageSet};
 const FULL_WINDOW: u8 = BLOCK_PAGES as u8;
 /// Pages are a halo if they are faulted on again within this many barriers: two buffers take turns.
 const HALO_BARRIERS: u64 = 2;
-/// Times that a halo is fetched or shown unasked, before faults must prove again that it is read.
-const HALO_CREDIT: u8 = 200;
 
 #[derive(Clone, Copy)]
 pub(super) struct Reader {
@@ -128,12 +126,19 @@ impl Reader {
         pages
     }
 
-    /// Gives the pages to show for a fault, of those that are `ready`.
-    pub fn faulted(&mut self, page: Page, plan: ReadAhead, ready: PageSet, barriers: Option<u64>) -> PageSet {
+    /// Gives the pages to show for a fault, of those that are `ready`. A new halo starts with `credit`.
+    pub fn faulted(
+        &mut self,
+        page: Page,
+        plan: ReadAhead,
+        ready: PageSet,
+        barriers: Option<u64>,
+        credit: u8,
+    ) -> PageSet {
         let pages = run_within(page, plan.show & ready);
         if let Some(barriers @ 1..) = barriers.filter(|_| self.demanded.contains(page)) {
             if self.refaulted.is_some_and(|last| barriers - last <= HALO_BARRIERS) {
-                self.credit = if self.halo.is_empty() { HALO_CREDIT } else { self.credit };
+                self.credit = if self.halo.is_empty() { credit } else { self.credit };
                 self.halo |= pages & self.demanded;
             }
             self.refaulted = Some(barriers);

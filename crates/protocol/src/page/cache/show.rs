@@ -3,12 +3,9 @@
 use super::Cache;
 use crate::WorkerId;
 use crate::context::{Context, Output};
-use crate::wire::request::{BULK_PAGES, Contents, Reply};
+use crate::wire::request::{Contents, Reply};
 use lockclock_memory::{Block, Page, PageDiff, PageSet};
 use std::collections::BTreeSet;
-
-/// Blocks with stale pages that take about as long to discard as a worker takes to wake.
-const BLOCKS_WORTH_WAKING: usize = 3;
 
 /// A worker's wish for a page.
 pub struct Fault {
@@ -47,7 +44,8 @@ impl Cache {
             }
             return None;
         }
-        let pages = cached_block.reader(worker).faulted(page, plan, ready, fault.barriers);
+        let pages =
+            cached_block.reader(worker).faulted(page, plan, ready, fault.barriers, cx.job.limits.halo_credit);
         let shown = cached_block.show(worker, block, pages, fault.own.as_ref().map(|own| (page, own)));
         cached_block.outdate(
             block,
@@ -92,18 +90,21 @@ impl Cache {
     }
 
     /// The blocks in which a worker lacks much of its halo.
-    pub fn lacking_blocks(&self, worker: WorkerId) -> BTreeSet<Block> {
+    pub fn lacking_blocks(&self, worker: WorkerId, cx: &Context) -> BTreeSet<Block> {
         self.pending_invalidations
             .blocks(worker)
-            .filter(|&block| self.hungry_workers(block).contains(&worker))
+            .filter(|&block| self.hungry_workers(block, cx).contains(&worker))
             .collect()
     }
 
     /// The workers that lack much of their halo in a block.
-    pub fn hungry_workers(&self, block: Block) -> Vec<WorkerId> {
+    pub fn hungry_workers(&self, block: Block, cx: &Context) -> Vec<WorkerId> {
         let readers =
             self.cached_blocks.get(&block).into_iter().flat_map(|cached_block| &cached_block.readers);
-        readers.filter(|reader| reader.hunger().len() >= BULK_PAGES).map(|reader| reader.worker).collect()
+        readers
+            .filter(|reader| reader.hunger().len() >= cx.job.limits.bulk_pages)
+            .map(|reader| reader.worker)
+            .collect()
     }
 
     /// A worker waits at a barrier, so it has no unsent bytes. Shows it its halo in a block, if much is at hand.
@@ -114,7 +115,7 @@ impl Cache {
             return;
         };
         let pages = reader.hunger() & ready;
-        if pages.len() >= BULK_PAGES {
+        if pages.len() >= cx.job.limits.bulk_pages {
             reader.draw_halo(pages);
             reader.behind &= !pages;
             let shown = cached_block.show(worker, block, pages, None);
@@ -161,7 +162,7 @@ impl Cache {
 
     /// Has a worker that waits in a line discard its stale pages now, if they are worth waking it for.
     pub fn settle_pending_invalidations(&mut self, worker: WorkerId, cx: &mut Context) {
-        if self.pending_invalidations.count(worker) >= BLOCKS_WORTH_WAKING {
+        if self.pending_invalidations.count(worker) >= cx.job.limits.blocks_worth_waking {
             cx.emit(Output::Reply {
                 worker,
                 reply: Reply::Stale(self.take_pending_invalidations(worker, true)),

@@ -66,6 +66,7 @@ impl Copyset {
 
     /// Gives the pages that have now been published twice running with no other node using them.
     pub fn count_publication(&mut self, changed: PageSet, shared: PageSet) -> PageSet {
+        planted::bug!(ExclusiveTooSoon => self.once |= changed);
         self.twice = (self.twice | (self.once & changed)) & !shared;
         self.once = (self.once | changed) & !shared;
         self.twice & changed

@@ -69,6 +69,7 @@ impl NoticeBatches {
     /// Ends the notice batches that can end.
     pub(super) fn advance(&mut self, shard: ShardId, cx: &mut Context) {
         let Some(notice_batches) = self.by_shard.get_mut(&shard) else { return };
+        planted::bug!(NoticeNotAwaited => notice_batches.iter_mut().for_each(|batch| batch.unheard.clear()));
         while let Some(notice_batch) =
             notice_batches.pop_front_if(|notice_batch| notice_batch.unheard.is_empty())
         {

@@ -17,9 +17,6 @@ use crate::{NodeId, ShardId};
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 
-/// Bytes of a shard that are on their way to a new copy at one time. It bounds what repair adds to a link.
-const FILL_BYTES: usize = 512 << 10;
-
 /// A confirmed change that has just been applied at its primary.
 pub(crate) struct Applied {
     pub shard: ShardId,
@@ -241,6 +238,7 @@ impl Chains {
     fn begin_filling(&mut self, shard: ShardId, cx: &mut Context) {
         if place(shard, cx).and_then(|place| place.after).is_some_and(|next| !next.filled) {
             self.replica_mut(shard).unsent = self.store(shard).keys();
+            planted::bug!(EmptyNodeServes => self.replica_mut(shard).unsent.clear());
             self.send_pieces(shard, cx);
         }
     }
@@ -248,7 +246,8 @@ impl Chains {
     fn send_pieces(&mut self, shard: ShardId, cx: &mut Context) {
         let next = place(shard, cx).and_then(|place| place.after).expect("a copy is being filled");
         let replica = self.replica_mut(shard);
-        let (pieces, _) = replica.store.pieces(std::iter::from_fn(|| replica.unsent.pop()), FILL_BYTES);
+        let (pieces, _) =
+            replica.store.pieces(std::iter::from_fn(|| replica.unsent.pop()), cx.job.limits.fill_bytes);
         cx.send(next.node, Message::Copy(shard, ToCopy::Fill { pieces, last: replica.unsent.is_empty() }));
     }
 

@@ -1,0 +1,65 @@
+//! The list of planted bugs. Each is a mistake that would be easy to make, and that breaks a promise.
+
+/// A planted bug. Search for its name to find where it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(feature = "armed", derive(clap::ValueEnum))]
+pub enum Bug {
+    /// A diff takes every 8-byte word that it touches, and with it the neighbours' bytes.
+    DiffWidenedToWords,
+    /// A new copy counts as filled though it was sent nothing, and later serves what it does not have.
+    EmptyNodeServes,
+    /// A page becomes exclusive at its first publication.
+    ExclusiveTooSoon,
+    /// Messages of earlier epochs are handled like any other.
+    FenceRemoved,
+    /// A barrier's round writes back only the locks that have nested releases.
+    WriteBackSkipped,
+    /// A sweep forgets gaps that reach beyond the write-back.
+    GapForgottenDirty,
+    /// Releases that gather at a node are not submitted when the one before them is saved.
+    GatheredNeverSubmitted,
+    /// Of the releases that gather at a node, only the first one's bytes are submitted.
+    GatheredReleaseDropped,
+    /// A grant leaves out the oldest release that the acquirer lacks.
+    GrantOneClockShort,
+    /// A node serves its workers whether or not it holds its lease.
+    LeaseIgnored,
+    /// A delegated page's old stamps are merged, though older writes are still to come.
+    DelegatedPageCollapsed,
+    /// A delegation ends, and the lock forgets the page's bytes without writing them back.
+    DelegationEndsWithoutBytes,
+    /// A round does not make delegated pages doubtful.
+    DelegationNeverDoubted,
+    /// The registry takes each waiter's own word for a meeting that was cut short.
+    MeetingNotRuled,
+    /// A circle's node passes a meeting before the others have every arrival.
+    MeetingPassedAlone,
+    /// A page's home acknowledges a write before the nodes that cache the page have had their notices.
+    NoticeNotAwaited,
+    /// What a dead node brought to a circle is not taken home.
+    OrphansLeft,
+    /// A lock call does not wait for the circles to be wound up.
+    PledgeBroken,
+    /// A refusal also counts for tries that began after it was asked for.
+    RefusalReused,
+    /// A dead node's lock is granted again before nested releases have been written back.
+    RegrantBeforeWriteBack,
+    /// A release is made although what its worker was shown under other locks is not yet saved.
+    ReleaseBeforeItsCauses,
+    /// The primary tells a releaser that it is saved, before the backup has the bytes.
+    SavedBeforeBackup,
+    /// A lazy grant names only one changed page of each block.
+    SieveForgetsAPage,
+    /// Recovery does not write back a nested release of a page or two, as if those were delegated.
+    SmallNestedReleaseDirty,
+    /// A merge takes every byte that it is given, whatever the stamps say.
+    StampIgnored,
+    /// A sweep forgets a token that was used again after the write-back began.
+    TokenForgottenDirty,
+    /// A nested release leaves the outer section's bytes out of the words that it changes.
+    TornWord,
+    /// A node whose waiters have given up refuses a try.
+    TryRefusedByAPlace,
+    /// A probe waits for the token at a place that is not the first.
+    TryWaitsForAHolder,
+}

@@ -1,0 +1,110 @@
+//! The sizes and counts at which the protocol changes its course.
+//!
+//! A limit belongs here if a small program would never reach it. The simulator then runs with it shrunk, so that
+//! its programs take the paths meant for large ones. No promise may depend on a limit's value.
+
+use lockclock_memory::Clock;
+use serde::{Deserialize, Serialize};
+
+/// Declares each limit once, as `name: type = usual, shrunk;`.
+macro_rules! limits {
+    ($($(#[$doc:meta])* $name:ident: $type:ty = $usual:expr, $shrunk:expr;)*) => {
+        /// A job's limits: the same on every node and in every worker.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        pub struct Limits {
+            $($(#[$doc])* pub $name: $type,)*
+        }
+
+        impl Limits {
+            /// What real jobs run with.
+            pub const USUAL: Self = Self { $($name: $usual,)* };
+            /// So small that a program of a few pages reaches them.
+            pub const SHRUNK: Self = Self { $($name: $shrunk,)* };
+        }
+    };
+}
+
+limits! {
+    // Locks.
+
+    /// Sections that a token serves in one visit, unless it is to be kept and no other node has asked.
+    turns_per_visit: u32 = 32, 2;
+    /// Grants in a row to one node after which it keeps the token.
+    grants_to_keep: u8 = 3, 2;
+    /// Unsaved bytes that a token may carry on. With more it waits until they are saved.
+    unsaved_bytes: usize = 16 << 10, 100;
+    /// Saved bytes that a grant may always bring. See [`Self::push_limit`].
+    pushed_bytes: usize = 1024, 8;
+    /// What it may bring besides, in halves of what a section changes.
+    pushed_half_sections: usize = 4, 1;
+    /// Bytes that a lock's home writes back before it awaits their acknowledgements.
+    write_back_window_bytes: usize = 4 << 20, 64;
+    /// The release at which a lock asks for its pages. Until then, its neighbours can say that they write them.
+    delegation_asks_at: Clock = Clock(32), Clock(3);
+    /// Rounds after which a lock writes back and asks again, so that a delegation ends once the lock is idle or
+    /// the page is shared. If it is neither halfway through, the term starts afresh.
+    delegation_rounds: u64 = 64, 3;
+
+    // Pages.
+
+    /// Stamps that a page may tell apart before those below the low watermark are merged.
+    stamps_per_page: usize = 8, 1;
+    /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
+    least_blocks: usize = 4, 1;
+    /// Blocks with stale pages that take about as long to discard as a worker takes to wake.
+    blocks_worth_waking: usize = 3, 1;
+    /// Times that a halo is fetched or shown unasked, before faults must prove again that it is read.
+    halo_credit: u8 = 200, 3;
+    /// Pages that one worker may have on their way to their homes. Beyond it the worker waits.
+    publishing_pages: usize = 1024, 3;
+    /// Pages in one part of a publication: few enough to stay in the processor's cache while they are handled.
+    part_pages: usize = 64, 2;
+    /// So many pages of one block are worth a message of their own, which can leave before the rest.
+    bulk_pages: usize = 40, 40;
+    /// Pages of one publication that can leave in such messages. The rest go in parts that wait for room.
+    ahead_pages: usize = 2048, 6;
+
+    // Workers.
+
+    /// Barriers that a page stays open without a change. By then, comparing it has cost as much as a fault.
+    idle_barriers: u8 = 16, 2;
+    /// Unchanged pages in one block that are worth watching for silent stores. Fewer cost little to compare.
+    pages_worth_watching: usize = 8, 1;
+    /// Pages that may stand open between sections, or be counted towards that. Others are not considered.
+    standing_pages: usize = 16, 3;
+    /// Sections that change a page before it stands open.
+    changes_to_stand: u8 = 4, 2;
+
+    // Barriers.
+
+    /// Barriers that pass in a lull before a round is run beside them, so that the low watermark moves on.
+    barriers_per_round: u32 = 8, 2;
+    /// Meetings in a circle's term. With the ordinary barrier between two terms that makes an odd number, so
+    /// that each of two buffers has its turn to claim pages there.
+    circle_meetings: u32 = 64, 3;
+    /// Layers that a page may have before a circle's are united.
+    circle_layers: usize = 3, 1;
+
+    // Shards.
+
+    /// Shards that each node leads at first. More spread a repair wider; fewer batch better.
+    shards_per_slot: usize = 8, 1;
+    /// Shards that even the smallest job has.
+    fewest_shards: usize = 64, 4;
+    /// Bytes of a shard that are on their way to a new copy at one time. It bounds what repair adds to a link.
+    fill_bytes: usize = 512 << 10, 64;
+}
+
+impl Limits {
+    /// The most saved bytes that are pushed to an acquirer, for a lock whose sections change `section`.
+    /// It will probably want about as many as a section changes, and a fault for them costs a round trip.
+    pub(crate) fn push_limit(&self, section: usize) -> usize {
+        self.pushed_bytes + section * self.pushed_half_sections / 2
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self::USUAL
+    }
+}
