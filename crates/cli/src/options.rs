@@ -70,6 +70,10 @@ pub struct RunOptions {
     /// At exit, write sections, waits, bytes by purpose and failures to FILE, as JSON
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    /// Write a timeline of every worker and node to FILE, which Perfetto opens; FILE.I where machine I has a
+    /// launcher of its own
+    #[arg(long, value_name = "FILE")]
+    pub trace: Option<PathBuf>,
     /// Start each line of output with its rank or thread, as in "[3] "
     #[arg(long)]
     pub tag_output: bool,

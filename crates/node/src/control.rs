@@ -6,6 +6,7 @@
 use crate::net::frames;
 use crate::plan::Plan;
 use crate::snapshot::Snapshot;
+use crate::trace::Sample;
 use lockclock_protocol::job::{Ending, Exit};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{Slot, WorkerId};
@@ -71,6 +72,8 @@ pub enum Notice {
     },
     /// Its own state, or another node's.
     Snapshot(Box<Snapshot>),
+    /// With `--trace`: what it and its workers have done lately.
+    Sample(Box<Sample>),
     /// For the user, about the job.
     Warning(String),
     /// For the user, about something on this machine.

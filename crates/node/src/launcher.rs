@@ -7,16 +7,20 @@ use crate::control::{self, Notice, Order};
 use mio::Waker;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 use std::{io, process};
+
+/// With this many notices unwritten, the launcher counts as behind.
+const MAX_BACKLOG: usize = 8;
 
 /// The launcher, as a node sees it.
 pub struct Launcher {
     pub orders: Receiver<Order>,
     notices: Sender<Notice>,
     writer: JoinHandle<()>,
+    backlog: Arc<AtomicUsize>,
     gone: Arc<AtomicBool>,
 }
 
@@ -36,10 +40,14 @@ impl Launcher {
             lockclock_sys::descendants::end_descendants(&[]);
             process::exit(1);
         })?;
+        let backlog = Arc::new(AtomicUsize::new(0));
+        let unwritten = backlog.clone();
         let writer = thread::Builder::new().name("notices".into()).spawn(move || {
-            let _ = outbox.iter().try_for_each(|notice| control::send(&connection, &notice));
+            let _ = outbox.iter().try_for_each(|notice| {
+                control::send(&connection, &notice).inspect(|()| _ = unwritten.fetch_sub(1, SeqCst))
+            });
         })?;
-        Ok(Self { orders, notices, writer, gone })
+        Ok(Self { orders, notices, writer, backlog, gone })
     }
 
     /// Whether the launcher has died, so that the node is killing its workers and is about to exit.
@@ -47,7 +55,13 @@ impl Launcher {
         self.gone.load(SeqCst)
     }
 
+    /// Whether notices are piling up, so that any which can wait should.
+    pub fn is_behind(&self) -> bool {
+        self.backlog.load(SeqCst) >= MAX_BACKLOG
+    }
+
     pub fn tell(&self, notice: Notice) {
+        self.backlog.fetch_add(1, SeqCst);
         let _ = self.notices.send(notice);
     }
 

@@ -19,6 +19,7 @@ mod room;
 pub mod seal;
 pub mod snapshot;
 mod source;
+pub mod trace;
 mod workers;
 
 use control::{Notice, Order};
@@ -52,7 +53,10 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     if room.is_crowded() && !plan.random_addresses {
         program.lay_out_alike();
     }
-    let workers = Workers::new(program, room, poll.registry(), waker)?;
+    let mut workers = Workers::new(program, room, poll.registry(), waker)?;
+    if plan.trace {
+        workers.trace();
+    }
     let mut daemon = Daemon::new(slot, plan, network, workers, disk, &launcher);
     let outcome = daemon.run(poll);
     // Freeing a store of many gigabytes piece by piece would only delay the exit.

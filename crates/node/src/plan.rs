@@ -25,6 +25,8 @@ pub struct Plan {
     pub random_addresses: bool,
     /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
     pub apart: bool,
+    /// Whether the launcher wants samples for `--trace`.
+    pub trace: bool,
     /// With `--data`.
     pub data: Option<Data>,
 }

@@ -7,10 +7,12 @@ use crate::program::Program;
 use crate::room::CoreShare;
 use crate::snapshot::{LockUse, WorkerState};
 use crate::source::Source;
+use crate::trace::{Recorder, Sample};
 use lockclock_protocol::job::{Exit, Welcome};
+use lockclock_protocol::node::Traffic;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::{Time, WorkerId};
-use lockclock_sys::channel::{Garbled, LineId, Plug, Switchboard};
+use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard};
 use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::process::Process;
 use lockclock_sys::spin::{Manner, Spinner};
@@ -87,6 +89,8 @@ pub struct Workers {
     stopping: Option<Stop>,
     next_sweep: Time,
     tally: Tally,
+    /// With `--trace`.
+    pub recorder: Option<Recorder>,
 }
 
 impl Workers {
@@ -130,13 +134,32 @@ impl Workers {
             stopping: None,
             next_sweep: Time(0),
             tally,
+            recorder: None,
         })
+    }
+
+    /// Records what all later workers do, for [`Self::sample`].
+    pub fn trace(&mut self) {
+        self.switchboard.ask_for_marks();
+        self.recorder = Some(Recorder::new());
+    }
+
+    /// What the workers have done since the last sample, if they are traced.
+    pub fn sample(&mut self, traffic: Traffic) -> Option<Sample> {
+        let recorder = self.recorder.as_mut()?;
+        for (&id, worker) in &self.workers {
+            if !recorder.is_full() {
+                recorder.add_own(id, self.switchboard.take_marks(worker.line));
+            }
+        }
+        Some(recorder.take_sample(traffic))
     }
 
     /// Begins to start a worker. [`Self::poll_started`] tells the outcome.
     pub fn start(&mut self, welcome: &Welcome) -> io::Result<()> {
         let (line, plug) = self.switchboard.connect(welcome)?;
         self.lines.insert(line, welcome.worker);
+        self.recorder.iter_mut().for_each(|recorder| recorder.mark(welcome.worker, State::Starting));
         self.workers
             .insert(welcome.worker, Worker { line, process: None, activity: Activity::new(clock::now()) });
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
@@ -185,6 +208,10 @@ impl Workers {
         self.lines.remove(&worker.line);
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.tally.handle_exit(&worker.activity, clock::now());
+        if let Some(recorder) = &mut self.recorder {
+            recorder.add_own(id, self.switchboard.take_marks(worker.line));
+            recorder.mark(id, State::Ended);
+        }
         let requests = self.switchboard.disconnect(worker.line);
         (worker, requests)
     }

@@ -1,6 +1,6 @@
 //! Both ends of the channel in one process, each asleep whenever it may be: a lost wake-up hangs.
 
-use lockclock_sys::channel::{Garbled, Line, LineId, Switchboard};
+use lockclock_sys::channel::{Garbled, Line, LineId, Mark, State, Switchboard};
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Serialize, de::DeserializeOwned};
 use std::os::fd::IntoRawFd;
@@ -80,4 +80,21 @@ fn a_dead_worker_leaves_only_whole_messages() {
     line.send(&"torn".repeat(1 << 20));
     assert_eq!(line.flush(), Ok(false));
     assert_eq!(switchboard.disconnect::<String>(id), ["whole"]);
+}
+
+#[test]
+fn marks_that_nobody_takes_leave_a_gap_and_hold_up_nothing() {
+    const MANY: u64 = 1 << 20;
+    let mut switchboard = Switchboard::new().unwrap();
+    let (id, mut line) = connect(&mut switchboard);
+    assert!(!line.wants_marks());
+    switchboard.ask_for_marks();
+    assert!(line.wants_marks());
+    (0..MANY).for_each(|lock| line.mark(State::Acquire(lock)));
+    let states = Vec::from_iter(switchboard.take_marks(id).into_iter().map(|mark| mark.state));
+    let gap = states.iter().position(|&state| state == State::Unrecorded).unwrap();
+    assert!(states[..gap].iter().copied().eq((0..gap as u64).map(State::Acquire)));
+    assert!(states[gap..].iter().all(|&state| state == State::Unrecorded));
+    line.mark(State::Barrier);
+    assert!(matches!(switchboard.take_marks(id)[..], [Mark { state: State::Barrier, .. }]));
 }

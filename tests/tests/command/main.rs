@@ -8,4 +8,5 @@ mod refusals;
 mod slurm;
 mod ssh;
 mod support;
+mod trace;
 mod watching;

@@ -1,6 +1,7 @@
 //! `--hosts` over OpenSSH's real client and server, on loopback.
 
 use crate::support::*;
+use crate::trace;
 use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, signal};
 use serde_json::Value;
 use std::fs;
@@ -50,6 +51,13 @@ fn input_output_arguments_environment_and_status_cross_the_connection() {
         site.run(&format!("{HOSTS} --ranks 1 --tag-output -- sh -c 'echo oops >&2; exit 9'")).finish();
     assert!(finished.status.code() == Some(9) && finished.stderr.starts_with("[0] oops\n"), "{finished:?}");
     assert_nothing_left(&site.sandbox);
+}
+
+#[test]
+fn one_trace_covers_every_machine() {
+    let Some(site) = Site::new() else { return };
+    site.run(&format!("{HOSTS} --ranks 4 --trace t -- ./counter 20")).finish().success();
+    trace::assert_shows_counter(&trace::rows(&site.sandbox, &["t"]), 4, 20);
 }
 
 #[test]

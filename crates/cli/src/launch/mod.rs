@@ -1,10 +1,12 @@
 //! Starts a job, and stays with it to its end.
 //!
 //! The launcher is on the path of no lock and no page. It settles the job (`setting`), starts its `nodes`, gets
-//! them listening (`startup`), answers `status` until the job ends (`supervisor`), and leaves a `report`.
+//! them listening (`startup`), answers `status` until the job ends (`supervisor`), and leaves a `report`
+//! and perhaps a `trace`.
 
 pub mod cluster;
 mod event;
+mod names;
 pub mod nodes;
 mod preflight;
 mod report;
@@ -12,6 +14,7 @@ pub mod setting;
 mod slurm;
 mod startup;
 mod supervisor;
+mod trace;
 
 use crate::options::RunOptions;
 use crate::status::socket;
@@ -25,10 +28,12 @@ use setting::Setting;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::ffi::OsString;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 use std::{io, thread};
 use supervisor::Supervisor;
+use trace::Trace;
 
 /// How long an orderly end may take after Ctrl-C. Then the launcher just dies, which ends the job too.
 const INTERRUPT_PATIENCE: Duration = Duration::from_secs(3);
@@ -51,16 +56,19 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
         preflight::inspect(&path)?.into_iter().for_each(say);
     }
     let report = Report::prepare(options, &setting)?;
+    let trace = options.trace.as_ref().map(|path| Trace::create(path, &setting)).transpose()?;
+    let trace = Arc::new(trace.unwrap_or_default());
     let (sender, events) = mpsc::channel();
     forward_signals(sender.clone())?;
     let queries = sender.clone();
     let socket = socket::listen(&setting.name, move |stream| drop(queries.send(Event::Query(stream))))?;
-    let mut nodes = nodes::start(options, &setting, &socket, sender)?;
+    let mut nodes = nodes::start(options, &setting, &socket, sender, trace.clone())?;
     let plan = match startup::start(&setting, &mut *nodes, &events, options.quiet) {
         Ok(plan) => plan,
         Err(error) => return error.downcast().map(|signal: Interrupted| signal.status() as u8),
     };
     let (ending, picture) = Supervisor::new(&setting, plan.addresses, nodes).run(&events);
+    trace.finish();
     ending.reason.iter().for_each(say);
     report.deliver(&ending, picture)?;
     Ok(ending.status as u8)

@@ -15,6 +15,7 @@ use std::path::Path;
 pub const FIRST_PORTS: Range<u16> = 10_240..16_000;
 
 /// A job's name, machines, settings and secret.
+#[derive(Clone)]
 pub struct Setting {
     pub name: String,
     pub cluster: Cluster,
@@ -26,6 +27,7 @@ pub struct Setting {
     mtu: Option<usize>,
     bind: Option<bool>,
     random_addresses: bool,
+    trace: bool,
     data: Option<Data>,
 }
 
@@ -61,6 +63,7 @@ impl Setting {
             mtu,
             bind: options.bind,
             random_addresses: options.random_addresses,
+            trace: options.trace.is_some(),
             data,
         })
     }
@@ -93,6 +96,7 @@ impl Setting {
             bind: self.bind,
             random_addresses: self.random_addresses,
             apart: self.is_apart(),
+            trace: self.trace,
             data: self.data.clone(),
         })
     }

@@ -4,12 +4,13 @@
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up.
 
 use super::fatal::warn;
+use super::marks::Marks;
 use super::memory::SharedMemory;
 use super::site;
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::worker::Worker;
-use lockclock_sys::channel::{Garbled, Hints, Line};
+use lockclock_sys::channel::{Garbled, Hints, Line, State};
 use lockclock_sys::futex::{Deadline, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub(super) struct Driver {
     finished: Vec<(u64, Outcome)>,
     has_service: bool,
     spinner: Spinner,
+    /// With `--trace`.
+    marks: Option<Marks>,
 }
 
 struct Current {
@@ -52,8 +55,12 @@ pub(super) enum Progress {
 }
 
 impl Driver {
-    pub fn new(welcome: &Welcome, line: Line, memory: SharedMemory) -> Self {
+    pub fn new(welcome: &Welcome, mut line: Line, memory: SharedMemory) -> Self {
         let worker = Worker::new(welcome.worker, &welcome.job);
+        let marks = line.wants_marks().then(Marks::default);
+        if marks.is_some() {
+            line.mark(State::Computing);
+        }
         Self {
             worker,
             memory,
@@ -63,6 +70,7 @@ impl Driver {
             finished: Vec::new(),
             has_service: false,
             spinner: Spinner::default(),
+            marks,
         }
     }
 
@@ -136,6 +144,9 @@ impl Driver {
         let Turn::Waiting(call, deadline) = std::mem::replace(turn, Turn::Begun(self.begun)) else {
             unreachable!("a call begins once");
         };
+        if let Some(marks) = &mut self.marks {
+            self.line.mark(marks.begin(&call));
+        }
         self.line.show(Hints { has_deadline: deadline.is_some(), site: site::take() });
         self.current =
             Some(Current { deadline, is_barrier: matches!(call, Call::Ask(Question::Barrier(_))) });
@@ -172,6 +183,9 @@ impl Driver {
             self.line.flush()?;
         }
         if let Some(outcome) = self.worker.poll_outcome() {
+            if let Some(marks) = &mut self.marks {
+                self.line.mark(marks.end(&outcome));
+            }
             self.current = None;
             self.finished.push((self.begun, outcome));
         }

@@ -17,6 +17,7 @@ mod fault;
 mod holes;
 mod inside;
 mod join;
+mod marks;
 pub(crate) mod mask;
 mod memory;
 mod service;

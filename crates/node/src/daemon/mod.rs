@@ -12,6 +12,7 @@ use crate::out_of_band::{Farewell, OutOfBand};
 use crate::plan::Plan;
 use crate::seal::{Lane, random};
 use crate::source::Source;
+use crate::trace::Recorder;
 use crate::workers::{Stop, Workers};
 use lockclock_protocol::call::{Answer, Refusal};
 use lockclock_protocol::job::{Exit, Mode, Welcome};
@@ -105,7 +106,9 @@ impl<'a> Daemon<'a> {
                 self.network.meet_another(now());
             }
             self.transmit();
+            self.sample_if_due();
             if self.is_done() {
+                self.sample();
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
                 return Ok(());
             }
@@ -169,7 +172,8 @@ impl<'a> Daemon<'a> {
     fn sleep(&mut self) -> Option<Duration> {
         let protocol = self.node.poll_timeout().map(|due| due - now());
         let ending = (self.phase != Phase::Running).then_some(ENDING_PACE);
-        let sleep = [protocol, self.network.due(), ending].into_iter().flatten().min();
+        let sample = self.workers.recorder.as_ref().map(Recorder::sleep);
+        let sleep = [protocol, self.network.due(), ending, sample].into_iter().flatten().min();
         if sleep == Some(Duration::ZERO) || self.workers.may_sleep() { sleep } else { Some(Duration::ZERO) }
     }
 
@@ -253,7 +257,11 @@ impl<'a> Daemon<'a> {
             }
             Event::Start { .. } => {}
             Event::Warning(text) => self.launcher.tell(Notice::Warning(text)),
-            Event::NewView { lost, joined, .. } => self.launcher.tell(Notice::Changed { lost, joined }),
+            Event::NewView { lost, joined, .. } => {
+                // The trace dates a change by the sample before it.
+                self.sample();
+                self.launcher.tell(Notice::Changed { lost, joined });
+            }
             Event::Ended(_) if self.phase != Phase::Running => {}
             Event::Ended(ending) => {
                 self.phase = Phase::Ended;

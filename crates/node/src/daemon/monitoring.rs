@@ -1,4 +1,4 @@
-//! What the daemon does for launchers, beside the protocol: snapshots, surveys of other nodes, and stopping the job.
+//! What the daemon does for launchers, beside the protocol: snapshots, samples, surveys, and stopping the job.
 
 use super::{Daemon, Phase};
 use crate::clock::{self, now};
@@ -8,6 +8,7 @@ use crate::net::{Contact, MAX_PACKET};
 use crate::out_of_band::OutOfBand;
 use crate::seal::Lane;
 use crate::snapshot::Snapshot;
+use crate::trace::Recorder;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::Event;
 use lockclock_protocol::{NodeId, Slot};
@@ -69,6 +70,19 @@ impl Daemon<'_> {
         let bytes = postcard::to_stdvec(out_of_band).expect("an aside can be encoded");
         if bytes.len() <= MAX_PACKET {
             self.network.send(to, Lane::OutOfBand, bytes, now());
+        }
+    }
+
+    pub(super) fn sample_if_due(&mut self) {
+        if self.workers.recorder.as_mut().is_some_and(Recorder::poll_due) && !self.launcher.is_behind() {
+            self.sample();
+        }
+    }
+
+    /// Sends the launcher the next piece of the trace, if there is one.
+    pub(super) fn sample(&mut self) {
+        if let Some(sample) = self.workers.sample(self.node.traffic().clone()) {
+            self.launcher.tell(Notice::Sample(Box::new(sample)));
         }
     }
 

@@ -54,6 +54,11 @@ impl Outbox {
         self.0.rest().is_empty()
     }
 
+    /// How many bytes the next flush could move.
+    pub fn room(&self, ring: &Ring) -> Result<usize, Garbled> {
+        ring.room(self.0.position)
+    }
+
     /// Moves what fits into the ring. True if that was anything.
     pub fn flush(&mut self, ring: &Ring) -> Result<bool, Garbled> {
         if self.is_empty() {
@@ -85,6 +90,14 @@ impl Inbox {
     /// Empties the ring of a writer that has gone.
     pub fn drain(&mut self, ring: &Ring) -> Result<bool, Garbled> {
         ring.read(&mut self.0.position, usize::MAX, &mut self.0.bytes)
+    }
+
+    /// Takes all that is in a ring whose writer never leaves half a message, and drops whatever is garbled.
+    pub fn take_all<M: DeserializeOwned>(&mut self, ring: &Ring) -> Vec<M> {
+        let _ = self.drain(ring);
+        let messages = std::iter::from_fn(|| self.pop().ok()?).collect();
+        self.0.advance(self.0.rest().len());
+        messages
     }
 
     /// Whether [`Inbox::fill`] would find anything.

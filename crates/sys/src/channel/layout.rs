@@ -26,6 +26,8 @@ pub(super) struct Wires {
     pub site: AtomicU32,
     pub to_node: Ring,
     pub to_worker: Ring,
+    /// The worker's marks. It is never touched unless the job is traced.
+    pub marks: Ring,
 }
 
 /// The part that all of a node's workers share, so that the node need not look at idle lines.
@@ -35,6 +37,8 @@ pub(super) struct Board {
     pub asleep: AtomicU32,
     /// How the workers may wait: the number of a [`crate::spin::Manner`].
     pub manner: AtomicU32,
+    /// Not zero if workers are to leave marks.
+    pub wants_marks: AtomicU32,
     /// A bit for each line that wants attention.
     pub calling: [AtomicU64; MAX_LINES / 64],
 }

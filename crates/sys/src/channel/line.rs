@@ -2,7 +2,8 @@
 
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
-use super::{Garbled, Hints};
+use super::marks::Marker;
+use super::{Garbled, Hints, State};
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
 use crate::spin::Manner;
@@ -20,6 +21,7 @@ pub struct Line {
     bell: OwnedFd,
     inbox: Inbox,
     outbox: Outbox,
+    marker: Marker,
 }
 
 impl Line {
@@ -44,6 +46,7 @@ impl Line {
             bell: out_of_the_way(bell),
             inbox: Inbox::default(),
             outbox: Outbox::default(),
+            marker: Marker::default(),
         })
     }
 
@@ -72,6 +75,16 @@ impl Line {
     pub fn show(&self, hints: Hints) {
         self.wires.has_deadline.store(hints.has_deadline.into(), Relaxed);
         self.wires.site.store(hints.site as u32, Relaxed);
+    }
+
+    /// Whether the node wants to be told of each change of [`State`].
+    pub fn wants_marks(&self) -> bool {
+        self.board.wants_marks.load(Relaxed) != 0
+    }
+
+    /// Says what the worker does from now on. If the ring of marks is full or overwritten, this is lost.
+    pub fn mark(&mut self, state: State) {
+        let _ = self.marker.mark(&self.wires.marks, state);
     }
 
     /// Queues a message until the next [`Line::flush`].

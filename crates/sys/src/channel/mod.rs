@@ -10,12 +10,14 @@
 mod frames;
 mod layout;
 mod line;
+mod marks;
 mod ring;
 mod switchboard;
 mod wake_thread;
 
 pub use layout::MAX_LINES;
 pub use line::Line;
+pub use marks::{Mark, State};
 pub use switchboard::{LineId, Plug, Switchboard};
 
 /// The environment variable that names a worker's inherited descriptors.

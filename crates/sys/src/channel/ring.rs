@@ -30,11 +30,10 @@ unsafe impl Sync for Ring {}
 impl Ring {
     /// Copies in as much as fits, and says how much. If that is not all, the reader will tell of room.
     pub fn write(&self, position: &mut u64, bytes: &[u8]) -> Result<usize, Garbled> {
-        let room = || Ok(RING_BYTES - distance(self.read.0.load(SeqCst), *position)?);
-        if room()? < bytes.len() {
+        if self.room(*position)? < bytes.len() {
             self.starved.0.store(1, SeqCst);
         }
-        let room = room()?;
+        let room = self.room(*position)?;
         if room == RING_BYTES {
             self.origin.0.store(*position, SeqCst);
         }
@@ -50,6 +49,11 @@ impl Ring {
         *position += count as u64;
         self.written.0.store(*position, SeqCst);
         Ok(count)
+    }
+
+    /// How many bytes a writer at `position` could write.
+    pub fn room(&self, position: u64) -> Result<usize, Garbled> {
+        Ok(RING_BYTES - distance(self.read.0.load(SeqCst), position)?)
     }
 
     /// Appends what has come to `into`, up to `most` bytes. True if the writer must be told that there is room.

@@ -3,7 +3,7 @@
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::wake_thread::WakeThread;
-use super::{Garbled, Hints, LINE_VARIABLE};
+use super::{Garbled, Hints, LINE_VARIABLE, Mark};
 use crate::spin::Manner;
 use rustix::event::{EventfdFlags, eventfd};
 use serde::Serialize;
@@ -69,6 +69,7 @@ struct End {
     wires: Arc<Mapped<Wires>>,
     inbox: Inbox,
     outbox: Outbox,
+    marks: Inbox,
     /// Whether the outbox holds something urgent.
     urgent: bool,
     garbled: bool,
@@ -107,9 +108,9 @@ impl Switchboard {
         }
         let (wires, file) = Mapped::create()?;
         self.lines.resize_with(self.lines.len().max(index + 1), || None);
-        let (inbox, outbox) = Default::default();
+        let (inbox, outbox, marks) = Default::default();
         self.lines[index] =
-            Some(End { wires: Arc::new(wires), inbox, outbox, urgent: false, garbled: false });
+            Some(End { wires: Arc::new(wires), inbox, outbox, marks, urgent: false, garbled: false });
         self.send(LineId(index), welcome, false);
         self.flush();
         Ok((LineId(index), Plug { index, wires: file, inherited: Arc::clone(&self.inherited) }))
@@ -237,6 +238,17 @@ impl Switchboard {
     pub fn hints(&self, line: LineId) -> Hints {
         let Some(End { wires, .. }) = &self.lines[line.0] else { return Hints::default() };
         Hints { has_deadline: wires.has_deadline.load(SeqCst) != 0, site: wires.site.load(SeqCst) as i32 }
+    }
+
+    /// Has the workers that start from now on leave marks.
+    pub fn ask_for_marks(&mut self) {
+        self.board.wants_marks.store(1, SeqCst);
+    }
+
+    /// The marks that a worker has left since this was last asked: at most one ring's worth.
+    pub fn take_marks(&mut self, line: LineId) -> Vec<Mark> {
+        let Some(end) = &mut self.lines[line.0] else { return Vec::new() };
+        end.marks.take_all(&end.wires.marks)
     }
 
     /// Whether there is nothing to receive or flush. If so, the next message makes the descriptor readable.

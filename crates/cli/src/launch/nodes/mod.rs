@@ -9,11 +9,12 @@ pub mod ssh;
 use super::cluster::Role;
 use super::event::{Event, News};
 use super::setting::Setting;
+use super::trace::Trace;
 use crate::options::RunOptions;
 use crate::status::socket;
 use console::Console;
 use local::{Local, Sink};
-use lockclock_node::control::Order;
+use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::process::MACHINES_VARIABLE;
@@ -41,22 +42,22 @@ pub fn start(
     setting: &Setting,
     socket: &str,
     events: Sender<Event>,
+    trace: Arc<Trace>,
 ) -> anyhow::Result<Box<dyn Nodes>> {
     let style = Style {
         whole_lines: matches!(setting.job.mode, Mode::Ranks(2..)),
         tagged: options.tag_output,
         merged: console::is_one_place(),
     };
-    let console = Arc::new(Console::new(events.clone()));
+    let audience = Arc::new(Here { console: Console::new(events.clone()), events, trace });
     let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
     let added = [(socket::VARIABLE, socket.to_owned()), (MACHINES_VARIABLE, machines.to_string())];
     let mut environment: Vec<_> =
         env::vars_os().chain(added.map(|(name, value)| (name.into(), value.into()))).collect();
     environment.extend(io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into())));
     Ok(if setting.cluster.role == Role::Head {
-        Box::new(ssh::Remote::start(setting, &environment, style, &events, console)?)
+        Box::new(ssh::Remote::start(setting, &environment, style, audience)?)
     } else {
-        let audience = Arc::new(Here { events, console });
         Box::new(Local::start(
             setting.own_slots(),
             &setting.program,
@@ -68,15 +69,21 @@ pub fn start(
     })
 }
 
-/// The audience of nodes that are this launcher's own children.
+/// Where news and output end up, from nodes near and far.
 struct Here {
     events: Sender<Event>,
-    console: Arc<Console>,
+    console: Console,
+    trace: Arc<Trace>,
 }
 
 impl Sink for Here {
     fn hear(&self, slot: Slot, news: News) {
-        let _ = self.events.send(Event::News(slot, news));
+        if let News::Notice(notice) = &news {
+            self.trace.hear(slot, notice);
+        }
+        if !matches!(news, News::Notice(Notice::Sample(_))) {
+            let _ = self.events.send(Event::News(slot, news));
+        }
     }
 
     fn show(&self, stream: Stream, bytes: &[u8]) {

@@ -1,11 +1,10 @@
 //! Nodes on other machines, each machine's behind one ssh connection to a relay.
 
-use super::Nodes;
-use super::console::Console;
-use super::local::raise_descriptor_limit;
+use super::local::{Sink, raise_descriptor_limit};
 use super::output::Style;
 use super::relay::{Down, GREETING, Up};
-use crate::launch::event::{Event, News};
+use super::{Here, Nodes};
+use crate::launch::event::News;
 use crate::launch::setting::Setting;
 use anyhow::Context;
 use lockclock_node::control::{self, Order};
@@ -93,21 +92,20 @@ struct Connection {
 pub struct Remote {
     connections: Vec<Connection>,
     nodes_per_host: u16,
-    console: Arc<Console>,
+    audience: Arc<Here>,
 }
 
 impl Remote {
     /// Connects to all machines at once.
-    pub fn start(
+    pub(super) fn start(
         setting: &Setting,
         environment: &[(OsString, OsString)],
         style: Style,
-        events: &Sender<Event>,
-        console: Arc<Console>,
+        audience: Arc<Here>,
     ) -> anyhow::Result<Self> {
         raise_descriptor_limit();
         let mut remote =
-            Self { connections: Vec::new(), nodes_per_host: setting.job.nodes_per_host, console };
+            Self { connections: Vec::new(), nodes_per_host: setting.job.nodes_per_host, audience };
         let arguments = [&["relay".into(), "--".into()], &setting.program[..]].concat();
         let directory = env::current_dir().context("the working directory is gone")?;
         let (input_taken, may_send_input) = mpsc::channel();
@@ -122,9 +120,8 @@ impl Remote {
             thread::spawn(move || {
                 queued.iter().map_while(|down| down).try_for_each(|down| control::send(&mut stdin, &down))
             });
-            let (events, console, input_taken) =
-                (events.clone(), remote.console.clone(), input_taken.clone());
-            let listener = Listener { host: host.name.clone(), slots, events, console, input_taken };
+            let (audience, input_taken) = (remote.audience.clone(), input_taken.clone());
+            let listener = Listener { host: host.name.clone(), slots, audience, input_taken };
             let reader = thread::spawn(move || listener.listen(stdout, stderr));
             remote.connections.push(Connection { ssh, outbox, reader });
         }
@@ -152,8 +149,7 @@ fn forward_input(to: &SyncSender<Option<Down>>, taken: &Receiver<()>) {
 struct Listener {
     host: String,
     slots: Range<u16>,
-    events: Sender<Event>,
-    console: Arc<Console>,
+    audience: Arc<Here>,
     input_taken: Sender<()>,
 }
 
@@ -164,11 +160,9 @@ impl Listener {
         for message in messages(stdout) {
             heard = true;
             match message {
-                Up::News(slot, news) if self.slots.contains(&slot.0) => {
-                    drop(self.events.send(Event::News(slot, news)))
-                }
+                Up::News(slot, news) if self.slots.contains(&slot.0) => self.audience.hear(slot, news),
                 Up::News(..) => break,
-                Up::Output(stream, bytes) => self.console.write(stream, &bytes),
+                Up::Output(stream, bytes) => self.audience.show(stream, &bytes),
                 Up::InputTaken => drop(self.input_taken.send(())),
             }
         }
@@ -180,7 +174,7 @@ impl Listener {
             ),
         };
         for slot in self.slots.map(Slot) {
-            let _ = self.events.send(Event::News(slot, News::Gone(how.clone())));
+            self.audience.hear(slot, News::Gone(how.clone()));
         }
     }
 }
@@ -204,7 +198,7 @@ impl Drop for Remote {
         self.connections.iter().for_each(|connection| drop(connection.outbox.try_send(None)));
         let start = Instant::now();
         while self.connections.iter().any(|connection| !connection.reader.is_finished())
-            && start.elapsed().min(self.console.idle()) < CLOSING_PATIENCE
+            && start.elapsed().min(self.audience.console.idle()) < CLOSING_PATIENCE
         {
             thread::sleep(Duration::from_millis(5));
         }

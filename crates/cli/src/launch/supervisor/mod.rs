@@ -2,7 +2,6 @@
 
 mod diagnosis;
 mod forming;
-mod names;
 mod stuck;
 mod summarizer;
 mod survey;
@@ -174,7 +173,7 @@ impl<'a> Supervisor<'a> {
                 self.end(ending);
             }
             Notice::Left(how) => self.handle_loss(slot, how),
-            Notice::Bound | Notice::Unbound { .. } => {}
+            Notice::Bound | Notice::Unbound { .. } | Notice::Sample(_) => {}
         }
     }
 

@@ -1,7 +1,7 @@
 //! Makes one picture of a job out of its nodes' snapshots.
 
-use super::names::Names;
 use super::survey::{Known, Survey};
+use crate::launch::names::Names;
 use crate::launch::setting::Setting;
 use crate::status::picture::{self, Failure, LockPicture, NodePicture, Picture, State, WorkerPicture};
 use lockclock_node::snapshot::{LockUse, Snapshot, Wait};
