@@ -138,6 +138,26 @@ fn publishing_mutexes_pass_on_unlocked_writes() {
 }
 
 #[test]
+fn an_inner_publishing_mutex_hands_over_what_was_written_under_an_outer_lock() {
+    let program = Program::new("outer_lock.c");
+    for outer in ["mutex", "reader", "writer"] {
+        program.compare_under(&["auto", "release"], outer);
+    }
+}
+
+#[test]
+fn a_job_that_outlives_its_threads_holds_such_writes_back_and_names_both_locks() {
+    let program = Program::new("outer_lock.c");
+    let job = program.run("--on-failure continue", "mutex");
+    assert!(
+        job.stderr.contains("mutex `queue` did not pass on writes made under the lock `outer`"),
+        "{job:?}"
+    );
+    assert_eq!(job.success(), "10 of 10 items were stale\n");
+    assert_eq!(program.compare("--on-failure continue", "inside").stderr, "");
+}
+
+#[test]
 fn mappings_are_shared_and_reach_their_files() {
     let program = Program::new("mappings.c");
     program.run("", "").success();
@@ -181,6 +201,18 @@ fn a_dead_thread_leaves_nothing_held_or_half_done() {
 }
 
 #[test]
+fn a_job_that_goes_on_after_deaths_names_each_and_ends_with_a_caveat() {
+    let job = Program::new("unaware.c").run("--on-failure continue", "");
+    let expected = [
+        "lockclock: thread 1 on node 1 was killed by signal 9 (SIGKILL)",
+        "lockclock: thread 2 on node 2 was killed by signal 11 (SIGSEGV, segmentation fault)",
+        "lockclock: 2 workers died, so the answer is right only if the program handles deaths",
+    ];
+    assert_eq!(job.stderr.lines().collect::<Vec<_>>(), expected);
+    assert_eq!(job.success(), "sum 50\n");
+}
+
+#[test]
 fn malloc_deals_no_page_that_has_died_with_a_thread() {
     let program = Program::new("bequest.c");
     for block in ["large", "small", "neighbour"] {
@@ -208,6 +240,17 @@ fn a_barrier_that_lacked_threads_works_once_they_have_been_created() {
 fn a_section_that_spans_the_first_signal_is_warned_of() {
     let job = Program::new("overlap.c").compare("", "");
     assert!(job.stderr.contains("--consistency release"), "{}", job.stderr);
+}
+
+#[test]
+fn writes_that_were_published_before_the_first_signal_earn_no_warning() {
+    assert_eq!(Program::new("two_uses.c").compare("", "").stderr, "");
+}
+
+#[test]
+fn a_crash_is_reported_without_a_guess_at_its_cause() {
+    let complaint = Program::new("impossible.c").run("", "crash").failure();
+    assert!(complaint.trim_end().ends_with("(SIGSEGV, segmentation fault)"), "{complaint}");
 }
 
 #[test]

@@ -90,6 +90,7 @@ impl Activity {
             | Request::Silent(..)
             | Request::Cancel
             | Request::Surrender(_)
+            | Request::HeldBack { .. }
             | Request::Shed => return,
             _ => Wait::Answer,
         };

@@ -7,7 +7,7 @@ use crate::net::frames;
 use crate::plan::Plan;
 use crate::snapshot::Snapshot;
 use crate::trace::Sample;
-use lockclock_protocol::job::{Ending, Exit};
+use lockclock_protocol::job::{Death, Ending, Exit};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{Slot, WorkerId};
 use serde::de::DeserializeOwned;
@@ -63,6 +63,8 @@ pub enum Notice {
         /// False if it had left, or the job was over.
         died: bool,
     },
+    /// The job goes on without a worker, which may have been on any node.
+    Died(Death),
     /// The job has new members or chains, or this node is a member for the first time.
     Changed {
         /// The nodes that were dropped.

@@ -365,7 +365,7 @@ mod tests {
         let waker = Arc::new(Waker::new(poll.registry(), Source::Thread.into()).unwrap());
         let program = Program::new(&["sleep".into(), "300".into()], job.mode).unwrap();
         let mut workers = Workers::new(program, CoreShare::default(), poll.registry(), waker).unwrap();
-        workers.start(&Welcome { worker, job, start: Vec::new() }).unwrap();
+        workers.start(&Welcome { worker, job, outlives_workers: false, start: Vec::new() }).unwrap();
         workers.stop(Stop::AfterFlush);
         await_some(|| workers.poll_started()).1.unwrap();
         assert_eq!(await_some(|| workers.reap(worker)).exit, Exit::Signal(JOB_ENDED));

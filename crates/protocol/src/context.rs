@@ -4,7 +4,7 @@ use crate::registry::Ask;
 use crate::replication::disk::LogWriter;
 use crate::store::BYGONE;
 use crate::transport::piggybacks::Piggybacks;
-use crate::types::job::{Ending, Job, OnFailure};
+use crate::types::job::{Death, Ending, Job, OnFailure};
 use crate::types::view::View;
 use crate::wire::request::Reply;
 use crate::wire::{Message, Owner, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
@@ -50,6 +50,8 @@ pub enum Output {
     },
     /// Tell the user.
     Warning(String),
+    /// Tell the user that the job goes on without a worker.
+    Died(Death),
     /// The job is over: stop the workers, but go on serving other nodes.
     Ended(Ending),
     /// No node needs this one any more.

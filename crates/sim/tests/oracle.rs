@@ -193,9 +193,9 @@ fn only_a_page_that_one_worker_rewrites_alone_may_die_with_it() {
         oracle.die(ANN);
         oracle.may_be_lost(X.page())
     };
-    assert!(dies_with_ann(oracle(), 0, 2));
-    assert!(!dies_with_ann(oracle(), 0, 1));
-    assert!(!dies_with_ann(oracle(), 9, 1));
+    assert!(dies_with_ann(oracle(), 0, 3));
+    assert!(!dies_with_ann(oracle(), 0, 2));
+    assert!(!dies_with_ann(oracle(), 9, 2));
 
     let mut saved = ann_wrote_under(&[A]);
     call(&mut saved, ANN, Call::Unlock(A));

@@ -69,7 +69,6 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     };
     let (ending, picture) = Supervisor::new(&setting, plan.addresses, nodes).run(&events);
     trace.finish();
-    ending.reason.iter().for_each(say);
     report.deliver(&ending, picture)?;
     Ok(ending.status as u8)
 }

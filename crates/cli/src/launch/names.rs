@@ -52,6 +52,20 @@ impl Names {
         }
     }
 
+    /// A node's message, with names for the addresses in it: `at 0x555555558040` becomes `queue_lock`.
+    pub fn within(&self, message: &str) -> String {
+        let mut pieces = message.split("at 0x");
+        let first = pieces.next().unwrap_or_default().to_owned();
+        pieces.fold(first, |text, piece| {
+            let rest = piece.trim_start_matches(|digit: char| digit.is_ascii_hexdigit());
+            let address = u64::from_str_radix(&piece[..piece.len() - rest.len()], 16);
+            match address.map(|address| self.of(Address(address))) {
+                Ok(name) if !name.starts_with("0x") => format!("{text}`{name}`{rest}"),
+                _ => format!("{text}at 0x{piece}"),
+            }
+        })
+    }
+
     /// The source line, or else the function, of the call that returns to `site` bytes past the entry point.
     pub fn source_line(&self, site: i32) -> Option<String> {
         (site != 0).then_some(())?;

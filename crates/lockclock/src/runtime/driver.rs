@@ -56,7 +56,7 @@ pub(super) enum Progress {
 
 impl Driver {
     pub fn new(welcome: &Welcome, mut line: Line, memory: SharedMemory) -> Self {
-        let worker = Worker::new(welcome.worker, &welcome.job);
+        let worker = Worker::new(welcome.worker, &welcome.job, welcome.outlives_workers);
         let marks = line.wants_marks().then(Marks::default);
         if marks.is_some() {
             line.mark(State::Computing);

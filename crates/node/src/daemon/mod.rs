@@ -250,13 +250,15 @@ impl<'a> Daemon<'a> {
                 self.workers.send(worker, &reply);
             }
             Event::Start { worker, start } if self.phase == Phase::Running => {
-                if let Err(error) = self.workers.start(&Welcome { worker, job: self.plan.job.clone(), start })
-                {
+                let job = self.plan.job.clone();
+                let outlives_workers = job.outlives_workers(self.plan.data.is_some());
+                if let Err(error) = self.workers.start(&Welcome { worker, job, outlives_workers, start }) {
                     self.fail_to_start(worker, &error);
                 }
             }
             Event::Start { .. } => {}
             Event::Warning(text) => self.launcher.tell(Notice::Warning(text)),
+            Event::Died(death) => self.launcher.tell(Notice::Died(death)),
             Event::NewView { lost, joined, .. } => {
                 // The trace dates a change by the sample before it.
                 self.sample();

@@ -60,8 +60,6 @@ pub(crate) struct Token {
     pub predicted: SmallVec<[Page; PREDICTED_PAGES]>,
     /// Through this clock the lock is known to be written back.
     pub written_back: Clock,
-    /// It was released here by a worker with unlocked writes that it did not pass on.
-    pub withheld: bool,
 }
 
 impl Token {

@@ -21,7 +21,7 @@ pub use status::{NodeState, NodeStatus, Status, Traffic};
 
 use crate::membership::{Membership, Turn};
 use crate::transport::Refusal;
-use crate::types::job::{Ending, Exit, Job};
+use crate::types::job::{Death, Ending, Exit, Job};
 use crate::types::view::{Member, View};
 use crate::wire::request::{Reply, Request};
 use crate::{Epoch, NodeId, Slot, Time, WorkerId};
@@ -56,6 +56,8 @@ pub enum Event {
     },
     /// Tell the user.
     Warning(String),
+    /// Tell the user that the job goes on without a worker. Every node says this of every death.
+    Died(Death),
     /// This node has entered a later epoch.
     NewView {
         /// The epoch.
@@ -343,6 +345,7 @@ impl Node {
                 Output::Start { worker, start } => self.to_workers.push_back(Event::Start { worker, start }),
                 Output::Filled { shard, epoch } => self.membership.handle_filled(shard, epoch),
                 Output::Warning(warning) => self.events.push_back(Event::Warning(warning)),
+                Output::Died(death) => self.events.push_back(Event::Died(death)),
                 Output::Ended(ending) => self.end(ending),
                 Output::Dismissed => self.dismiss(),
                 Output::GaveUp(reason) => self.stop(Event::GaveUp(reason)),

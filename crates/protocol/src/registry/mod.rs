@@ -10,7 +10,7 @@ mod rulings;
 pub use rulings::{CircleId, Meeting};
 
 use crate::types::call::{Answer, Barrier, Outcome, Question, Refusal};
-use crate::types::job::{Consistency, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
+use crate::types::job::{Death, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
 use crate::{LockId, NodeId, WorkerId};
 use barriers::Barriers;
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
@@ -21,7 +21,6 @@ use std::ops::Range;
 /// Regions start on blocks, so that small ones have different homes; large ones start on huge pages.
 const BLOCK_BYTES: u64 = BLOCK_PAGES * PAGE_SIZE as u64;
 const HUGE_PAGE_BYTES: u64 = 2 << 20;
-const SIGSEGV: i32 = 11;
 
 /// One input to the registry.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,7 +47,7 @@ pub enum Fact {
     /// A worker has finished.
     Left(WorkerId),
     /// A worker is dead.
-    Died(WorkerId),
+    Died(Death),
     /// A mutex publishes from now on.
     Publishing(LockId),
     /// A scratch region has been made.
@@ -75,7 +74,7 @@ impl Fact {
 pub(crate) enum Life {
     Living,
     Left(u64),
-    Dead,
+    Dead(Exit),
 }
 
 /// How long a region lasts.
@@ -247,7 +246,7 @@ impl Registry {
             Question::Join(target) => match self.workers.get(target.0 as usize).map(|record| record.life) {
                 None => Err(Refusal::NoSuchWorker),
                 Some(Life::Left(value)) => Ok(Answer::Joined(value)),
-                Some(Life::Dead) => Err(Refusal::OwnerDead),
+                Some(Life::Dead(_)) => Err(Refusal::OwnerDead),
                 Some(Life::Living) => {
                     self.joining.insert(worker, target);
                     return;
@@ -292,7 +291,7 @@ impl Registry {
             return;
         }
         let threads = job.mode == Mode::Threads;
-        let ending = death(worker, self.record(worker).node, exit, job);
+        let ending = ending_by(Death { worker, node: self.record(worker).node, exit }, job);
         match exit {
             Exit::Status(status) if threads => self.end(Ending { status, reason: None }),
             Exit::Status(0) => self.retire(worker, Life::Left(0)),
@@ -303,7 +302,7 @@ impl Registry {
                 {
                     self.failure.get_or_insert(ending);
                 }
-                self.retire(worker, Life::Dead);
+                self.retire(worker, Life::Dead(exit));
             }
         }
     }
@@ -312,14 +311,19 @@ impl Registry {
         self.record(worker).life = life;
         self.living -= 1;
         self.joining.remove(&worker);
-        let outcome = if let Life::Left(value) = life {
-            self.facts.push(Fact::Left(worker));
-            Ok(Answer::Joined(value))
-        } else {
-            self.facts.push(Fact::Died(worker));
-            self.deaths += 1;
-            self.barriers.bury(worker);
-            Err(Refusal::OwnerDead)
+        let outcome = match life {
+            Life::Living => unreachable!("a worker retires by leaving or by dying"),
+            Life::Left(value) => {
+                self.facts.push(Fact::Left(worker));
+                Ok(Answer::Joined(value))
+            }
+            Life::Dead(exit) => {
+                let node = self.record(worker).node;
+                self.facts.push(Fact::Died(Death { worker, node, exit }));
+                self.deaths += 1;
+                self.barriers.bury(worker);
+                Err(Refusal::OwnerDead)
+            }
         };
         let joiners: Vec<_> = self.joining.extract_if(.., |_, target| *target == worker).collect();
         for (joiner, _) in joiners {
@@ -340,34 +344,15 @@ impl Registry {
 }
 
 /// The job's ending, if this death is what ends it.
-fn death(worker: WorkerId, node: NodeId, exit: Exit, job: &Job) -> Ending {
-    let who = format!("{} on node {}", job.name_of(worker), node.0);
-    let (status, mut reason) = match exit {
-        Exit::Status(status) => (status, format!("{who} exited with status {status}")),
-        Exit::Signal(signal) => {
-            (128 + signal, format!("{who} was killed by signal {signal}{}", signal_name(signal)))
-        }
-        Exit::MachineLost => (Ending::FAILED, format!("{who} was lost with its machine")),
+fn ending_by(death: Death, job: &Job) -> Ending {
+    let mut reason = death.describe(job);
+    let status = match death.exit {
+        Exit::Status(status) => status,
+        Exit::Signal(signal) => 128 + signal,
+        Exit::MachineLost => Ending::FAILED,
     };
-    if exit == Exit::MachineLost && job.on_failure == OnFailure::Stop {
+    if death.exit == Exit::MachineLost && job.on_failure == OnFailure::Stop {
         reason.push_str("; a program that can go on without it may be run with --on-failure continue");
     }
-    if exit == Exit::Signal(SIGSEGV) && job.mode == Mode::Threads && job.consistency != Consistency::Release {
-        reason.push_str("; if the program runs well on one machine, try --consistency release");
-    }
     Ending { status, reason: Some(reason) }
-}
-
-fn signal_name(signal: i32) -> &'static str {
-    match signal {
-        4 => " (SIGILL, illegal instruction)",
-        6 => " (SIGABRT, aborted)",
-        7 => " (SIGBUS, bus error)",
-        8 => " (SIGFPE, arithmetic error)",
-        9 => " (SIGKILL)",
-        SIGSEGV => " (SIGSEGV, segmentation fault)",
-        13 => " (SIGPIPE, broken pipe)",
-        15 => " (SIGTERM)",
-        _ => "",
-    }
 }

@@ -3,6 +3,7 @@
 use crate::{Limits, Machine, NodeId, Slot, WorkerId};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::time::Duration;
 
 /// Where the shared address space starts in every worker. Regions are dealt from it.
@@ -60,6 +61,11 @@ impl Job {
         self.on_failure == OnFailure::Stop || (self.mode == Mode::Threads && worker.0 == 0)
     }
 
+    /// Whether what is saved is still wanted after a worker's death: by the others, or by a job that resumes this one.
+    pub fn outlives_workers(&self, has_data: bool) -> bool {
+        self.on_failure == OnFailure::Continue || (has_data && self.mode != Mode::Threads)
+    }
+
     /// What users call a worker.
     pub fn name_of(&self, worker: WorkerId) -> String {
         match (self.mode, worker.0) {
@@ -77,6 +83,8 @@ pub struct Welcome {
     pub worker: WorkerId,
     /// What it is part of.
     pub job: Job,
+    /// As [`Job::outlives_workers`] says.
+    pub outlives_workers: bool,
     /// What a thread's creator handed over. Empty for ranks and `main`.
     pub start: Vec<u8>,
 }
@@ -119,6 +127,49 @@ pub enum Exit {
     Signal(i32),
     /// With its machine.
     MachineLost,
+}
+
+/// Goes on a sentence whose subject is the worker.
+impl fmt::Display for Exit {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match *self {
+            Self::Status(status) => write!(f, "exited with status {status}"),
+            Self::Signal(signal) => write!(f, "was killed by signal {signal}{}", signal_name(signal)),
+            Self::MachineLost => write!(f, "was lost with its machine"),
+        }
+    }
+}
+
+fn signal_name(signal: i32) -> &'static str {
+    match signal {
+        4 => " (SIGILL, illegal instruction)",
+        6 => " (SIGABRT, aborted)",
+        7 => " (SIGBUS, bus error)",
+        8 => " (SIGFPE, arithmetic error)",
+        9 => " (SIGKILL)",
+        11 => " (SIGSEGV, segmentation fault)",
+        13 => " (SIGPIPE, broken pipe)",
+        15 => " (SIGTERM)",
+        _ => "",
+    }
+}
+
+/// A worker's death, once it is settled which of its writes were saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Death {
+    /// The worker.
+    pub worker: WorkerId,
+    /// Where it ran.
+    pub node: NodeId,
+    /// The cause.
+    pub exit: Exit,
+}
+
+impl Death {
+    /// In the user's words.
+    pub fn describe(&self, job: &Job) -> String {
+        format!("{} on node {} {}", job.name_of(self.worker), self.node.0, self.exit)
+    }
 }
 
 /// How a job ended.

@@ -97,6 +97,13 @@ pub enum Request {
     Surrender(Surrender),
     /// Not answered: I have discarded every page that is not exclusive.
     Shed,
+    /// Not answered: a publishing mutex does not pass on what I wrote under another lock, which I still hold.
+    HeldBack {
+        /// The lock that keeps the writes.
+        outer: LockId,
+        /// The publishing mutex.
+        inner: LockId,
+    },
 }
 
 impl Request {
@@ -105,6 +112,14 @@ impl Request {
         !matches!(
             self,
             Self::Arrive { .. } | Self::Fetch { .. } | Self::Surrender(_) | Self::Shed | Self::Alive(_)
+        )
+    }
+
+    /// Whether it leaves the worker with no unlocked write that is still unpublished.
+    pub(crate) fn ends_publication(&self) -> bool {
+        matches!(
+            self,
+            Self::Publish { part: Part::Last { .. }, .. } | Self::Arrive { .. } | Self::Spawn { .. }
         )
     }
 

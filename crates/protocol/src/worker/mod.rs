@@ -41,6 +41,9 @@ pub struct Worker {
     mode: Mode,
     consistency: Consistency,
     limits: Limits,
+    /// Whether a section must stay whole even when an inner publishing mutex is unlocked.
+    sections_stay_whole: bool,
+    has_held_back: bool,
     time: Stamp,
     frames: Frames,
     writes: Writes,
@@ -62,13 +65,15 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// A worker with no pages.
-    pub fn new(id: WorkerId, job: &Job) -> Self {
+    /// A worker with no pages, in a job that [outlives its workers](Job::outlives_workers) or does not.
+    pub fn new(id: WorkerId, job: &Job, outlives_workers: bool) -> Self {
         Self {
             id,
             mode: job.mode,
             consistency: job.consistency,
             limits: job.limits,
+            sections_stay_whole: outlives_workers,
+            has_held_back: false,
             time: Stamp::ZERO,
             frames: Frames::new(&job.limits),
             writes: Writes::default(),
@@ -195,6 +200,7 @@ impl Worker {
                 return Some(Request::Acquire { lock, wait, standing });
             }
             Step::Release { lock, keep } => return Some(self.release(lock, keep)),
+            Step::SaveOuter(inner) => self.save_outer(inner),
             Step::Publish(except) => return self.publish(except),
             Step::Arrive(barrier) => {
                 self.silent.forget_stores();
@@ -315,6 +321,17 @@ impl Worker {
         self.note_use(lock);
         let withheld = self.consistency == Consistency::Auto && self.writes.has_unpublished();
         Request::Release { lock, changes, keep, withheld }
+    }
+
+    /// POSIX hands on all of a thread's writes with any unlock. Here that would save part of a section, which is
+    /// harmless only if the job ends with the section's owner.
+    fn save_outer(&mut self, inner: LockId) {
+        let Some(outer) = self.writes.unsaved_outside(inner) else { return };
+        if !self.sections_stay_whole {
+            self.steps.push_front(Step::Release { lock: outer, keep: true });
+        } else if !std::mem::replace(&mut self.has_held_back, true) {
+            self.requests.push_back(Request::HeldBack { outer, inner });
+        }
     }
 
     fn publish(&mut self, except: Option<LockId>) -> Option<Request> {

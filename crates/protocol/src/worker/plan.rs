@@ -28,6 +28,8 @@ pub(super) enum Step {
         lock: LockId,
         keep: bool,
     },
+    /// Saves what was written under other locks and not under this publishing mutex, if the job allows that.
+    SaveOuter(LockId),
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
     Arrive(Barrier),
@@ -72,7 +74,7 @@ impl Worker {
             Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
                 self.just_unlocked = (!publishing && call == Call::Unlock(lock)).then_some(lock);
-                self.plan_unlock(lock, publishing);
+                self.plan_unlock(lock, publishing, call == Call::Unlock(lock));
             }
             Call::Wait { cond, lock, publishes } => self.plan_wait(cond, lock, publishes)?,
             Call::Signal { cond, all, publishes } => self.plan_signal(cond, all, publishes),
@@ -97,8 +99,12 @@ impl Worker {
         self.then(Step::Acquire { lock, wait: true, timed: true });
     }
 
-    fn plan_unlock(&mut self, lock: LockId, publishing: bool) {
+    /// The runtime's own locks hand over nothing of the program's, so they leave its sections alone.
+    fn plan_unlock(&mut self, lock: LockId, publishing: bool, is_programs: bool) {
         self.then(Step::Close(Closing::AfterSection));
+        if publishing && is_programs {
+            self.then(Step::SaveOuter(lock));
+        }
         if publishing {
             self.then(Step::Publish(Some(lock)));
         }
@@ -114,7 +120,7 @@ impl Worker {
             self.then(Step::Ask(Question::Publishing(lock)));
         }
         self.then(Step::Send(Request::Enqueue(cond)));
-        self.plan_unlock(lock, publishing);
+        self.plan_unlock(lock, publishing, publishes);
         self.then(Step::Sleep);
         self.then(Step::Acquire { lock, wait: true, timed: false });
         Ok(())
@@ -129,6 +135,7 @@ impl Worker {
             if let Some(lock) = self.just_unlocked.take() {
                 self.then(Step::Ask(Question::Publishing(lock)));
                 self.then(Step::Close(Closing::NotStanding));
+                self.then(Step::SaveOuter(lock));
                 self.then(Step::Publish(Some(lock)));
             }
         }

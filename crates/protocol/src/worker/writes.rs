@@ -12,6 +12,8 @@ pub(super) struct Section {
     pub lock: LockId,
     pub publishing: bool,
     changes: Changes,
+    /// Something was written while this was the innermost section, and no release has saved it.
+    has_unsaved: bool,
     /// Unpublished bytes that go with the changes.
     luggage: Changes,
 }
@@ -58,6 +60,7 @@ impl Writes {
             lock,
             publishing,
             changes: Changes::default(),
+            has_unsaved: false,
             luggage: Changes::default(),
         });
     }
@@ -71,9 +74,8 @@ impl Writes {
     /// A twin cannot see a store of the value that was already there. If the worker put that value there
     /// itself, unlocked, nobody else has it; so a section takes along the page's unpublished bytes.
     pub fn bind(&mut self, page: Page, diff: PageDiff) {
-        if self.sections.is_empty() {
-            return self.keep_unpublished(page, diff);
-        }
+        let Some(innermost) = self.sections.last_mut() else { return self.keep_unpublished(page, diff) };
+        innermost.has_unsaved |= !diff.is_empty();
         for section in &mut self.sections {
             section.changes.add(page, &diff);
             if let Some(own) = self.unpublished.get_mut(&page) {
@@ -97,11 +99,21 @@ impl Writes {
         }
     }
 
+    /// The outermost lock with unsaved writes that were made before `inner` was taken. A release of that lock
+    /// saves every unsaved write, since all later ones are bound to it as well.
+    pub fn unsaved_outside(&self, inner: LockId) -> Option<LockId> {
+        let mut outer = self.sections.iter().take_while(|section| section.lock != inner);
+        outer.find(|section| section.has_unsaved).map(|section| section.lock)
+    }
+
     /// Takes what a release of `lock` saves.
     ///
     /// That includes the other open sections' bytes in each word that it changes: if they are then
     /// discarded, a counter is not left with one byte from each of two values.
     pub fn take_section(&mut self, lock: LockId) -> Changes {
+        for within in self.sections.iter_mut().skip_while(|section| section.lock != lock) {
+            within.has_unsaved = false;
+        }
         let section = self.section(lock).expect("the lock is held");
         let (mut changes, luggage) =
             (std::mem::take(&mut section.changes), std::mem::take(&mut section.luggage));

@@ -15,6 +15,15 @@ pub struct Batch {
     /// The locks that they are bound to: all that were held.
     pub locks: Vec<LockId>,
     pub fate: Fate,
+    /// An inner mutex that may or may not publish was unlocked while it was open.
+    pub may_be_saved: bool,
+}
+
+impl Batch {
+    /// Its section will never be saved.
+    pub fn discard(&mut self) {
+        self.fate = if self.may_be_saved { Fate::Offered } else { Fate::Lost };
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,7 +81,7 @@ pub struct History {
 impl History {
     pub fn new_batch(&mut self, writer: WorkerId, locks: Vec<LockId>) -> BatchId {
         let fate = if locks.is_empty() { Fate::Private } else { Fate::Open };
-        self.batches.push(Batch { writer, locks, fate });
+        self.batches.push(Batch { writer, locks, fate, may_be_saved: false });
         self.batches.len() - 1
     }
 

@@ -29,6 +29,8 @@ use tries::Tries;
 /// The judge of one job.
 pub struct Oracle {
     consistency: Consistency,
+    /// Whether sections stay whole even when an inner publishing mutex is unlocked.
+    outlives_workers: bool,
     history: History,
     workers: Vec<Worker>,
     locks: BTreeMap<LockId, Lock>,
@@ -68,6 +70,8 @@ struct Worker {
     /// The locks that it holds, and whether each is sure to publish.
     held: BTreeMap<LockId, bool>,
     just_unlocked: Option<LockId>,
+    /// The same, however many calls ago.
+    last_unlocked: Option<LockId>,
     /// Releases that it has made or been shown, which must be saved before anything of its own is.
     depends_on: Vec<ReleaseId>,
     call: Option<Pending>,
@@ -102,6 +106,8 @@ impl Oracle {
         let workers = if let Mode::Ranks(ranks) = job.mode { ranks } else { 1 };
         Self {
             consistency: job.consistency,
+            // Every simulated job with disks also has `--on-failure continue`.
+            outlives_workers: job.outlives_workers(false),
             history: History::default(),
             workers: (0..workers).map(|_| Worker::default()).collect(),
             locks: BTreeMap::new(),
@@ -269,8 +275,13 @@ impl Oracle {
             return;
         }
         match call {
-            &(Call::Unlock(lock) | Call::Wait { lock, .. }) => self.unlock(id, lock, publishes),
-            &Call::Signal { cond, all, .. } => {
+            &(Call::Unlock(lock) | Call::Wait { lock, publishes: true, .. }) => {
+                self.save_outer(id, lock, publishes);
+                self.unlock(id, lock, publishes);
+            }
+            &Call::Wait { lock, .. } => self.unlock(id, lock, publishes),
+            &Call::Signal { cond, all, publishes } => {
+                self.begin_signal(id, publishes);
                 *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
             }
             Call::Publish => self.save_so_far(id),

@@ -34,6 +34,8 @@ enum State {
 pub struct Lock {
     holder: Option<WorkerId>,
     pub publishing: bool,
+    /// It has begun to meet a condition variable, so some nodes may already take it for a publishing mutex.
+    may_publish: bool,
     /// In clock order.
     versions: Vec<Version>,
 }
@@ -52,6 +54,43 @@ impl Oracle {
 
     pub(super) fn publishes(&mut self, lock: LockId) -> bool {
         self.consistency == Consistency::Release || self.lock(lock).publishing
+    }
+
+    /// A signal may count as a late publication by the mutex that was unlocked before it.
+    pub(super) fn begin_signal(&mut self, id: WorkerId, publishes: bool) {
+        if publishes && self.consistency == Consistency::Auto {
+            let worker = &self.workers[id.0 as usize];
+            let unlocked = worker.last_unlocked;
+            for &lock in worker.held.keys().chain(&unlocked) {
+                self.locks.entry(lock).or_default().may_publish = true;
+            }
+            if unlocked.is_some() && !self.outlives_workers {
+                self.offer_open(id);
+            }
+        }
+    }
+
+    /// An inner publishing mutex first saves the sections so far, unless the job outlives its workers.
+    pub(super) fn save_outer(&mut self, id: WorkerId, inner: LockId, is_sure_to_publish: bool) {
+        self.lock(inner).may_publish |= is_sure_to_publish;
+        if self.outlives_workers || self.bound_to(id, Some(inner)).len() == self.worker(id).open.len() {
+            return;
+        }
+        if is_sure_to_publish {
+            self.release(id, None);
+        } else if self.lock(inner).may_publish {
+            self.offer_open(id);
+        }
+    }
+
+    /// The worker's sections may have been saved so far, or not. Others may see their writes, but cannot count on it.
+    fn offer_open(&mut self, id: WorkerId) {
+        let worker = &mut self.workers[id.0 as usize];
+        worker.batch = None;
+        for &batch in &worker.open {
+            let batch = &mut self.history.batches[batch];
+            (batch.fate, batch.may_be_saved) = (Fate::Offered, true);
+        }
     }
 
     pub(super) fn signal(&mut self, id: WorkerId, publishes: bool, just_unlocked: Option<LockId>) {
@@ -116,9 +155,9 @@ impl Oracle {
         }
     }
 
-    /// Whether unlocking `lock`, or saving all sections if there is none, would save any write.
+    /// Whether unlocking `lock`, or saving all sections if there is none, might save any write.
     pub fn has_writes(&self, id: WorkerId, lock: Option<LockId>) -> bool {
-        !self.bound_to(id, lock).is_empty()
+        !self.bound_to(id, lock.filter(|_| self.outlives_workers)).is_empty()
     }
 
     fn bound_to(&self, id: WorkerId, lock: Option<LockId>) -> Vec<BatchId> {
@@ -140,6 +179,7 @@ impl Oracle {
         state.holder = None;
         state.versions.last_mut().expect("one was just added").carries.learn(&passed_on);
         self.worker_mut(id).held.remove(&lock);
+        self.worker_mut(id).last_unlocked = Some(lock);
     }
 
     /// The start of a publication other than an unlock.
@@ -221,10 +261,7 @@ impl Oracle {
                 self.releases[id].depends_on.iter().any(|&other| self.releases[other].state == State::Lost);
             if id == first || follows {
                 self.releases[id].state = State::Lost;
-                self.releases[id]
-                    .batches
-                    .iter()
-                    .for_each(|&batch| self.history.batches[batch].fate = Fate::Lost);
+                self.releases[id].batches.iter().for_each(|&batch| self.history.batches[batch].discard());
             }
         }
     }
@@ -232,7 +269,8 @@ impl Oracle {
     pub(super) fn discard_sections(&mut self, id: WorkerId) {
         self.orphan_locks(id);
         let worker = &mut self.workers[id.0 as usize];
-        worker.open.drain(..).for_each(|batch| self.history.batches[batch].fate = Fate::Lost);
+        worker.known = worker.known.without(&worker.open);
+        worker.open.drain(..).for_each(|batch| self.history.batches[batch].discard());
         for lock in std::mem::take(&mut worker.held).into_keys() {
             self.lock(lock).holder = None;
         }

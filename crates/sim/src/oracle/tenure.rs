@@ -6,7 +6,8 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Access, Call, Question};
 use std::collections::BTreeMap;
 
-/// "Barrier after barrier" is at least two, and at most so far apart.
+/// "Barrier after barrier" is so many rewrites, each at most [`LONGEST_GAP`] barriers after the one before.
+const STEADY_REWRITES: u32 = 3;
 const LONGEST_GAP: u64 = 4;
 
 /// What the last worker to use a page has done there since any other did.
@@ -14,6 +15,8 @@ struct Tenure {
     worker: WorkerId,
     /// The last of its barriers to which it brought unlocked writes there.
     rewritten: Option<u64>,
+    /// The rewrites up to that one, with no long gap between them.
+    streak: u32,
     is_steady: bool,
 }
 
@@ -36,7 +39,9 @@ impl Oracle {
             return;
         }
         if self.tenures.pages.get(&page).is_none_or(|tenure| tenure.worker != id) {
-            self.tenures.pages.insert(page, Tenure { worker: id, rewritten: None, is_steady: false });
+            self.tenures
+                .pages
+                .insert(page, Tenure { worker: id, rewritten: None, streak: 0, is_steady: false });
         }
         let worker = self.worker_mut(id);
         if access == Access::Write && worker.held.is_empty() {
@@ -54,7 +59,9 @@ impl Oracle {
             let tenure = self.tenures.pages.get_mut(&page).expect("it was touched");
             if tenure.worker == id {
                 let last = tenure.rewritten.replace(barrier);
-                tenure.is_steady |= last.is_some_and(|last| barrier - last <= LONGEST_GAP);
+                let goes_on = last.is_some_and(|last| barrier - last <= LONGEST_GAP);
+                tenure.streak = if goes_on { tenure.streak + 1 } else { 1 };
+                tenure.is_steady |= tenure.streak >= STEADY_REWRITES;
             }
         }
     }

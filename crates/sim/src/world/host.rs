@@ -115,6 +115,9 @@ impl World {
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),
             node::Event::Start { worker, .. } => self.spawn(worker, slot),
+            node::Event::Died(death) => {
+                assert!(self.oracle().may_be_dead(death.worker), "the user was wrongly told of {death:?}")
+            }
             node::Event::Warning(text) => self.tally.damaged_disks += u64::from(text.contains("damaged")),
             node::Event::NewView { epoch, lost, .. } => {
                 self.tally.views += u64::from(epoch > self.epoch);

@@ -137,7 +137,7 @@ impl World {
                 .and_then(|node| node.status().id)
                 .expect("only members start workers"),
             paused_until: Duration::ZERO,
-            worker: Worker::new(id, self.job()),
+            worker: Worker::new(id, self.job(), self.job().outlives_workers(self.disks.is_some())),
             memory: Pages::new(self.setup.room),
             is_main: task.is_some(),
             thread,

@@ -8,6 +8,7 @@ mod failures;
 mod found;
 mod golden;
 mod halos;
+mod nested;
 mod races;
 mod silent;
 mod story;

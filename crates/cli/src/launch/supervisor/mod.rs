@@ -15,7 +15,7 @@ use crate::status::socket;
 use crate::terminal::say;
 use forming::{Forming, Obstacle};
 use lockclock_node::control::{Notice, Order};
-use lockclock_protocol::job::{Ending, Exit, Mode, OnFailure};
+use lockclock_protocol::job::{Death, Ending, Exit, Mode, OnFailure};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
 use std::collections::BTreeSet;
@@ -59,6 +59,8 @@ pub struct Supervisor<'a> {
     /// Nodes whose going, and whose coming, has been reported.
     dropped: BTreeSet<NodeId>,
     admitted: BTreeSet<NodeId>,
+    /// Workers that the job has gone on without.
+    dead: BTreeSet<WorkerId>,
     ending: Option<(Ending, Instant)>,
     /// Whether to leave without waiting for the nodes.
     hurried: bool,
@@ -82,12 +84,13 @@ impl<'a> Supervisor<'a> {
             lost: BTreeSet::new(),
             dropped: BTreeSet::new(),
             admitted: BTreeSet::new(),
+            dead: BTreeSet::new(),
             ending: None,
             hurried: false,
         }
     }
 
-    /// Returns when no process of the job is left here, and all its output has been shown.
+    /// Returns when no process of the job is left here, and all its output, and how it ended, has been shown.
     pub fn run(mut self, events: &Receiver<Event>) -> (Ending, Picture) {
         while !self.is_done() {
             let mut batch: Vec<_> = events.recv_timeout(TICK).into_iter().chain(events.try_iter()).collect();
@@ -105,13 +108,27 @@ impl<'a> Supervisor<'a> {
         }
         let ending = self.ending.take().map_or_else(|| self.bereaved(), |(ending, _)| ending);
         let picture = self.summarizer.paint(&self.survey);
+        let caveat = self.caveat();
         drop(self.nodes);
         // Output that was still on its way may have found its reader gone, or the disk full.
         let late = events.try_iter().find_map(|event| match event {
             Event::Signal(signal) if ending.status == 0 => Some(Interrupted(signal).status()),
             _ => None,
         });
+        ending.reason.iter().for_each(say);
+        caveat.into_iter().for_each(say);
         (Ending { status: late.unwrap_or(ending.status), ..ending }, picture)
+    }
+
+    /// The last words of a job that went on after deaths. An ordinary program does not notice them.
+    fn caveat(&self) -> Option<String> {
+        let deaths = match self.dead.len() {
+            0 => return None,
+            1 => "a worker".to_owned(),
+            count => format!("{count} workers"),
+        };
+        self.is_teller(None)
+            .then(|| format!("{deaths} died, so the answer is right only if the program handles deaths"))
     }
 
     fn is_done(&self) -> bool {
@@ -161,12 +178,13 @@ impl<'a> Supervisor<'a> {
                     self.handle_death(slot, worker, exit);
                 }
             }
+            Notice::Died(death) => self.announce_death(death),
             Notice::Changed { lost, joined } => self.handle_change(&lost, &joined),
             Notice::Snapshot(snapshot) => {
                 self.formed |= snapshot.slot == slot && snapshot.status.id.is_some();
                 self.survey.record(*snapshot);
             }
-            Notice::Warning(text) => self.warn("", text),
+            Notice::Warning(text) => self.warn("", self.summarizer.names.within(&text)),
             Notice::Trouble(text) => self.warn(&format!("on {}: ", self.setting.host(slot)), text),
             Notice::Ended(ending) => {
                 self.survey.at(slot).ended = true;
@@ -178,16 +196,17 @@ impl<'a> Supervisor<'a> {
     }
 
     fn handle_death(&mut self, slot: Slot, worker: WorkerId, exit: Exit) {
-        let how = match exit {
-            Exit::Signal(signal) => format!("was killed by signal {signal}"),
-            Exit::Status(status) => format!("exited with status {status}"),
-            Exit::MachineLost => "was lost with its machine".into(),
-        };
         self.record_failure(
             slot,
             Some(worker),
-            format!("{} on {} {how}", self.setting.worker(worker), self.setting.host(slot)),
+            format!("{} on {} {exit}", self.setting.worker(worker), self.setting.host(slot)),
         );
+    }
+
+    fn announce_death(&mut self, death: Death) {
+        if self.dead.insert(death.worker) && self.is_teller(None) {
+            say(death.describe(&self.setting.job));
+        }
     }
 
     /// Each of the launcher's nodes reports each change, in its own time.
@@ -207,15 +226,20 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    /// Tells the user what every launcher of the job learns of a node, unless another launcher will. That falls
-    /// to the first machine that is left besides the node's own, whose other nodes may be about to follow it.
     fn announce(&self, subject: Slot, news: &str) {
-        let job = &self.setting.job;
-        let left = (0..job.slots()).map(Slot).filter(|slot| !self.lost.contains(slot));
-        let teller = left.min_by_key(|&slot| job.machine_of(slot) == job.machine_of(subject));
-        if teller.is_some_and(|teller| self.setting.own_slots().contains(&teller.0)) {
+        if self.is_teller(Some(subject)) {
             say(news);
         }
+    }
+
+    /// Whether this launcher is the one to tell the user what all of them learn. That falls to the first machine
+    /// that is left. News of a node passes over its own machine, whose other nodes may be about to follow it.
+    fn is_teller(&self, subject: Option<Slot>) -> bool {
+        let job = &self.setting.job;
+        let left = (0..job.slots()).map(Slot).filter(|slot| !self.lost.contains(slot));
+        let teller =
+            left.min_by_key(|&slot| Some(job.machine_of(slot)) == subject.map(|it| job.machine_of(it)));
+        teller.is_some_and(|teller| self.setting.own_slots().contains(&teller.0))
     }
 
     fn handle_loss(&mut self, slot: Slot, how: String) {

@@ -19,7 +19,7 @@ const BUSIEST_LOCKS: usize = 10;
 pub struct Summarizer<'a> {
     setting: &'a Setting,
     addresses: Vec<SocketAddr>,
-    names: Names,
+    pub names: Names,
     started: Instant,
     pub failures: Vec<Failure>,
 }

@@ -183,7 +183,7 @@ impl Agent {
         let circle = self.circles.get(id);
         circle.adjourn(&mut self.pending_requests, &mut self.cache, cx);
         for worker in circle.members_at(cx.me) {
-            let client = self.clients.get_mut(&worker).expect("the worker is this node's");
+            let Some(client) = self.clients.get_mut(&worker) else { continue };
             if matches!(client.task, Task::Meet) && client.habit.circle == Some(id) {
                 client.task = Task::Question(Question::Barrier(circle.charter.barrier));
                 client.meeting = Some(circle.next_meeting());

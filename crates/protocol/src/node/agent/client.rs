@@ -135,6 +135,17 @@ pub(super) struct Client {
 }
 
 impl Client {
+    /// The entry of a worker that [has departed](Self::has_departed). How it ended no longer matters.
+    pub fn departed() -> Self {
+        Self { retired: true, exit: Some(Exit::Status(0)), exit_sent: true, ..Self::default() }
+    }
+
+    /// Whether its process has ended, the registry knows that, and nothing is left to do or to answer for it.
+    pub fn has_departed(&self) -> bool {
+        let owns_pages = self.exclusive_pages > 0 || !self.claimed.is_empty();
+        self.retired && self.exit_sent && self.pending_requests == 0 && !owns_pages
+    }
+
     /// Its latest question, as the registry takes it.
     pub fn ask(&self, worker: WorkerId, question: &Question) -> Ask {
         match (question, &self.meeting) {

@@ -10,6 +10,7 @@ mod publication;
 mod questions;
 mod sections;
 mod sweep;
+mod warnings;
 
 pub use sections::LockStatus;
 
@@ -29,6 +30,7 @@ use lockclock_memory::Block;
 use pending_requests::PendingRequests;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::ControlFlow::{self, Break, Continue};
+use warnings::Warnings;
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
 const SIGSYS: i32 = 31;
@@ -51,7 +53,7 @@ pub(crate) struct Agent {
     facts: u32,
     retired: FxHashSet<WorkerId>,
     publishing: FxHashSet<LockId>,
-    warned: bool,
+    warnings: Warnings,
     begun: bool,
     ended: bool,
 }
@@ -69,8 +71,17 @@ impl Agent {
         }
     }
 
+    /// A late message can name a worker that has been forgotten, whose entry is then made anew.
     fn client(&mut self, worker: WorkerId) -> &mut Client {
-        self.clients.get_mut(&worker).expect("the worker is this node's")
+        self.clients.entry(worker).or_insert_with(|| {
+            assert!(self.retired.contains(&worker), "the worker is this node's");
+            Client::departed()
+        })
+    }
+
+    /// Keeps the table of workers as small as the number that are alive, however many the job has had.
+    fn forget_departed(&mut self) {
+        self.clients.retain(|_, client| !client.has_departed());
     }
 
     /// Nothing, once the worker or the job has ended.
@@ -94,6 +105,9 @@ impl Agent {
         if request.breaks_step() {
             self.break_step(worker, cx);
         }
+        if request.ends_publication() {
+            self.warnings.forget(worker);
+        }
         let client = self.client(worker);
         match request {
             Request::Fetch { page, own, optional } => {
@@ -107,10 +121,12 @@ impl Agent {
                 self.sweep_if_due(worker, cx);
             }
             Request::Release { lock, changes, keep, withheld } => {
-                self.token(lock).withheld |= withheld;
-                // A signal made just after an unlock can find the next section begun.
-                if withheld && !keep && self.publishing.contains(&lock) {
-                    self.warn_of_withheld(lock, cx);
+                if withheld && !keep {
+                    self.warnings.note_withheld(worker, lock);
+                    // A signal made just after an unlock can find the next section begun.
+                    if self.publishing.contains(&lock) {
+                        self.warnings.handle_publishing(lock, cx);
+                    }
                 }
                 self.release(worker, lock, changes, keep, cx);
             }
@@ -147,6 +163,7 @@ impl Agent {
             Request::Cancel => self.cancel(worker, cx),
             Request::Surrender(surrender) => return self.surrender(worker, surrender, cx),
             Request::Shed => return self.cache.handle_shed(worker),
+            Request::HeldBack { outer, inner } => return self.warnings.handle_held_back(outer, inner, cx),
         }
         self.advance(worker, cx);
     }
@@ -191,8 +208,10 @@ impl Agent {
         self.dequeue(worker, cx);
         self.break_step(worker, cx);
         self.cache.remove_worker(worker);
+        self.warnings.forget(worker);
         self.advance(worker, cx);
         self.send_arrivals(cx);
+        self.forget_departed();
     }
 
     pub fn handle_wake(&mut self, worker: WorkerId, cx: &mut Context) {

@@ -8,7 +8,7 @@ use crate::types::call::{Answer, Barrier, Outcome, Question};
 use crate::types::job::Ending;
 use crate::wire::ToCoordinator;
 use crate::wire::request::Done;
-use crate::{LockId, NodeId, WorkerId};
+use crate::{NodeId, WorkerId};
 use lockclock_memory::Stamp;
 
 impl Agent {
@@ -141,17 +141,16 @@ impl Agent {
             Fact::Spawned(worker, node, start) if node == cx.me => self.start(worker, start, cx),
             Fact::Spawned(..) => {}
             Fact::Left(worker) => self.retire(worker, cx),
-            Fact::Died(worker) => {
-                self.retire(worker, cx);
+            Fact::Died(death) => {
+                cx.emit(Output::Died(death));
+                self.retire(death.worker, cx);
                 self.clients.values_mut().for_each(|client| client.alarmed = true);
                 self.adjourn_all(cx);
                 self.advance_all(cx);
             }
             Fact::Publishing(lock) => {
                 self.publishing.insert(lock);
-                if self.sweep.withheld || self.tokens.get(&lock).is_some_and(|token| token.withheld) {
-                    self.warn_of_withheld(lock, cx);
-                }
+                self.warnings.handle_publishing(lock, cx);
             }
             Fact::Scratch(region) => {
                 cx.log_writer.iter_mut().for_each(|log_writer| log_writer.scratch.add(region.clone()))
@@ -160,22 +159,12 @@ impl Agent {
         }
     }
 
-    /// Says, once, that unlocked writes did not go with a mutex that has turned out to publish.
-    pub(super) fn warn_of_withheld(&mut self, lock: LockId, cx: &mut Context) {
-        if !std::mem::replace(&mut self.warned, true) {
-            cx.emit(Output::Warning(format!(
-                "the mutex at {:#x} was unlocked after writes made outside any lock, before it first met a \
-                 condition variable; if it was meant to pass them on, run with --consistency release",
-                lock.0.0
-            )));
-        }
-    }
-
     fn retire(&mut self, worker: WorkerId, cx: &mut Context) {
         self.retired.insert(worker);
         if let Some(client) = self.clients.get_mut(&worker) {
             client.retired = true;
             self.send_arrivals(cx);
+            self.forget_departed();
         }
     }
 

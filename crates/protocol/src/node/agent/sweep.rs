@@ -20,8 +20,6 @@ pub(super) struct Sweep {
     sweeper: Option<WorkerId>,
     /// The [`Agent::intake`] at which the entries are next measured.
     due: u64,
-    /// A token that is forgotten had been released by a worker with unlocked writes.
-    pub withheld: bool,
 }
 
 impl Agent {
@@ -71,7 +69,6 @@ impl Agent {
             |lock: LockId| self.tokens.get(&lock).map_or(Clock::ZERO, |token| token.written_back);
         self.cache.forget(written_back, cx);
         for (lock, token) in self.tokens.extract_if(|_, token| token.is_spent()) {
-            self.sweep.withheld |= token.withheld;
             token.forget(lock, cx);
         }
         for client in self.clients.values_mut() {
