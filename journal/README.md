@@ -49,6 +49,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [A second thread says that a busy node is alive](18-busy-is-not-dead.md)
 - [A flooded machine is not a dead one](66-flooded-is-not-dead.md)
 - [Sealing: a three-hello handshake and 22 bytes a packet](25-sealing.md)
+- [Noise for the keys, and our own packets](81-noise.md)
 - [Hostile input, and what a killed launcher leaves](29-hostile-input.md)
 
 ## Workers and their machine

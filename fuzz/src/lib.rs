@@ -68,7 +68,7 @@ fn sealed(input: &[u8]) {
         static NODE: RefCell<Sealer> = RefCell::new(Sealer::pair(&JobKey::fresh()).0);
     }
     NODE.with_borrow_mut(|node| {
-        assert!(node.handle_hello(input).is_err());
+        assert!(node.handle_handshake(input).is_err());
         assert!(node.open(Carrier::Datagram, &mut input.to_vec()).is_err());
     });
 }

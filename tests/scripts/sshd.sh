@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs OpenSSH's server on loopback, for the present user, with all its files in ./ssh.
 # Clients use `ssh -F ssh/config`. On 127.0.0.9 the working directory is hidden, as if nothing were installed.
+# On 127.0.0.8, ./other stands in for ./lockclock.
 set -euo pipefail
 port=$1
 here=$PWD
@@ -25,6 +26,8 @@ PidFile none
 StrictModes no
 PasswordAuthentication no
 MaxStartups 1000
+Match LocalAddress 127.0.0.8
+    ForceCommand unshare -rm sh -c 'mount --bind $here/other $here/lockclock && exec sh -c "\$SSH_ORIGINAL_COMMAND"'
 Match LocalAddress 127.0.0.9
     ForceCommand unshare -rm sh -c 'mount -t tmpfs none $here && exec sh -c "\$SSH_ORIGINAL_COMMAND"'
 END

@@ -14,9 +14,11 @@ mod top;
 mod units;
 
 use clap::{CommandFactory, Parser, Subcommand};
+use lockclock_node::version::Version;
 use options::RunOptions;
 use std::ffi::OsString;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -27,14 +29,20 @@ Examples:
 
 LOCKCLOCK_SSH names another remote shell, with its options.";
 
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} ({})", env!("CARGO_PKG_VERSION"), Version::own()));
+
 /// Shared memory for a cluster, which survives the loss of a machine.
 ///
 /// Runs an unmodified POSIX threads program with its threads on many machines, or a program of ranks that
 /// share named regions. Writes made under a mutex travel with it, and are on two machines before the unlock
 /// returns. Nothing needs root.
 #[derive(Parser)]
-#[command(name = "lockclock", version, max_term_width = 110, after_long_help = EXAMPLES)]
+#[command(name = "lockclock", version = VERSION.as_str(), max_term_width = 110, after_long_help = EXAMPLES)]
 struct Cli {
+    /// The version of the launcher that started this process over ssh
+    #[arg(long, hide = true)]
+    started_by: Option<String>,
     #[command(subcommand)]
     command: Command,
 }
@@ -106,7 +114,9 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    ExitCode::from(Cli::parse().command.execute().unwrap_or_else(|error| {
+    let Cli { started_by, command } = Cli::parse();
+    let checked = started_by.as_deref().map_or(Ok(()), launch::nodes::ssh::check_version);
+    ExitCode::from(checked.and_then(|()| command.execute()).unwrap_or_else(|error| {
         terminal::say(format_args!("{error:#}"));
         terminal::FAILED
     }))

@@ -20,6 +20,7 @@ pub mod seal;
 pub mod snapshot;
 mod source;
 pub mod trace;
+pub mod version;
 mod workers;
 
 use control::{Notice, Order};

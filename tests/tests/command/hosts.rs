@@ -106,6 +106,21 @@ fn a_wrong_key_or_other_options_are_named_on_every_machine() {
 }
 
 #[test]
+fn two_builds_do_not_form_a_job_and_every_machine_names_both() {
+    let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
+    let [usual, other] = another_build(&sandbox);
+    let jobs = [(0, "lockclock"), (1, "lockclock"), (2, "other")].map(|(index, command)| {
+        let job = format!("--name {} --hosts {hosts} --key-file key --ranks 3", sandbox.job_name());
+        sandbox.shell(&format!("exec ./{command} run {job} --host-index {index} -- ./counter 1"))
+    });
+    let odd_one = hosts.rsplit(',').next().unwrap();
+    for job in jobs {
+        assert_one_message(job.finish(), &["different builds", odd_one, &usual, &other]);
+    }
+    assert_nothing_left(&sandbox);
+}
+
+#[test]
 fn a_machine_that_is_late_is_waited_for_and_named() {
     let (sandbox, port) = (furnished(), free_ports());
     let start = |index| machine(&sandbox, port, index, "--key-file key --ranks 3 -- ./counter 10");

@@ -130,6 +130,15 @@ fn a_host_that_refuses_keeps_silent_or_lacks_the_command_is_named() {
 }
 
 #[test]
+fn a_host_with_another_build_is_named() {
+    let Some(site) = Site::new() else { return };
+    let [usual, other] = another_build(&site.sandbox);
+    let job = site.run(&format!("{HOSTS},127.0.0.8 --ranks 2 -- ./counter 1"));
+    assert_one_message(job.finish(), &["127.0.0.8", "different builds", &usual, &other]);
+    assert_nothing_left(&site.sandbox);
+}
+
+#[test]
 fn the_doctor_tries_every_machine_and_the_paths_between_them() {
     let Some(site) = Site::new() else { return };
     let doctor = |hosts| site.shell(&format!("./lockclock doctor --port {} {hosts}", site.port + 1)).finish();

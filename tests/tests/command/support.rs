@@ -19,6 +19,20 @@ pub fn furnished() -> Sandbox {
     sandbox
 }
 
+/// Makes `./other`, a copy of the command with another build ID, and gives what `--version` says of both builds.
+pub fn another_build(sandbox: &Sandbox) -> [String; 2] {
+    /// How the ELF note begins that holds a build ID of 20 bytes.
+    const NOTE: &[u8] = b"\x04\0\0\0\x14\0\0\0\x03\0\0\0GNU\0";
+    let mut bytes = fs::read(sandbox.path("lockclock")).unwrap();
+    let id = bytes.windows(NOTE.len()).position(|window| window == NOTE).unwrap() + NOTE.len();
+    bytes[id] ^= 0xFF;
+    // Another test's fork could keep a file that this process wrote open, and so unrunnable.
+    fs::write(sandbox.path("other.bytes"), bytes).unwrap();
+    let versions = sandbox.shell("install other.bytes other; ./lockclock --version; ./other --version");
+    let versions = versions.finish().success();
+    [1, 3].map(|index| versions.split(['(', ')']).nth(index).unwrap().into())
+}
+
 /// The first of ten ports that are free, and outside the ranges that jobs and the kernel choose from.
 pub fn free_ports() -> u16 {
     // Binding a port to try it would lend it to whatever another test is forking at that moment.

@@ -82,8 +82,8 @@ impl Setting {
     pub fn plan(&self) -> anyhow::Result<Plan> {
         let names: Vec<_> = self.cluster.hosts.iter().map(|host| &host.network_name).collect();
         let step = if let Role::Task(step) = &self.cluster.role { step.id.as_str() } else { "" };
-        let description = format!("{} {:?}", env!("CARGO_PKG_VERSION"), (&self.name, step, names, self.port));
-        // Neither the key nor the job's options choose the port, so that a mistake in them can be reported.
+        let description = format!("{:?}", (&self.name, step, names, self.port));
+        // The key, the build and the job's options do not choose the port, so that a mistake in them can be reported.
         let dice = if self.is_apart() { fingerprint(description.as_bytes()) } else { random() };
         let offset = u16::from_le_bytes([dice[0], dice[1]]) % FIRST_PORTS.len() as u16;
         let port = self.port.unwrap_or(FIRST_PORTS.start + offset);

@@ -184,7 +184,7 @@ impl<'a> Daemon<'a> {
             Lane::OutOfBand => {
                 out_of_band_packets.extend(postcard::from_bytes(bytes).map(|out_of_band| (from, out_of_band)))
             }
-            Lane::Hello | Lane::Preface => {}
+            Lane::Handshake | Lane::Preface => {}
         });
         for (from, out_of_band) in out_of_band_packets {
             self.handle_out_of_band(from, out_of_band);

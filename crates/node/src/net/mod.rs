@@ -15,6 +15,7 @@ pub use udp::{MAX_MTU, header_bytes};
 use crate::plan::Plan;
 use crate::seal::{self, Carrier, Lane, Refusal, Sealer};
 use crate::source::Source;
+use crate::version::Version;
 use lockclock_protocol::{Slot, Time};
 use mio::{Interest, Registry, event::Event, unix::SourceFd};
 use serde::{Deserialize, Serialize};
@@ -65,10 +66,12 @@ pub enum Contact {
     Silent,
     /// Hellos, but none that shows that it hears this node.
     Deaf,
-    /// Hellos signed with another key.
+    /// Hellos made with another key.
     OtherKey,
     /// Hellos of a job with other settings.
     OtherJob,
+    /// Hellos of another version or build.
+    OtherVersion(Version),
     /// A handshake has succeeded.
     Made,
 }
@@ -230,9 +233,9 @@ impl Network {
         now: Time,
         deliver: &mut impl FnMut(Lane, Slot, &[u8]),
     ) -> Result<(), Refusal> {
-        let (lane, from) = self.sealer.sender(datagram).ok_or(Refusal::Noise)?;
+        let (lane, from) = self.sealer.sender(datagram).ok_or(Refusal::Garbage)?;
         let outcome = match lane {
-            Lane::Hello => self.handle_hello(from, datagram, now),
+            Lane::Handshake => self.handle_handshake(from, datagram, now),
             _ => self.sealer.open(Carrier::Datagram, datagram).map(|text| {
                 self.peers[from.index()].heard = now;
                 deliver(lane, from, text);
@@ -240,25 +243,26 @@ impl Network {
         };
         // The sender may have restarted, or have the wrong key: a hello lets it find out.
         outcome.inspect_err(|&refusal| {
-            if refusal != Refusal::Noise {
+            if refusal != Refusal::Garbage {
                 self.greet(from, now);
             }
         })
     }
 
-    fn handle_hello(&mut self, from: Slot, hello: &[u8], now: Time) -> Result<(), Refusal> {
-        let outcome = self.sealer.handle_hello(hello);
+    fn handle_handshake(&mut self, from: Slot, packet: &[u8], now: Time) -> Result<(), Refusal> {
+        let outcome = self.sealer.handle_handshake(packet);
         let peer = &mut self.peers[usize::from(from.0)];
         peer.contact = match outcome {
             _ if self.sealer.has_session(from) => Contact::Made,
             Ok(_) => Contact::Deaf,
             Err(Refusal::OtherKey) => Contact::OtherKey,
             Err(Refusal::OtherJob) => Contact::OtherJob,
+            Err(Refusal::OtherVersion(version)) => Contact::OtherVersion(version),
             Err(_) => peer.contact,
         };
         let greeted = outcome?;
-        if let Some(answer) = greeted.answer {
-            self.udp.queue(from.0.into(), |out| out.extend(answer));
+        if let Some(reply) = greeted.reply {
+            self.udp.queue(from.0.into(), |out| out.extend(reply));
         }
         if greeted.began {
             self.tcp.disconnect(from);

@@ -1,45 +1,40 @@
 //! Authenticates and encrypts what nodes send each other. It does no I/O.
 //!
-//! Why a packet is accepted at most once, and only by the run of the node that it was made for:
-//! - every run of a node draws a random *boot*, and a direction's key is derived from the job's key and
-//!   both boots, so nothing recorded before the receiver started, in this job or another, opens;
-//! - a session begins only with a hello that echoes the receiver's current challenge, and each session
-//!   draws a new challenge, so an old hello cannot bring back an old session;
-//! - a node's packet numbers never restart, so no nonce is used twice, and the receiver's window starts
-//!   at the number in that hello.
+//! Each pair of nodes gets its keys from a Noise handshake. Either may send a *hello*, Noise's first message, which also
+//! names the session that its sender has. If the two differ on that, the node in the higher slot sends an *answer*,
+//! Noise's second message, while the lower only sends a hello of its own. So two handshakes never cross.
 //!
-//! A sealed packet is: lane and sender (2 bytes), its number's low bits (4), AES-GCM text, tag (16).
+//! Why a packet is accepted at most once, and only by the run of the node that it was made for:
+//! - a session's keys depend on an ephemeral key from each end, and a node uses each of its own for one session at most;
+//! - the lower node begins a session only on an answer to its own latest hello, and the higher only on a hello that
+//!   names the session of its own latest answer, so a recording begins nothing;
+//! - within a session each packet has a number of its own, which the receiver's window takes once.
 
-mod hello;
 mod key;
+mod noise;
+mod session;
 #[cfg(test)]
 mod tests;
 mod window;
 
 pub use key::{JobKey, fingerprint, random};
+pub use session::{OVERHEAD, Outlet};
 
-use hello::Hello;
+use crate::version::Version;
 use lockclock_protocol::Slot;
-use ring::{aead, hmac};
+use noise::{Claims, Credentials, Kind, ReceivedHello, SentHello, Tag};
 use serde::{Deserialize, Serialize};
+use session::{Session, SessionId};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use window::Window;
 
-const HEADER_BYTES: usize = 6;
 const SLOT_BITS: u32 = 14;
-/// What sealing adds to a packet.
-pub const OVERHEAD: usize = HEADER_BYTES + aead::MAX_TAG_LEN;
-
-type Boot = [u8; 16];
-type Challenge = [u8; 16];
 
 /// Whom a packet is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// The handshake.
-    Hello,
+    Handshake,
     /// The protocol.
     Link,
     /// The daemons' own questions, for `status` and reports.
@@ -56,7 +51,8 @@ impl Lane {
     /// The lane and the sender that a packet claims.
     pub fn claimed(packet: &[u8]) -> Option<(Self, Slot)> {
         let label = u16::from_le_bytes(*packet.first_chunk()?);
-        let lane = [Self::Hello, Self::Link, Self::OutOfBand, Self::Preface][usize::from(label >> SLOT_BITS)];
+        let lane =
+            [Self::Handshake, Self::Link, Self::OutOfBand, Self::Preface][usize::from(label >> SLOT_BITS)];
         Some((lane, Slot(label & ((1 << SLOT_BITS) - 1))))
     }
 }
@@ -74,105 +70,76 @@ pub enum Carrier {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// It is no packet of lockclock's, or not for this node.
-    Noise,
+    Garbage,
     /// It was seen before, or comes too late to tell.
     Replayed,
     /// No session opens it: it is forged, or one side has restarted.
     Unreadable,
-    /// A hello that was signed with another key.
+    /// A hello that was made with another key.
     OtherKey,
-    /// A hello from a job with other settings, or from another version.
+    /// A hello from a job with other settings.
     OtherJob,
+    /// A handshake that claims to come from another version or build.
+    OtherVersion(Version),
 }
 
-/// What came of a genuine hello.
-#[derive(Debug)]
+/// What came of a genuine packet of the handshake.
+#[derive(Debug, Default)]
 pub struct Greeted {
     /// Whether a new session began.
     pub began: bool,
-    /// The hello to send back, while either side still lacks the session.
-    pub answer: Option<Vec<u8>>,
+    /// The packet to send back, while either side still lacks the session.
+    pub reply: Option<Vec<u8>>,
 }
 
-/// The number of the next packet to one peer, for each carrier.
-type Numbers = [AtomicU64; 2];
-
-/// The sending half of a session. Any thread may use it, since each packet takes a number of its own.
-pub struct Outlet {
-    me: Slot,
-    key: aead::LessSafeKey,
-    numbers: Arc<Numbers>,
+/// A session that this node has answered for, and that the peer has not yet shown that it has.
+struct Offer {
+    answer: Vec<u8>,
+    session: Session,
 }
 
-struct Session {
-    boot: Boot,
-    outlet: Arc<Outlet>,
-    opening: aead::LessSafeKey,
-    windows: [Window; 2],
-}
-
+#[derive(Default)]
 struct Peer {
-    challenge: Challenge,
-    numbers: Arc<Numbers>,
     session: Option<Box<Session>>,
+    /// Repeated as it is until the session changes, so that forged packets make this node draw no new keys.
+    hello: Option<Box<SentHello>>,
+    /// The latest hello that was answered. A repeat of it must not lead to a second session.
+    answered: Option<Tag>,
+    offer: Option<Box<Offer>>,
+}
+
+impl Peer {
+    fn session_id(&self) -> Option<SessionId> {
+        self.session.as_ref().map(|session| session.id)
+    }
+
+    fn begin(&mut self, session: Session) {
+        (self.session, self.hello) = (Some(Box::new(session)), None);
+    }
 }
 
 /// One node's sessions with all the others.
 pub struct Sealer {
     me: Slot,
-    boot: Boot,
-    key: JobKey,
-    hello_key: hmac::Key,
+    credentials: Credentials,
     identity: [u8; 32],
     peers: Vec<Peer>,
 }
 
-fn nonce(lane: Lane, carrier: Carrier, number: u64) -> aead::Nonce {
-    let mut bytes = [lane as u8, carrier as u8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
-    bytes[4..].copy_from_slice(&number.to_le_bytes());
-    aead::Nonce::assume_unique_for_key(bytes)
-}
-
-impl Outlet {
-    /// Appends the sealed form of `text` to `out`.
-    pub fn seal(&self, lane: Lane, carrier: Carrier, text: &[u8], out: &mut Vec<u8>) {
-        let start = out.len();
-        out.extend_from_slice(&[0; HEADER_BYTES]);
-        out.extend_from_slice(text);
-        let (header, tag) = self.seal_in_place(lane, carrier, &mut out[start + HEADER_BYTES..]);
-        out[start..][..HEADER_BYTES].copy_from_slice(&header);
-        out.extend_from_slice(tag.as_ref());
-    }
-
-    /// Encrypts `text`, and gives what must come before and after it.
-    pub fn seal_in_place(
-        &self,
-        lane: Lane,
-        carrier: Carrier,
-        text: &mut [u8],
-    ) -> ([u8; HEADER_BYTES], aead::Tag) {
-        let number = self.numbers[carrier as usize].fetch_add(1, Relaxed);
-        let ([a, b], [c, d, e, f]) = (lane.label(self.me), (number as u32).to_le_bytes());
-        let tag = self.key.seal_in_place_separate_tag(nonce(lane, carrier, number), aead::Aad::empty(), text);
-        ([a, b, c, d, e, f], tag.expect("no packet is too long for AES-GCM"))
-    }
-}
-
 impl Sealer {
-    /// A new run of the node in slot `me`. Only nodes with the same key and `identity` get a session.
+    /// A new run of the node in slot `me`. Only nodes with the same key, `identity` and build get a session.
     pub fn new(me: Slot, slots: u16, key: JobKey, identity: [u8; 32]) -> Self {
         assert!(slots <= 1 << SLOT_BITS);
-        let peer = |_| Peer { challenge: random(), numbers: Arc::default(), session: None };
-        let peers = (0..slots).map(peer).collect();
-        Self { me, boot: random(), hello_key: key.for_hellos(), key, identity, peers }
+        let peers = (0..slots).map(|_| Peer::default()).collect();
+        Self { me, credentials: Credentials { key, version: Version::own() }, identity, peers }
     }
 
     /// The two nodes of a job that has no network, with a session between them.
     pub fn pair(key: &JobKey) -> (Self, Self) {
         let [mut a, mut b] = [0, 1].map(|slot| Self::new(Slot(slot), 2, key.clone(), [0; 32]));
-        let mut hello = Some(a.hello(b.me));
-        while let Some(packet) = hello {
-            hello = b.handle_hello(&packet).expect("they share the key").answer;
+        let mut next = Some(a.hello(b.me));
+        while let Some(packet) = next {
+            next = b.handle_handshake(&packet).expect("they share the key").reply;
             std::mem::swap(&mut a, &mut b);
         }
         (a, b)
@@ -180,55 +147,60 @@ impl Sealer {
 
     /// Whether packets for `to` can be sealed.
     pub fn has_session(&self, to: Slot) -> bool {
-        self.peers[usize::from(to.0)].session.is_some()
+        self.peers[to.index()].session.is_some()
     }
 
-    /// A hello that starts a handshake, or mends one.
-    pub fn hello(&self, to: Slot) -> Vec<u8> {
-        self.hello_echoing(to, None)
-    }
-
-    fn hello_echoing(&self, to: Slot, echo: Option<Challenge>) -> Vec<u8> {
-        let Peer { challenge, ref numbers, ref session } = self.peers[usize::from(to.0)];
-        let numbers = numbers.each_ref().map(|number| number.load(Relaxed));
-        let knows = session.as_ref().map(|session| session.boot);
-        Hello { to, identity: self.identity, boot: self.boot, challenge, echo, knows, numbers }
-            .sign(self.me, &self.hello_key)
+    /// A hello that starts a handshake, or mends one. It does no harm to a session that both ends have.
+    pub fn hello(&mut self, to: Slot) -> Vec<u8> {
+        let peer = &mut self.peers[to.index()];
+        let claims = Claims { to, identity: self.identity, session: peer.session_id() };
+        peer.hello.get_or_insert_with(|| self.credentials.write_hello(self.me, &claims).into()).packet.clone()
     }
 
     /// The lane and the other node of this job that a packet claims to come from.
     pub fn sender(&self, packet: &[u8]) -> Option<(Lane, Slot)> {
-        Lane::claimed(packet).filter(|&(_, from)| from != self.me && usize::from(from.0) < self.peers.len())
+        Lane::claimed(packet).filter(|&(_, from)| from != self.me && from.index() < self.peers.len())
     }
 
-    /// Takes a packet of [`Lane::Hello`].
-    pub fn handle_hello(&mut self, packet: &[u8]) -> Result<Greeted, Refusal> {
-        let (_, from) = self.sender(packet).ok_or(Refusal::Noise)?;
-        let hello = Hello::verify(packet, &self.hello_key)?;
-        if hello.identity != self.identity {
+    /// Takes a packet of [`Lane::Handshake`].
+    pub fn handle_handshake(&mut self, packet: &[u8]) -> Result<Greeted, Refusal> {
+        let (_, from) = self.sender(packet).ok_or(Refusal::Garbage)?;
+        match self.credentials.parse(from, packet)? {
+            (Kind::Hello, message) => self.handle_hello(from, self.credentials.read_hello(from, message)?),
+            (Kind::Answer(to), message) => self.handle_answer(from, to, message),
+        }
+    }
+
+    fn handle_hello(&mut self, from: Slot, hello: ReceivedHello) -> Result<Greeted, Refusal> {
+        let Claims { to, identity, session: theirs } = hello.claims;
+        if identity != self.identity {
             return Err(Refusal::OtherJob);
-        } else if hello.to != self.me {
-            return Err(Refusal::Noise);
+        } else if to != self.me {
+            return Err(Refusal::Garbage);
         }
-        let peer = &mut self.peers[usize::from(from.0)];
-        let known = peer.session.as_ref().is_some_and(|session| session.boot == hello.boot);
-        let began = !known && hello.echo == Some(peer.challenge);
-        if began {
-            let (mine, theirs) = ((self.me, self.boot), (from, hello.boot));
-            peer.challenge = random();
-            peer.session = Some(Box::new(Session {
-                boot: hello.boot,
-                outlet: Arc::new(Outlet {
-                    me: self.me,
-                    key: self.key.for_packets(mine, theirs),
-                    numbers: peer.numbers.clone(),
-                }),
-                opening: self.key.for_packets(theirs, mine),
-                windows: hello.numbers.map(Window::starting_at),
-            }));
+        let peer = &mut self.peers[from.index()];
+        if theirs.is_some() && theirs == peer.session_id() {
+            return Ok(Greeted::default());
+        } else if from > self.me {
+            return Ok(Greeted { began: false, reply: Some(self.hello(from)) });
+        } else if let Some(offer) = peer.offer.take_if(|offer| theirs == Some(offer.session.id)) {
+            peer.begin(offer.session);
+            return Ok(Greeted { began: true, reply: None });
         }
-        let settled = (known || began) && hello.knows == Some(self.boot);
-        Ok(Greeted { began, answer: (!settled).then(|| self.hello_echoing(from, Some(hello.challenge))) })
+        if peer.answered.replace(hello.tag) != Some(hello.tag) {
+            let (answer, session) = self.credentials.write_answer(self.me, hello);
+            peer.offer = Some(Box::new(Offer { answer, session }));
+        }
+        Ok(Greeted { began: false, reply: peer.offer.as_ref().map(|offer| offer.answer.clone()) })
+    }
+
+    /// Begins the session, and says so with a new hello.
+    fn handle_answer(&mut self, from: Slot, to: Tag, message: &[u8]) -> Result<Greeted, Refusal> {
+        let peer = &mut self.peers[from.index()];
+        let hello = peer.hello.as_mut().filter(|_| from > self.me).ok_or(Refusal::Replayed)?;
+        let session = hello.read_answer(self.me, to, message)?;
+        peer.begin(session);
+        Ok(Greeted { began: true, reply: Some(self.hello(from)) })
     }
 
     /// Appends the sealed form of `text` to `out`. There must be a session.
@@ -238,21 +210,13 @@ impl Sealer {
 
     /// What seals packets for `to`, until it restarts.
     pub fn outlet(&self, to: Slot) -> Option<&Arc<Outlet>> {
-        self.peers[usize::from(to.0)].session.as_ref().map(|session| &session.outlet)
+        self.peers[to.index()].session.as_ref().map(|session| &session.outlet)
     }
 
     /// Opens a sealed packet in place, and gives its text.
     pub fn open<'a>(&mut self, carrier: Carrier, packet: &'a mut [u8]) -> Result<&'a [u8], Refusal> {
-        let (lane, from) = self.sender(packet).ok_or(Refusal::Noise)?;
-        let (&mut [_, _, low @ ..], sealed) =
-            packet.split_first_chunk_mut::<HEADER_BYTES>().ok_or(Refusal::Noise)?;
-        let session = self.peers[usize::from(from.0)].session.as_mut().ok_or(Refusal::Unreadable)?;
-        let window = &mut session.windows[carrier as usize];
-        let number = window.fresh(u32::from_le_bytes(low)).ok_or(Refusal::Replayed)?;
-        let opened = session.opening.open_in_place(nonce(lane, carrier, number), aead::Aad::empty(), sealed);
-        let text = opened.map_err(|_| Refusal::Unreadable)?;
-        window.record(number);
-        Ok(text)
+        let (lane, from) = self.sender(packet).ok_or(Refusal::Garbage)?;
+        self.peers[from.index()].session.as_mut().ok_or(Refusal::Unreadable)?.open(lane, carrier, packet)
     }
 }
 

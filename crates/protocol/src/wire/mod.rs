@@ -25,6 +25,9 @@ use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};
 use serde::{Deserialize, Serialize};
 
+/// The protocol's version, which the handshake compares. It grows with each release that changes any message.
+pub const VERSION: u16 = 1;
+
 /// Pairs an agent's pending request with its answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestId(pub u64);

@@ -19,7 +19,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 /// The relay's first line. What comes before it is the chatter of a shell's start-up files.
-pub const GREETING: &str = concat!("lockclock relay ", env!("CARGO_PKG_VERSION"), "\n");
+pub const GREETING: &str = "lockclock relay\n";
 
 /// From the head to a relay.
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use crate::launch::event::News;
 use crate::launch::setting::Setting;
 use anyhow::Context;
 use lockclock_node::control::{self, Order};
+use lockclock_node::version::Version;
 use lockclock_protocol::Slot;
 use rustix::process::{Signal, set_parent_process_death_signal};
 use serde::de::DeserializeOwned;
@@ -44,12 +45,23 @@ pub fn start(host: &str, arguments: &[OsString]) -> anyhow::Result<Child> {
     let mut words = shell.split_whitespace();
     let mut command = Command::new(words.next().unwrap_or("ssh"));
     command.args(words).args(SSH_OPTIONS).args([host, "exec"]).arg(quoted(env::current_exe()?.as_os_str()));
-    command.args(arguments.iter().map(|argument| quoted(argument)));
+    let version = OsString::from(format!("--started-by={}", Version::own()));
+    command.args([&version].into_iter().chain(arguments).map(|argument| quoted(argument)));
     // In a group of its own, Ctrl-C does not cut it before the far end has been told. It dies with us.
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     // SAFETY: between fork and exec it only makes a system call.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
     command.spawn().with_context(|| format!("cannot run ssh; install it, or set {SHELL_VARIABLE}"))
+}
+
+/// At the far end: refuses to serve a launcher of another build, whose messages could mean anything.
+pub fn check_version(launcher: &str) -> anyhow::Result<()> {
+    let own = Version::own().to_string();
+    anyhow::ensure!(
+        launcher == own,
+        "different builds of lockclock: that machine has {own}, and this one {launcher}; install one build on every machine"
+    );
+    Ok(())
 }
 
 /// What the far end says, from its greeting on.

@@ -5,6 +5,7 @@ use super::survey::Survey;
 use crate::launch::cluster::Role;
 use crate::launch::setting::Setting;
 use lockclock_node::net::Contact;
+use lockclock_node::version::Version;
 use lockclock_protocol::Slot;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -98,7 +99,11 @@ fn find(setting: &Setting, addresses: &[SocketAddr], survey: &Survey) -> Option<
             )
         }
         Contact::OtherJob => format!(
-            "{here} and {others} were started with different options or versions; run the same command everywhere"
+            "{here} and {others} were started with different options; run the same command everywhere"
+        ),
+        Contact::OtherVersion(theirs) => format!(
+            "different builds of lockclock: {here} has {}, and {others} {theirs}; install one build on every machine",
+            Version::own()
         ),
         Contact::Silent if setting.is_apart() && !listens(address) => {
             return Some(Obstacle::Passing(format!(
