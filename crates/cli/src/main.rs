@@ -5,6 +5,7 @@ mod chaos;
 mod doctor;
 mod heap;
 mod launch;
+mod logging;
 mod manual;
 mod options;
 mod shortage;
@@ -27,7 +28,8 @@ Examples:
   srun --no-kill -N 4 lockclock run -- ./solver    under Slurm
   lockclock top                                    watch it
 
-LOCKCLOCK_SSH names another remote shell, with its options.";
+LOCKCLOCK_SSH names another remote shell, with its options.
+LOCKCLOCK_LOG=info, debug or trace makes the launcher and the nodes log to standard error.";
 
 static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{} ({})", env!("CARGO_PKG_VERSION"), Version::own()));

@@ -37,6 +37,7 @@ use std::ffi::OsString;
 use std::io::{self, ErrorKind};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use tracing::info;
 use workers::Workers;
 
 /// Is the node in `slot` for the launcher at the other end of `connection`, until its job is over.
@@ -49,6 +50,7 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let waker = Arc::new(Waker::new(poll.registry(), source::Source::Thread.into())?);
     let launcher = Launcher::new(connection, waker.clone())?;
     let (plan, network, mut program, folder) = prepare(slot, command, &launcher, &poll)?;
+    info!(address = %plan.addresses[slot.index()], packet_limit = network.packet_limit(), "listening");
     let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;
     let room = room::CoreShare::take(slot, &plan);
     if room.is_crowded() && !plan.random_addresses {
@@ -60,6 +62,7 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     }
     let mut daemon = Daemon::new(slot, plan, network, workers, disk, &launcher);
     let outcome = daemon.run(poll);
+    info!(?outcome, "stopping");
     // Freeing a store of many gigabytes piece by piece would only delay the exit.
     std::mem::forget(daemon);
     end_descendants(&[]);

@@ -7,12 +7,12 @@ mod hunt;
 use case::Case;
 use clap::{Parser, Subcommand};
 use lockclock_sim::{Scale, Tally, Trial, trace};
-use log::Level;
 use std::io::Write;
 use std::ops::Range;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
+use tracing::Level;
 
 /// Runs the protocol on simulated machines, and checks it against the memory model.
 #[derive(Parser)]

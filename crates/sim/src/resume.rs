@@ -32,7 +32,7 @@ pub fn run(limits: Limits, mut dice: Dice) -> Tally {
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, Trial::Disks, limits, &mut dice);
     (setup.job.mode, setup.job.on_failure) = (Mode::Ranks(workers), OnFailure::Continue);
-    log::info!("{setup:?}");
+    tracing::info!("{setup:?}");
     let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
     let platters = (0..setup.job.slots()).map(|_| Platter::default()).collect();
     let (oracle, archive, spare, is_spoiled, intact, tally) = Default::default();
@@ -126,7 +126,7 @@ impl Saga {
         for (machine, platters) in machines.into_iter().take(victims as usize) {
             // An old disk cannot always be told from a good one, so it takes the place of no other harm.
             let harm = if is_bearable { self.dice.roll(0..=3) } else { 0 };
-            log::info!("the disks of machine {machine} come to harm {harm}");
+            tracing::info!("the disks of machine {machine} come to harm {harm}");
             for (slot, platter) in (machine * platters.len()..).zip(platters) {
                 let mut contents = platter.contents.borrow_mut();
                 match harm {

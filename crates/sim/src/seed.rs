@@ -41,7 +41,7 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     }
     let workers = draw_workers(&mut dice);
     let setup = draw_setup(workers, trial, scale.limits(), &mut dice);
-    log::info!("{setup:?}");
+    tracing::info!("{setup:?}");
     let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
     let main = program.clone();
     let mut world = World::new(setup, dice.fork(), Box::new(move |thread| Some(main.clone().task(thread))));

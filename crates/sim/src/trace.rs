@@ -2,10 +2,12 @@
 
 use lockclock_memory::Address;
 use lockclock_protocol::{Slot, WorkerId};
-use log::{Level, LevelFilter, Log, Metadata, Record};
 use std::cell::{Cell, RefCell};
 use std::fmt;
 use std::time::Duration;
+use tracing::{Event, Level, Subscriber};
+use tracing_subscriber::fmt::format::{DefaultFields, FormatFields, Writer};
+use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 /// Who is acting.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,10 +26,10 @@ pub struct Line<'a> {
     pub time: Duration,
     /// Who acted.
     pub actor: Actor,
-    /// Programs and faults are `Info`, rings are `Debug`, and messages between nodes are `Trace`.
+    /// Programs, faults and views are `INFO`, rings and nodes' decisions `DEBUG`, and messages between nodes `TRACE`.
     pub level: Level,
     /// What happened.
-    pub text: &'a fmt::Arguments<'a>,
+    pub text: &'a str,
 }
 
 type Reader = Box<dyn FnMut(Line<'_>)>;
@@ -48,32 +50,26 @@ pub(crate) fn set_actor(actor: Actor) {
 
 /// Hands `reader` every line of this thread from now on.
 pub fn follow(reader: impl FnMut(Line<'_>) + 'static) {
-    _ = log::set_logger(&ToReader);
-    log::set_max_level(LevelFilter::Trace);
+    _ = tracing::subscriber::set_global_default(tracing_subscriber::registry().with(ToReader));
     READER.set(Some(Box::new(reader)));
 }
 
 struct ToReader;
 
-impl Log for ToReader {
-    fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.target().starts_with("lockclock")
-    }
-
-    fn log(&self, record: &Record<'_>) {
+impl<S: Subscriber> Layer<S> for ToReader {
+    fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
         READER.with_borrow_mut(|reader| {
-            if let Some(reader) = reader.as_mut().filter(|_| self.enabled(record.metadata())) {
-                reader(Line {
-                    time: TIME.get(),
-                    actor: ACTOR.get(),
-                    level: record.level(),
-                    text: record.args(),
-                });
-            }
+            let Some(reader) = reader else { return };
+            let mut text = String::new();
+            _ = DefaultFields::new().format_fields(Writer::new(&mut text), event);
+            reader(Line {
+                time: TIME.get(),
+                actor: ACTOR.get(),
+                level: *event.metadata().level(),
+                text: &text,
+            });
         });
     }
-
-    fn flush(&self) {}
 }
 
 impl fmt::Display for Actor {

@@ -129,3 +129,21 @@ fn the_doctor_passes_this_machine_and_finds_what_is_taken_from_it() {
     );
     finished.failure();
 }
+
+#[test]
+fn the_log_has_the_chosen_modules_of_every_process_and_is_off_unless_asked_for() {
+    let sandbox = furnished();
+    let run = |choice: &str| {
+        sandbox.shell(&format!("LOCKCLOCK_LOG={choice} ./lockclock run --ranks 3 -- ./counter 5")).finish()
+    };
+    assert_eq!(run("").stderr, "");
+    let chosen = run("info,lockclock_protocol::lock=debug");
+    for words in
+        ["INFO  launcher lockclock::launch", "node 2 lockclock_node", "raft: became leader", "granting"]
+    {
+        assert!(chosen.stderr.contains(words), "no {words:?} in {}", chosen.stderr);
+    }
+    assert!(chosen.stderr.lines().all(|line| !line.contains("DEBUG") || line.contains("protocol::lock")));
+    assert_eq!(chosen.success(), "total 15\n");
+    assert_one_message(run("loud"), &["LOCKCLOCK_LOG=loud", "debug"]);
+}

@@ -16,6 +16,7 @@ mod startup;
 mod supervisor;
 mod trace;
 
+use crate::logging;
 use crate::options::RunOptions;
 use crate::status::socket;
 use crate::terminal::say;
@@ -34,13 +35,16 @@ use std::time::Duration;
 use std::{io, thread};
 use supervisor::Supervisor;
 use trace::Trace;
+use tracing::info;
 
 /// How long an orderly end may take after Ctrl-C. Then the launcher just dies, which ends the job too.
 const INTERRUPT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Runs `program` (its path, then its arguments) as a job, and gives the job's exit status.
 pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
+    logging::start("launcher".into())?;
     let setting = Setting::new(options, Cluster::find(options)?, program)?;
+    info!(name = setting.name, role = ?setting.cluster.role, job = ?setting.job, "starting a job");
     match &setting.cluster.role {
         Role::Posing => drop(find_program(&program[0])?),
         Role::Task(step) if !step.is_first_task => return Ok(0),
@@ -68,6 +72,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
         Err(error) => return error.downcast().map(|signal: Interrupted| signal.status() as u8),
     };
     let (ending, picture) = Supervisor::new(&setting, plan.addresses, nodes).run(&events);
+    info!(status = ending.status, "no process of the job is left here");
     trace.finish();
     report.deliver(&ending, picture)?;
     Ok(ending.status as u8)

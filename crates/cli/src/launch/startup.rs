@@ -12,6 +12,7 @@ use lockclock_protocol::Slot;
 use std::collections::BTreeSet;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
+use tracing::{debug, info};
 
 /// Sets of ports that are tried, when the user has not chosen.
 const PORT_ATTEMPTS: usize = 20;
@@ -45,11 +46,13 @@ pub fn start(
         attempts -= 1;
         match await_answers(setting, events, &progress)? {
             Some(conflict) if attempts == 0 => bail!(conflict),
-            Some(_) => {
+            Some(conflict) => {
+                debug!(attempts, "trying again, since {conflict}");
                 progress.reset();
                 std::thread::sleep(gap);
             }
             None => {
+                info!(port = plan.addresses[0].port(), "every node of this launcher listens");
                 slots.for_each(|slot| nodes.order(slot, &Order::Go));
                 return Ok(plan);
             }

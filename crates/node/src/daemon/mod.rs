@@ -23,6 +23,7 @@ use lockclock_sys::spin::Spinner;
 use mio::{Events, Poll};
 use std::io;
 use std::time::Duration;
+use tracing::{info, trace, warn};
 
 /// Events taken from the kernel in one turn.
 const MAX_EVENTS: usize = 256;
@@ -193,6 +194,7 @@ impl<'a> Daemon<'a> {
 
     fn receive_requests(&mut self) {
         while let Some((worker, request)) = self.workers.receive() {
+            trace!("from worker {}: {request:?}", worker.0);
             match request {
                 Ok(request) => self.node.handle_request(worker, request, now()),
                 Err(garbled) => self.complain(format!("worker {} is stopped: {garbled}", worker.0)),
@@ -239,6 +241,7 @@ impl<'a> Daemon<'a> {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Reply { worker, reply } => {
+                trace!("to worker {}: {reply:?}", worker.0);
                 match &reply {
                     // Many programs ignore a failed allocation, and then only crash.
                     Reply::Done(Done { outcome: Err(full @ Refusal::NoSpace), .. }) => {
@@ -284,6 +287,7 @@ impl<'a> Daemon<'a> {
     }
 
     fn leave(&mut self, how: String) {
+        warn!("this node {how}");
         self.phase = Phase::Left;
         self.workers.stop(Stop::AtOnce);
         self.launcher.tell(Notice::Left(how));
@@ -306,6 +310,7 @@ impl<'a> Daemon<'a> {
     fn bury(&mut self, worker: WorkerId) {
         // A worker that dies because its whole machine is going must not be reported as dying by itself.
         let Some(remains) = self.workers.reap(worker).filter(|_| !self.launcher.is_gone()) else { return };
+        info!(worker = worker.0, exit = ?remains.exit, died = remains.died, "a worker's process has ended");
         for request in remains.requests {
             self.node.handle_request(worker, request, now());
         }
@@ -316,7 +321,10 @@ impl<'a> Daemon<'a> {
     fn attend_threads(&mut self) {
         while let Some((worker, started)) = self.workers.poll_started() {
             match started {
-                Ok(pid) => self.launcher.tell(Notice::Started { worker, pid }),
+                Ok(pid) => {
+                    info!(worker = worker.0, pid, "a worker has started");
+                    self.launcher.tell(Notice::Started { worker, pid });
+                }
                 Err(error) => self.fail_to_start(worker, &error),
             }
         }

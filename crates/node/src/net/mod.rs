@@ -23,6 +23,7 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 use tcp::Tcp;
+use tracing::debug;
 use udp::{Inbox, Udp};
 
 /// The least time between two unasked hellos to one peer, so that forged packets cause few.
@@ -244,6 +245,7 @@ impl Network {
         // The sender may have restarted, or have the wrong key: a hello lets it find out.
         outcome.inspect_err(|&refusal| {
             if refusal != Refusal::Garbage {
+                debug!(slot = from.0, ?refusal, "refusing a datagram");
                 self.greet(from, now);
             }
         })
@@ -265,6 +267,7 @@ impl Network {
             self.udp.queue(from.0.into(), |out| out.extend(reply));
         }
         if greeted.began {
+            debug!(slot = from.0, "a session begins");
             self.tcp.disconnect(from);
             peer.dialling = None;
             for (lane, text) in std::mem::take(&mut peer.held) {
@@ -319,7 +322,8 @@ impl Network {
             (&mut self.peers[to.index()], self.sealer.outlet(to).expect("there is a session"));
         peer.dialling.get_or_insert(now);
         // After a failure there is no connection, and the next packet tries again.
-        let _ = self.tcp.connect(to, peer.address, outlet.clone());
+        let outcome = self.tcp.connect(to, peer.address, outlet.clone());
+        debug!(slot = to.0, address = %peer.address, ?outcome, "connecting by TCP");
     }
 
     /// A way for another thread to send to `to`, if there is a session.

@@ -18,6 +18,7 @@ use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
+use tracing::debug;
 
 /// The longest packet that TCP carries, before sealing.
 pub const MAX_PACKET: usize = 1 << 20;
@@ -124,7 +125,10 @@ impl Tcp {
     }
 
     pub fn disconnect(&mut self, to: Slot) {
-        self.closed_bytes += self.outgoing.remove(&to).map_or(0, |outflow| wire_bytes(&outflow.stream));
+        if let Some(outflow) = self.outgoing.remove(&to) {
+            debug!(slot = to.0, "dropping a connection, with all that it holds");
+            self.closed_bytes += wire_bytes(&outflow.stream);
+        }
     }
 
     pub fn send(&mut self, to: Slot, lane: Lane, text: &mut [u8]) {

@@ -12,6 +12,7 @@ use lockclock_memory::Clock;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
+use tracing::debug;
 
 /// Machines that are lined up from where the token was last heard of. That is enough to hide the round
 /// trip that extends the line; all others wait in the pool, where one machine's nodes find each other.
@@ -109,6 +110,7 @@ impl Locks {
         let saved = chains.store(shard).lock_state(lock).clock();
         match message {
             ToLockHome::Acquire(token_request) => {
+                debug!(%lock, node = from.0, queued = line.places.len() + line.pool.len(), "a node asks for the token");
                 line.forget_through(from);
                 line.pool.push_back((from, token_request));
             }
@@ -126,10 +128,12 @@ impl Locks {
             ToLockHome::Return(visit, clock) => {
                 let returner = line.position(from, visit);
                 line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
+                debug!(%lock, node = from.0, clock = clock.0, "the token is back");
                 (line.out, line.due) = (false, clock);
                 line.debtor = (line.logged(saved) < clock).then_some(from);
             }
             ToLockHome::Holding { visit, since } => {
+                debug!(%lock, node = from.0, "a node has kept the token into this epoch");
                 assert!(!line.out, "two nodes hold {lock:?}");
                 line.places.push_back(Place { node: from, visit, since });
                 line.out = true;
@@ -147,6 +151,8 @@ impl Locks {
         planted::bug!(RegrantBeforeWriteBack => let suspect = false);
         if !suspect {
             line.grant(lock, chains, cx);
+        } else {
+            debug!(%lock, "no grant until the job has settled, since a dead node may have held this lock");
         }
     }
 
@@ -259,6 +265,7 @@ impl Line {
             since = saved;
         }
         if let Some(last) = last {
+            debug!(%lock, node = node.0, after = last.node.0, "a node is queued to get the token directly");
             if token_request.known == Clock::ZERO && saved > Clock::ZERO && lock_state.is_record() {
                 cx.tell_lock_user(node, lock, ToLockUser::Expect(lock_state.changes().pages().collect()));
             }
@@ -295,6 +302,7 @@ impl Line {
         {
             let (release_batch, from) = self.early.swap_remove(index);
             if release_batch.through > self.logged(saved) {
+                debug!(%lock, node = from.0, clock = release_batch.through.0, "logging a release");
                 self.unsaved.push_back(release_batch.clone());
                 planted::bug!(SavedBeforeBackup
                     => cx.tell_lock_user(from, lock, ToLockUser::Saved(release_batch.through)));
@@ -328,6 +336,7 @@ impl Line {
         }
         let grants =
             self.regular.filter(|&(node, _)| node == first.node).map_or(1, |(_, n)| n.saturating_add(1));
+        debug!(%lock, node = first.node.0, clock = lock_update.clock.0, in_a_row = grants, "granting the token");
         self.regular = Some((first.node, grants));
         self.out = true;
         cx.tell_lock_user(

@@ -12,6 +12,7 @@ use crate::types::job::Job;
 use crate::{NodeId, Slot, Time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+use tracing::debug;
 
 const COORDINATOR: Slot = Slot(0);
 const LONGEST_JOIN_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
@@ -121,6 +122,7 @@ impl Joiner {
             ControlMessage::Call { boot, formation }
                 if boot == self.boot && self.pledge.is_none() && self.running.is_none() =>
             {
+                debug!("pledged to the job that slot 0 is forming");
                 self.pledge = Some(formation);
                 self.join_request(from, configuration, outbox);
             }
@@ -176,7 +178,9 @@ impl Joiner {
         } else if join_request.pledge.is_none() {
             outbox.push_back((from, ControlMessage::Call { boot: join_request.boot, formation }));
         } else if join_request.pledge == Some(formation) {
-            self.pledged.insert(from, now);
+            if self.pledged.insert(from, now).is_none() {
+                debug!(slot = from.0, missing = self.missing(job, now).count(), "a slot has checked in");
+            }
             if self.missing(job, now).next().is_none() {
                 let running = |slot| (Slot(slot), ControlMessage::Running(formation, ViewChanges::default()));
                 outbox.extend((0..job.slots()).map(running));

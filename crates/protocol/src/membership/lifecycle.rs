@@ -10,6 +10,7 @@ use crate::types::job::{Ending, Job};
 use crate::{Epoch, NodeId, ShardId, Slot, Time};
 use std::collections::VecDeque;
 use std::time::Duration;
+use tracing::{debug, info, warn};
 
 /// What the rest of the node must act on. New views are read from the configuration.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,6 +103,7 @@ impl Membership {
     /// A link's packet came from `node`, which is not in the view. If it is out for good, it is told.
     pub fn handle_stranger(&mut self, node: NodeId) {
         if self.configuration.is_out(node) {
+            debug!(node = node.0, "telling a dropped node that it is out");
             self.transmits.push_back(Transmit {
                 to: self.configuration.job().slot_of(node),
                 bytes: ControlMessage::Out(node).encode(),
@@ -210,6 +212,7 @@ impl Membership {
     fn enter(&mut self, entry: Option<Entry>, now: Time) {
         match entry {
             Some(Entry::Member(id, formation)) => {
+                info!(id = id.0, "became a member");
                 self.stage = Stage::LocalMember(Box::new(LocalMember::new(
                     id,
                     formation,
@@ -231,6 +234,7 @@ impl Membership {
     }
 
     fn end(&mut self, turn: Turn) {
+        warn!(why = ?turn, "out of the job");
         self.stage = Stage::Gone;
         self.turns.push_back(turn);
     }

@@ -14,6 +14,7 @@ use super::timing::{LATE_TICKS, Timing};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
 use std::collections::BTreeSet;
 use std::time::Duration;
+use tracing::{debug, info, warn};
 
 /// How soon a node without a lease first asks again. It backs off to once a tick.
 const FIRST_RETRY: Duration = Duration::from_millis(5);
@@ -142,6 +143,11 @@ impl LocalMember {
         // A tick that is a little late keeps the rhythm; one that is much later is simply lost.
         self.tick_at = (self.tick_at + self.timing.tick).max(step.now + self.timing.tick / 2);
         let leased = self.lease.holds(step.now);
+        match (leased, self.ticks_unleased) {
+            (false, 0) => warn!("the lease has run out, so workers are not served"),
+            (true, ticks @ 1..) => info!(ticks, "the lease is back"),
+            _ => {}
+        }
         self.ticks_unleased = if leased { 0 } else { self.ticks_unleased + 1 };
         self.lease.handle_tick();
         self.raft_group.iter_mut().for_each(|raft_group| raft_group.handle_tick());
@@ -195,6 +201,7 @@ impl LocalMember {
         let Some((failure_detector, leader)) = self.failure_detector.as_ref().zip(leader) else { return };
         let report = failure_detector.report(self.me, step.configuration, step.now);
         if !report.is_empty() {
+            debug!(?report, "reporting suspects to the leader");
             step.send(leader, ControlMessage::Report(report));
         }
     }
@@ -270,8 +277,8 @@ impl LocalMember {
             // That voter takes this node for deaf, and may be about to accuse it.
             self.heartbeat_to(grant.from, 0, step);
         }
-        if grant.leads {
-            self.leader = Some(grant.from);
+        if grant.leads && self.leader.replace(grant.from) != Some(grant.from) {
+            info!(leader = grant.from.0, "following a new leader");
         }
     }
 
@@ -325,6 +332,12 @@ impl LocalMember {
         let new = &configuration.view_changes()[self.followed..];
         if new.is_empty() {
             return;
+        }
+        for view_change in new {
+            match view_change {
+                ViewChange::Filled(copies) => debug!(copies = copies.len(), "new copies count as filled"),
+                _ => info!(?view_change, "the voters have decided"),
+            }
         }
         let is_urgent = new.iter().any(|view_change| !matches!(view_change, ViewChange::Filled(_)));
         if is_urgent && self.leader_policy.is_some() {

@@ -14,6 +14,7 @@ mod lifecycle;
 mod local_member;
 mod placement;
 mod raft_group;
+mod raft_logger;
 #[cfg(test)]
 pub(crate) mod testing;
 #[cfg(test)]

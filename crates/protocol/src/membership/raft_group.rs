@@ -6,12 +6,14 @@
 
 use super::configuration::{Configuration, ViewChange, first_voters};
 use super::control_message::{CONTROL_MESSAGE_BYTES, ControlMessage, Outbox};
+use super::raft_logger;
 use crate::NodeId;
 use crate::types::job::Job;
 use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message};
 use raft::storage::MemStorage;
 use raft::{Config, RawNode, StateRole};
+use tracing::debug;
 
 /// Ticks without a leader after which the first voter stands. Each further voter waits one more: fixed
 /// turns instead of random ones, so that a run can be replayed.
@@ -57,8 +59,8 @@ impl RaftGroup {
         };
         let voters = first_voters(job);
         let log = MemStorage::new_with_conf_state((voters.iter().copied().map(raft_id), []));
-        let silence = slog::Logger::root(slog::Discard, slog::o!());
-        let mut raft = RawNode::new(&config, log, &silence).expect("the configuration is valid");
+        let mut raft =
+            RawNode::new(&config, log, &raft_logger::logger()).expect("the configuration is valid");
         if voters[0] == me {
             raft.campaign().expect("a voter may stand");
         }
@@ -89,6 +91,7 @@ impl RaftGroup {
     }
 
     pub fn propose(&mut self, proposal: &Proposal) {
+        debug!(?proposal, "proposing, as the leader");
         let mut change = |change_type, node| {
             let change = ConfChange { change_type, node_id: raft_id(node), ..ConfChange::default() };
             self.raft.propose_conf_change(Vec::new(), change)

@@ -21,6 +21,7 @@ use lockclock_memory::Stamp;
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tracing::info;
 
 /// Ticks for which a broken barrier waits for its survivors: five seconds.
 const PATIENCE_TICKS: u128 = Duration::from_secs(5).as_micros() / TICK.as_micros();
@@ -202,6 +203,7 @@ impl Coordinator {
                 self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);
             }
         }
+        info!(epoch = cx.view.epoch.0, "every node has recovered, and the job is settled");
         cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled));
     }
 

@@ -29,6 +29,7 @@ use engine::{Engine, Output};
 use service::{PacketError, Service};
 use std::collections::VecDeque;
 use std::time::Duration;
+use tracing::{debug, info};
 
 /// How long after the job's end a node serves those that have not heard of it: so many failure timeouts,
 /// in case one of them has died, and a little more.
@@ -155,7 +156,7 @@ impl Node {
                 return true;
             }
             Err(PacketError::Refused(Refusal::Stranger(node))) => self.membership.handle_stranger(node),
-            Err(PacketError::Refused(_)) => {}
+            Err(PacketError::Refused(refusal)) => debug!(from = from.0, "refusing a packet: {refusal}"),
             Err(trouble @ PacketError::Unreadable(_)) => self.stop(Event::GaveUp(trouble.to_string())),
         }
         false
@@ -366,6 +367,7 @@ impl Node {
 
     fn end(&mut self, ending: Ending) {
         if let Phase::Running = self.phase {
+            info!(status = ending.status, reason = ending.reason, "the job has ended");
             self.events.push_back(Event::Ended(ending.clone()));
             let leave_at = self.now + self.job().failure_timeout * LINGER_TIMEOUTS + LINGER;
             self.phase = Phase::Ended { ending, dismissed: false, leave_at };

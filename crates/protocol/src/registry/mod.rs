@@ -17,6 +17,7 @@ use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use tracing::{debug, info};
 
 /// Regions start on blocks, so that small ones have different homes; large ones start on huge pages.
 const BLOCK_BYTES: u64 = BLOCK_PAGES * PAGE_SIZE as u64;
@@ -174,6 +175,7 @@ impl Registry {
                 if self.is_new(*worker, *number) {
                     let thread = self.add_worker(*node);
                     self.record(*worker).children.push(thread);
+                    debug!(thread = thread.0, creator = worker.0, node = node.0, "placed a thread");
                     self.facts.push(Fact::Spawned(thread, *node, start.clone()));
                     self.answer(*worker, Ok(Answer::Spawned(thread)), false);
                 }
@@ -231,6 +233,7 @@ impl Registry {
             Question::Barrier(barrier) => return self.arrive(worker, barrier),
             Question::Publishing(lock) => {
                 if self.publishing.insert(lock) {
+                    debug!(%lock, "a mutex publishes from now on");
                     self.facts.push(Fact::Publishing(lock));
                 }
                 // After a round every node has the fact, so the next holder cannot miss it.
@@ -270,6 +273,7 @@ impl Registry {
         let address = self.deal(bytes, job)?;
         self.facts
             .extend((name.0 == Term::Scratch).then_some(Fact::Scratch(address..Address(address.0 + bytes))));
+        debug!(name = name.1, address = format_args!("{:#x}", address.0), bytes, "made a region");
         self.regions.insert(name, (address, bytes));
         Ok(Answer::Address(address))
     }
@@ -314,11 +318,13 @@ impl Registry {
         let outcome = match life {
             Life::Living => unreachable!("a worker retires by leaving or by dying"),
             Life::Left(value) => {
+                debug!(worker = worker.0, living = self.living, "a worker has left");
                 self.facts.push(Fact::Left(worker));
                 Ok(Answer::Joined(value))
             }
             Life::Dead(exit) => {
                 let node = self.record(worker).node;
+                info!(worker = worker.0, ?exit, living = self.living, "a worker's death is on record");
                 self.facts.push(Fact::Died(Death { worker, node, exit }));
                 self.deaths += 1;
                 self.barriers.bury(worker);

@@ -30,6 +30,7 @@ use sender::{Outgoing, Sender};
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap, VecDeque};
 use std::time::Duration;
+use tracing::{debug, info};
 
 /// The size of the largest bulk packet. It holds a whole block's changes, so those are not cut and joined again.
 pub const LARGEST_PACKET: usize = 320 << 10;
@@ -117,7 +118,13 @@ impl Links {
     pub fn set_members(&mut self, members: impl Iterator<Item = NodeId>) {
         let peers: BTreeSet<NodeId> = members.filter(|&member| member != self.me).collect();
         for link in &mut self.by_slot {
-            link.take_if(|link| !peers.contains(&link.peer));
+            if let Some(link) = link.take_if(|link| !peers.contains(&link.peer)) {
+                debug!(
+                    peer = link.peer.0,
+                    drained = link.sender.is_drained(),
+                    "closing the link to a dropped node"
+                );
+            }
         }
         self.rtt_estimator.ask_for(ASKS_PER_CHANGE * peers.len());
         for peer in peers {
@@ -208,6 +215,7 @@ impl Links {
     }
 
     fn resend_to(&mut self, machine: Machine, now: Time) {
+        info!(machine = machine.0, "a path has stalled, so packets also go by way of a third machine");
         for slot in self.job.slots_on(machine).map(Slot) {
             self.by_slot[slot.index()].iter_mut().for_each(|link| link.sender.resend_small(now));
             self.wake(slot);
@@ -294,6 +302,7 @@ impl Links {
         self.overhead.header_bytes += (bytes.len() - carried) as u64;
         self.overhead.bare_acks += u64::from(segment.is_none());
         if flags.has(Flags::RESENT) {
+            debug!(to = to.0, bytes = carried, unanswered = ?link.sender.unanswered(), "sending a segment again");
             self.overhead.resent_packets += 1;
             self.overhead.resent_bytes += carried as u64;
         }

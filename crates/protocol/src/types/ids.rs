@@ -2,6 +2,7 @@
 
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
+use std::fmt;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -54,6 +55,12 @@ impl Slot {
     /// Its place in a table of all slots.
     pub fn index(self) -> usize {
         self.0.into()
+    }
+}
+
+impl fmt::Display for LockId {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:#x}", self.0.0)
     }
 }
 

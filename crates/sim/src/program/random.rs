@@ -110,7 +110,7 @@ impl RandomProgram {
         if dice.chance(15) {
             add(Stage::Calm((0..dice.roll(4..=16)).map(|_| dice.chance(20)).collect()), dice);
         }
-        log::info!("{workers} workers, {stages:?}, {habits:?}, {teams:?}");
+        tracing::info!("{workers} workers, {stages:?}, {habits:?}, {teams:?}");
         Self { seed, mode, workers, arena, habits, stages, everyone, teams }
     }
 

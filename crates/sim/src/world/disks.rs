@@ -99,7 +99,7 @@ impl World {
     /// Stops all machines at once.
     pub fn black_out(&mut self) {
         trace::set_actor(trace::Actor::Fate);
-        log::info!("all machines stop");
+        tracing::info!("all machines stop");
         if self.ending.is_none() {
             self.blackout = Some(!self.processes.is_empty() && !self.has_suspects() && self.is_healthy());
             self.ending = Some(Ending { status: Ending::FAILED, reason: None });

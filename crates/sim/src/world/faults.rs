@@ -16,7 +16,7 @@ impl World {
 
     pub(super) fn note_fault(&mut self, what: std::fmt::Arguments<'_>) {
         trace::set_actor(trace::Actor::Fate);
-        log::info!("{what}");
+        tracing::info!("{what}");
         self.tally.faults += 1;
     }
 
@@ -75,7 +75,7 @@ impl World {
     /// Starts, with nothing, each of a machine's nodes that is not running.
     pub fn restart(&mut self, machine: Machine) {
         trace::set_actor(trace::Actor::Fate);
-        log::info!("{machine:?} starts");
+        tracing::info!("{machine:?} starts");
         for slot in self.slots_of(machine) {
             if self.host(slot).node.is_none() {
                 self.boot(slot);
@@ -97,7 +97,7 @@ impl World {
     /// Loses all that one machine sends to another.
     pub fn cut(&mut self, from: Machine, to: Machine) {
         trace::set_actor(trace::Actor::Fate);
-        log::info!("{from:?} cannot reach {to:?}");
+        tracing::info!("{from:?} cannot reach {to:?}");
         self.tally.faults += u64::from(self.network.cuts.is_empty());
         for sender in self.slots_of(from) {
             self.network.cuts.extend(self.slots_of(to).map(|receiver| (sender, receiver)));
@@ -129,7 +129,7 @@ impl World {
     /// Mends every cut.
     pub fn mend(&mut self) {
         trace::set_actor(trace::Actor::Fate);
-        log::info!("the network is whole");
+        tracing::info!("the network is whole");
         self.network.cuts.clear();
         self.network.stalls.clear();
     }

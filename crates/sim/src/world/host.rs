@@ -110,7 +110,7 @@ impl World {
 
     fn act_on(&mut self, slot: Slot, event: node::Event) {
         if !matches!(event, node::Event::Reply { .. }) {
-            log::info!("{event:?}");
+            tracing::info!("{event:?}");
         }
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),

@@ -182,7 +182,7 @@ impl World {
         let process = self.process(id);
         let (slot, Some(message)) = (process.slot, process.to_node.pop_front()) else { return };
         self.input(slot, |node, now| {
-            log::debug!("from worker {}: {message:?}", id.0);
+            tracing::debug!("from worker {}: {message:?}", id.0);
             match message {
                 Ok(request) => node.handle_request(id, request, now),
                 Err(exit) => node.handle_exit(id, exit, now),
@@ -201,7 +201,7 @@ impl World {
         if !matches!(process.state, State::Gone(_)) {
             let recall = reply.is_urgent();
             trace::set_actor(trace::Actor::Worker(id));
-            log::debug!("from its node: {reply:?}");
+            tracing::debug!("from its node: {reply:?}");
             process.worker.handle_reply(reply, &mut process.memory);
             self.tally.recalls += u64::from(recall);
             self.follow_up(id);
@@ -216,7 +216,7 @@ impl World {
             return self.agenda.after(VIGIL, Event::Deadline(id, call));
         }
         trace::set_actor(trace::Actor::Worker(id));
-        log::info!("the deadline passes");
+        tracing::info!("the deadline passes");
         self.process(id).worker.handle_deadline();
         self.follow_up(id);
     }
@@ -241,7 +241,7 @@ impl World {
                 self.access(id, access, faults);
             }
             State::Calling(call, _) => {
-                log::info!("{call:?} returns {outcome:?}");
+                tracing::info!("{call:?} returns {outcome:?}");
                 self.oracle.borrow_mut().end(id, outcome);
                 self.process(id).thread.mailbox.outcome.set(Some(outcome));
                 self.agenda.after(Duration::ZERO, Event::Resume(id));
@@ -282,7 +282,7 @@ impl World {
     }
 
     fn call(&mut self, id: WorkerId, call: Call, patience: Patience) {
-        log::info!("{call:?}");
+        tracing::info!("{call:?}");
         self.allowance -= 1;
         self.oracle.borrow_mut().begin(id, &call);
         self.process(id).calls += 1;
@@ -324,7 +324,7 @@ impl World {
         oracle.touch(id, at.page(), needed);
         match step {
             Step::Load(_, length) => {
-                log::info!("loads {}", trace::Bytes(at, &bytes[..length]));
+                tracing::info!("loads {}", trace::Bytes(at, &bytes[..length]));
                 oracle.load(id, at, &bytes[..length]);
                 process.thread.mailbox.loaded.set(bytes[..length].to_vec());
             }
@@ -333,7 +333,7 @@ impl World {
                 targets
                     .filter(|&((_, at), value)| oracle.store(id, at, value))
                     .for_each(|((byte, _), value)| *byte = value);
-                log::info!("stores {}", trace::Bytes(at, &bytes[..values.len()]));
+                tracing::info!("stores {}", trace::Bytes(at, &bytes[..values.len()]));
             }
             _ => {}
         }

@@ -7,10 +7,10 @@ use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::{CondId, WorkerId};
 use lockclock_sim::trace::{self, Actor};
-use log::Level;
 use std::cell::RefCell;
 use std::fmt::Write;
 use std::rc::Rc;
+use tracing::Level;
 
 fn stage() -> Story {
     Story::with(4, 4, |setup| setup.mortal = false)
@@ -22,7 +22,7 @@ pub fn golden(name: &str, story: &mut Story, scene: impl FnOnce(&mut Story)) {
     let (start, account) = (story.world.now(), Rc::new(RefCell::new(String::new())));
     let sink = account.clone();
     trace::follow(move |line| {
-        if line.level == Level::Trace || (line.level == Level::Info && !matches!(line.actor, Actor::Node(_)))
+        if line.level == Level::TRACE || (line.level == Level::INFO && !matches!(line.actor, Actor::Node(_)))
         {
             _ = writeln!(
                 sink.borrow_mut(),

@@ -20,6 +20,7 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use tracing::debug;
 
 /// The arguments of the hidden subcommand that is one node.
 #[derive(clap::Args)]
@@ -38,6 +39,7 @@ impl NodeOptions {
         // SAFETY: only a number can cross `exec`. It is open, and this process has opened nothing itself.
         let connection = unsafe { UnixStream::from_raw_fd(self.connection) };
         fcntl_setfd(&connection, FdFlags::CLOEXEC)?;
+        crate::logging::start(format!("node {}", self.slot))?;
         crate::heap::start_prefaulter();
         lockclock_node::serve(Slot(self.slot), connection, &self.program)?;
         Ok(0)
@@ -100,6 +102,7 @@ impl Local {
                 .stdout(out.try_clone()?)
                 .stderr(err.try_clone()?);
             let child = command.spawn().context("cannot start a node; check `ulimit -u` and `ulimit -n`")?;
+            debug!(slot = slot.0, pid = child.id(), "started a node");
             local.pids.push(Pid::from_child(&child));
             local.connections.push(ours.try_clone()?);
             let (tags, audience) = (tags.clone(), audience.clone());

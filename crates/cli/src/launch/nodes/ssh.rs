@@ -24,6 +24,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
+use tracing::debug;
 
 /// Names another remote shell, with any options of its own.
 const SHELL_VARIABLE: &str = "LOCKCLOCK_SSH";
@@ -51,6 +52,7 @@ pub fn start(host: &str, arguments: &[OsString]) -> anyhow::Result<Child> {
     command.process_group(0).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
     // SAFETY: between fork and exec it only makes a system call.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+    debug!(?command, "connecting");
     command.spawn().with_context(|| format!("cannot run ssh; install it, or set {SHELL_VARIABLE}"))
 }
 

@@ -26,6 +26,7 @@ use std::time::{Duration, Instant};
 use stuck::DeadlockDetector;
 use summarizer::Summarizer;
 use survey::Survey;
+use tracing::{info, warn};
 
 /// The longest that the loop sleeps.
 const TICK: Duration = Duration::from_millis(50);
@@ -164,6 +165,7 @@ impl<'a> Supervisor<'a> {
             Event::Query(asker) => self.queued.push(asker),
             Event::Signal(signal) => {
                 self.end(Ending { status: Interrupted(signal).status(), reason: None });
+                info!(signal, "interrupted");
                 self.hurried = true;
             }
         }
@@ -244,6 +246,7 @@ impl<'a> Supervisor<'a> {
 
     fn handle_loss(&mut self, slot: Slot, how: String) {
         let what = format!("{} {how}", self.setting.node(slot));
+        info!("{what}");
         let known = self.survey.at(slot);
         let (was_gone, workers) = (known.gone.replace(how).is_some(), std::mem::take(&mut known.workers));
         if was_gone || self.ending.is_some() {
@@ -291,6 +294,7 @@ impl<'a> Supervisor<'a> {
 
     /// Ends the job everywhere, for a reason that only the launcher can see.
     fn stop(&mut self, reason: String) {
+        warn!(reason, "stopping the job");
         let ending = Ending { status: Ending::FAILED, reason: Some(reason) };
         let order = Order::Stop(ending.clone());
         self.survey.living().into_iter().for_each(|slot| self.nodes.order(slot, &order));

@@ -19,6 +19,7 @@ use crate::wire::request::Request;
 use crate::wire::{FromCoordinator, Message, ToCoordinator, ToPageUser};
 use crate::{Epoch, NodeId, ShardId, WorkerId};
 use rustc_hash::FxHashMap;
+use tracing::{debug, info, trace, warn};
 
 /// Everything that a node does for locks, pages and barriers.
 pub struct Engine {
@@ -131,6 +132,7 @@ impl Engine {
         if !lost.is_empty() {
             return self.halt(&lost, &view);
         }
+        info!(epoch = view.epoch.0, members = view.members.len(), "entering an epoch");
         self.cx.view = view;
         self.cx.piggybacks = Default::default();
         self.parked.clear();
@@ -157,6 +159,7 @@ impl Engine {
             view.chains.len(),
             if lost.contains(&ShardId::REGISTRY) { ", the job's registry among them," } else { "" },
         );
+        warn!(shards = lost.len(), ?machines, "halting, since some shards have no copy left");
         self.halted = true;
         self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
         self.cx.emit(Output::Dismissed);
@@ -171,6 +174,7 @@ impl Engine {
         } else if self.cx.view.has(from) && (epoch == self.cx.view.epoch || message.is_timeless()) {
             self.dispatch(from, message);
         } else {
+            debug!(from = from.0, epoch = epoch.0, "dropping a message of an earlier epoch");
             planted::bug!(FenceRemoved => self.dispatch(from, message));
         }
     }
@@ -189,6 +193,7 @@ impl Engine {
                 }
             }
             if !self.agent.has_orphans(&self.cx) && self.home.take_recovery() {
+                info!(epoch = self.cx.view.epoch.0, "this node has recovered");
                 self.cx.tell_coordinator(ToCoordinator::Recovered);
             }
             if self.home.take_finished_round() {
@@ -203,7 +208,7 @@ impl Engine {
         if message.needs_recovery() && !(self.home.is_serving() && self.parked.is_empty()) {
             return self.parked.push((from, message));
         }
-        log::trace!("from n{}: {message:?}", from.0);
+        trace!("from n{}: {message:?}", from.0);
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
             Message::Entered(_) | Message::Disk(_) => {}

@@ -16,6 +16,7 @@ use crate::wire::{Message, Op, Seq, ToCopy, ToLockUser};
 use crate::{NodeId, ShardId};
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
+use tracing::debug;
 
 /// A confirmed change that has just been applied at its primary.
 pub(crate) struct Applied {
@@ -66,6 +67,7 @@ fn has_enough_copies(shard: ShardId, cx: &Context) -> bool {
 /// At a new copy, which has taken in some pieces.
 fn acknowledge_pieces(shard: ShardId, last: bool, cx: &mut Context) {
     if last {
+        debug!(shard = shard.0, "this node's new copy is filled");
         cx.emit(Output::Filled { shard, epoch: cx.view.epoch });
     } else if let Some(before) = place(shard, cx).and_then(|place| place.before) {
         cx.send(before, Message::Copy(shard, ToCopy::More));
@@ -137,6 +139,7 @@ impl Chains {
     fn resume(&mut self, shard: ShardId, cx: &mut Context) {
         let Some(next) = place(shard, cx).and_then(|place| place.after) else { return };
         let replica = self.replica(shard);
+        debug!(shard = shard.0, next = next.node.0, unconfirmed = replica.log.len(), "resuming a chain");
         if !next.filled {
             let seed = ToCopy::Seed(replica.applied, Box::new(replica.store.registry.clone()));
             cx.send(next.node, Message::Copy(shard, seed));
@@ -239,6 +242,7 @@ impl Chains {
         if place(shard, cx).and_then(|place| place.after).is_some_and(|next| !next.filled) {
             self.replica_mut(shard).unsent = self.store(shard).keys();
             planted::bug!(EmptyNodeServes => self.replica_mut(shard).unsent.clear());
+            debug!(shard = shard.0, keys = self.replica(shard).unsent.len(), "filling the next copy");
             self.send_pieces(shard, cx);
         }
     }
