@@ -118,6 +118,7 @@ fn the_rust_examples_run() {
     };
     assert_eq!(example("histogram", ""), "[100, 200, 0, 0, 200, 100, 200, 0, 0, 200]\n");
     assert_eq!(example("queue", ""), "5050\n");
+    assert_eq!(example("ticks", ""), "[200, 200, 200, 200]\n");
 
     let text = "Plain loads and stores.\n".repeat(50_000);
     std::fs::write(sandbox.path("in"), &text).unwrap();

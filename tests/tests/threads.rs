@@ -183,6 +183,49 @@ fn other_programs_and_signal_handlers_run() {
 }
 
 #[test]
+fn a_handlers_writes_outlast_the_pages_that_come_while_its_thread_is_at_a_barrier() {
+    let program = Program::new("handlers.c");
+    program.compare("", "late").success();
+    program.compare("", "recalled").success();
+}
+
+#[test]
+fn random_programs_with_signal_handlers_read_only_what_they_planned() {
+    let Program { sandbox, .. } = Program::new("phases.c");
+    for seed in 1..=8 {
+        let mechanism = if seed % 2 == 0 { "mprotect" } else { "" };
+        let job =
+            sandbox.shell(&format!("LOCKCLOCK_DETECTION={mechanism} ./lockclock run -- ./phases {seed}"));
+        assert_eq!(job.finish().success(), "all was as planned\n");
+    }
+}
+
+#[test]
+fn a_handler_can_end_the_wait_that_it_interrupts() {
+    let program = Program::new("signals.c");
+    for case in ["own-wait", "interrupted", "many-posts", "join", "exit", "sigset", "taken-later"] {
+        program.compare("", case).success();
+    }
+}
+
+#[test]
+fn a_signal_that_is_left_for_another_thread_stops_the_job() {
+    Program::new("signals.c").is_stopped("sigwait", "gets only its own signals");
+}
+
+#[test]
+fn a_thread_is_told_of_the_guard_below_its_stack() {
+    Program::new("guard.c").compare("", "").success();
+}
+
+#[test]
+fn exclusive_pages_give_way_when_mappings_run_out() {
+    let Program { sandbox, .. } = Program::new("crowded.c");
+    let job = sandbox.shell("LOCKCLOCK_DETECTION=mprotect ./lockclock run -- ./crowded").finish();
+    assert_eq!(job.success(), "copied\n");
+}
+
+#[test]
 fn the_cpp_library_works() {
     if !installed(&["c++"]) {
         return;

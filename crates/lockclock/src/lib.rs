@@ -14,6 +14,7 @@
 
 mod barrier;
 mod condvar;
+mod heap;
 #[doc(hidden)]
 pub mod interpose;
 mod mutex;
@@ -22,6 +23,7 @@ pub mod runtime;
 
 pub use barrier::{Barrier, barrier};
 pub use condvar::Condvar;
+pub use heap::Heap;
 pub use lockclock_protocol::call::Refusal as Error;
 pub use mutex::{Mutex, MutexGuard, RawMutex};
 pub use region::{region, scratch, shared, shared_slice};

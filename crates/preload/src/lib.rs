@@ -3,7 +3,6 @@
 //!
 //! Every stand-in asks of its caller what libc's function asks, and hands private memory on to that function.
 
-mod allocator;
 mod api;
 mod barrier;
 mod cond;
@@ -35,6 +34,9 @@ use lockclock::runtime::{self, Deadline};
 use lockclock_memory::{Address, Stamp};
 use lockclock_protocol::call::{Answer, Call, Outcome, Refusal};
 use std::ops::Range;
+
+#[global_allocator]
+static HEAP: lockclock::Heap = lockclock::Heap;
 
 /// The object's name in the job, if it lies in shared memory.
 fn shared<T>(object: *const T) -> Option<Address> {

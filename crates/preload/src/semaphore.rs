@@ -4,41 +4,66 @@ use crate::patience::{Patience, waits};
 use crate::{rewrite, shared_or_libc, synchronise, synchronise_until};
 use libc::{c_int, c_uint, sem_t};
 use lockclock::interpose::fail;
+use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Call, Refusal};
 use lockclock_protocol::{CondId, LockId};
 
 const SEM_VALUE_MAX: c_uint = c_int::MAX as c_uint;
 
-/// Runs `work` on the count under its lock, and gives what the semaphore's functions return.
-fn with_count(address: Address, work: impl FnOnce(*mut c_uint) -> Result<(), c_int>) -> c_int {
-    // Only a signal handler can find the lock held by its own worker.
-    if synchronise(Call::Lock(LockId(address))).is_err() {
-        return fail(libc::EDEADLK);
-    }
-    let result = work(address.0 as *mut c_uint);
-    synchronise(Call::UnlockOwn(LockId(address))).expect("the lock was taken above");
-    result.map_or_else(fail, |()| 0)
+/// Runs `work` on the count under its lock. A signal handler may post, so none runs meanwhile.
+fn with_count<T>(address: Address, work: impl FnOnce(*mut c_uint) -> T) -> T {
+    runtime::holding_handlers(|| {
+        synchronise(Call::Lock(LockId(address))).expect("no handler can find it held by its own worker");
+        let result = work(address.0 as *mut c_uint);
+        synchronise(Call::UnlockOwn(LockId(address))).expect("the lock was taken above");
+        result
+    })
 }
 
 fn wait(address: Address, patience: Patience) -> c_int {
+    loop {
+        // SAFETY: the count is in the caller's semaphore.
+        match with_count(address, |count| unsafe { take(address, count, patience) }) {
+            Ok(()) => return 0,
+            Err(libc::ERESTART) => {}
+            Err(error) => return fail(error),
+        }
+    }
+}
+
+/// Waits for a unit. `ERESTART` asks to be called again, once a signal's handler has run.
+///
+/// # Safety
+/// `count` must be that of the semaphore at `address`, whose lock is held.
+unsafe fn take(address: Address, count: *mut c_uint, patience: Patience) -> Result<(), c_int> {
     let deadline = match patience {
-        Patience::Invalid => return fail(libc::EINVAL),
+        Patience::Invalid => return Err(libc::EINVAL),
         Patience::Until(deadline) => Some(deadline),
         Patience::Endless | Patience::None => None,
     };
     let mut refusal = matches!(patience, Patience::None).then_some(libc::EAGAIN);
-    // SAFETY: the count is in the caller's semaphore.
-    with_count(address, |count| unsafe {
+    // SAFETY: the caller's promise.
+    unsafe {
         while count.read_volatile() == 0 {
             refusal.map_or(Ok(()), Err)?;
             let wait = Call::Wait { cond: CondId(address), lock: LockId(address), publishes: false };
             refusal =
-                (synchronise_until(wait, deadline) == Err(Refusal::TimedOut)).then_some(libc::ETIMEDOUT);
+                (synchronise_until(wait, deadline) == Err(Refusal::TimedOut)).then(|| why_given_up(deadline));
         }
         count.write_volatile(count.read_volatile() - 1);
-        Ok(())
-    })
+    }
+    Ok(())
+}
+
+/// As in Linux, a wait outlasts a handler only if it has no deadline and the handler has `SA_RESTART`.
+fn why_given_up(deadline: Option<Deadline>) -> c_int {
+    let restarts = |signal| runtime::action_of(signal).sa_flags & libc::SA_RESTART != 0;
+    match deadline {
+        Some(deadline) if deadline.has_passed() => libc::ETIMEDOUT,
+        None if runtime::deferred().all(restarts) => libc::ERESTART,
+        _ => libc::EINTR,
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -72,20 +97,15 @@ unsafe extern "C" fn sem_post(semaphore: *mut sem_t) -> c_int {
             .map(drop)
             .map_err(crate::errno)
     })
+    .map_or_else(fail, |()| 0)
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sem_getvalue(semaphore: *mut sem_t, value: *mut c_int) -> c_int {
     let address = shared_or_libc!(semaphore, sem_getvalue(semaphore: *mut sem_t, value: *mut c_int));
-    let mut found = 0;
-    let result = with_count(address, |count| {
-        // SAFETY: the count is in the caller's semaphore.
-        found = unsafe { count.read_volatile() };
-        Ok(())
-    });
-    // SAFETY: the caller's pointer is good.
-    unsafe { value.write(found as c_int) };
-    result
+    // SAFETY: the count is in the caller's semaphore, and the caller's pointer is good.
+    unsafe { value.write(with_count(address, |count| count.read_volatile()) as c_int) };
+    0
 }
 
 waits! {

@@ -46,9 +46,31 @@ macro_rules! simple_handlers {
 
 simple_handlers! {
     signal => libc::SA_RESTART;
+    ssignal => libc::SA_RESTART;
     bsd_signal => libc::SA_RESTART;
     sysv_signal => libc::SA_RESETHAND | libc::SA_NODEFER;
     __sysv_signal => libc::SA_RESETHAND | libc::SA_NODEFER;
+}
+
+/// libc's own would install the handler without [`sigaction`], and it would then run inside the runtime.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigset(signal: c_int, handler: sighandler_t) -> sighandler_t {
+    const SIG_HOLD: sighandler_t = 2;
+    // SAFETY: the caller answers for the handler, and all zeroes is a valid action and an empty set.
+    unsafe {
+        let (mut set, mut blocked, mut old): (_, _, libc::sigaction) = std::mem::zeroed();
+        let new = libc::sigaction { sa_sigaction: handler, ..old };
+        let (new, how) = if handler == SIG_HOLD {
+            (std::ptr::null(), libc::SIG_BLOCK)
+        } else {
+            (&raw const new, libc::SIG_UNBLOCK)
+        };
+        if libc::sigaddset(&mut set, signal) != 0 || sigaction(signal, new, &mut old) != 0 {
+            return libc::SIG_ERR;
+        }
+        sigprocmask(how, &set, &mut blocked);
+        if libc::sigismember(&blocked, signal) == 1 { SIG_HOLD } else { old.sa_sigaction }
+    }
 }
 
 #[unsafe(no_mangle)]

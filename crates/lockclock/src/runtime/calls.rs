@@ -1,8 +1,8 @@
 //! Sees a call through, for the program or for one of the runtime's handlers.
 
 use super::driver::{Progress, Turn};
-use super::service;
 use super::state::{on_private_stack, runtime, with_driver};
+use super::{service, signals};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -18,6 +18,7 @@ const REACH_TIME: Duration = Duration::from_secs(1);
 static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
 
 pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
+    signals::refuse_unsafe_handler();
     on_private_stack(move || {
         let size = match call {
             Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,

@@ -1,14 +1,19 @@
 //! Carries requests and replies between the page logic and the line, one call at a time.
 //!
 //! A signal handler can interrupt a sleeping call and make one of its own, if only by faulting. It then
-//! finishes the first call on its owner's behalf, and leaves the outcome to be picked up.
+//! finishes the first call on its owner's behalf, and leaves the outcome to be picked up. A join is given up
+//! for that, and made again by its owner; any other wait must end by itself.
+//!
+//! So the program may be running though a call is in progress, and only its own thread can know that it is not.
+//! That thread alone handles the replies that compare, overwrite or discard its pages.
 
 use super::fatal::warn;
 use super::marks::Marks;
 use super::memory::SharedMemory;
-use super::site;
+use super::{inside, site};
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
+use lockclock_protocol::request::Reply;
 use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::{Garbled, Hints, Line, State};
 use lockclock_sys::futex::{Deadline, Ticket};
@@ -21,17 +26,22 @@ const SPIN: Duration = Duration::from_micros(200);
 const TURNS: Duration = Duration::from_millis(1);
 /// The same at a barrier, where it also waits for the slowest of its team, which would then have to wake it.
 const BARRIER_SPIN: Duration = Duration::from_millis(1);
+/// How long a signal handler waits for the call that it interrupted, before the user is told.
+const HANDLER_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Driver {
     worker: Worker,
     memory: SharedMemory,
     line: Line,
+    /// A reply that the service thread took from the line, and must leave to the program's.
+    unread: Option<Reply>,
     /// Calls begun so far.
     begun: u64,
     current: Option<Current>,
     /// Outcomes not yet picked up: at most one for each interrupted call.
     finished: Vec<(u64, Outcome)>,
     has_service: bool,
+    has_complained: bool,
     spinner: Spinner,
     /// With `--trace`.
     marks: Option<Marks>,
@@ -40,6 +50,18 @@ pub(super) struct Driver {
 struct Current {
     deadline: Option<Deadline>,
     is_barrier: bool,
+    is_join: bool,
+    /// When to say that a handler is waiting for it.
+    complaint: Option<Deadline>,
+    /// It is a wait that ends early for a signal whose handler is being held back.
+    is_interruptible: bool,
+}
+
+impl Current {
+    fn gives_up(&mut self) -> bool {
+        self.deadline.take_if(|deadline| deadline.has_passed()).is_some()
+            || self.is_interruptible && inside::deferred().next().is_some()
+    }
 }
 
 /// Where one caller stands.
@@ -65,10 +87,12 @@ impl Driver {
             worker,
             memory,
             line,
+            unread: None,
             begun: 0,
             current: None,
             finished: Vec::new(),
             has_service: false,
+            has_complained: false,
             spinner: Spinner::default(),
             marks,
         }
@@ -102,12 +126,18 @@ impl Driver {
         // The ticket comes last, so that the node makes no system call for a worker that is awake.
         let mut ticket = None;
         loop {
-            let flushed = self.exchange();
+            let flushed = or_abort(self.exchange());
             match *turn {
                 Turn::Waiting(..) if self.current.is_none() => {
                     self.begin(turn);
                     continue;
                 }
+                Turn::Waiting(..) if self.current.as_ref().is_some_and(|call| call.is_join) => {
+                    self.current.iter_mut().for_each(|call| call.is_join = false);
+                    self.worker.handle_deadline();
+                    continue;
+                }
+                Turn::Waiting(..) => self.complain_if_long(),
                 // A call is not over while the node lacks part of it: nobody would send the rest.
                 Turn::Begun(number) if flushed => {
                     if let Some(index) = self.finished.iter().position(|&(done, _)| done == number) {
@@ -120,9 +150,24 @@ impl Driver {
                 None if self.spin() => {}
                 None => ticket = Some(self.line.news().ticket()),
                 Some(ticket) => {
-                    return Progress::Sleep(ticket, self.current.as_ref().and_then(|c| c.deadline));
+                    return Progress::Sleep(
+                        ticket,
+                        self.current.as_ref().and_then(|c| c.deadline.or(c.complaint)),
+                    );
                 }
             }
+        }
+    }
+
+    /// The wait may depend on what the handler is about to do, and then nothing else would explain the hang.
+    fn complain_if_long(&mut self) {
+        let Some(current) = self.current.as_mut().filter(|_| !self.has_complained) else { return };
+        if current.complaint.get_or_insert_with(|| Deadline::after(HANDLER_PATIENCE)).has_passed() {
+            (current.complaint, self.has_complained) = (None, true);
+            warn(format_args!(
+                "a signal handler needs shared memory, and cannot have it while its thread waits for a mutex, a \
+                 condition variable or a barrier; if the job hangs, let that thread wait on a semaphore"
+            ));
         }
     }
 
@@ -148,33 +193,46 @@ impl Driver {
             self.line.mark(marks.begin(&call));
         }
         self.line.show(Hints { has_deadline: deadline.is_some(), site: site::take() });
-        self.current =
-            Some(Current { deadline, is_barrier: matches!(call, Call::Ask(Question::Barrier(_))) });
+        self.current = Some(Current {
+            deadline,
+            is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
+            is_join: matches!(call, Call::Ask(Question::Join(_))),
+            complaint: None,
+            is_interruptible: matches!(call, Call::Wait { .. }) && inside::holds_handlers(),
+        });
         self.worker.begin(call, &mut self.memory);
     }
 
-    /// Handles all that has come, and sends all that is due. False if some must wait for room on the line.
-    pub fn exchange(&mut self) -> bool {
-        self.try_exchange().unwrap_or_else(|error| {
-            // A crash and not an exit, whose status would become the job's.
-            warn(format_args!("{error}"));
-            std::process::abort()
-        })
+    /// For the service thread: answers the recalls that come before any other reply. False if some answers
+    /// must wait for room on the line.
+    pub fn serve_recalls(&mut self) -> bool {
+        or_abort(self.handle_replies(Reply::is_urgent).and_then(|()| self.line.flush()))
     }
 
-    fn try_exchange(&mut self) -> Result<bool, Garbled> {
+    /// Handles all that has come, and sends all that is due. False if some must wait for room on the line.
+    fn exchange(&mut self) -> Result<bool, Garbled> {
         self.collect()?;
-        while let Some(reply) = self.line.receive()? {
-            self.worker.handle_reply(reply, &mut self.memory);
-            self.collect()?;
-        }
-        if let Some(current) = &mut self.current
-            && current.deadline.take_if(|deadline| deadline.has_passed()).is_some()
-        {
+        self.handle_replies(|_| true)?;
+        if self.current.as_mut().is_some_and(Current::gives_up) {
             self.worker.handle_deadline();
             self.collect()?;
         }
         self.line.flush()
+    }
+
+    /// Handles replies in order, for as long as they are `allowed`.
+    fn handle_replies(&mut self, allowed: impl Fn(&Reply) -> bool) -> Result<(), Garbled> {
+        while let Some(reply) =
+            self.unread.take().map_or_else(|| self.line.receive(), |reply| Ok(Some(reply)))?
+        {
+            if !allowed(&reply) {
+                self.unread = Some(reply);
+                break;
+            }
+            self.worker.handle_reply(reply, &mut self.memory);
+            self.collect()?;
+        }
+        Ok(())
     }
 
     fn collect(&mut self) -> Result<(), Garbled> {
@@ -191,4 +249,12 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+fn or_abort<T>(result: Result<T, Garbled>) -> T {
+    result.unwrap_or_else(|error| {
+        // A crash and not an exit, whose status would become the job's.
+        warn(format_args!("{error}"));
+        std::process::abort()
+    })
 }

@@ -7,7 +7,7 @@ use std::fmt::Arguments;
 use std::io::Write;
 
 /// The exit status of a worker that the runtime ends.
-const FATAL_STATUS: i32 = 70;
+pub(super) const FATAL_STATUS: i32 = 70;
 
 /// Ends this worker with one line on standard error. What it has not saved is discarded.
 pub fn fatal(reason: Arguments) -> ! {

@@ -7,7 +7,8 @@ use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
 
 thread_local! {
     static INSIDE: Cell<bool> = const { Cell::new(false) };
-    /// A bit for each signal that came while inside the runtime, and is blocked until it is left.
+    static HOLDS_HANDLERS: Cell<bool> = const { Cell::new(false) };
+    /// A bit for each signal that came while either was so, and is blocked until neither is.
     static DEFERRED: Cell<u64> = const { Cell::new(0) };
 }
 
@@ -34,6 +35,29 @@ pub fn privately<T>(work: impl FnOnce() -> T) -> T {
     result
 }
 
+/// Runs `work`, which may make calls and touch shared memory, as one step: the program's signal handlers wait until
+/// it ends. So that they do not wait for long, a signal makes a `Call::Wait` give up as if its time were up.
+pub fn holding_handlers<T>(work: impl FnOnce() -> T) -> T {
+    let was = HOLDS_HANDLERS.replace(true);
+    compiler_fence(SeqCst);
+    let result = work();
+    compiler_fence(SeqCst);
+    HOLDS_HANDLERS.set(was);
+    compiler_fence(SeqCst);
+    deliver_deferred();
+    result
+}
+
+pub(super) fn holds_handlers() -> bool {
+    HOLDS_HANDLERS.get()
+}
+
+/// The signals whose handlers are waiting to run.
+pub fn deferred() -> impl Iterator<Item = c_int> {
+    let deferred = DEFERRED.get();
+    (1..SIGNALS as c_int).filter(move |signal| deferred >> (signal - 1) & 1 == 1)
+}
+
 fn set_inside(inside: bool) {
     compiler_fence(SeqCst);
     INSIDE.set(inside);
@@ -52,12 +76,9 @@ pub(super) fn defer(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
 }
 
 fn deliver_deferred() {
-    let deferred = DEFERRED.get();
-    if deferred != 0 {
+    if DEFERRED.get() != 0 && !inside() && !holds_handlers() {
+        let signals = deferred();
         DEFERRED.set(0);
-        change_mask(
-            libc::SIG_UNBLOCK,
-            (1..SIGNALS as c_int).filter(|signal| deferred >> (signal - 1) & 1 == 1),
-        );
+        change_mask(libc::SIG_UNBLOCK, signals);
     }
 }

@@ -46,6 +46,7 @@ fn set_up(description: &str) -> io::Result<Runtime> {
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(disown)) };
     Ok(Runtime {
+        news: line.news(),
         mechanism: memory.mechanism(),
         driver: Mutex::new(Driver::new(&welcome, line, memory)),
         welcome,

@@ -29,7 +29,7 @@ mod state;
 pub use exit::at_exit;
 pub use fatal::{at_once, fatal, warn};
 pub use fault::{as_precaution, explain_faults};
-pub use inside::{inside, privately};
+pub use inside::{deferred, holding_handlers, inside, privately};
 pub use lockclock_sys::futex::Deadline;
 pub use signals::{action_of, adopt_thread};
 pub use site::called_from;

@@ -25,9 +25,9 @@ extern "C" fn serve(_: *mut c_void) -> *mut c_void {
         let (alarm, news) = with_driver(|driver| (driver.line().alarm(), driver.line().news()));
         loop {
             let mut ticket = alarm.ticket();
-            while !with_driver(|driver| driver.exchange()) {
+            while !with_driver(|driver| driver.serve_recalls()) {
                 let room = news.ticket();
-                if !with_driver(|driver| driver.exchange()) {
+                if !with_driver(|driver| driver.serve_recalls()) {
                     room.wait(None);
                 }
                 ticket = alarm.ticket();

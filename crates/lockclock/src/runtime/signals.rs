@@ -4,10 +4,11 @@
 //! never blocked. The program's other handlers are called through a relay, on the runtime's alternate stack,
 //! and never while the thread is inside the runtime. The program sees the dispositions that it set.
 
-use super::inside::{defer, inside, privately};
+use super::fatal::{FATAL_STATUS, at_once};
+use super::inside::{defer, holds_handlers, inside, privately};
 use super::mask::{FAULTS, SIGNALS, change_mask};
-use super::state::on_private_stack;
-use crate::next;
+use super::state::{on_private_stack, runtime};
+use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
 use lockclock_sys::stack::Stack;
 use std::cell::Cell;
@@ -28,6 +29,7 @@ static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 thread_local! {
     /// The alternate stack that the program believes this thread has, if it really has the runtime's.
     pub(crate) static PROGRAMS_STACK: Cell<Option<stack_t>> = const { Cell::new(None) };
+    static IN_HANDLER: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Gives the calling thread the alternate stack that faults need. The thread that joined the job has it already.
@@ -102,7 +104,11 @@ pub(super) fn is_handled(signal: c_int) -> bool {
 }
 
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
-    if inside() {
+    if holds_handlers() {
+        // The kernel may take up the sleep again, which is now to end.
+        runtime().news.wake();
+    }
+    if inside() || holds_handlers() {
         return defer(signal, info, context);
     }
     // The handler's mask, or that of a `sigsuspend`, may have blocked them.
@@ -119,10 +125,22 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     if action.sa_flags & libc::SA_RESETHAND != 0 {
         replace_action(signal, Some(DEFAULT));
     }
+    let was = IN_HANDLER.replace(true);
     // SAFETY: the program installed it as a handler. One that takes only the signal ignores the rest, as
     // it does when the kernel calls it.
     unsafe { transmute::<usize, Handler>(action.sa_sigaction)(signal, info, context) };
+    IN_HANDLER.set(was);
     true
+}
+
+/// The runtime allocates, and a handler may have interrupted any allocator but [`Heap`] halfway.
+pub(super) fn refuse_unsafe_handler() {
+    if IN_HANDLER.get() && !Heap::is_in_use() {
+        let reason = "lockclock: a signal handler used shared memory, and may have interrupted the allocator that \
+                      this needs; make lockclock::Heap the program's #[global_allocator]\n";
+        let _ = rustix::io::write(io::stderr(), reason.as_bytes());
+        at_once(FATAL_STATUS);
+    }
 }
 
 /// Does with a `SIGSEGV` or `SIGBUS` what would have been done without the runtime.

@@ -5,6 +5,7 @@ use super::fatal::fatal;
 use super::inside::privately;
 use super::space::{self, is_shared};
 use lockclock_protocol::job::Welcome;
+use lockclock_sys::futex::Event;
 use lockclock_sys::pages::Mechanism;
 use lockclock_sys::stack::{self, Stack};
 use rustix::process::Pid;
@@ -16,6 +17,8 @@ use std::sync::{Mutex, OnceLock};
 pub(super) struct Runtime {
     pub welcome: Welcome,
     pub driver: Mutex<Driver>,
+    /// What a call sleeps on.
+    pub news: &'static Event,
     pub mechanism: Mechanism,
     /// For calls made on a shared stack.
     pub stack: Stack,

@@ -4,8 +4,9 @@
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
 use super::{MAIN, Solo, in_program, me, program_or_libc, stop};
-use libc::{c_char, c_int, c_void, clockid_t, pthread_t};
+use libc::{c_char, c_int, c_void, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
+use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -106,9 +107,22 @@ on_thread! {
     fn pthread_getname_np(name: *mut c_char, size: usize) else answer_for_self;
     fn pthread_getaffinity_np(size: usize, processors: *mut c_void) else answer_for_self;
     fn pthread_getschedparam(policy: *mut c_int, parameters: *mut c_void) else answer_for_self;
-    fn pthread_getattr_np(attributes: *mut c_void) else answer_for_self;
     fn pthread_getcpuclockid(clock: *mut clockid_t) else |_, _| libc::ENOENT;
     fn pthread_sigqueue(signal: c_int, value: usize) else refuse;
+}
+
+/// libc knows of no guard below a stack that it was given, but there is one, and Rust's threads insist on it.
+/// For a thread in another worker, this answers for the caller.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t) -> c_int {
+    let real = next!(fn pthread_getattr_np(pthread_t, *mut pthread_attr_t) -> c_int);
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe {
+        match real(if thread >= MAINS { real_self() } else { thread }, attributes) {
+            0 if thread >= MAINS => libc::pthread_attr_setguardsize(attributes, PAGE_SIZE),
+            status => status,
+        }
+    }
 }
 
 #[unsafe(no_mangle)]

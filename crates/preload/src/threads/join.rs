@@ -7,7 +7,7 @@ use crate::{errno, synchronise};
 use libc::{c_int, c_void, clockid_t, pthread_t, timespec};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Answer, Call, Question};
+use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -48,11 +48,25 @@ fn is_running(worker: WorkerId) -> bool {
     runtime::call(Call::Alive(worker)) == Ok(Answer::Alive(true))
 }
 
-fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
-    // The thread may be waiting for what was just written. A publication would save open sections early.
+/// The thread may be waiting for what was just written. A publication would save open sections early.
+fn publish_before_waiting() {
     if runtime::inspect(|worker| worker.held().next().is_none()) {
         synchronise(Call::Publish).expect("a publication is never refused");
     }
+}
+
+/// Waits until a worker has left or died. A signal handler that needs shared memory ends the wait for a while.
+pub fn await_worker(worker: WorkerId) -> Outcome {
+    loop {
+        match synchronise(Call::Ask(Question::Join(worker))) {
+            Err(Refusal::Busy) => publish_before_waiting(),
+            outcome => return outcome,
+        }
+    }
+}
+
+fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
+    publish_before_waiting();
     while worker != me() && !matches!(patience, Patience::Endless) && is_running(worker) {
         match patience {
             Patience::Until(deadline) if deadline.has_passed() => return Err(libc::ETIMEDOUT),
@@ -64,7 +78,7 @@ fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
     if worker == MAIN && me() != MAIN {
         return Ok(MAINS_RESULT.wait_for(|result| result.has_ended.then_some(result.value)));
     }
-    match synchronise(Call::Ask(Question::Join(worker))).map_err(errno)? {
+    match await_worker(worker).map_err(errno)? {
         Answer::Joined(value) => Ok(value),
         other => unreachable!("a join was answered with {other:?}"),
     }

@@ -160,8 +160,7 @@ fn outlive_threads(value: u64) -> ! {
     synchronise(Call::Publish).expect("a publication is never refused");
     join::announce_mains_end(value);
     // Threads are numbered as they are created, so when all before a number have ended, none can take it.
-    let wait = |thread| synchronise(Call::Ask(Question::Join(WorkerId(thread))));
-    (1..).find(|&thread| wait(thread) == Err(Refusal::NoSuchWorker));
+    (1..).find(|&thread| join::await_worker(WorkerId(thread)) == Err(Refusal::NoSuchWorker));
     // SAFETY: it takes no pointer.
     unsafe { libc::exit(0) }
 }

@@ -79,6 +79,7 @@ pub(crate) fn before(call: &Call) {
     if in_program() {
         output::before(call);
         heap::before(call);
+        signals::before(call);
     }
 }
 

@@ -245,16 +245,22 @@ impl Registry {
                     self.workers.get(parent.0 as usize).and_then(|it| it.children.get(index as usize));
                 child.copied().map(Answer::Spawned).ok_or(Refusal::NoSuchWorker)
             }
-            Question::Join(target) if target == worker => Err(Refusal::Deadlock),
-            Question::Join(target) => match self.workers.get(target.0 as usize).map(|record| record.life) {
-                None => Err(Refusal::NoSuchWorker),
-                Some(Life::Left(value)) => Ok(Answer::Joined(value)),
-                Some(Life::Dead(_)) => Err(Refusal::OwnerDead),
-                Some(Life::Living) => {
-                    self.joining.insert(worker, target);
-                    return;
+            Question::Join(target) | Question::TryJoin(target) if target == worker => Err(Refusal::Deadlock),
+            Question::Join(target) | Question::TryJoin(target) => {
+                match self.workers.get(target.0 as usize).map(|record| record.life) {
+                    None => Err(Refusal::NoSuchWorker),
+                    Some(Life::Left(value)) => Ok(Answer::Joined(value)),
+                    Some(Life::Dead(_)) => Err(Refusal::OwnerDead),
+                    Some(Life::Living) if matches!(question, Question::TryJoin(_)) => {
+                        self.joining.remove(&worker);
+                        Err(Refusal::Busy)
+                    }
+                    Some(Life::Living) => {
+                        self.joining.insert(worker, target);
+                        return;
+                    }
                 }
-            },
+            }
             Question::Leave { value } => {
                 self.retire(worker, Life::Left(value));
                 Ok(Answer::Done)

@@ -105,6 +105,8 @@ pub enum Question {
         /// What to tell the user, if anything.
         reason: Option<String>,
     },
+    /// What a [`Question::Join`] becomes when it is given up: the same, but [`Refusal::Busy`] in place of waiting.
+    TryJoin(WorkerId),
 }
 
 /// Which barrier.

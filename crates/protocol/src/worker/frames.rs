@@ -250,10 +250,12 @@ impl Frames {
     /// Whether the middle one of a block's open pages has changed.
     pub fn seems_changed(&self, block: Block, memory: &impl Memory) -> bool {
         let open = self.opened(block);
-        block
-            .pages(open)
-            .nth(open.len() / 2)
-            .is_some_and(|page| *self.twins[&page].bytes != *memory.bytes(page))
+        block.pages(open).nth(open.len() / 2).is_some_and(|page| self.has_changed(page, memory))
+    }
+
+    /// Whether an open page differs from its twin.
+    pub fn has_changed(&self, page: Page, memory: &impl Memory) -> bool {
+        *self.twins[&page].bytes != *memory.bytes(page)
     }
 
     /// Gives the changes of an open page that is about to be discarded or filled anew.

@@ -5,6 +5,8 @@
 //! copy, merged by stamp with the worker's own unsent bytes, so it can be discarded at any moment. And
 //! each answer moves the worker's time past all that the node has seen, so a write is stamped later than
 //! whatever it overwrites.
+//!
+//! The program does not stand still during a call: between two replies, a signal handler may write to any open page.
 
 mod ahead;
 mod frames;
@@ -14,7 +16,7 @@ mod silent;
 mod standing;
 mod writes;
 
-use crate::types::call::{Access, Answer, Call, Memory, Outcome, Refusal};
+use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
 use crate::types::job::{Consistency, Job, Mode};
 use crate::wire::request::{Done, Part, Reply, Request};
 use crate::{Limits, LockId, WorkerId};
@@ -26,6 +28,9 @@ use silent::Silent;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use writes::Writes;
+
+/// A worker that is crowded again after fewer faults than this gives up its exclusive pages too.
+const FAULTS_PER_SHEDDING: u32 = 64;
 
 /// The locks whose bytes a worker has met since its last publication.
 #[derive(Clone, Copy, PartialEq)]
@@ -59,6 +64,10 @@ pub struct Worker {
     outcome: Option<Outcome>,
     /// The step whose request is outstanding.
     awaited: Option<Step>,
+    /// Stale pages that a signal handler has written during the wait at a barrier. They go with its answer.
+    overdue: Vec<(Block, PageSet)>,
+    /// Faults for which the last shedding should still have made room.
+    faults_due: u32,
     deadline_passed: bool,
     next: bool,
     requests: VecDeque<Request>,
@@ -85,6 +94,8 @@ impl Worker {
             steps: VecDeque::new(),
             outcome: None,
             awaited: None,
+            overdue: Vec::new(),
+            faults_due: 0,
             deadline_passed: false,
             next: false,
             requests: VecDeque::new(),
@@ -103,10 +114,7 @@ impl Worker {
     pub fn handle_reply(&mut self, reply: Reply, memory: &mut impl Memory) {
         match reply {
             Reply::Recall { block, pages } => self.surrender(block, pages, memory),
-            Reply::Halo { block, shown } => {
-                let stale = [(block, shown.iter().map(|&(page, _)| page).collect())];
-                self.show(&stale, shown, |_| Access::Read, memory);
-            }
+            Reply::Halo { block, shown } => self.show_halo(block, shown, memory),
             Reply::Stale(stale) => self.show(&stale, Vec::new(), |_| Access::Read, memory),
             Reply::Next => self.next = true,
             Reply::Done(done) => {
@@ -118,7 +126,7 @@ impl Worker {
         }
     }
 
-    /// Gives up the `Lock`, `TryLock` or `Wait` in progress, unless it has already succeeded.
+    /// Gives up the `Lock`, `TryLock`, `Wait` or `Join` in progress, unless it has already succeeded.
     pub fn handle_deadline(&mut self) {
         if !std::mem::replace(&mut self.deadline_passed, true) {
             self.cancel_if_late();
@@ -183,7 +191,10 @@ impl Worker {
 
     fn cancel_if_late(&mut self) {
         if self.deadline_passed
-            && matches!(self.awaited, Some(Step::Sleep | Step::Acquire { timed: true, .. }))
+            && matches!(
+                self.awaited,
+                Some(Step::Sleep | Step::Acquire { timed: true, .. } | Step::Ask(Question::Join(_)))
+            )
         {
             self.requests.push_back(Request::Cancel);
         }
@@ -230,11 +241,7 @@ impl Worker {
             Step::Forward { block, early } => self.forward(block, early, memory),
             Step::CloseIdle(ref blocks) => self.close_within(blocks.clone(), Closing::Idle, memory),
             Step::Abandon => self.writes.sections.clear(),
-            Step::SurrenderAll => {
-                for block in self.frames.blocks() {
-                    self.surrender_exclusive(block, PageSet::ALL, memory);
-                }
-            }
+            Step::SurrenderAll => self.surrender_all(memory),
             Step::Send(ref request) => return Some(request.clone()),
         }
         None
@@ -242,8 +249,9 @@ impl Worker {
 
     fn finish(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
+        self.discard_overdue(memory);
         for (block, pages) in done.exclusive {
-            self.frames.own(block, pages, memory);
+            self.own(block, pages, memory);
         }
         // Pages are read ahead only for a program that goes through them in order, so it will write those too.
         let writes_on = matches!(step, Step::Touch { access: Access::Write, .. });
@@ -380,12 +388,32 @@ impl Worker {
     }
 
     fn shed_if_crowded(&mut self, memory: &mut impl Memory) {
+        self.faults_due = self.faults_due.saturating_sub(1);
         if memory.crowded() {
             self.close(Closing::All, memory);
             for block in self.frames.blocks() {
                 self.frames.discard(block, PageSet::ALL, memory);
             }
+            // Exclusive pages can leave so little room that an instruction never has all its pages at once.
+            if std::mem::replace(&mut self.faults_due, FAULTS_PER_SHEDDING) > 0 {
+                self.surrender_all(memory);
+            }
             self.requests.push_back(Request::Shed);
+        }
+    }
+
+    /// A page that was overdue is gone, though its node granted it in the belief that the worker has it.
+    fn own(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
+        self.frames.own(block, pages, memory);
+        let absent = pages & !self.frames.exclusive(block);
+        if !absent.is_empty() {
+            self.surrender(block, absent, memory);
+        }
+    }
+
+    fn surrender_all(&mut self, memory: &mut impl Memory) {
+        for block in self.frames.blocks() {
+            self.surrender_exclusive(block, PageSet::ALL, memory);
         }
     }
 

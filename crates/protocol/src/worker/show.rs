@@ -7,6 +7,31 @@ use crate::wire::request::Contents;
 use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageSet};
 
 impl Worker {
+    /// Renews pages while the worker waits at a barrier, except those that a signal handler has written meanwhile.
+    ///
+    /// The horizon does not wait for a worker that is at a barrier, so a stamp made now could lose to the very byte
+    /// that the handler overwrote. Such a page is compared once the answer has brought the time.
+    pub(super) fn show_halo(
+        &mut self,
+        block: Block,
+        mut shown: Vec<(Page, Contents)>,
+        memory: &mut impl Memory,
+    ) {
+        let pages: PageSet = shown.iter().map(|&(page, _)| page).collect();
+        let open = block.pages(pages & self.frames.opened(block));
+        let written: PageSet = open.filter(|&page| self.frames.has_changed(page, memory)).collect();
+        self.overdue.extend((!written.is_empty()).then_some((block, written)));
+        shown.retain(|&(page, _)| !written.contains(page));
+        self.show(&[(block, pages & !written)], shown, |_| Access::Read, memory);
+    }
+
+    /// Takes the handler's writes from those pages, and drops them.
+    pub(super) fn discard_overdue(&mut self, memory: &mut impl Memory) {
+        while let Some(stale) = self.overdue.pop() {
+            self.show(&[stale], Vec::new(), |_| Access::Read, memory);
+        }
+    }
+
     /// A page that is both stale and shown keeps its memory, which is far cheaper than a new page.
     pub(super) fn show(
         &mut self,

@@ -12,7 +12,7 @@ mod masks;
 pub mod pointers;
 mod stubs;
 
-use super::signals::Signals;
+use super::signals::{self, Signals};
 use super::{image, mappings, output, stop};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
 use lockclock::runtime;
@@ -190,6 +190,10 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
             // SAFETY: as above.
             let pieces = unsafe { pointers::vectors(second, third) };
             output::write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
+        }
+        libc::SYS_kill | libc::SYS_rt_sigqueueinfo => {
+            signals::note_sent(first as c_int, second as c_int);
+            None
         }
         // A thread that sleeps is often waiting for news, and its node may have some.
         libc::SYS_nanosleep | libc::SYS_clock_nanosleep | libc::SYS_sched_yield => {

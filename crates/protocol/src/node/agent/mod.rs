@@ -175,6 +175,10 @@ impl Agent {
                 self.reply(worker, Err(Refusal::TimedOut).into(), cx);
             }
             Task::Sleep => self.client(worker).task = self.dequeue(worker, cx),
+            Task::Question(Question::Join(thread))
+            | Task::Answer { question: Question::Join(thread), .. } => {
+                self.client(worker).task = Task::Question(Question::TryJoin(thread))
+            }
             _ => {}
         }
     }

@@ -1,25 +1,41 @@
-//! The library's own heap. libc's may be locked when a fault comes, and in a threaded program it is shared.
+//! A heap that the runtime can use at any moment. libc's may be locked when a signal handler faults, and in a
+//! threads program it is shared.
 
+use crate::runtime::{on_private_stack, privately};
 use dlmalloc::Dlmalloc;
-use lockclock::runtime::{on_private_stack, privately};
 use lockclock_memory::PAGE_SIZE;
 use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap_anonymous, mremap, munmap};
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::null_mut;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// A block this large is a mapping of its own, so that one big transfer does not stay resident.
 const LARGE_BYTES: usize = 4 << 20;
 
-#[global_allocator]
-static HEAP: Heap = Heap(Mutex::new(Dlmalloc::new_with_allocator(Kernel)));
+static ARENA: Mutex<Dlmalloc<Kernel>> = Mutex::new(Dlmalloc::new_with_allocator(Kernel));
+static IS_IN_USE: AtomicBool = AtomicBool::new(false);
 
-struct Heap(Mutex<Dlmalloc<Kernel>>);
+/// An allocator of private memory that no signal handler interrupts.
+///
+/// Serving a fault takes memory, so a program whose signal handlers use shared memory must allocate with this.
+/// Without it, the first such use ends the rank and says so.
+///
+/// ```
+/// #[global_allocator]
+/// static HEAP: lockclock::Heap = lockclock::Heap;
+/// # fn main() {}
+/// ```
+pub struct Heap;
 
 impl Heap {
+    pub(crate) fn is_in_use() -> bool {
+        IS_IN_USE.load(Relaxed)
+    }
+
     /// Neither a fault nor a signal handler can come while the lock is held.
     fn with<T>(&self, work: impl FnOnce(&mut Dlmalloc<Kernel>) -> T) -> T {
-        on_private_stack(move || privately(|| work(&mut self.0.lock().expect("never poisoned"))))
+        on_private_stack(move || privately(|| work(&mut ARENA.lock().expect("never poisoned"))))
     }
 }
 
@@ -81,6 +97,7 @@ struct Kernel;
 // SAFETY: it gives fresh zeroed mappings, and unmaps only what it is told to.
 unsafe impl dlmalloc::Allocator for Kernel {
     fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
+        IS_IN_USE.store(true, Relaxed);
         (map(size), size, 0)
     }
 
