@@ -7,13 +7,16 @@
 mod barrier;
 mod context;
 pub mod decoders;
+pub mod disk;
 mod lock;
 pub mod membership;
 pub mod node;
 mod page;
 pub mod registry;
-pub mod replication;
+mod replication;
 mod store;
+#[cfg(test)]
+mod testing;
 mod transport;
 pub mod types;
 pub mod wire;

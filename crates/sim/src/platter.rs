@@ -1,7 +1,7 @@
 //! A simulated data folder: it loses unsynced writes, tears them, fails, and can be spoiled.
 
 use crate::Dice;
-use lockclock_protocol::replication::disk::Folder;
+use lockclock_protocol::disk::Folder;
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;

@@ -1,7 +1,7 @@
 //! A node's folder of `--data`: numbered files, and a lock that keeps other jobs out.
 
 use lockclock_protocol::Slot;
-use lockclock_protocol::replication::disk::Folder;
+use lockclock_protocol::disk::Folder;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};

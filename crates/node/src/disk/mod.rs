@@ -5,8 +5,8 @@ mod folder;
 pub use folder::DataFolder;
 
 use lockclock_protocol::Time;
+use lockclock_protocol::disk::{DiskTask, Done, Log, USUAL_SLACK};
 use lockclock_protocol::node::Node;
-use lockclock_protocol::replication::disk::{DiskTask, Done, Log, USUAL_SLACK};
 use mio::Waker;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};

@@ -1,6 +1,22 @@
-//! Locks: the side of the node that has a token, the side of its home, tries and condition variables.
+//! Locks and condition variables.
+//!
+//! A lock has two sides. Its `home` keeps the queue of nodes that want it, and logs its releases in order. At every
+//! other node, the `user` holds a `token` for it, with which that node's workers take turns in their `sections`.
+//!
+//! Nothing here knows about pages. A lock's bytes leave as [`NewBytes`], and all else as a [`LockEvent`]
+//! or a [`Grant`]. The node passes them on.
 
-pub(crate) mod condvars;
-pub(crate) mod home;
-pub(crate) mod token;
+mod condvars;
+mod home;
+mod sections;
+mod token;
 mod tries;
+mod user;
+mod waiters;
+
+pub(crate) use condvars::Conds;
+pub(crate) use home::Locks;
+pub(crate) use token::NewBytes;
+pub use user::LockStatus;
+pub(crate) use user::{Grant, LockEvent, LockUser};
+pub(crate) use waiters::CondWaiters;

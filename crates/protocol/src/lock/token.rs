@@ -6,9 +6,9 @@
 
 use super::tries::Tries;
 use crate::context::Context;
-use crate::page::cache::Cache;
+
 use crate::wire::{
-    LockUpdate, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit,
+    Extent, LockUpdate, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit,
 };
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page};
@@ -23,6 +23,14 @@ const DIFF_BYTES: usize = 256;
 /// The most pages that a section is predicted to write.
 const PREDICTED_PAGES: usize = 2;
 
+/// Bytes of a lock that this node has just made or learned of. They are lent to a callback, to spare a copy.
+pub(crate) enum NewBytes<'a> {
+    /// The bytes themselves. Their `writer`, if it is a local worker, has them already.
+    Present { lock: LockId, changes: &'a Changes, writer: Option<WorkerId> },
+    /// Pages on which bytes have changed after `since`, and that a lazy grant only names.
+    Omitted { lock: LockId, since: Clock, extent: &'a Extent },
+}
+
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Whereabouts {
     #[default]
@@ -33,7 +41,7 @@ enum Whereabouts {
 }
 
 #[derive(Default)]
-pub(crate) struct Token {
+pub(super) struct Token {
     whereabouts: Whereabouts,
     visit: Visit,
     keep: bool,
@@ -41,9 +49,9 @@ pub(crate) struct Token {
     successor: Option<Successor>,
     /// A token that overtook the bytes which the home sent ahead of it.
     early: Option<Box<LockUpdate>>,
-    /// The cache has the lock's bytes, or gaps for them, through `lock_update.clock`. The changes themselves are
+    /// The cache has the lock's bytes, or gaps for them, through `state.clock`. The changes themselves are
     /// kept only while they may have to be passed on or submitted.
-    lock_update: LockUpdate,
+    state: LockUpdate,
     /// The home will tell this node when this clock is saved.
     awaited: Clock,
     /// Releases made here and not yet submitted. While the token stays, and either one submission is on its way
@@ -64,15 +72,15 @@ pub(crate) struct Token {
 
 impl Token {
     pub fn clock(&self) -> Clock {
-        self.lock_update.clock
+        self.state.clock
     }
 
     pub fn saved(&self) -> Clock {
-        self.lock_update.saved
+        self.state.saved
     }
 
     pub fn is_saved(&self, clock: Clock) -> bool {
-        clock <= self.lock_update.saved
+        clock <= self.state.saved
     }
 
     /// Whether a worker here holds the lock or waits for it, so that a try must fail.
@@ -95,9 +103,8 @@ impl Token {
 
     /// The bytes that it takes. A table may be half empty, and a diff of one byte takes some lines.
     pub fn cost(&self) -> usize {
-        let changes = self.lock_update.changes.len() + self.lock_update.changes.page_count() * DIFF_BYTES;
-        let lazy =
-            self.lock_update.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
+        let changes = self.state.changes.len() + self.state.changes.page_count() * DIFF_BYTES;
+        let lazy = self.state.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
         2 * size_of::<(LockId, Self)>() + changes + lazy.sum::<usize>()
     }
 
@@ -106,8 +113,8 @@ impl Token {
         let is_wanted = self.is_in_demand() || self.successor.is_some() || self.is_coming();
         let is_awaited = !(self.tries.is_empty() && self.watchers.is_empty());
         planted::bug!(TokenForgottenDirty
-            => return !is_wanted && !is_awaited && self.is_saved(self.lock_update.clock));
-        !is_wanted && !is_awaited && self.lock_update.clock <= self.lock_update.saved.min(self.written_back)
+            => return !is_wanted && !is_awaited && self.is_saved(self.state.clock));
+        !is_wanted && !is_awaited && self.state.clock <= self.state.saved.min(self.written_back)
     }
 
     /// Ends a token that is spent.
@@ -122,9 +129,8 @@ impl Token {
     /// returned would only compete with them for the processor, while the whole line waits. But one that holds
     /// another lock may have a line of its own.
     fn is_rushed(&self, cx: &Context) -> bool {
-        let can_wait = |release_batch: &ReleaseBatch| {
-            !release_batch.nested && release_batch.changes.len() < cx.job.limits.unsaved_bytes / 2
-        };
+        let can_wait =
+            |batch: &ReleaseBatch| !batch.nested && batch.changes.len() < cx.job.limits.unsaved_bytes / 2;
         self.successor.is_some() && !self.waiters.is_empty() && self.gathered.as_ref().is_none_or(can_wait)
     }
 
@@ -175,7 +181,7 @@ impl Token {
     }
 
     fn token_request(&self) -> TokenRequest {
-        TokenRequest { visit: self.visit, known: self.lock_update.clock }
+        TokenRequest { visit: self.visit, known: self.state.clock }
     }
 
     fn send_try(&self, lock: LockId, cx: &mut Context) {
@@ -190,14 +196,14 @@ impl Token {
         self.note_saved(successor.saved, cx);
         self.submit(lock, cx);
         self.await_saved(lock, cx);
-        if self.lock_update.changes.len_since(self.lock_update.saved) > cx.job.limits.unsaved_bytes {
+        if self.state.changes.len_since(self.state.saved) > cx.job.limits.unsaved_bytes {
             self.turns = cx.job.limits.turns_per_visit;
             return;
         }
-        let mut lock_update = self.lock_update.clone();
-        lock_update.trim(successor.since);
-        lock_update.lighten(cx.job.limits.push_limit(self.section));
-        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update, keep: false });
+        let mut update = self.state.clone();
+        update.trim(successor.since);
+        update.lighten(cx.job.limits.push_limit(self.section));
+        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update: update, keep: false });
         cx.counters.tokens_passed += 1;
         self.depart(cx);
     }
@@ -205,7 +211,7 @@ impl Token {
     fn give_back(&mut self, lock: LockId, cx: &mut Context) {
         self.submit(lock, cx);
         self.await_saved(lock, cx);
-        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.lock_update.clock));
+        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.state.clock));
         self.depart(cx);
     }
 
@@ -216,26 +222,26 @@ impl Token {
 
     /// Keeps no more than may still be needed.
     fn tidy(&mut self, cx: &Context) {
-        self.lock_update.nested &= !self.is_saved(self.lock_update.clock);
+        self.state.nested &= !self.is_saved(self.state.clock);
         if self.whereabouts == Whereabouts::Here
             && self.keep
             && self.successor.is_none()
             && self.waiters.is_empty()
         {
             // It may stay for good, like thousands of others.
-            self.lock_update.lighten(self.section + self.section / 2);
+            self.state.lighten(self.section + self.section / 2);
         } else if self.whereabouts == Whereabouts::Here {
-            self.lock_update.lighten(cx.job.limits.unsaved_bytes.max(cx.job.limits.push_limit(self.section)));
-        } else if self.is_saved(self.lock_update.clock) {
-            let clock = self.lock_update.clock;
-            self.lock_update = LockUpdate { since: clock, saved: clock, clock, ..LockUpdate::default() };
+            self.state.lighten(cx.job.limits.unsaved_bytes.max(cx.job.limits.push_limit(self.section)));
+        } else if self.is_saved(self.state.clock) {
+            let clock = self.state.clock;
+            self.state = LockUpdate { since: clock, saved: clock, clock, ..LockUpdate::default() };
         }
     }
 
     /// Makes sure that this node will hear when all that it has is saved.
     pub fn await_saved(&mut self, lock: LockId, cx: &mut Context) {
-        if self.gathered.is_none() && self.lock_update.clock > self.awaited.max(self.lock_update.saved) {
-            self.awaited = self.lock_update.clock;
+        if self.gathered.is_none() && self.state.clock > self.awaited.max(self.state.saved) {
+            self.awaited = self.state.clock;
             cx.tell_lock_home(lock, ToLockHome::Await(self.awaited));
         }
     }
@@ -246,27 +252,27 @@ impl Token {
         lock: LockId,
         mut changes: Changes,
         nested: bool,
-        cache: &mut Cache,
+        merge: &mut impl FnMut(NewBytes, &mut Context),
         cx: &mut Context,
     ) -> Clock {
         if changes.is_empty() {
             self.predicted.clear();
             self.await_saved(lock, cx);
-            return self.lock_update.clock;
+            return self.state.clock;
         }
-        let (after, through) = (self.lock_update.clock, self.lock_update.clock.next());
+        let (after, through) = (self.state.clock, self.state.clock.next());
         changes.set_clock(through);
-        cache.merge(&changes, Some(lock), self.holder, cx);
-        self.lock_update.changes.merge(&changes);
-        self.lock_update.clock = through;
-        self.lock_update.nested |= nested;
+        merge(NewBytes::Present { lock, changes: &changes, writer: self.holder }, cx);
+        self.state.changes.merge(&changes);
+        self.state.clock = through;
+        self.state.nested |= nested;
         self.section = changes.len();
         self.predict(&changes);
         match &mut self.gathered {
-            Some(release_batch) => {
+            Some(batch) => {
                 planted::bug!(GatheredReleaseDropped => let changes = Changes::default());
-                release_batch.changes.merge(&changes);
-                (release_batch.through, release_batch.nested) = (through, release_batch.nested | nested);
+                batch.changes.merge(&changes);
+                (batch.through, batch.nested) = (through, batch.nested | nested);
             }
             None => self.gathered = Some(ReleaseBatch { after, through, changes, nested }),
         }
@@ -277,9 +283,9 @@ impl Token {
     }
 
     pub fn submit(&mut self, lock: LockId, cx: &mut Context) {
-        if let Some(release_batch) = self.gathered.take() {
-            self.awaited = release_batch.through;
-            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(release_batch)));
+        if let Some(batch) = self.gathered.take() {
+            self.awaited = batch.through;
+            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(batch)));
         }
     }
 
@@ -293,57 +299,63 @@ impl Token {
     pub fn handle_token(
         &mut self,
         lock: LockId,
-        lock_update: LockUpdate,
+        update: LockUpdate,
         keep: bool,
-        cache: &mut Cache,
+        merge: &mut impl FnMut(NewBytes, &mut Context),
         cx: &mut Context,
     ) {
-        if lock_update.since > self.lock_update.clock {
-            self.early = Some(Box::new(lock_update));
+        if update.since > self.state.clock {
+            self.early = Some(Box::new(update));
             return;
         }
         assert!(self.is_coming(), "a token came unasked");
-        assert!(lock_update.clock >= self.lock_update.clock, "the clock of {lock:?} went back");
-        if !lock_update.changes.is_empty() || !lock_update.lazy.is_empty() {
-            self.predict(&lock_update.changes);
+        assert!(update.clock >= self.state.clock, "the clock of {lock:?} went back");
+        if !update.changes.is_empty() || !update.lazy.is_empty() {
+            self.predict(&update.changes);
         }
-        if !lock_update.lazy.is_empty() {
+        if !update.lazy.is_empty() {
             self.predicted.clear();
         }
         (self.whereabouts, self.keep, self.turns) = (Whereabouts::Here, keep, 0);
         self.tries.end_asking();
         cx.counters.tokens += 1;
-        self.learn(lock, lock_update, cache, cx);
+        self.learn(lock, update, merge, cx);
     }
 
     pub fn handle_catch_up(
         &mut self,
         lock: LockId,
-        lock_update: LockUpdate,
-        cache: &mut Cache,
+        update: LockUpdate,
+        merge: &mut impl FnMut(NewBytes, &mut Context),
         cx: &mut Context,
     ) {
-        if lock_update.clock > self.lock_update.clock {
-            self.learn(lock, lock_update, cache, cx);
+        if update.clock > self.state.clock {
+            self.learn(lock, update, merge, cx);
             self.tidy(cx);
         }
         if let Some(token) = self.early.take() {
-            self.handle_token(lock, *token, false, cache, cx);
+            self.handle_token(lock, *token, false, merge, cx);
         }
     }
 
-    /// What was unsaved here is either saved by now or among the lock update, so the lock update replace it.
-    fn learn(&mut self, lock: LockId, mut lock_update: LockUpdate, cache: &mut Cache, cx: &mut Context) {
-        cx.counters.received_bytes += lock_update.changes.len() as u64;
-        cx.counters.lazy_grants += u64::from(!lock_update.lazy.is_empty());
-        if lock_update.clock > self.lock_update.clock {
-            cache.merge(&lock_update.changes, Some(lock), None, cx);
+    /// What was unsaved here is either saved by now or in the update, so the update replaces it.
+    fn learn(
+        &mut self,
+        lock: LockId,
+        mut update: LockUpdate,
+        merge: &mut impl FnMut(NewBytes, &mut Context),
+        cx: &mut Context,
+    ) {
+        cx.counters.received_bytes += update.changes.len() as u64;
+        cx.counters.lazy_grants += u64::from(!update.lazy.is_empty());
+        if update.clock > self.state.clock {
+            merge(NewBytes::Present { lock, changes: &update.changes, writer: None }, cx);
         }
-        for extent in lock_update.lazy.iter().filter(|extent| extent.through > self.lock_update.clock) {
-            cache.add_gaps(lock, self.lock_update.clock, extent);
+        for extent in update.lazy.iter().filter(|extent| extent.through > self.state.clock) {
+            merge(NewBytes::Omitted { lock, since: self.state.clock, extent }, cx);
         }
-        lock_update.saved = lock_update.saved.max(self.lock_update.saved);
-        self.lock_update = lock_update;
+        update.saved = update.saved.max(self.state.saved);
+        self.state = update;
     }
 
     pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
@@ -355,7 +367,7 @@ impl Token {
     }
 
     fn note_saved(&mut self, clock: Clock, cx: &Context) {
-        self.lock_update.saved = self.lock_update.saved.max(clock.min(self.lock_update.clock));
+        self.state.saved = self.state.saved.max(clock.min(self.state.clock));
         self.tidy(cx);
     }
 
@@ -405,15 +417,15 @@ impl Token {
 
     /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
     pub fn enter(&mut self, lock: LockId, cx: &mut Context) {
-        if !self.is_saved(self.lock_update.clock) {
-            self.gathered = Some(self.lock_update.unsaved());
+        if !self.is_saved(self.state.clock) {
+            self.gathered = Some(self.state.unsaved());
             self.submit(lock, cx);
         }
         self.tries.end_asking();
         self.tries.parked.clear();
         if self.holder.is_some() {
             (self.keep, self.successor) = (false, None);
-            cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.lock_update.since });
+            cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.state.since });
         } else {
             self.depart(cx);
         }

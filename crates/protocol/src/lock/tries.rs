@@ -8,7 +8,7 @@ use crate::WorkerId;
 use crate::wire::Probe;
 
 #[derive(Default)]
-pub(crate) struct Tries {
+pub(super) struct Tries {
     /// Workers that want the lock only if it is free, in order of asking.
     workers: Vec<WorkerId>,
     /// While the home is being asked: how many of those had begun when it was.

@@ -252,7 +252,7 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::membership::testing::job;
+    use crate::testing::job;
 
     /// Slot 0 may die just as it has told some that the job has formed, and they can be any.
     #[test]

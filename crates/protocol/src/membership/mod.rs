@@ -16,8 +16,6 @@ mod placement;
 mod raft_group;
 mod raft_logger;
 #[cfg(test)]
-pub(crate) mod testing;
-#[cfg(test)]
 mod tests;
 mod timing;
 

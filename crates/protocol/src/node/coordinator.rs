@@ -5,9 +5,6 @@
 //! in a [lull]. A death is logged only after a round too. The coordinator keeps nothing that
 //! matters: a new epoch has a new one, and agents ask again.
 
-pub(crate) use crate::barrier::charters::may_form_circle;
-pub(crate) use crate::barrier::lull::Stir;
-
 use crate::barrier::arrivals::{Arrivals, RoundNumber};
 use crate::barrier::charters::Wishes;
 use crate::barrier::lull::Lull;

@@ -1,7 +1,7 @@
 //! A node of a job with `--data`, as its driver sees it.
 
 use super::Node;
-use crate::replication::disk::{DiskTask, Done};
+use crate::disk::{DiskTask, Done};
 
 #[derive(Clone, Copy)]
 pub(super) struct Data {

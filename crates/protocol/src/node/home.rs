@@ -5,27 +5,19 @@
 
 use super::coordinator::Coordinator;
 use crate::context::Context;
-use crate::lock::condvars::Conds;
-use crate::lock::home::Locks;
+use crate::disk::{AfterSync, Kept, LogWriter};
+use crate::lock::Conds;
+use crate::lock::Locks;
 use crate::page::delegations;
 use crate::page::home::Pages;
 use crate::page::write_back::{Occasion, WriteBacks};
-use crate::replication::chain::{Applied, Chains};
-use crate::replication::disk::{AfterSync, Kept, LogWriter};
+use crate::replication::chain::{Applied, Chains, Then};
 use crate::store::Effect;
 use crate::wire::{Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome};
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Page};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-
-/// What the primary does when a change is confirmed. It is dropped with its epoch.
-pub(crate) enum Then {
-    Send(NodeId, Message),
-    Published(NodeId, RequestId),
-    WriteBack,
-    Recover,
-}
 
 /// How far the home has come in this epoch.
 #[derive(Clone, Copy, PartialEq)]
@@ -157,11 +149,11 @@ impl Home {
         self.chains.restore(copies);
     }
 
-    pub fn checkpoint(&self, log_writer: &mut LogWriter) {
+    pub fn checkpoint(&self, log_writer: &mut LogWriter<Message>) {
         self.chains.checkpoint(log_writer);
     }
 
-    pub fn handle_after_sync(&mut self, after_sync: AfterSync, cx: &mut Context) {
+    pub fn handle_after_sync(&mut self, after_sync: AfterSync<Message>, cx: &mut Context) {
         match (&after_sync, self.stage) {
             // Some member may not have this view on its disk yet. The mark that ends this stage is synced too.
             (&AfterSync::Synced(shard, _), Stage::Gathering(_)) if cx.is_primary(shard) => {}

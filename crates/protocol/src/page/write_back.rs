@@ -7,8 +7,8 @@
 
 use super::delegations::Delegates;
 use crate::context::Context;
-use crate::node::home::Then;
-use crate::replication::chain::Chains;
+
+use crate::replication::chain::{Chains, Then};
 use crate::wire::{Op, RequestId, ToPageHome};
 use crate::{Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Changes, Clock, Page};

@@ -1,4 +1,6 @@
-//! Replication: each shard's chain of copies, and the log on disk.
+//! Replication: each shard's `chain` of copies, and the `startup` that takes copies from disks to where they belong.
 
 pub(crate) mod chain;
-pub mod disk;
+mod startup;
+
+pub(crate) use startup::Startup;

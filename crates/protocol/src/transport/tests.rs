@@ -1,7 +1,7 @@
 //! Two nodes' links over a network that loses, repeats and reorders.
 
 use super::*;
-use crate::membership::testing::{Dice, job};
+use crate::testing::{Dice, job};
 use std::collections::BTreeMap;
 
 const PACKET_LIMIT: usize = 200;

@@ -1,8 +1,8 @@
 //! The messages about data folders.
 
 use crate::ShardId;
-use crate::replication::disk::census::{Inventory, Plan};
-use crate::replication::disk::record::{Entry, Run};
+use crate::disk::census::{Inventory, Plan};
+use crate::disk::record::{Entry, Run};
 use crate::store::Seq;
 use serde::{Deserialize, Serialize};
 

@@ -3,8 +3,8 @@
 use super::{Event, World};
 use crate::platter::Platter;
 use crate::{Oracle, trace};
+use lockclock_protocol::disk::{DiskTask, Log};
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::replication::disk::{DiskTask, Log};
 use lockclock_protocol::{Machine, Slot};
 use std::time::Duration;
 

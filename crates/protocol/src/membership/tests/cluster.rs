@@ -2,8 +2,8 @@
 //! on: no node holds a lease once any view has dropped it.
 
 use crate::membership::configuration::Configuration;
-use crate::membership::testing::Dice;
 use crate::membership::{Membership, Turn};
+use crate::testing::Dice;
 use crate::transport::{Links, Transmit};
 use crate::types::job::Job;
 use crate::{Epoch, NodeId, Slot, Time};

@@ -1,7 +1,7 @@
 //! Where shards are, through deaths and returns.
 
 use crate::membership::configuration::{Configuration, ViewChange};
-use crate::membership::testing::{Dice, job};
+use crate::testing::{Dice, job};
 use crate::types::view::View;
 use crate::{Machine, NodeId, Slot};
 use std::collections::{BTreeMap, BTreeSet};

@@ -2,7 +2,7 @@
 
 use super::cluster::Cluster;
 use crate::membership::Turn;
-use crate::membership::testing::{TIMEOUT, job};
+use crate::testing::{TIMEOUT, job};
 use crate::{Epoch, NodeId};
 use std::time::Duration;
 

@@ -2,6 +2,7 @@
 
 use super::Agent;
 use super::client::{Client, Task};
+use crate::barrier::RoundReport;
 use crate::context::{Context, Output};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
@@ -17,20 +18,19 @@ impl Agent {
     }
 
     pub fn begin_round(&mut self, proposed: Vec<Vec<NodeId>>) {
-        self.proposed = proposed;
-        self.cache.doubt_delegations();
+        self.barriers.begin_round(proposed);
+        self.pages.cache.doubt_delegations();
     }
 
     /// Tells the coordinator that this node's home has written back its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
-        let unlocking = self.clients.values().any(|client| matches!(client.task, Task::Save(..)));
-        let proposed = std::mem::take(&mut self.proposed);
-        let quiet = self.stir.finish_round(unlocking) && self.pledge(proposed);
-        cx.tell_coordinator(ToCoordinator::RoundDone {
-            floor: self.floor().min(cx.time),
-            time: cx.time,
-            quiet,
-        });
+        let tasks = || self.clients.values().map(|client| &client.task);
+        let report = RoundReport {
+            floor: self.floor(),
+            is_saving: tasks().any(|task| matches!(task, Task::Save(..))),
+            is_calling: tasks().any(|task| matches!(task, Task::Recess { .. } | Task::Release { .. })),
+        };
+        self.barriers.finish_round(report, cx);
     }
 
     /// No write of this node's workers that is not yet saved or published is earlier than this.
@@ -50,7 +50,7 @@ impl Agent {
             self.wish(worker, barrier, cx);
         }
         let client = self.client(worker);
-        let sent = question != Question::Barrier(Barrier::All) || client.meeting.is_some();
+        let sent = question != Question::Barrier(Barrier::All) || client.habit.meeting.is_some();
         if sent {
             cx.tell_coordinator(ToCoordinator::Asks(vec![client.ask(worker, &question)]));
         }
@@ -98,20 +98,20 @@ impl Agent {
 
     pub fn handle_answers(&mut self, answers: Vec<(WorkerId, u64, Outcome)>, cx: &mut Context) {
         for (worker, number, outcome) in answers {
+            let has_exclusive_pages = self.pages.has_exclusive_pages(worker);
             let client = self.client(worker);
             let Task::Answer { question, .. } = &client.task else { continue };
             if number != client.asked {
                 continue;
             }
-            if matches!(question, Question::Leave { .. }) && client.exclusive_pages > 0 {
+            if matches!(question, Question::Leave { .. }) && has_exclusive_pages {
                 client.task = Task::Linger;
                 continue;
             }
             let at_barrier = matches!(question, Question::Barrier(_));
             if at_barrier {
-                client.meeting = None;
-                client.used.clear();
-                client.used_publishing.retain(|&lock| client.held.iter().any(|held| held.lock == lock));
+                client.habit.meeting = None;
+                self.locks.pass_barrier(worker);
             }
             self.resume(worker, outcome, at_barrier, cx);
         }
@@ -119,19 +119,14 @@ impl Agent {
 
     /// Answers a worker that has waited for the registry, or for its circle.
     pub(super) fn resume(&mut self, worker: WorkerId, outcome: Outcome, at_barrier: bool, cx: &mut Context) {
-        let client = self.client(worker);
         if at_barrier {
-            client.barriers += 1;
-            client.streaks.pass_barrier();
+            self.barriers.pass(worker);
         }
+        let client = self.client(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let all_is_home = at_barrier && !matches!(client.task, Task::Meet);
-        let exclusive = self.take_claimed(worker, cx);
-        let stale = self.cache.take_pending_invalidations(worker, true);
-        if all_is_home {
-            self.cache.pass_barrier(worker);
-        }
-        let shown = if at_barrier { self.cache.show_halos(worker, &stale, cx) } else { Vec::new() };
+        let Done { exclusive, stale, shown, .. } =
+            self.pages.synchronise(worker, at_barrier, all_is_home, cx);
         self.reply(worker, Done { exclusive, stale, shown, ..outcome.into() }, cx);
     }
 
@@ -144,12 +139,12 @@ impl Agent {
             Fact::Died(death) => {
                 cx.emit(Output::Died(death));
                 self.retire(death.worker, cx);
-                self.clients.values_mut().for_each(|client| client.alarmed = true);
+                self.condvars.handle_death();
                 self.adjourn_all(cx);
                 self.advance_all(cx);
             }
             Fact::Publishing(lock) => {
-                self.publishing.insert(lock);
+                self.locks.make_publishing(lock);
                 self.warnings.handle_publishing(lock, cx);
             }
             Fact::Scratch(region) => {
@@ -164,12 +159,13 @@ impl Agent {
         if let Some(client) = self.clients.get_mut(&worker) {
             client.retired = true;
             self.send_arrivals(cx);
-            self.forget_departed();
+            self.forget_departed(cx);
         }
     }
 
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
         self.clients.insert(worker, Client { floor: cx.time, ..Client::default() });
+        self.condvars.add_worker(worker);
         cx.emit(Output::Start { worker, start });
     }
 

@@ -6,10 +6,9 @@
 //! without a lock's token entry is like one that has never met the lock.
 
 use super::Agent;
+use crate::WorkerId;
 use crate::context::Context;
 use crate::page::cache::ENTRIES_SHARE;
-use crate::{LockId, WorkerId};
-use lockclock_memory::Clock;
 
 /// What a new entry is taken to cost until it has been measured.
 const ENTRY_BYTES: u64 = 1024;
@@ -25,15 +24,14 @@ pub(super) struct Sweep {
 impl Agent {
     /// Grows at least as fast as the entries do, and costs nothing to find.
     fn intake(&self, cx: &Context) -> u64 {
-        let entries = (self.tokens.len() + self.cache.entries()) as u64 + cx.counters.lazy_grants;
+        let entries = (self.locks.entries() + self.pages.cache.entries()) as u64 + cx.counters.lazy_grants;
         entries * ENTRY_BYTES + cx.counters.changed_bytes + cx.counters.received_bytes
     }
 
     /// Gives the bytes that the entries take, and settles when to look again. Those that are in use cannot be
     /// forgotten, so the more there are, the later.
     fn measure(&mut self, half_share: u64, cx: &Context) -> u64 {
-        let bytes = (self.tokens.values().map(|token| token.cost()).sum::<usize>()
-            + self.cache.entries_cost()) as u64;
+        let bytes = (self.locks.entries_cost() + self.pages.cache.entries_cost()) as u64;
         self.sweep.due = self.intake(cx) + half_share.max(bytes / 2);
         bytes
     }
@@ -47,34 +45,19 @@ impl Agent {
         {
             return;
         }
-        let mut locks = self.cache.gaps();
-        for (&lock, token) in &self.tokens {
-            // A gap reaches beyond what is saved only for a release that is still on its way.
-            let through = locks.entry(lock).or_default();
-            *through =
-                if token.is_saved(token.clock()) { token.saved().max(*through) } else { token.saved() };
-        }
-        self.write_back_through(worker, locks, cx);
+        self.locks.write_back_all(worker, self.pages.cache.gaps(), cx);
         self.sweep.sweeper = Some(worker);
         self.finish_sweep(worker, cx);
     }
 
     /// Forgets what has been written back, if this worker began a sweep and has no pending requests left.
     pub(super) fn finish_sweep(&mut self, worker: WorkerId, cx: &mut Context) {
-        if self.sweep.sweeper != Some(worker) || self.client(worker).pending_requests > 0 {
+        if self.sweep.sweeper != Some(worker) || self.unanswered(worker, cx) > 0 {
             return;
         }
         self.sweep.sweeper = None;
-        let written_back =
-            |lock: LockId| self.tokens.get(&lock).map_or(Clock::ZERO, |token| token.written_back);
-        self.cache.forget(written_back, cx);
-        for (lock, token) in self.tokens.extract_if(|_, token| token.is_spent()) {
-            token.forget(lock, cx);
-        }
-        for client in self.clients.values_mut() {
-            client.used.retain(|lock| self.tokens.contains_key(lock));
-            client.used_publishing.retain(|lock| self.tokens.contains_key(lock));
-        }
+        self.pages.cache.forget(|lock| self.locks.written_back(lock), cx);
+        self.locks.forget_spent(cx);
         self.measure(half_share(cx).expect("only a job with --cache sweeps"), cx);
     }
 }

@@ -1,7 +1,8 @@
 //! An engine with a disk: it begins only when the startup is over, and keeps its log writer and its disk busy.
 
 use super::{Context, Engine, Output};
-use crate::replication::disk::{AfterSync, DiskTask, Done, Progress, Record, Startup};
+use crate::disk::{AfterSync, DiskTask, Done, Progress, Record};
+use crate::replication::Startup;
 use crate::types::job::{Ending, Job};
 use crate::types::view::View;
 use crate::wire::{DiskMessage, Message};
@@ -56,7 +57,7 @@ impl Engine {
     }
 
     /// Before it has begun, a node that joins only needs the latest view. Founders all need each other.
-    pub(super) fn handle_view_while_startup(&mut self, view: View) {
+    pub(super) fn handle_view_in_startup(&mut self, view: View) {
         let Some(startup) = self.startup.as_mut().filter(|_| self.cx.is_founder()) else {
             self.cx.view = view;
             return;

@@ -8,11 +8,11 @@
 mod disk;
 
 use super::agent::Agent;
-pub use super::agent::LockStatus;
 use super::home::Home;
 use crate::context::Context;
 pub use crate::context::{Counters, Output, TICK};
-use crate::replication::disk::Startup;
+pub use crate::lock::LockStatus;
+use crate::replication::Startup;
 use crate::types::job::{Ending, Exit, Job};
 use crate::types::view::View;
 use crate::wire::request::Request;
@@ -59,7 +59,7 @@ impl Engine {
     pub fn handle_view(&mut self, view: View) {
         match self.startup {
             _ if view.epoch <= self.cx.view.epoch || self.halted => {}
-            Some(_) => self.handle_view_while_startup(view),
+            Some(_) => self.handle_view_in_startup(view),
             None => self.enter(view, self.cx.view.epoch),
         }
     }
@@ -228,13 +228,13 @@ impl Engine {
             Message::Circle(id, message) => agent.handle_circle(from, id, message, cx),
             Message::Recess => agent.handle_recess(from, cx),
             Message::Recessed => agent.handle_recessed(cx),
-            Message::FromCoordinator(bulletin) => self.handle_from_coordinator(bulletin),
+            Message::FromCoordinator(message) => self.handle_from_coordinator(message),
         }
     }
 
-    fn handle_from_coordinator(&mut self, bulletin: FromCoordinator) {
+    fn handle_from_coordinator(&mut self, message: FromCoordinator) {
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
-        match bulletin {
+        match message {
             FromCoordinator::Facts { facts, time } => {
                 cx.time = cx.time.max(time);
                 facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));

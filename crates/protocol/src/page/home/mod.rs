@@ -13,8 +13,8 @@ mod notice_batches;
 use super::delegations::Writers;
 use crate::NodeId;
 use crate::context::Context;
-use crate::node::home::Then;
-use crate::replication::chain::Chains;
+
+use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
 use crate::wire::{Message, Op, Owner, PageWrite, Source, ToPageHome, ToPageUser};
 use copyset::Copyset;

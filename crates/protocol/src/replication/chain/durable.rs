@@ -8,7 +8,7 @@
 use super::{Chains, Replica, place};
 use crate::ShardId;
 use crate::context::Context;
-use crate::replication::disk::{AfterSync, Entry, Kept, LogWriter};
+use crate::disk::{AfterSync, Entry, Kept, LogWriter};
 use crate::wire::{Message, Seq, ToCopy};
 use std::collections::BTreeMap;
 
@@ -57,7 +57,7 @@ impl Chains {
         }
     }
 
-    pub fn handle_after_sync(&mut self, after_sync: AfterSync, cx: &mut Context) {
+    pub fn handle_after_sync(&mut self, after_sync: AfterSync<Message>, cx: &mut Context) {
         match after_sync {
             AfterSync::Synced(shard, seq) => {
                 self.replica_mut(shard).synced.here = Some(seq);
@@ -97,7 +97,7 @@ impl Chains {
     }
 
     /// Gives the log writer what it needs for a checkpoint, if it is time for one or one is under way.
-    pub fn checkpoint(&self, log_writer: &mut LogWriter) {
+    pub fn checkpoint(&self, log_writer: &mut LogWriter<Message>) {
         if log_writer.wants_checkpoint() {
             let replicas = (0..).map(ShardId).zip(&self.replicas);
             let entries = replicas.flat_map(|(shard, replica)| {

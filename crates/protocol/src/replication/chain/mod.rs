@@ -7,16 +7,24 @@
 
 mod durable;
 
-use super::disk::{Entry, Record};
 use crate::context::{Context, Output};
-use crate::node::home::Then;
+use crate::disk::{Entry, Record};
+
 use crate::registry::Registry;
 use crate::store::{Effect, Key, Store};
-use crate::wire::{Message, Op, Seq, ToCopy, ToLockUser};
+use crate::wire::{Message, Op, RequestId, Seq, ToCopy, ToLockUser};
 use crate::{NodeId, ShardId};
 use smallvec::SmallVec;
 use std::collections::{BTreeSet, VecDeque};
 use tracing::debug;
+
+/// What the primary does when a change is confirmed. It is dropped with its epoch.
+pub(crate) enum Then {
+    Send(NodeId, Message),
+    Published(NodeId, RequestId),
+    WriteBack,
+    Recover,
+}
 
 /// A confirmed change that has just been applied at its primary.
 pub(crate) struct Applied {

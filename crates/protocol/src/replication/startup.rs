@@ -4,12 +4,12 @@
 //! along its log, or replaced at a stroke by one that has every saved write, so the last run can still be
 //! resumed. The new run begins, and copies that have moved are given up, only when every disk is ready for it.
 
-use super::census::{Census, Inventory, Plan};
-use super::image::{Image, Kept};
-use super::log_writer::{AfterSync, LogWriter};
-use super::record::{Entry, Label, Record, Run};
-use super::{DiskTask, Work};
 use crate::context::{Context, Output};
+use crate::disk::census::{Census, Inventory, Plan};
+use crate::disk::image::{Image, Kept};
+use crate::disk::log_writer::{AfterSync, LogWriter};
+use crate::disk::record::{Entry, Label, Record, Run};
+use crate::disk::{DiskTask, Work};
 use crate::store::{Key, Seq};
 use crate::wire::{DiskMessage, Message};
 use crate::{NodeId, ShardId};

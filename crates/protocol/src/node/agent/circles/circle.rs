@@ -2,7 +2,7 @@
 
 use super::takings::Takings;
 use crate::context::Context;
-use crate::node::agent::pending_requests::PendingRequests;
+
 use crate::page::cache::Cache;
 use crate::registry::Meeting;
 use crate::wire::{Charter, Message, RequestId, ToCircle, ToPageHome};
@@ -21,7 +21,7 @@ struct Peer {
     homed: bool,
 }
 
-pub(crate) struct Circle {
+pub(super) struct Circle {
     pub charter: Charter,
     peers: Vec<Peer>,
     pub takings: Takings,
@@ -140,12 +140,12 @@ impl Circle {
     }
 
     /// Meets no more, and publishes what this node's members wrote.
-    pub fn adjourn(&mut self, pending_requests: &mut PendingRequests, cache: &mut Cache, cx: &mut Context) {
+    pub fn adjourn(&mut self, cache: &mut Cache, cx: &mut Context) {
         if !self.term_is_over(cx) {
             self.tell_peers(&ToCircle::Adjourned, cx);
         }
         let publish = |(block, changes): (_, Changes)| {
-            let request_id = pending_requests.request_id();
+            let request_id = cx.pending.new_id();
             cx.tell_page_home(block, ToPageHome::Publish(request_id, Arc::new(EncodedDiff::from(&changes))));
             request_id
         };

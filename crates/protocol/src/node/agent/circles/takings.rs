@@ -21,7 +21,7 @@ struct Written {
 }
 
 #[derive(Default)]
-pub(crate) struct Takings {
+pub(super) struct Takings {
     blocks: BTreeMap<Block, Written>,
     stamps: FxHashSet<Stamp>,
     oldest: Option<Stamp>,

@@ -17,7 +17,7 @@ pub(crate) struct Kept {
     /// The last change applied.
     pub seq: Seq,
     /// The changes up to that one which another copy may lack.
-    pub(super) recent: VecDeque<Op>,
+    pub recent: VecDeque<Op>,
 }
 
 /// A record that cannot follow those before it.

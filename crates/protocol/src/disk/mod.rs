@@ -2,19 +2,18 @@
 //!
 //! Each node keeps one [`Log`] of `record`s, in checksummed `frame`s. While the job runs, its `log_writer` gathers
 //! records into batches. When a job starts, each log is replayed into an `image`, a `census` of them all
-//! chooses the copies to start from, and the `startup` takes each to where it belongs.
+//! chooses the copies to start from, and `replication::startup` takes each to where it belongs.
 //!
 //! A node does no I/O for this. It hands its driver one [`DiskTask`] at a time, for [`Log::perform`].
 
 pub(crate) mod census;
 mod frame;
-mod image;
+pub(crate) mod image;
 mod log;
 mod log_size;
-mod log_writer;
+pub(crate) mod log_writer;
 pub(crate) mod record;
 mod scratch;
-mod startup;
 
 pub use self::log::{Folder, Log};
 pub use log_size::USUAL_SLACK;
@@ -22,15 +21,14 @@ pub use log_size::USUAL_SLACK;
 pub(crate) use image::Kept;
 pub(crate) use log_writer::{AfterSync, LogWriter};
 pub(crate) use record::{Entry, Record};
-pub(crate) use startup::Startup;
 
 use image::Image;
 use log_size::Room;
 
 /// Work for a node's disk. It may block, so it is done off the event loop.
-pub struct DiskTask(Work);
+pub struct DiskTask(pub(crate) Work);
 
-enum Work {
+pub(crate) enum Work {
     /// Find out whose the folder is.
     Glance,
     /// Read all of it.

@@ -85,7 +85,7 @@ pub enum Refusal {
 }
 
 impl Inventory {
-    pub(super) fn of(image: &Image, resume: bool) -> Self {
+    pub(crate) fn of(image: &Image, resume: bool) -> Self {
         let release_batch = |kept: &super::Kept| (Seq(kept.seq.0 - kept.recent.len() as u64), kept.seq);
         let registry = image.whole.get(&ShardId::REGISTRY).map(|kept| &kept.store.registry);
         Self {

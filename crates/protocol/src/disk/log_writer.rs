@@ -6,7 +6,7 @@ use super::scratch::Scratch;
 use super::{DiskTask, Room, Work};
 use crate::store::{Key, Op, Piece, Seq, Store};
 use crate::types::view::View;
-use crate::wire::Message;
+
 use crate::{NodeId, ShardId};
 use std::collections::BTreeMap;
 
@@ -16,21 +16,18 @@ const WITNESS_TICKS: u32 = 5;
 const MOST_PLACES: usize = 256;
 
 /// What is done once all that was written before it is synced. It is dropped with its epoch.
-pub enum AfterSync {
+pub enum AfterSync<M> {
     /// The shard's log is on disk this far.
     Synced(ShardId, Seq),
     /// So are the pieces that this copy was sent, and they were the last or not.
-    Absorbed {
-        shard: ShardId,
-        last: bool,
-    },
-    Send(NodeId, Message),
+    Absorbed { shard: ShardId, last: bool },
+    /// Send this message. What messages are is no concern of the disk's.
+    Send(NodeId, M),
 }
 
-#[derive(Default)]
-struct AfterSyncs {
+struct AfterSyncs<M> {
     logged: BTreeMap<ShardId, Seq>,
-    others: Vec<AfterSync>,
+    others: Vec<AfterSync<M>>,
 }
 
 /// What a checkpoint has yet to write: these pieces of the last of these shards, and all of the others.
@@ -39,17 +36,16 @@ struct Checkpoint {
     keys: Option<Vec<Key>>,
 }
 
-#[derive(Default)]
-pub struct LogWriter {
+pub struct LogWriter<M> {
     /// What the log says, with the records that are still to be synced.
     standing: Metadata,
     pub scratch: Scratch,
     records: Vec<Record>,
     /// How many of those only keep the place of a scratch change.
     places: usize,
-    after_syncs: AfterSyncs,
+    after_syncs: AfterSyncs<M>,
     /// Those of the batch that the disk has.
-    writing: Option<AfterSyncs>,
+    writing: Option<AfterSyncs<M>>,
     room: Room,
     checkpoint: Option<Checkpoint>,
     /// The progress that is synced, that the witnesses know, and ticks since they were told.
@@ -58,9 +54,35 @@ pub struct LogWriter {
     ticks: u32,
 }
 
-impl LogWriter {
+impl<M> Default for AfterSyncs<M> {
+    fn default() -> Self {
+        Self { logged: BTreeMap::new(), others: Vec::new() }
+    }
+}
+
+impl<M> Default for LogWriter<M> {
+    fn default() -> Self {
+        let (standing, scratch, records, places, after_syncs, writing, room, checkpoint, synced, told, ticks) =
+            Default::default();
+        Self {
+            standing,
+            scratch,
+            records,
+            places,
+            after_syncs,
+            writing,
+            room,
+            checkpoint,
+            synced,
+            told,
+            ticks,
+        }
+    }
+}
+
+impl<M> LogWriter<M> {
     /// For a log that has been read. It goes on with the last checkpoint, lest short jobs only ever begin them.
-    pub(super) fn after(image: &Image) -> Self {
+    pub fn after(image: &Image) -> Self {
         let checkpoint = image.uncovered.clone().map(|shards| Checkpoint { shards, keys: None });
         Self { standing: image.standing.clone(), checkpoint, ..Self::default() }
     }
@@ -100,7 +122,7 @@ impl LogWriter {
     }
 
     /// Something must have been written for this to follow.
-    pub fn then(&mut self, after_sync: AfterSync) {
+    pub fn then(&mut self, after_sync: AfterSync<M>) {
         self.after_syncs.others.push(after_sync);
     }
 
@@ -166,7 +188,7 @@ impl LogWriter {
         Some(DiskTask(Work::Write(std::mem::take(&mut self.records))))
     }
 
-    pub fn handle_synced(&mut self, room: Room) -> Vec<AfterSync> {
+    pub fn handle_synced(&mut self, room: Room) -> Vec<AfterSync<M>> {
         let AfterSyncs { logged, mut others } = self.writing.take().expect("only a batch is synced");
         self.room = room;
         if !logged.is_empty() {

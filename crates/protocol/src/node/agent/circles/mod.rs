@@ -6,19 +6,21 @@
 //! Why it is safe. A meeting is passed only when every node has every arrival, so its writes are on as many machines
 //! as a page's are, and a node that adjourns stops all later meetings. Waiters then go to the registry, which rules
 //! for all of them. Whatever else a member does waits until the circle is wound up, as for a pending request, and so does
-//! any worker's lock call ([`pledge`]). In a new epoch each node takes home all that it was brought, before its home
+//! any worker's lock call (`barrier::pledge`). In a new epoch each node takes home all that it was brought, before its home
 //! counts as recovered. Until then the writes hold back the low watermark, and their pages are neither evicted nor claimed.
+
+mod circle;
+mod takings;
 
 use super::Agent;
 use super::client::Task;
-use crate::barrier::circle::Circle;
-use crate::barrier::pledge::Pledge;
+use crate::barrier::charters::may_form_circle;
 use crate::context::Context;
-use crate::node::coordinator::may_form_circle;
 use crate::registry::CircleId;
 use crate::types::call::{Answer, Barrier, Question};
 use crate::wire::{Charter, Message, RequestId, Seat, ToCircle, ToCoordinator};
 use crate::{NodeId, WorkerId};
+use circle::Circle;
 use lockclock_memory::{Changes, Stamp};
 use std::collections::BTreeMap;
 
@@ -34,7 +36,6 @@ pub(super) struct Circles {
     early: Vec<(NodeId, CircleId, ToCircle)>,
     /// Nodes that wait until no circle is left here.
     recessing: Vec<NodeId>,
-    pledge: Pledge,
 }
 
 impl Circles {
@@ -48,12 +49,6 @@ impl Circles {
         self.by_id.iter().find(|(_, circle)| circle.awaits(request_id)).map(|(&id, _)| id)
     }
 
-    /// Whether a lock call may go on. If not, every task is looked at again when it may.
-    pub fn allow_locks(&mut self, cx: &mut Context) -> bool {
-        planted::bug!(PledgeBroken => { self.pledge.is_redeemed(cx); return true });
-        self.pledge.is_redeemed(cx)
-    }
-
     fn get(&mut self, id: CircleId) -> &mut Circle {
         self.by_id.get_mut(&id).expect("the circle is not wound up")
     }
@@ -63,19 +58,20 @@ impl Agent {
     /// A worker arrives at a barrier: in its circle, if it can.
     pub(super) fn arrive(&mut self, worker: WorkerId, barrier: Barrier, changes: Changes, cx: &mut Context) {
         // A page that nobody else wants must go home, or it would never become exclusive.
-        let is_step =
-            changes.page_count() <= MEETING_PAGES && changes.pages().all(|page| self.cache.is_shared(page));
+        let is_step = changes.page_count() <= MEETING_PAGES
+            && changes.pages().all(|page| self.pages.cache.is_shared(page));
         let client = self.clients.get_mut(&worker).expect("the worker is this node's");
         let before = client.habit.steps.filter(|&(at, _)| at == barrier).map_or(0, |(_, steps)| steps);
         client.habit.steps = is_step.then_some((barrier, before.saturating_add(1)));
         let circle = client.habit.circle.map(|id| self.circles.get(id));
         // A page that is valid here is exclusive to nobody.
-        let fits =
-            is_step && client.pending_requests == 1 && changes.pages().all(|page| self.cache.is_valid(page));
+        let fits = is_step
+            && cx.pending.count(worker) == 0
+            && changes.pages().all(|page| self.pages.cache.is_valid(page));
         if let Some(circle) = circle.filter(|it| fits && it.is_open() && it.charter.barrier == barrier) {
             client.task = Task::Meet;
             cx.counters.published_bytes += changes.len() as u64;
-            circle.arrive(worker, changes, &mut self.cache, cx);
+            circle.arrive(worker, changes, &mut self.pages.cache, cx);
             let id = circle.charter.id;
             return self.advance_circle(id, cx);
         }
@@ -100,7 +96,7 @@ impl Agent {
     pub(super) fn wish(&mut self, worker: WorkerId, barrier: Barrier, cx: &mut Context) {
         let client = self.client(worker);
         let is_steady = client.habit.steps.is_some_and(|(_, steps)| steps >= STEADY_ARRIVALS);
-        if is_steady && client.meeting.is_none() && may_form_circle(barrier, cx) {
+        if is_steady && client.habit.meeting.is_none() && may_form_circle(barrier, cx) {
             client.habit.wished = Some(client.asked);
             cx.tell_coordinator(ToCoordinator::Wish(
                 barrier,
@@ -109,21 +105,13 @@ impl Agent {
         }
     }
 
-    /// Whether this node can promise to end these circles before its next lock call.
-    pub(super) fn pledge(&mut self, circles: Vec<Vec<NodeId>>) -> bool {
-        let calling = |task: &Task| matches!(task, Task::Recess { .. } | Task::Release { .. });
-        circles.is_empty()
-            || (!self.clients.values().any(|client| calling(&client.task))
-                && self.circles.pledge.give(circles))
-    }
-
     pub fn handle_charter(&mut self, charter: Charter, cx: &mut Context) {
         let (id, mut is_welcome) = (charter.id, true);
         for seat in charter.seats.iter().filter(|seat| seat.node == cx.me) {
             let client = self.client(seat.worker);
             let is_waiting = matches!(client.task, Task::Answer { .. }) && client.asked == seat.asked;
             if is_waiting && client.habit.wished.take() == Some(seat.asked) {
-                (client.habit.circle, client.pending_requests) = (Some(id), client.pending_requests + 1);
+                client.habit.circle = Some(id);
             } else {
                 is_welcome = false;
             }
@@ -142,7 +130,7 @@ impl Agent {
             return self.circles.early.push((from, id, message));
         };
         match message {
-            ToCircle::Arrived(changes) => circle.handle_arrived(&changes, &mut self.cache, cx),
+            ToCircle::Arrived(changes) => circle.handle_arrived(&changes, &mut self.pages.cache, cx),
             ToCircle::Complete => circle.handle_complete(from),
             ToCircle::Adjourned => return self.adjourn(id, cx),
             ToCircle::Homed => circle.handle_homed(from),
@@ -181,22 +169,22 @@ impl Agent {
     /// Sends a circle's writes to their homes, and its waiters after them to the registry.
     fn send_home(&mut self, id: CircleId, cx: &mut Context) {
         let circle = self.circles.get(id);
-        circle.adjourn(&mut self.pending_requests, &mut self.cache, cx);
+        circle.adjourn(&mut self.pages.cache, cx);
         for worker in circle.members_at(cx.me) {
             let Some(client) = self.clients.get_mut(&worker) else { continue };
             if matches!(client.task, Task::Meet) && client.habit.circle == Some(id) {
                 client.task = Task::Question(Question::Barrier(circle.charter.barrier));
-                client.meeting = Some(circle.next_meeting());
+                client.habit.meeting = Some(circle.next_meeting());
             }
         }
     }
 
     fn wind_up(&mut self, id: CircleId, cx: &mut Context) {
         let circle = self.circles.by_id.remove(&id).expect("a circle is wound up once");
-        circle.takings.release(&mut self.cache, cx);
+        circle.takings.release(&mut self.pages.cache, cx);
         for worker in circle.members_at(cx.me) {
             if self.client(worker).habit.circle.take_if(|seated| *seated == id).is_some() {
-                self.pending_request_done(worker, cx);
+                self.handle_answered(worker, cx);
             }
         }
         self.answer_recess(cx);
@@ -223,12 +211,12 @@ impl Agent {
     }
 
     pub fn handle_recessed(&mut self, cx: &mut Context) {
-        self.circles.pledge.handle_recessed();
+        self.barriers.pledge.handle_recessed();
         self.advance_all(cx);
     }
 
     pub fn handle_settled(&mut self, cx: &mut Context) {
-        self.circles.pledge.handle_settled();
+        self.barriers.pledge.handle_settled();
         self.advance_all(cx);
     }
 
@@ -244,9 +232,9 @@ impl Agent {
         }
     }
 
-    pub(super) fn orphan_circles(&mut self, has_joined: bool, cx: &mut Context) {
+    pub(super) fn orphan_circles(&mut self, cx: &mut Context) {
         (self.circles.early, self.circles.recessing) = Default::default();
-        self.circles.pledge.enter(has_joined, cx);
+
         for id in self.circles.by_id.keys().copied().collect::<Vec<_>>() {
             self.circles.get(id).orphan();
             self.send_home(id, cx);

@@ -1,7 +1,11 @@
 //! What the agent and the home both know, and the outbox that both write to.
 
+mod pending_requests;
+
+pub(crate) use pending_requests::PendingRequest;
+
+use crate::disk::LogWriter;
 use crate::registry::Ask;
-use crate::replication::disk::LogWriter;
 use crate::store::BYGONE;
 use crate::transport::piggybacks::Piggybacks;
 use crate::types::job::{Death, Ending, Job, OnFailure};
@@ -10,6 +14,7 @@ use crate::wire::request::Reply;
 use crate::wire::{Message, Owner, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Page, Stamp};
+use pending_requests::PendingRequests;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -113,11 +118,12 @@ pub(crate) struct Context {
     /// The last request for any token. A token cannot count its own, since it may be forgotten.
     visit: Visit,
     /// With `--data`.
-    pub log_writer: Option<Box<LogWriter>>,
+    pub log_writer: Option<Box<LogWriter<Message>>>,
     pub outputs: VecDeque<Output>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
     pub piggybacks: Piggybacks,
+    pub pending: PendingRequests,
 }
 
 impl Context {
@@ -134,6 +140,7 @@ impl Context {
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             piggybacks: Piggybacks::default(),
+            pending: PendingRequests::default(),
         }
     }
 
@@ -211,7 +218,7 @@ impl Context {
         self.tell_coordinator(ToCoordinator::Asks(vec![Ask::Stop(reason)]));
     }
 
-    pub fn log_writer(&mut self) -> &mut LogWriter {
+    pub fn log_writer(&mut self) -> &mut LogWriter<Message> {
         self.log_writer.as_mut().expect("the job has --data")
     }
 

@@ -1,0 +1,80 @@
+//! Requests that a node has sent for its workers and that have not been answered.
+//!
+//! Each is safe to repeat, and a new epoch sends them all again, in their first order.
+
+use super::Context;
+use crate::wire::{Message, RequestId, ToPageHome};
+use crate::{LockId, ShardId, WorkerId};
+use lockclock_memory::PageSet;
+use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
+
+pub(crate) struct PendingRequest {
+    pub worker: WorkerId,
+    pub message: Message,
+}
+
+#[derive(Default)]
+pub(crate) struct PendingRequests {
+    by_id: BTreeMap<RequestId, PendingRequest>,
+    /// How many each worker has, if any.
+    counts: FxHashMap<WorkerId, usize>,
+    last: RequestId,
+}
+
+impl PendingRequests {
+    /// An id that no request has had.
+    pub fn new_id(&mut self) -> RequestId {
+        self.last.0 += 1;
+        self.last
+    }
+
+    pub fn count(&self, worker: WorkerId) -> usize {
+        self.counts.get(&worker).copied().unwrap_or(0)
+    }
+
+    /// Takes out a request that has been answered.
+    pub fn finish(&mut self, id: RequestId) -> PendingRequest {
+        let request = self.by_id.remove(&id).expect("a request is answered once in its epoch");
+        match self.count(request.worker) - 1 {
+            0 => self.counts.remove(&request.worker),
+            rest => self.counts.insert(request.worker, rest),
+        };
+        request
+    }
+}
+
+impl Context {
+    /// Sends a request to its home, and remembers it until it is answered.
+    pub fn send_request(&mut self, worker: WorkerId, message: impl FnOnce(RequestId) -> Message) {
+        let id = self.pending.new_id();
+        let message = message(id);
+        self.send_to_primary(self.shard_of_request(&message), message.clone());
+        self.pending.by_id.insert(id, PendingRequest { worker, message });
+        *self.pending.counts.entry(worker).or_default() += 1;
+    }
+
+    pub fn resend_requests(&mut self) {
+        let mut requests = std::mem::take(&mut self.pending.by_id);
+        for PendingRequest { message, .. } in requests.values_mut() {
+            // If the first claim was granted, the pages come back unchanged when they are recalled.
+            if let Message::PageHome(_, ToPageHome::Claim(_, _, pages)) = message {
+                *pages = PageSet::NONE;
+            }
+            self.send_to_primary(self.shard_of_request(message), message.clone());
+        }
+        self.pending.by_id = requests;
+    }
+
+    fn shard_of_request(&self, message: &Message) -> ShardId {
+        let of_lock = |lock: &LockId| self.view.shard_of_lock(*lock);
+        match message {
+            Message::PageHome(block, _) => self.view.shard_of_block(*block),
+            Message::Cond(cond, ..) => self.view.shard_of_cond(*cond),
+            Message::WriteBack(_, locks) => {
+                locks.first().map(of_lock).expect("a write-back names some locks, all of one shard")
+            }
+            _ => unreachable!("no other message is sent as a request"),
+        }
+    }
+}

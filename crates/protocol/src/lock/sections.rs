@@ -1,0 +1,79 @@
+//! The critical sections of one worker: the locks that it holds, and those that it has used.
+
+use crate::LockId;
+use lockclock_memory::{Changes, Clock};
+use rustc_hash::FxHashSet;
+use std::collections::BTreeSet;
+
+/// A lock that a worker holds.
+pub(super) struct Held {
+    pub lock: LockId,
+    /// The clock that it was shown, which may not have been saved.
+    pub shown: Clock,
+    /// Bytes that were saved through other locks while this one was held. If the worker dies, this lock's
+    /// next holder must see them all the same.
+    pub owed: Changes,
+}
+
+#[derive(Default)]
+pub(super) struct Sections {
+    pub held: Vec<Held>,
+    /// Locks whose bytes it has met since its last publication.
+    used: FxHashSet<LockId>,
+    /// The publishing mutexes among them.
+    used_publishing: BTreeSet<LockId>,
+    /// Locks being written back for it, and the clocks that the write-back is sure to cover.
+    pub writing_back: Vec<(LockId, Clock)>,
+}
+
+impl Sections {
+    pub fn holds(&self, lock: LockId) -> bool {
+        self.held.iter().any(|held| held.lock == lock)
+    }
+
+    pub fn begin(&mut self, lock: LockId, shown: Clock, publishing: bool) {
+        self.held.push(Held { lock, shown, owed: Changes::default() });
+        self.used.insert(lock);
+        self.used_publishing.extend(publishing.then_some(lock));
+    }
+
+    /// Notes a release, which ends the section unless the worker is to `keep` the lock. True if it is nested in another.
+    pub fn release(&mut self, lock: LockId, changes: &Changes, keep: bool) -> bool {
+        let mut nested = false;
+        for other in self.held.iter_mut().filter(|held| held.lock != lock) {
+            other.owed.merge(changes);
+            nested = true;
+        }
+        self.used.insert(lock);
+        self.held.retain(|held| keep || held.lock != lock);
+        nested
+    }
+
+    /// The publishing mutexes that it has used and let go, and so may have handed it data that `lock` now guards.
+    pub fn handovers_before(&self, lock: LockId) -> impl Iterator<Item = LockId> {
+        let mutexes = (!self.used_publishing.contains(&lock)).then_some(&self.used_publishing);
+        mutexes.into_iter().flatten().copied().filter(|&other| !self.holds(other))
+    }
+
+    /// Gives the locks that a publication must write back. A publishing mutex that is being unlocked carries its
+    /// own bytes, so it is the exception.
+    pub fn take_used(&mut self, except: Option<LockId>) -> FxHashSet<LockId> {
+        let mut locks = std::mem::take(&mut self.used);
+        self.used.extend(except.and_then(|lock| locks.take(&lock)));
+        let held = &self.held;
+        self.used_publishing
+            .retain(|&lock| Some(lock) == except || held.iter().any(|held| held.lock == lock));
+        locks
+    }
+
+    /// A barrier has written back every lock.
+    pub fn pass_barrier(&mut self) {
+        self.used.clear();
+        self.used_publishing.retain(|&lock| self.held.iter().any(|held| held.lock == lock));
+    }
+
+    pub fn retain_used(&mut self, is_known: impl Fn(&LockId) -> bool) {
+        self.used.retain(&is_known);
+        self.used_publishing.retain(&is_known);
+    }
+}

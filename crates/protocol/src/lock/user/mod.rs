@@ -1,0 +1,294 @@
+//! A node as the user of locks: from a worker's acquire, to its grant, to the saving of its release.
+//!
+//! Why it is safe. A release is made, and so sent or handed on, only when all that its worker was shown
+//! under its other locks is saved. What it was shown under the same lock is saved first anyway. So nothing
+//! saved ever depends on something that a crash can take back.
+
+mod write_back;
+
+use super::sections::Sections;
+use super::token::{NewBytes, Token};
+use crate::context::Context;
+use crate::types::job::Consistency;
+use crate::wire::ToLockUser;
+use crate::{LockId, WorkerId};
+use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// Who holds a lock and who waits for it, among one node's workers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LockStatus {
+    /// The lock.
+    pub lock: LockId,
+    /// Its holder, if that is one of this node's workers.
+    pub holder: Option<WorkerId>,
+    /// This node's workers that wait for it.
+    pub waiters: Vec<WorkerId>,
+}
+
+/// What a message about a lock means for the rest of the node.
+pub(crate) enum LockEvent {
+    /// The token has come, or more of the lock's releases are saved.
+    Progressed,
+    /// The lock is new to this node, and its sections have been writing these pages.
+    Expected(Vec<Page>),
+    /// The token is only a few machines away, so its waiters should get ready.
+    Approaching,
+    /// These workers' tries have failed.
+    Refused(Vec<WorkerId>),
+    /// All the lock's bytes on a page that is delegated to it, good for so many rounds.
+    Checked { page: Page, round: u64, changes: Changes },
+    /// Bytes that a lazy grant left out. The fields are those of [`ToLockUser::Bytes`].
+    Read { block: Block, pages: PageSet, changes: Changes, others: PageSet, covers: (Clock, Clock) },
+}
+
+/// A local worker has become a lock's holder.
+pub(crate) struct Grant {
+    pub holder: WorkerId,
+    /// Workers whose tries have failed because of that.
+    pub refused: Vec<WorkerId>,
+    /// The pages that its section will probably write.
+    pub predicted: Vec<Page>,
+    /// Another node waits for the token.
+    pub awaited: bool,
+    /// Its unlock must publish the worker's unlocked writes.
+    pub publishing: bool,
+}
+
+/// Whether each of the last eight sections wrote the page that its mutex lies on. If most did, that page is
+/// fetched while the token of a lock never met before is on its way.
+#[derive(Default)]
+struct MutexPageWrites(u8);
+
+impl MutexPageWrites {
+    fn note(&mut self, written: bool) {
+        self.0 = self.0 << 1 | u8::from(written);
+    }
+
+    fn are_usual(&self) -> bool {
+        self.0.count_ones() > u8::BITS / 2
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct LockUser {
+    tokens: FxHashMap<LockId, Box<Token>>,
+    sections: FxHashMap<WorkerId, Sections>,
+    /// Locks whose releases may be waiting for the end of their token's visit.
+    holding_back: FxHashSet<LockId>,
+    /// Mutexes that have been used with a condition variable, so that their unlocks publish.
+    publishing: FxHashSet<LockId>,
+    mutex_page_writes: MutexPageWrites,
+}
+
+impl LockUser {
+    fn token(&mut self, lock: LockId) -> &mut Token {
+        self.tokens.entry(lock).or_default()
+    }
+
+    fn sections(&mut self, worker: WorkerId) -> &mut Sections {
+        self.sections.entry(worker).or_default()
+    }
+
+    pub fn statuses(&self) -> Vec<LockStatus> {
+        let busy = self.tokens.iter().filter(|(_, token)| token.is_in_demand());
+        busy.map(|(&lock, token)| LockStatus {
+            lock,
+            holder: token.holder,
+            waiters: token.waiters.clone().into(),
+        })
+        .collect()
+    }
+
+    pub fn held_by(&self, worker: WorkerId) -> impl Iterator<Item = LockId> {
+        self.sections.get(&worker).into_iter().flat_map(|sections| &sections.held).map(|held| held.lock)
+    }
+
+    pub fn holds_any(&self, worker: WorkerId) -> bool {
+        self.held_by(worker).next().is_some()
+    }
+
+    pub fn waiters(&self, lock: LockId) -> impl Iterator<Item = WorkerId> {
+        self.tokens[&lock].waiters.iter().copied()
+    }
+
+    /// The waiters that the latest turn has brought near to theirs.
+    pub fn coming_up(&self, lock: LockId) -> impl Iterator<Item = WorkerId> {
+        self.tokens[&lock].coming_up()
+    }
+
+    pub fn is_publishing(&self, lock: LockId) -> bool {
+        self.publishing.contains(&lock)
+    }
+
+    pub fn make_publishing(&mut self, lock: LockId) {
+        self.publishing.insert(lock);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        lock: LockId,
+        message: ToLockUser,
+        mut merge: impl FnMut(NewBytes, &mut Context),
+        cx: &mut Context,
+    ) -> LockEvent {
+        let token = self.token(lock);
+        match message {
+            ToLockUser::Token { lock_update, keep } => {
+                token.handle_token(lock, lock_update, keep, &mut merge, cx)
+            }
+            ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, &mut merge, cx),
+            ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
+            ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
+            ToLockUser::Follow(visit, successor) => {
+                token.handle_follow(visit, successor);
+                return LockEvent::Approaching;
+            }
+            ToLockUser::Busy(visit) => return LockEvent::Refused(token.handle_busy(visit)),
+            ToLockUser::Expect(pages) => return LockEvent::Expected(pages),
+            ToLockUser::Checked(page, round, changes) => return LockEvent::Checked { page, round, changes },
+            ToLockUser::Bytes { block, pages, changes, others, covers } => {
+                return LockEvent::Read { block, pages, changes, others, covers };
+            }
+        }
+        LockEvent::Progressed
+    }
+
+    /// Queues a worker for a lock, and gives the pages that its section will probably write. Gives nothing
+    /// if the worker will not `wait`, and another worker here holds the lock or waits for it.
+    pub fn acquire(&mut self, worker: WorkerId, lock: LockId, wait: bool) -> Option<&[Page]> {
+        let token = self.tokens.entry(lock).or_default();
+        if wait {
+            token.waiters.push_back(worker);
+        } else if token.is_in_demand() {
+            return None;
+        } else {
+            token.tries.add(worker);
+        }
+        if token.clock() == Clock::ZERO && token.predicted.is_empty() && self.mutex_page_writes.are_usual() {
+            token.predicted.push(lock.0.page());
+        }
+        Some(&token.predicted)
+    }
+
+    /// Takes a worker out of a lock's queue.
+    pub fn withdraw(&mut self, worker: WorkerId, lock: LockId) {
+        let token = self.token(lock);
+        token.waiters.retain(|&waiter| waiter != worker);
+        token.tries.withdraw(worker);
+    }
+
+    /// Gives the next local worker its turn; or else moves the token on, or sends for it.
+    pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<Grant> {
+        let publishing = cx.job.consistency == Consistency::Release || self.is_publishing(lock);
+        let token = self.token(lock);
+        let holder = token.advance(lock, cx);
+        token.resume_probes(lock, cx);
+        let (holder, refused) = (holder?, token.tries.take_losers());
+        let grant = Grant {
+            holder,
+            refused,
+            predicted: token.predicted.to_vec(),
+            awaited: token.has_successor(),
+            publishing,
+        };
+        let shown = token.clock();
+        self.sections(holder).begin(lock, shown, publishing);
+        Some(grant)
+    }
+
+    /// Counts a section whose worker has asked to end it.
+    pub fn note_release(&mut self, lock: LockId, changes: &Changes, keep: bool, cx: &mut Context) {
+        cx.counters.sections += u64::from(!keep);
+        cx.counters.changed_bytes += changes.len() as u64;
+        self.mutex_page_writes.note(changes.get(lock.0.page()).is_some());
+    }
+
+    /// Whether all that a worker was shown under the locks that it holds, but for one, is saved. If not, the
+    /// worker becomes a watcher.
+    pub fn await_shown_saved(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) -> bool {
+        planted::bug!(ReleaseBeforeItsCauses if except.is_some() => return true);
+        let held = self.sections.get(&worker).into_iter().flat_map(|sections| &sections.held);
+        let unsaved = held
+            .filter(|held| Some(held.lock) != except)
+            .map(|held| (held.lock, held.shown))
+            .find(|&(lock, clock)| !self.tokens[&lock].is_saved(clock));
+        unsaved.is_none_or(|(lock, clock)| self.await_saved(worker, lock, clock, cx))
+    }
+
+    /// Whether a clock is saved. If not, the worker becomes one of the lock's [watchers](Self::take_watchers).
+    pub fn await_saved(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
+        let token = self.token(lock);
+        if token.holder == Some(worker) && token.is_holding_back() {
+            token.submit(lock, cx);
+        }
+        if !token.is_saved(clock) && !token.watchers.contains(&worker) {
+            token.await_saved(lock, cx);
+            token.watchers.push(worker);
+        }
+        token.is_saved(clock)
+    }
+
+    /// The workers that wait for some clock of this lock to be saved, and should look again.
+    pub fn take_watchers(&mut self, lock: LockId) -> SmallVec<[WorkerId; 2]> {
+        std::mem::take(&mut self.token(lock).watchers)
+    }
+
+    /// Makes a worker's release, and gives the clock that must be saved. Unless the worker is to `keep` the lock,
+    /// it is then free, and must be [advanced](Self::advance).
+    pub fn commit(
+        &mut self,
+        worker: WorkerId,
+        (lock, changes, keep): (LockId, Changes, bool),
+        mut merge: impl FnMut(NewBytes, &mut Context),
+        cx: &mut Context,
+    ) -> Clock {
+        let nested = self.sections(worker).release(lock, &changes, keep);
+        let token = self.tokens.get_mut(&lock).expect("the lock is held");
+        let clock = token.commit(lock, changes, nested, &mut merge, cx);
+        if token.is_holding_back() {
+            self.holding_back.insert(lock);
+        }
+        if !keep {
+            token.holder = None;
+        }
+        clock
+    }
+
+    /// Frees the innermost lock of a worker that will never unlock it. That lock must then be advanced.
+    pub fn abandon(
+        &mut self,
+        worker: WorkerId,
+        mut merge: impl FnMut(NewBytes, &mut Context),
+        cx: &mut Context,
+    ) -> Option<LockId> {
+        let held = self.sections.get_mut(&worker)?.held.pop()?;
+        let token = self.tokens.get_mut(&held.lock).expect("the lock is held");
+        token.holder = None;
+        // These bytes are saved already, so nobody need wait for this release.
+        token.commit(held.lock, held.owed, false, &mut merge, cx);
+        token.submit(held.lock, cx);
+        Some(held.lock)
+    }
+
+    pub fn wants_tick(&self) -> bool {
+        !self.holding_back.is_empty()
+    }
+
+    /// An unlock must not wait for the end of a later section, however long that takes.
+    pub fn submit_held_back(&mut self, cx: &mut Context) {
+        for lock in std::mem::take(&mut self.holding_back) {
+            self.tokens.get_mut(&lock).into_iter().for_each(|token| token.submit(lock, cx));
+        }
+    }
+
+    /// Reports to each lock's home in a new epoch, and asks again for the tokens that are wanted.
+    pub fn enter(&mut self, cx: &mut Context) {
+        for (&lock, token) in &mut self.tokens {
+            token.enter(lock, cx);
+            token.advance(lock, cx);
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Asking locks' homes to write their bytes back into the pages, and forgetting the locks that have.
+
+use super::LockUser;
+use crate::context::Context;
+use crate::wire::Message;
+use crate::{LockId, ShardId, WorkerId};
+use lockclock_memory::Clock;
+use std::collections::BTreeMap;
+
+impl LockUser {
+    /// Writes back the locks that a worker has used, but for a publishing mutex that carries its own bytes.
+    pub fn write_back_used(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) {
+        let locks = self.sections(worker).take_used(except);
+        self.write_back(worker, locks, cx);
+    }
+
+    /// Writes back the publishing mutexes whose bytes lie beneath a release of `lock`.
+    ///
+    /// Data may change from one lock to another by way of a publishing mutex, whose own bytes are not written back
+    /// when it is unlocked. A diff names only the bytes that differ from those, so the next holder needs them in the page.
+    pub fn write_back_handovers(
+        &mut self,
+        worker: WorkerId,
+        lock: LockId,
+        lies_beneath: impl Fn(LockId) -> bool,
+        cx: &mut Context,
+    ) {
+        let mutexes = self.sections(worker).handovers_before(lock);
+        let mutexes: Vec<LockId> = mutexes.filter(|&mutex| lies_beneath(mutex)).collect();
+        self.write_back(worker, mutexes, cx);
+    }
+
+    fn write_back(&mut self, worker: WorkerId, locks: impl IntoIterator<Item = LockId>, cx: &mut Context) {
+        // All that this worker was shown of a lock is saved, so it is no later than this.
+        let saved: Vec<_> = locks.into_iter().map(|lock| (lock, self.token(lock).saved())).collect();
+        self.write_back_through(worker, saved, cx);
+    }
+
+    /// Writes back every lock that this node knows. `gaps` has the clocks through which it lacks some locks' bytes.
+    pub fn write_back_all(&mut self, worker: WorkerId, mut gaps: BTreeMap<LockId, Clock>, cx: &mut Context) {
+        for (&lock, token) in &self.tokens {
+            // A gap reaches beyond what is saved only for a release that is still on its way.
+            let through = gaps.entry(lock).or_default();
+            *through =
+                if token.is_saved(token.clock()) { token.saved().max(*through) } else { token.saved() };
+        }
+        self.write_back_through(worker, gaps, cx);
+    }
+
+    /// Writes back each lock, unless that has been done through the clock beside it, which is saved.
+    fn write_back_through(
+        &mut self,
+        worker: WorkerId,
+        locks: impl IntoIterator<Item = (LockId, Clock)>,
+        cx: &mut Context,
+    ) {
+        let mut by_shard = BTreeMap::<ShardId, Vec<LockId>>::new();
+        for (lock, saved) in locks {
+            if saved > self.token(lock).written_back {
+                self.sections(worker).writing_back.push((lock, saved));
+                by_shard.entry(cx.view.shard_of_lock(lock)).or_default().push(lock);
+            }
+        }
+        for locks in by_shard.into_values() {
+            cx.send_request(worker, |id| Message::WriteBack(id, locks));
+        }
+    }
+
+    /// Every write-back that was asked for this worker is complete.
+    pub fn finish_write_backs(&mut self, worker: WorkerId) {
+        let Some(sections) = self.sections.get_mut(&worker) else { return };
+        for (lock, clock) in std::mem::take(&mut sections.writing_back) {
+            let token = self.token(lock);
+            token.written_back = token.written_back.max(clock);
+        }
+    }
+
+    /// A barrier has written back every lock that this worker had used.
+    pub fn pass_barrier(&mut self, worker: WorkerId) {
+        self.sections(worker).pass_barrier();
+    }
+
+    /// The clock through which a lock is known to be written back.
+    pub fn written_back(&self, lock: LockId) -> Clock {
+        self.tokens.get(&lock).map_or(Clock::ZERO, |token| token.written_back)
+    }
+
+    /// How many locks this node knows.
+    pub fn entries(&self) -> usize {
+        self.tokens.len()
+    }
+
+    /// The bytes that they take.
+    pub fn entries_cost(&self) -> usize {
+        self.tokens.values().map(|token| token.cost()).sum()
+    }
+
+    /// Forgets the locks that nobody here wants and that are written back. It is as if they had never been met.
+    pub fn forget_spent(&mut self, cx: &mut Context) {
+        for (lock, token) in self.tokens.extract_if(|_, token| token.is_spent()) {
+            token.forget(lock, cx);
+        }
+        for sections in self.sections.values_mut() {
+            sections.retain_used(|lock| self.tokens.contains_key(lock));
+        }
+    }
+
+    /// Forgets a worker that has ended, and holds nothing.
+    pub fn forget_worker(&mut self, worker: WorkerId) {
+        self.sections.remove(&worker);
+    }
+}
