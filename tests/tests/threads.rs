@@ -167,6 +167,42 @@ fn mappings_are_shared_and_reach_their_files() {
 }
 
 #[test]
+fn a_shared_mapping_writes_back_only_its_stores_and_all_of_them() {
+    let program = Program::new("mapped_files.c");
+    for story in ["slices", "syncs", "calls", "renamed", "made-writable", "inherited"] {
+        program.compare("", story).success();
+    }
+    program.run("", "abrupt").success();
+    assert_eq!(fs::read(program.sandbox.path("mapped.bin")).unwrap()[0], b'X');
+    program.is_stopped("out-of-reach", "renamed");
+}
+
+#[test]
+fn a_mapping_that_is_unmapped_in_pieces_is_freed() {
+    Program::new("mapped_files.c").compare("--memory 64M", "pieces").success();
+}
+
+#[test]
+fn no_two_threads_have_the_same_descriptor() {
+    Program::new("descriptors.c").compare_under(&["auto"], "");
+}
+
+#[test]
+fn what_another_thread_has_opened_or_attached_stops_the_job() {
+    let program = Program::new("descriptors.c");
+    for misuse in ["write", "close", "chown", "select", "replace", "spawn", "fork"] {
+        program.is_stopped(misuse, "belongs to thread 1");
+    }
+    program.is_stopped("semaphore", "named semaphore");
+    program.is_stopped("segment", "System V segment");
+}
+
+#[test]
+fn system_calls_are_made_once_on_any_shared_memory() {
+    Program::new("system_calls.c").compare("--cache 8M", "").success();
+}
+
+#[test]
 fn output_is_in_order_and_in_whole_lines() {
     let job = Program::new("output.c").compare("", "");
     assert_eq!(job.stderr.lines().filter(|line| *line == "write in pieces").count(), 1200, "{}", job.stderr);

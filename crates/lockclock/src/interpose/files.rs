@@ -1,6 +1,6 @@
 //! Reads and writes of files and sockets, straight to and from shared memory.
 
-use super::{Stage, Use};
+use super::Messages;
 use crate::{next, runtime, staged};
 use libc::{c_int, c_void, iovec, msghdr, off_t, sockaddr, socklen_t};
 
@@ -35,49 +35,32 @@ staged! {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn sendmsg(fd: c_int, message: *const msghdr, flags: c_int) -> isize {
-    let real = next!(fn sendmsg(c_int, *const msghdr, c_int) -> isize);
+unsafe extern "C" fn sendmsg(fd: c_int, message: *mut msghdr, flags: c_int) -> isize {
+    let real = next!(fn sendmsg(c_int, *mut msghdr, c_int) -> isize);
     // SAFETY: the caller owes libc a whole message.
-    unsafe {
-        if !runtime::joined() || message.is_null() {
-            return real(fd, message, flags);
-        }
-        with_private_message(*message, Use::Gathers, Use::Reads, |message| real(fd, message, flags)).0
-    }
+    unsafe { with_private_message(message, false, |message| real(fd, message, flags)) }
 }
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn recvmsg(fd: c_int, message: *mut msghdr, flags: c_int) -> isize {
     let real = next!(fn recvmsg(c_int, *mut msghdr, c_int) -> isize);
     // SAFETY: the caller owes libc a whole message.
-    unsafe {
-        if !runtime::joined() || message.is_null() {
-            return real(fd, message, flags);
-        }
-        let (result, after) =
-            with_private_message(*message, Use::Scatters, Use::Updates, |message| real(fd, message, flags));
-        let msghdr { msg_namelen, msg_controllen, msg_flags, .. } = after;
-        *message = msghdr { msg_namelen, msg_controllen, msg_flags, ..*message };
-        result
-    }
+    unsafe { with_private_message(message, true, |message| real(fd, message, flags)) }
 }
 
-/// Gives the result of `transfer`, and the header as it left it.
 unsafe fn with_private_message(
-    mut message: msghdr,
-    data: fn(usize) -> Use,
-    rest: fn(usize) -> Use,
+    message: *mut msghdr,
+    receives: bool,
     transfer: impl FnOnce(*mut msghdr) -> isize,
-) -> (isize, msghdr) {
-    let mut stage = Stage::default();
+) -> isize {
+    if !runtime::joined() || message.is_null() {
+        return transfer(message);
+    }
     // SAFETY: the caller's promise covers all that the message points to.
     unsafe {
-        message.msg_iov = stage.lend(message.msg_iov.cast(), data(message.msg_iovlen)).cast();
-        message.msg_name = stage.lend(message.msg_name.cast(), rest(message.msg_namelen as usize)).cast();
-        message.msg_control = stage.lend(message.msg_control.cast(), rest(message.msg_controllen)).cast();
-        let result =
-            transfer(stage.lend((&raw mut message).cast(), Use::Updates(size_of::<msghdr>())).cast());
-        stage.finish(result);
-        (result, message)
+        let mut copy = runtime::privately(|| Messages::lend(message, None, receives));
+        let result = transfer(copy.pointer());
+        runtime::privately(|| copy.finish(result));
+        result
     }
 }

@@ -3,9 +3,11 @@
 //! Each does exactly what libc's does until the process joins a job, and after that for private memory.
 
 mod files;
+mod messages;
 mod signals;
 mod stage;
 
+pub use messages::Messages;
 pub use stage::{Stage, Use};
 
 use libc::{c_int, c_void};

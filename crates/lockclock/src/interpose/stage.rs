@@ -48,7 +48,8 @@ struct PrivateCopy {
 /// What is copied back.
 enum Back {
     Nothing,
-    Changes,
+    /// The bytes that the call changed, given what the buffer held before.
+    Changes(Vec<u8>),
     /// What the call filled, given that the buffers before this one take so many bytes.
     Filled {
         after: usize,
@@ -70,7 +71,7 @@ impl Stage {
                 }
                 Use::Text => pointer,
                 Use::Reads(length) => self.copy_if_shared(pointer, length, Back::Nothing),
-                Use::Updates(length) => self.copy_if_shared(pointer, length, Back::Changes),
+                Use::Updates(length) => self.copy_if_shared(pointer, length, Back::Changes(Vec::new())),
                 Use::Fills(length) => {
                     let after = self.room;
                     self.room = after.saturating_add(length);
@@ -108,7 +109,7 @@ impl Stage {
     }
 
     /// `length` is not zero.
-    unsafe fn copy(&mut self, original: *mut u8, length: usize, back: Back) -> *mut u8 {
+    unsafe fn copy(&mut self, original: *mut u8, length: usize, mut back: Back) -> *mut u8 {
         let alignment = if length.is_multiple_of(SECTOR) { PAGE_SIZE } else { align_of::<u128>() };
         let layout = Layout::from_size_align(length, alignment).expect("it is below the limit of a transfer");
         // SAFETY: the size is not zero.
@@ -122,6 +123,10 @@ impl Stage {
             // SAFETY: the caller's promise, and the copy is as long.
             unsafe { copy.copy_from_nonoverlapping(original, length) };
         }
+        if let Back::Changes(before) = &mut back {
+            // SAFETY: the copy has just been filled.
+            privately(|| before.extend_from_slice(unsafe { std::slice::from_raw_parts(copy, length) }));
+        }
         privately(|| self.copies.push(PrivateCopy { original, copy, layout, back }));
         copy
     }
@@ -133,14 +138,19 @@ impl Stage {
     #[inline]
     pub unsafe fn finish(self, result: isize) {
         for PrivateCopy { original, copy, layout, back } in &self.copies {
-            let length = match back {
-                Back::Nothing => 0,
-                Back::Changes => layout.size(),
-                Back::Filled { after } => (result.max(0) as usize).saturating_sub(*after).min(layout.size()),
-            };
             // SAFETY: the caller's promise, and the copy was allocated with that layout.
             unsafe {
-                original.copy_from_nonoverlapping(*copy, length);
+                match back {
+                    Back::Nothing => {}
+                    Back::Changes(before) => {
+                        let changed = (0..before.len()).filter(|&index| *copy.add(index) != before[index]);
+                        changed.for_each(|index| *original.add(index) = *copy.add(index));
+                    }
+                    Back::Filled { after } => {
+                        let length = (result.max(0) as usize).saturating_sub(*after).min(layout.size());
+                        original.copy_from_nonoverlapping(*copy, length);
+                    }
+                }
                 privately(|| dealloc(*copy, *layout));
             }
         }

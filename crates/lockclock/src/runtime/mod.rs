@@ -33,7 +33,7 @@ pub use inside::{deferred, holding_handlers, inside, privately};
 pub use lockclock_sys::futex::Deadline;
 pub use signals::{action_of, adopt_thread};
 pub use site::called_from;
-pub use space::{is_shared, overlaps_shared};
+pub use space::{is_shared, overlaps_shared, shared_ranges};
 pub use state::{joined, may_fault, on_private_stack};
 
 use lockclock_memory::{Address, PAGE_SIZE};

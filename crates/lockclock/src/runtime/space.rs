@@ -22,6 +22,11 @@ pub fn overlaps_shared(start: usize, length: usize) -> bool {
         .any(|[low, high]| start.max(low.load(Acquire)) < end.min(high.load(Acquire)))
 }
 
+/// All shared addresses. The ranges may overlap.
+pub fn shared_ranges() -> impl Iterator<Item = Range<usize>> {
+    RANGES[..COUNT.load(Acquire)].iter().map(|[low, high]| low.load(Acquire)..high.load(Acquire))
+}
+
 /// Whether one shared range has all of these addresses.
 pub(super) fn holds(range: Range<usize>) -> bool {
     RANGES[..COUNT.load(Acquire)]

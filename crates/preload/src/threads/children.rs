@@ -1,77 +1,61 @@
 //! Other programs, run by `fork` and `exec`, `system`, `popen` or `posix_spawn`.
 //!
-//! A child is no worker, and cannot fetch pages. So before a `fork` the worker fetches what a child needs on
-//! its way to `exec`, and the child can touch no other shared memory. The worker then waits to hear whether
-//! the child did call `exec`.
+//! A child is no worker. One made by `fork` is given the pages that it asks for by its parent ([`trap::child`]).
+//! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
-use super::program::program;
-use super::trap::child::{fetch_strings, refuse_fork};
-use super::{ACTIVE, heap, in_program, layout, output, program_or_libc, stack, trap};
-use libc::{FILE, c_char, c_int, c_void, pid_t};
+use super::program::strings;
+use super::{ACTIVE, in_program, output, program_or_libc, trap};
+use libc::{FILE, c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
+use lockclock::interpose::fail;
 use lockclock::{next, runtime, staged};
 use lockclock_sys::descriptor::out_of_the_way;
-use rustix::io::retry_on_intr;
-use rustix::mm::{MprotectFlags, mprotect};
-use rustix::pipe::{PipeFlags, pipe_with};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use std::cell::Cell;
+use std::ffi::{CStr, CString};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::ptr::{from_ref, null};
 use std::sync::atomic::Ordering::Relaxed;
 
-/// How much of the globals, and of each size class of the heap, a child can use before `exec`.
-const GLOBAL_BYTES: usize = 16 << 20;
-const CLASS_BYTES: usize = 1 << 20;
-/// The stack that a child can use beyond its parent's frames.
-const STACK_BYTES: usize = 256 << 10;
+thread_local! {
+    /// During a `fork`: the child's socket to its parent, and the memory that is shared.
+    static FOR_CHILD: Cell<Option<(OwnedFd, Vec<Range<usize>>)>> = const { Cell::new(None) };
+}
 
-fn shared_areas() -> impl Iterator<Item = Range<usize>> {
-    let globals = program().executable.globals().into_iter().map(|globals| globals.pages);
-    globals.chain([layout::COMMONS, layout::CLASSES, layout::VAST, layout::stack_area(super::MAIN)])
+/// To be called before the program runs, so that a child is set up before the program's own handlers run in it.
+pub fn start() {
+    extern "C" fn become_child() {
+        if let Some((parent, shared)) = FOR_CHILD.take() {
+            ACTIVE.store(false, Relaxed);
+            trap::child::begin(parent, shared);
+        }
+    }
+    // SAFETY: the handler lasts as long as the process.
+    unsafe { libc::pthread_atfork(None, None, Some(become_child)) };
 }
 
 #[unsafe(no_mangle)]
 extern "C" fn fork() -> pid_t {
     program_or_libc!(fork() -> pid_t);
-    let Ok((from_child, to_parent)) = pipe_with(PipeFlags::CLOEXEC) else { return -1 };
-    let to_parent = out_of_the_way(to_parent);
     output::flush_streams();
     output::flush_own();
-    let frames = stack::in_use();
-    let globals = program().executable.globals().into_iter().map(|globals| globals.pages);
-    let mut given: Vec<_> =
-        globals.map(|pages| pages.start..pages.end.min(pages.start + GLOBAL_BYTES)).collect();
-    given.extend(heap::first_parts(CLASS_BYTES));
-    given.push((frames.start - STACK_BYTES) & !(lockclock_memory::PAGE_SIZE - 1)..frames.end);
-    let areas: Vec<_> = shared_areas().collect();
-
-    // On a private stack, since the child could not serve a fault on this one.
-    let child = runtime::on_private_stack(move || {
-        trap::pointers::fetch_all(&given);
-        // SAFETY: the child has only this thread, as it would have had anyway.
-        let child = runtime::privately(|| unsafe { next!(fn fork() -> pid_t)() });
-        if child == 0 {
-            become_child(to_parent, &areas, &given);
-        }
-        child
-    });
-    if child > 0
-        && runtime::on_private_stack(move || retry_on_intr(|| rustix::io::read(&from_child, &mut [0])))
-            != Ok(1)
-    {
-        refuse_fork();
-    }
-    child
+    // On a private stack, so that the program's stays as it is for the child to fetch.
+    runtime::on_private_stack(|| runtime::privately(fork_and_serve)).unwrap_or_else(fail)
 }
 
-fn become_child(to_parent: OwnedFd, areas: &[Range<usize>], given: &[Range<usize>]) {
-    ACTIVE.store(false, Relaxed);
-    trap::child::begin(to_parent);
-    let allow = |range: &Range<usize>, access| {
-        // SAFETY: the ranges are shared memory, of which the child has a copy of its own.
-        let _ = unsafe { mprotect(range.start as *mut c_void, range.len(), access) };
-    };
-    areas.iter().for_each(|area| allow(area, MprotectFlags::empty()));
-    given.iter().for_each(|range| allow(range, MprotectFlags::READ | MprotectFlags::WRITE));
-    trap::start().expect("it worked in the parent");
+fn fork_and_serve() -> Result<pid_t, c_int> {
+    let (to_child, to_parent) =
+        socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
+            .map_err(|_| libc::EAGAIN)?;
+    FOR_CHILD.set(Some((out_of_the_way(to_parent), runtime::shared_ranges().collect())));
+    // SAFETY: the child has only this thread, as it would have had anyway.
+    let child = unsafe { next!(fn fork() -> pid_t)() };
+    let error = std::io::Error::last_os_error();
+    drop(FOR_CHILD.take());
+    if child > 0 {
+        trap::child::serve(&to_child);
+    }
+    if child < 0 { Err(error.raw_os_error().unwrap_or(libc::EAGAIN)) } else { Ok(child) }
 }
 
 /// A real `vfork` returns twice on one stack, so it is reached by a jump.
@@ -89,28 +73,60 @@ staged! {
     fn [popen](command: *const c_char => Text, mode: *const c_char) -> *mut FILE;
 }
 
+type Texts = *const *const c_char;
+type Actions = *const posix_spawn_file_actions_t;
+type Attributes = *const posix_spawnattr_t;
+
+/// A private copy of a list of strings.
+struct PrivateTexts {
+    pointers: Vec<*const c_char>,
+    _texts: Vec<CString>,
+}
+
+impl PrivateTexts {
+    unsafe fn of(list: Texts) -> Self {
+        // SAFETY: the caller's promise, as for `strings`.
+        let texts: Vec<_> = unsafe { strings(list) }.map(CStr::to_owned).collect();
+        Self { pointers: texts.iter().map(|text| text.as_ptr()).chain([null()]).collect(), _texts: texts }
+    }
+}
+
 macro_rules! spawns {
     ($($name:ident),*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(
             child: *mut pid_t,
             path: *const c_char,
-            actions: *const libc::posix_spawn_file_actions_t,
-            attributes: *const libc::posix_spawnattr_t,
-            arguments: *const *const c_char,
-            environment: *const *const c_char,
+            actions: Actions,
+            attributes: Attributes,
+            arguments: Texts,
+            environment: Texts,
         ) -> c_int {
-            let real = next!(fn $name(
-                *mut pid_t, *const c_char, *const c_void, *const c_void, *const *const c_char, *const *const c_char
-            ) -> c_int);
+            let real = next!(fn $name(*mut pid_t, *const c_char, Actions, Attributes, Texts, Texts) -> c_int);
             // SAFETY: our caller has promised what libc's function asks.
             unsafe {
-                std::hint::black_box((actions.as_ref().copied(), attributes.as_ref().copied()));
-                [[path, std::ptr::null()].as_ptr(), arguments, environment].into_iter().for_each(|list| fetch_strings(list));
-                real(child, path, actions.cast(), attributes.cast(), arguments, environment)
+                let (path, actions, attributes) =
+                    (CStr::from_ptr(path).to_owned(), actions.as_ref().copied(), attributes.as_ref().copied());
+                let [arguments, environment] = [arguments, environment].map(|list| PrivateTexts::of(list));
+                runtime::on_private_stack(move || {
+                    let actions = actions.as_ref().map_or(null(), from_ref);
+                    let attributes = attributes.as_ref().map_or(null(), from_ref);
+                    let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
+                    real(child, path.as_ptr(), actions, attributes, arguments, environment)
+                })
             }
         }
     )*};
 }
 
 spawns!(posix_spawn, posix_spawnp);
+
+/// The trap does not see the child that will use the descriptor.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn posix_spawn_file_actions_adddup2(actions: Actions, from: c_int, to: c_int) -> c_int {
+    if in_program() {
+        trap::descriptors::check_one(from);
+    }
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { next!(fn posix_spawn_file_actions_adddup2(Actions, c_int, c_int) -> c_int)(actions, from, to) }
+}

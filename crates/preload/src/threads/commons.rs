@@ -23,6 +23,9 @@ pub enum Place {
     Stalled,
     Random,
     Rand48,
+    Descriptors,
+    Attachments,
+    MappedFiles,
 }
 
 /// A record that starts as all zeroes.
@@ -70,16 +73,22 @@ impl<T> Record<T> {
     }
 
     fn locked<R>(&self, work: impl FnOnce() -> R) -> R {
-        runtime::privately(|| {
-            if super::is_alone() {
-                return work();
-            }
-            call(Call::Lock(LockId(self.address())));
-            let result = work();
-            call(Call::UnlockOwn(LockId(self.address())));
-            result
-        })
+        locked(self.address().0 as usize, work)
     }
+}
+
+/// Runs `work` under the runtime's own lock of this name, as [`Record::with`] does.
+pub fn locked<R>(name: usize, work: impl FnOnce() -> R) -> R {
+    let lock = LockId(Address(name as u64));
+    runtime::privately(|| {
+        if super::is_alone() {
+            return work();
+        }
+        call(Call::Lock(lock));
+        let result = work();
+        call(Call::UnlockOwn(lock));
+        result
+    })
 }
 
 impl<T, const LIMIT: usize> Record<List<T, LIMIT>> {
@@ -87,6 +96,13 @@ impl<T, const LIMIT: usize> Record<List<T, LIMIT>> {
     pub fn seems_empty(&self) -> bool {
         // SAFETY: the record starts with the list's length.
         unsafe { (self.address().0 as *const usize).read_volatile() == 0 }
+    }
+
+    /// Whether the list had such an item, likewise.
+    pub fn seems_to_have(&self, is_wanted: impl Fn(&T) -> bool) -> bool {
+        // SAFETY: the place is this record's. An item that is being changed only gives a wrong answer.
+        let list = unsafe { &*(self.address().0 as *const List<T, LIMIT>) };
+        list.items.iter().take(list.length).any(is_wanted)
     }
 }
 

@@ -5,7 +5,7 @@
 use super::commons::{List, Place, Record};
 use super::layout::{self, Plot};
 use super::program::program;
-use super::{in_program, output, stop};
+use super::{in_program, mappings, output, stop};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 
@@ -32,7 +32,10 @@ pub fn start() {
         output::flush_all();
         runtime::at_once(0);
     }
-    runtime::at_exit(|_| output::flush_own());
+    runtime::at_exit(|_| {
+        mappings::transfers::before_exit();
+        output::flush_own();
+    });
     runtime::explain_faults(explain_fault);
     // SAFETY: neither handler takes a pointer.
     unsafe {
@@ -51,6 +54,10 @@ fn explain_fault(address: usize) {
         Some(Plot::Stack) if !layout::stack_area(super::me()).contains(&address) => stop(format_args!(
             "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
              thread's descendants; put the data in the heap"
+        )),
+        None if layout::ATTACHMENTS.contains(&address) && in_program() => stop(format_args!(
+            "used a named semaphore, a System V segment or a device's memory at {address:#x}, which another thread \
+             attached, or which is detached. Those exist on one machine only; use sem_init, and malloc or mmap"
         )),
         _ => {}
     }
@@ -71,7 +78,7 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
 }
 
 /// Adds a handler that any thread can run. It gives 0, or -1 if there is no room.
-pub fn add_handler(destructor: Destructor, argument: *mut c_void) -> c_int {
+fn add_handler(destructor: Destructor, argument: *mut c_void) -> c_int {
     add(Handler { destructor: Some(destructor), with_status: None, argument })
 }
 

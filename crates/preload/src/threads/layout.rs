@@ -15,6 +15,8 @@ pub const COMMONS: Range<usize> = 87 * TB..88 * TB;
 pub const CLASSES: Range<usize> = 88 * TB..111 * TB;
 /// The most that the blocks of one class can come to.
 pub const CLASS_BYTES: usize = 256 * GB;
+/// Memory that one worker shares with processes outside the job.
+pub const ATTACHMENTS: Range<usize> = 112 * TB..124 * TB;
 /// Heap blocks too large for any class.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 

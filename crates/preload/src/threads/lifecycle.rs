@@ -5,8 +5,8 @@ use super::program::program;
 use super::signals::Signals;
 use super::surroundings::Surroundings;
 use super::{
-    IS_PROGRAMS, MAIN, THREADED, exit, handles, heap, join, layout, me, output, program_or_libc, stack,
-    stalled, stop, trap,
+    IS_PROGRAMS, MAIN, THREADED, exit, handles, heap, join, layout, mappings, me, output, program_or_libc,
+    stack, stalled, stop, trap,
 };
 use crate::synchronise;
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
@@ -125,7 +125,6 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     adopt_thread();
     handles::set_own(launch.handle);
     if let Some(surroundings) = &launch.surroundings {
-        trap::descriptors::set_apart();
         surroundings.restore();
     }
     launch.blocked.block();
@@ -149,6 +148,8 @@ fn adopt_thread() {
 fn leave(value: u64) -> ! {
     output::flush_all();
     stalled::note_held();
+    mappings::before_leaving();
+    trap::descriptors::give_back();
     heap::give_back();
     runtime::leave(value);
     runtime::at_once(0)

@@ -46,7 +46,7 @@ pub fn begin_frames() -> usize {
 
 /// The part of this thread's stack that is in use.
 #[inline(always)]
-pub fn in_use() -> Range<usize> {
+fn in_use() -> Range<usize> {
     let own = STACKS.with(|stacks| stacks.own.clone());
     (lockclock_sys::stack::pointer() - FRAME_SLACK).clamp(own.start, own.end)..own.end
 }

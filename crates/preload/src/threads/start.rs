@@ -3,7 +3,7 @@
 use super::image::{Constructor, Identity};
 use super::lifecycle::{self, Launch};
 use super::program::{Main, Program, Strings, environ, program, strings};
-use super::{ACTIVE, MAIN, THREADED, exit, heap, layout, me, output, stack, stop};
+use super::{ACTIVE, MAIN, THREADED, children, exit, heap, layout, me, output, stack, stop};
 use libc::{c_char, c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_sys::channel::LINE_VARIABLE;
@@ -53,6 +53,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     output::start();
     exit::start();
     heap::start();
+    children::start();
     share_memory();
     stack::share_lenders(&launch.lenders);
     ACTIVE.store(true, Relaxed);

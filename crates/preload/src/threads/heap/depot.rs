@@ -109,8 +109,3 @@ pub fn vast_around(address: usize) -> Option<Range<usize>> {
 pub fn free_vast(block: usize) {
     DEPOT.with(|depot| depot.held -= depot.vast_around(block).map_or(0, |[_, size]| std::mem::take(size)));
 }
-
-/// How much of each class's area has been dealt.
-pub fn dealt() -> [usize; class::COUNT] {
-    DEPOT.with(|depot| depot.dealt)
-}

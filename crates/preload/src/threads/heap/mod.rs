@@ -12,14 +12,11 @@ pub use malloc::start;
 use super::{Solo, stop};
 use cache::{Cache, Contents};
 use class::Class;
-use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use std::ops::Range;
 
 /// What `malloc` promises.
 const ALIGNMENT: usize = 16;
-/// A child of `fork` is given only classes up to this size.
-const SMALL_BYTES: usize = 8 << 10;
 
 static CACHE: Solo<Cache> = Solo::new(Cache::new());
 
@@ -71,12 +68,4 @@ pub fn before(call: &Call) {
 /// Gives this worker's spare blocks to the others.
 pub fn give_back() {
     CACHE.with(Cache::give_back);
-}
-
-/// The pages of the first small blocks that were dealt, up to `bytes` of each class.
-pub fn first_parts(bytes: usize) -> impl Iterator<Item = Range<usize>> {
-    let classes = (0..).map(Class).zip(depot::dealt()).take_while(|(class, _)| class.size() <= SMALL_BYTES);
-    classes.map(move |(class, dealt)| {
-        class.start()..class.start() + dealt.min(bytes).next_multiple_of(PAGE_SIZE)
-    })
 }

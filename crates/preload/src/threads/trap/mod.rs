@@ -2,22 +2,26 @@
 //!
 //! Nearly all of a threads program's memory is shared, even the frames of libc's own functions, and the
 //! kernel cannot take our faults. No list of stand-ins could cover that. So Linux's *syscall user dispatch*
-//! turns each system call made outside this library into a `SIGSYS`. The handler looks at the call, and then
-//! sends the thread to a stub within this library, which makes it and jumps back. The stub keeps no state,
-//! so this holds for calls that return twice, or never, or that a signal interrupts.
+//! turns each system call made outside this library into a `SIGSYS`. The handler itself makes a call that uses
+//! shared memory, or whose result it must see. For any other it sends the thread to a stub within this library,
+//! which makes the call and jumps back. The stub keeps no state, so this holds for calls that return twice, or never.
 
+mod attachments;
 pub mod child;
 pub mod descriptors;
 mod masks;
 pub mod pointers;
+mod signature;
 mod stubs;
 
 use super::signals::{self, Signals};
 use super::{image, mappings, output, stop};
+use descriptors::Opens;
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
 use rustix::io::Errno;
+use signature::Signature;
 use std::arch::{asm, naked_asm};
 use std::io;
 use std::sync::OnceLock;
@@ -111,39 +115,49 @@ extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t)
     let arguments =
         [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
     let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
-    let call = SystemCall { number: number & !stubs::AGAIN, arguments };
+    let call = SystemCall { number, arguments };
     // SAFETY: the program owes the kernel good pointers.
     let emulated = unsafe { masks::keep_open(call, context).or_else(|| consider(call)) };
     let registers = &mut context.uc_mcontext.gregs;
     match emulated {
         Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,
         Some(Err(error)) => registers[REG_RAX as usize] = -i64::from(error.raw_os_error()),
-        None => {
-            registers[REG_RAX as usize] = call.number;
-            registers[REG_RIP as usize] = stubs::find(site as u64, number) as i64;
-        }
+        None => registers[REG_RIP as usize] = stubs::find(site as u64) as i64,
     }
 }
 
 unsafe fn consider(call: SystemCall) -> Emulated {
-    if child::is_child() {
-        return child::watch(call);
-    }
     // SAFETY: the caller's pointers are good.
     unsafe {
-        if !runtime::inside() {
-            descriptors::check(call);
-            refuse_impossible(call);
-            if let Some(result) = emulate(call) {
-                return Some(result);
-            }
+        if child::is_child() {
+            return child::watch(call);
+        } else if !runtime::may_fault() {
+            return None;
         }
-        // The runtime's own calls through libc can have one of the program's pointers left in a spare register.
-        if runtime::may_fault() {
-            pointers::fetch_for(call);
+        let signature = call.signature();
+        if runtime::inside() {
+            return pointers::may_be_shared(call, signature).then(|| pointers::make(call, signature));
         }
+        refuse_impossible(call);
+        pointers::refuse_others(call, signature);
+        descriptors::check(call, signature)
+            .or_else(|| emulate(call))
+            .or_else(|| attachments::attach(call))
+            .or_else(|| make_here(call, signature))
     }
-    None
+}
+
+/// Makes the program's call, unless a stub will do.
+unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
+    // SAFETY: the caller's pointers are good.
+    unsafe {
+        let (opens, mapped) = (Opens::of(call), mappings::transfers::before(call));
+        (opens.is_some() || mapped.is_some() || pointers::may_be_shared(call, signature)).then(|| {
+            let result = pointers::make(call, signature)?;
+            mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
+            opens.map_or(Ok(result), |opens| opens.renumber(result))
+        })
+    }
 }
 
 unsafe fn refuse_impossible(call: SystemCall) {

@@ -1,14 +1,18 @@
-//! Makes the shared pages that a system call will use present and open, since the kernel cannot fault them in.
+//! System calls on shared memory, which the kernel cannot fault in.
+//!
+//! Touching the pages first is not enough: one fault may evict another's page, and another worker may recall one
+//! while the call sleeps. Nor can a call that failed for that be repeated, since it may have had its effect, as
+//! `wait4` has. So the kernel is given private copies, and what it wrote is copied back.
 
 use super::SystemCall;
+use super::signature::{Argument, Signature};
+use crate::threads::{layout, stop};
 use libc::iovec;
+use lockclock::interpose::{Messages, Stage, Use};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
+use rustix::io::Errno;
 use std::arch::asm;
-use std::ops::Range;
-
-/// The answer to one fault can take other pages away, so all are touched this many times.
-const PASSES: usize = 2;
 
 /// The entries of a list of `iovec`s.
 ///
@@ -19,60 +23,76 @@ pub unsafe fn vectors(list: usize, count: usize) -> impl Iterator<Item = iovec> 
     (0..count.min(libc::UIO_MAXIOV as usize)).map(move |index| unsafe { *(list as *const iovec).add(index) })
 }
 
-/// # Safety
-/// The call's pointers must be good.
-pub unsafe fn fetch_for(call: SystemCall) {
-    use libc::*;
-    let [first, second, third, fourth, ..] = call.arguments;
-    // SAFETY: the caller's promise.
-    let pieces = || unsafe { vectors(second, third) }.map(|piece| (piece.iov_base.addr(), piece.iov_len));
-    for _ in 0..PASSES {
-        #[allow(non_upper_case_globals)]
-        match call.number {
-            SYS_rt_sigreturn | SYS_mmap | SYS_munmap | SYS_brk | SYS_close | SYS_lseek | SYS_sched_yield => {}
-            SYS_getpid | SYS_gettid | SYS_mprotect | SYS_madvise | SYS_exit | SYS_exit_group => {}
-            SYS_clock_nanosleep => {
-                [third, fourth].into_iter().for_each(|time| store(time, size_of::<timespec>()))
-            }
-            SYS_write | SYS_pwrite64 => load(second, third),
-            SYS_writev | SYS_pwritev => pieces().for_each(|(start, length)| load(start, length)),
-            SYS_read | SYS_pread64 | SYS_getdents64 => store(second, third),
-            SYS_readv | SYS_preadv => pieces().for_each(|(start, length)| store(start, length)),
-            SYS_getrandom | SYS_getcwd => store(first, second),
-            number => {
-                // No other call takes more than a page by one pointer, but for these two lists.
-                match number {
-                    SYS_poll | SYS_ppoll => store(first, second.saturating_mul(size_of::<pollfd>())),
-                    SYS_epoll_wait | SYS_epoll_pwait => {
-                        store(second, third as u32 as usize * size_of::<epoll_event>())
-                    }
-                    _ => {}
-                }
-                call.arguments.into_iter().for_each(|maybe_pointer| store(maybe_pointer, PAGE_SIZE));
-            }
+/// Whether the call may use shared memory, and so must be made by [`make`].
+pub fn may_be_shared(call: SystemCall, signature: Signature) -> bool {
+    signature.into_iter().zip(call.arguments).any(|(argument, value)| match argument {
+        Argument::Number | Argument::Descriptor => false,
+        Argument::Pointer(Use::Reads(length) | Use::Fills(length) | Use::Updates(length)) => {
+            runtime::overlaps_shared(value, length)
+        }
+        Argument::Pointer(Use::Text) | Argument::Unknown => runtime::is_shared(value),
+        Argument::Pointer(Use::Gathers(_) | Use::Scatters(_)) | Argument::Messages { .. } => value != 0,
+    })
+}
+
+/// Faults on a pointer to another thread's private memory. That stops the job with the reason, where the kernel
+/// would only have failed the call.
+pub fn refuse_others(call: SystemCall, signature: Signature) {
+    for (argument, value) in signature.into_iter().zip(call.arguments) {
+        let is_used = matches!(
+            argument,
+            Argument::Pointer(Use::Text | Use::Reads(1..) | Use::Fills(1..) | Use::Updates(1..))
+        );
+        let is_some_threads = layout::plot_use(value).is_some() || layout::ATTACHMENTS.contains(&value);
+        if is_used && is_some_threads && !runtime::is_shared(value) {
+            // SAFETY: the program owes the kernel a good pointer.
+            unsafe { (value as *const u8).read_volatile() };
         }
     }
 }
 
-/// Makes these ranges present.
-pub fn fetch_all(ranges: &[Range<usize>]) {
-    (0..PASSES).flat_map(|_| ranges).for_each(|range| load(range.start, range.len()));
+/// Makes the call, once.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn make(call: SystemCall, signature: Signature) -> Result<usize, Errno> {
+    let (mut stage, mut messages, mut private, mut is_exposed) = (Stage::default(), None, call, false);
+    // SAFETY: the caller's promise, and the copies outlive the call.
+    unsafe {
+        for (argument, value) in signature.into_iter().zip(&mut private.arguments) {
+            match argument {
+                Argument::Pointer(usage) => *value = stage.lend(*value as *mut u8, usage).addr(),
+                Argument::Messages { count, receives } if *value != 0 => {
+                    *value = messages.insert(Messages::lend(*value as _, count, receives)).pointer().addr();
+                }
+                _ => {}
+            }
+        }
+        // These come last, since a later fault could close their pages again.
+        for (argument, value) in signature.into_iter().zip(call.arguments) {
+            is_exposed |= matches!(argument, Argument::Unknown) && open_page_from(value);
+        }
+        let result = private.make();
+        if is_exposed && result == Err(Errno::FAULT) {
+            stop(format_args!(
+                "gave shared memory to system call {}, whose use of it lockclock does not know, and the kernel \
+                 could not reach it; pass that call a thread-local buffer",
+                call.number
+            ));
+        }
+        let returned = result.map_or(-1, |value| value as isize);
+        stage.finish(returned);
+        messages.into_iter().for_each(|messages| messages.finish(returned));
+        result
+    }
 }
 
-/// One address in each page, for as long as the pages are shared.
-fn pages(start: usize, length: usize) -> impl Iterator<Item = usize> {
-    let later = (start | (PAGE_SIZE - 1)).saturating_add(1)..start.saturating_add(length);
-    let all = (length > 0).then_some(start).into_iter().chain(later.step_by(PAGE_SIZE));
-    all.take_while(|&address| runtime::is_shared(address))
-}
-
-fn load(start: usize, length: usize) {
-    // SAFETY: shared memory can always be read.
-    pages(start, length).for_each(|address| _ = unsafe { (address as *const u8).read_volatile() });
-}
-
-fn store(start: usize, length: usize) {
+/// Opens a page's length of shared memory for writing. False if `start` is not shared.
+fn open_page_from(start: usize) -> bool {
     // SAFETY: shared memory can always be written, and this changes no value.
     let open = |address: usize| unsafe { asm!("or byte ptr [{}], 0", in(reg) address, options(nostack)) };
-    pages(start, length).for_each(|address| runtime::as_precaution(|| open(address)));
+    let ends = [start, start.saturating_add(PAGE_SIZE - 1)].into_iter();
+    ends.take_while(|&address| runtime::is_shared(address))
+        .for_each(|address| runtime::as_precaution(|| open(address)));
+    runtime::is_shared(start)
 }

@@ -1,0 +1,313 @@
+//! The program's own mappings. Each is a block of the shared heap.
+//!
+//! A file is read in when it is mapped. If the mapping is shared, what was stored to it is written back by `msync`,
+//! by `munmap`, before a system call reads that part of the file, and at exit, by whichever thread does those.
+
+mod file;
+mod header;
+mod identity;
+pub mod transfers;
+
+pub use file::before_leaving;
+
+use super::trap::descriptors;
+use super::{in_program, is_alone, layout, stop};
+use file::Occasion;
+use header::{Header, Kind};
+use libc::{MAP_FAILED, c_int, c_void, off_t};
+use lockclock::interpose::fail;
+use lockclock::next;
+use lockclock::runtime::{self, on_private_stack};
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::call::Call;
+use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat};
+use rustix::io::{Errno, pread};
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use transfers::MappedFile;
+
+/// How much of a file is moved at a time.
+const PIECE_BYTES: usize = 1 << 20;
+const DEV_ZERO: libc::dev_t = libc::makedev(1, 5);
+
+/// An open file, and an offset in it.
+type Source<'a> = (BorrowedFd<'a>, u64);
+
+/// # Safety
+/// The range must be memory that the caller may use.
+unsafe fn bytes<'a>(range: Range<usize>) -> &'a mut [u8] {
+    // SAFETY: the caller's promise.
+    unsafe { std::slice::from_raw_parts_mut(range.start as *mut u8, range.len()) }
+}
+
+fn status(file: BorrowedFd) -> Result<Stat, Errno> {
+    on_private_stack(move || fstat(file))
+}
+
+/// Leaves pages that are zero already unwritten.
+fn clear(bytes: &mut [u8]) {
+    bytes
+        .chunks_mut(PAGE_SIZE)
+        .filter(|page| page.iter().any(|&byte| byte != 0))
+        .for_each(|page| page.fill(0));
+}
+
+/// Leaves pages that are right already unwritten.
+fn copy_changed(from: &[u8], to: &mut [u8]) {
+    for (from, to) in from.chunks(PAGE_SIZE).zip(to.chunks_mut(PAGE_SIZE)) {
+        if *from != to[..from.len()] {
+            to[..from.len()].copy_from_slice(from);
+        }
+    }
+}
+
+/// Gives how many bytes the file had for `into`.
+fn read_in(file: BorrowedFd, offset: u64, into: &mut [u8]) -> Result<usize, Errno> {
+    let (mut piece, mut done) = (vec![0; PIECE_BYTES.min(into.len())], 0);
+    while let count @ 1.. =
+        pread(file, &mut piece[..PIECE_BYTES.min(into.len() - done)], offset + done as u64)?
+    {
+        into[done..done + count].copy_from_slice(&piece[..count]);
+        done += count;
+    }
+    Ok(done)
+}
+
+fn kind_of(source: Option<Source>, access: c_int, flags: c_int) -> Result<Kind, Errno> {
+    let is_shared = flags & libc::MAP_SHARED != 0;
+    let Some((file, offset)) = source else {
+        return Ok(if is_shared { Kind::SharedZeroes } else { Kind::PrivateZeroes });
+    };
+    let mode = fcntl_getfl(file)? & OFlags::RWMODE;
+    let is_writable = mode == OFlags::RDWR;
+    if !(offset as usize).is_multiple_of(PAGE_SIZE) {
+        Err(Errno::INVAL)
+    } else if mode == OFlags::WRONLY || is_shared && access & libc::PROT_WRITE != 0 && !is_writable {
+        Err(Errno::ACCESS)
+    } else {
+        // Whatever its protection is now, since `mprotect` can change that.
+        Ok(if is_shared { Kind::SharedFile { is_writable } } else { Kind::PrivateFile })
+    }
+}
+
+fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno> {
+    let header = Header::make(length, kind)?;
+    if let Some(source) = source {
+        fill(header, source).inspect_err(|_| release(header))?;
+        // The program made none of these writes, so it cannot know that they need passing on. Within a section
+        // they go with its locks.
+        if !is_alone() && runtime::inspect(|worker| worker.held().next().is_none()) {
+            crate::synchronise(Call::Publish).expect("a publication is never refused");
+        }
+    }
+    Ok(header.range().start)
+}
+
+fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
+    // SAFETY: the range is new.
+    read_in(file, offset, unsafe { bytes(header.range()) })?;
+    if let Kind::SharedFile { .. } = header.kind {
+        header.tie_to(file, offset)?;
+        transfers::list(header)?;
+    }
+    Ok(())
+}
+
+/// Maps something private over a part of an earlier mapping, or of a block of the heap.
+fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int) -> Result<usize, Errno> {
+    let header = layout::is_heap(range.start).then(|| Header::around(range.start)).flatten();
+    let has_room = match &header {
+        Some(header) => header.clamp(range.clone()) == range && header.twin_of(range.clone()).is_none(),
+        None => layout::is_heap(range.start) && !Header::was_around(range.start),
+    };
+    if !has_room || kind == (Kind::SharedFile { is_writable: true }) {
+        stop(format_args!(
+            "asked for a mapping at {:#x}, which cannot be shared; let mmap choose the address",
+            range.start
+        ));
+    }
+    let may_replace = flags & libc::MAP_FIXED_NOREPLACE == 0;
+    let take = |header: &mut Header| {
+        let is_free = may_replace || range.clone().step_by(PAGE_SIZE).all(|page| !header.is_mapped(page));
+        is_free.then(|| header.set_mapped(range.clone(), true)).is_some()
+    };
+    if !header.map_or(may_replace, |header| header.locked(take)) {
+        return Err(Errno::EXIST);
+    }
+    // SAFETY: the program has asked for the range to be replaced.
+    let contents = unsafe { bytes(range.clone()) };
+    clear(contents);
+    source.map(|(file, offset)| read_in(file, offset, contents)).transpose()?;
+    Ok(range.start)
+}
+
+/// The block is freed once all of its pages have been unmapped, at once or piece by piece.
+fn unmap(header: &mut Header, part: Range<usize>) {
+    header.write_back(part.clone(), Occasion::Unmapping);
+    if header.clamp(part.clone()) == header.range() || header.locked(|header| header.set_mapped(part, false))
+    {
+        release(header);
+    }
+}
+
+fn release(header: &mut Header) {
+    if let Kind::SharedFile { .. } = header.kind {
+        transfers::unlist(header);
+        header.untie();
+    }
+    header.release();
+}
+
+fn mapped(result: Result<usize, Errno>) -> *mut c_void {
+    result.map_or_else(|error| fail(error.raw_os_error()) as isize as _, |start| start as _)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mmap(
+    place: *mut c_void,
+    length: usize,
+    access: c_int,
+    flags: c_int,
+    descriptor: c_int,
+    offset: off_t,
+) -> *mut c_void {
+    let real = next!(fn mmap(*mut c_void, usize, c_int, c_int, c_int, off_t) -> *mut c_void);
+    // SAFETY: our caller has promised what libc's function asks.
+    let privately = || unsafe { real(place, length, access, flags, descriptor, offset) };
+    if !in_program() || access & libc::PROT_EXEC != 0 || flags & libc::MAP_STACK != 0 {
+        return privately();
+    }
+    let mut file = None;
+    if flags & libc::MAP_ANONYMOUS == 0 {
+        descriptors::check_one(descriptor);
+        if descriptor < 0 {
+            return mapped(Err(Errno::BADF));
+        }
+        // SAFETY: a descriptor that is closed only makes the calls fail.
+        let opened = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        match status(opened) {
+            Ok(status) if FileType::from_raw_mode(status.st_mode).is_file() => {
+                file = Some((opened, offset as u64))
+            }
+            Ok(status) if status.st_rdev == DEV_ZERO => {}
+            _ => return privately(),
+        }
+    }
+    let is_fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
+    if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
+        return mapped(Err(Errno::INVAL));
+    }
+    if let Some(earlier) = file.and_then(|_| MappedFile::of(descriptor)) {
+        earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));
+    }
+    mapped(kind_of(file, access, flags).and_then(|kind| {
+        if is_fixed { replace(pages(place, length), kind, file, flags) } else { map(length, kind, file) }
+    }))
+}
+
+fn pages(start: *mut c_void, length: usize) -> Range<usize> {
+    start.addr()
+        ..start.addr().saturating_add(length).checked_next_multiple_of(PAGE_SIZE).unwrap_or(usize::MAX)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mmap64(
+    place: *mut c_void,
+    length: usize,
+    access: c_int,
+    flags: c_int,
+    descriptor: c_int,
+    offset: off_t,
+) -> *mut c_void {
+    // SAFETY: it asks the same of its caller.
+    unsafe { mmap(place, length, access, flags, descriptor, offset) }
+}
+
+fn is_ours(start: *mut c_void) -> bool {
+    layout::is_heap(start.addr()) && in_program()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn munmap(start: *mut c_void, length: usize) -> c_int {
+    if !is_ours(start) {
+        // SAFETY: our caller has promised what libc's function asks.
+        return unsafe { next!(fn munmap(*mut c_void, usize) -> c_int)(start, length) };
+    } else if length == 0 || !start.addr().is_multiple_of(PAGE_SIZE) {
+        return fail(libc::EINVAL);
+    }
+    Header::around(start.addr()).into_iter().for_each(|header| unmap(header, pages(start, length)));
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mremap(
+    start: *mut c_void,
+    old: usize,
+    new: usize,
+    flags: c_int,
+    place: *mut c_void,
+) -> *mut c_void {
+    if !is_ours(start) {
+        let real = next!(fn mremap(*mut c_void, usize, usize, c_int, *mut c_void) -> *mut c_void);
+        // SAFETY: our caller has promised what libc's function asks.
+        return unsafe { real(start, old, new, flags, place) };
+    }
+    let kind = Header::around(start.addr()).map_or(Kind::PrivateZeroes, |header| header.kind);
+    let (before, after) = (pages(start, old), pages(start, new));
+    let is_file = !matches!(kind, Kind::PrivateZeroes | Kind::SharedZeroes);
+    if flags & !libc::MREMAP_MAYMOVE != 0 || is_file && after.end > before.end {
+        stop(format_args!(
+            "called mremap to extend a file's mapping or for a fixed place, which cannot be shared; map it anew"
+        ));
+    } else if new == 0 {
+        return mapped(Err(Errno::INVAL));
+    } else if after.end <= before.end {
+        let header = Header::around(start.addr()).filter(|_| after.end < before.end);
+        header.into_iter().for_each(|header| unmap(header, after.end..before.end));
+        return start;
+    } else if flags == 0 {
+        return mapped(Err(Errno::NOMEM));
+    }
+    let moved = mapped(map(new, kind, None));
+    if moved != MAP_FAILED {
+        // SAFETY: the old mapping is the caller's, and the new one is longer.
+        unsafe {
+            moved.copy_from_nonoverlapping(start, old);
+            munmap(start, old);
+        }
+    }
+    moved
+}
+
+/// The program's break is each worker's own.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sbrk(increment: isize) -> *mut c_void {
+    if in_program() && increment > 0 {
+        stop(format_args!("called sbrk, whose memory cannot be shared; use malloc or mmap"));
+    }
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { next!(fn sbrk(isize) -> *mut c_void)(increment) }
+}
+
+/// Does what a system call asks of shared pages. Their protection and their residence are the runtime's.
+///
+/// # Safety
+/// The program must have mapped the range.
+pub unsafe fn advise(number: i64, range: Range<usize>, advice: c_int) {
+    let mapping = || layout::is_heap(range.start).then(|| Header::around(range.start)).flatten();
+    match number {
+        libc::SYS_msync => {
+            let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
+            let pages = pages(range.start as _, range.len());
+            mapping().into_iter().for_each(|header| header.write_back(pages.clone(), occasion));
+        }
+        libc::SYS_madvise
+            if advice == libc::MADV_DONTNEED
+                && mapping().is_none_or(|header| header.kind == Kind::PrivateZeroes) =>
+        {
+            // SAFETY: the caller's promise.
+            clear(unsafe { bytes(range.start..range.end.next_multiple_of(PAGE_SIZE)) });
+        }
+        _ => {}
+    }
+}

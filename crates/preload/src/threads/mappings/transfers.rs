@@ -1,0 +1,144 @@
+//! System calls on a file that is also mapped. One that reads it must find the stores made to the mapping, and the
+//! mapping must show what one has written.
+
+use super::file::Occasion;
+use super::header::Header;
+use super::identity::Identity;
+use super::status;
+use crate::threads::commons::{List, Place, Record};
+use crate::threads::stop;
+use crate::threads::trap::{SystemCall, pointers};
+use libc::c_int;
+use lockclock::runtime;
+use rustix::fs::{FileType, Mode, OFlags, tell};
+use rustix::io::Errno;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+/// More than Linux lets one process have.
+const MAX_MAPPINGS: usize = 1 << 16;
+const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+#[derive(Clone, Copy, PartialEq)]
+struct Mapped {
+    file: Identity,
+    start: usize,
+}
+
+// SAFETY: zeroes are an empty list.
+static MAPPED: Record<List<Mapped, MAX_MAPPINGS>> = unsafe { Record::at(Place::MappedFiles) };
+
+/// Adds a shared mapping of this file to the job's list.
+pub fn list(header: &Header) -> Result<(), Errno> {
+    let mapped = Mapped { file: header.file.identity, start: header.range().start };
+    MAPPED.with(|list| list.push(mapped)).map(drop).ok_or(Errno::NOMEM)
+}
+
+pub fn unlist(header: &Header) {
+    MAPPED.with(|list| {
+        let mapped = list.items().iter().copied().find(|mapped| mapped.start == header.range().start);
+        mapped.inspect(|mapped| _ = list.remove(mapped));
+    });
+}
+
+/// Runs `work` on each listed mapping that is `wanted`. Holding the list's lock keeps it from being released meanwhile.
+fn for_each(wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
+    MAPPED.with(|list| {
+        let starts = list.items().iter().filter(|mapped| wanted(mapped)).map(|mapped| mapped.start);
+        starts.filter_map(Header::around).for_each(&work);
+    });
+}
+
+/// Writes back all mappings, as the program exits.
+pub fn before_exit() {
+    if !MAPPED.seems_empty() {
+        for_each(|_| true, |header| header.write_back(header.range(), Occasion::Exiting));
+    }
+}
+
+/// An open file that has shared mappings.
+pub struct MappedFile {
+    file: BorrowedFd<'static>,
+    identity: Identity,
+    size: u64,
+}
+
+impl MappedFile {
+    /// Takes no lock. For a pipe or a socket, to which signal handlers write, it touches no shared memory either.
+    pub fn of(descriptor: c_int) -> Option<Self> {
+        // SAFETY: a descriptor that is closed only makes the calls fail.
+        let file = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })?;
+        let status = status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
+        MAPPED.seems_to_have(|mapped| mapped.file.inode == status.st_ino).then_some(())?;
+        Some(Self { file, identity: Identity::of(file).ok()?, size: status.st_size as u64 })
+    }
+
+    /// Has the file hold what was stored to its mappings at these offsets.
+    pub fn write_back(&self, offsets: Range<u64>) {
+        let is_its = |mapped: &Mapped| mapped.file == self.identity;
+        for_each(is_its, |header| header.write_back(header.showing(&offsets), Occasion::Reading));
+    }
+
+    fn read_again(&self, offsets: Range<u64>) {
+        let refresh = |header: &mut Header| {
+            let (part, link) = (header.showing(&offsets), format!("/proc/self/fd/{}", self.file.as_raw_fd()));
+            // The program's descriptor may be for writing only.
+            let outcome = header.read_again(part.clone(), self.file).or_else(|_| {
+                let open = move || rustix::fs::open(link, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
+                header.read_again(part, runtime::on_private_stack(open)?.as_fd())
+            });
+            if let Err(error) = outcome {
+                stop(format_args!("wrote to a file that is mapped, and cannot read it again ({error})"));
+            }
+        };
+        for_each(|mapped| mapped.file == self.identity, refresh);
+    }
+}
+
+/// Writes back what a call is about to read. If it will write to a mapped file, gives that for [`after`].
+///
+/// # Safety
+/// The call's pointers must be good.
+pub unsafe fn before(call: SystemCall) -> Option<MappedFile> {
+    use libc::*;
+    let [first, second, third, fourth, ..] = call.arguments;
+    #[allow(non_upper_case_globals)]
+    match call.number {
+        SYS_read | SYS_readv | SYS_pread64 | SYS_preadv => {
+            let mapped = MappedFile::of(first as c_int)?;
+            let start = if matches!(call.number, SYS_read | SYS_readv) {
+                tell(mapped.file).ok()?
+            } else {
+                fourth as u64
+            };
+            let length = match call.number {
+                SYS_read | SYS_pread64 => third,
+                // SAFETY: the caller's promise.
+                _ => unsafe { pointers::vectors(second, third) }.map(|piece| piece.iov_len).sum(),
+            };
+            mapped.write_back(start..start.saturating_add(length as u64));
+        }
+        SYS_preadv2 | SYS_fsync | SYS_fdatasync | SYS_splice | SYS_copy_file_range => {
+            MappedFile::of(first as c_int)?.write_back(WHOLE_FILE)
+        }
+        SYS_sendfile => MappedFile::of(second as c_int)?.write_back(WHOLE_FILE),
+        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate => {
+            return MappedFile::of(first as c_int);
+        }
+        _ => {}
+    }
+    None
+}
+
+/// Has the mappings show what a call that gave `result` has written.
+pub fn after(call: SystemCall, mapped: MappedFile, result: usize) {
+    let [_, second, _, fourth, ..] = call.arguments;
+    let is_positioned = !matches!(call.number, libc::SYS_write | libc::SYS_writev) && fourth as i64 >= 0;
+    if call.number == libc::SYS_ftruncate {
+        mapped.read_again(second as u64..mapped.size.max(second as u64));
+    } else if is_positioned {
+        mapped.read_again(fourth as u64..(fourth + result) as u64);
+    } else if let Ok(end) = tell(mapped.file) {
+        mapped.read_again(end.saturating_sub(result as u64)..end);
+    }
+}

@@ -1,0 +1,114 @@
+/* A shared mapping and its file agree, whoever writes either. The argument names one story. */
+#include "common.h"
+#include <fcntl.h>
+#include <sys/mman.h>
+
+enum { SLICE = 65536, SIZE = TEAM * SLICE, WRITABLE = PROT_READ | PROT_WRITE };
+static pthread_barrier_t barrier;
+static char *mapping;
+
+static int open_fresh(void) {
+    int file = open("mapped.bin", O_RDWR | O_CREAT | O_TRUNC, 0600);
+    CHECK(file >= 0 && ftruncate(file, SIZE) == 0);
+    return file;
+}
+
+static char *map(int file, int access) {
+    char *memory = mmap(NULL, SIZE, access, MAP_SHARED, file, 0);
+    CHECK(memory != MAP_FAILED);
+    return memory;
+}
+
+/* Prints the first byte of each slice, as another program finds it in the file. */
+static void show(const char *name) {
+    char command[128];
+    sprintf(command, "for i in $(seq 0 %d); do od -An -c -N1 -j $((i * %d)) %s; done", TEAM - 1, SLICE, name);
+    CHECK(fflush(stdout) == 0 && system(command) == 0);
+}
+
+static void *fill_slice_of_own_mapping(void *number) {
+    int file = open("mapped.bin", O_RDWR);
+    char *own = map(file, WRITABLE);
+    pthread_barrier_wait(&barrier);
+    memset(own + (long)number * SLICE, 'A' + (long)number, SLICE);
+    CHECK(munmap(own, SIZE) == 0 && close(file) == 0);
+    return NULL;
+}
+
+/* Each thread syncs the whole mapping while the others store to it, and must find its own store in the file. */
+static void *store_and_sync(void *number) {
+    int file = open("mapped.bin", O_RDONLY);
+    for (char letter = 'a', found; letter <= 'z'; letter++) {
+        mapping[(long)number * SLICE] = letter;
+        CHECK(msync(mapping, SIZE, MS_ASYNC) == 0);
+        CHECK(pread(file, &found, 1, (long)number * SLICE) == 1 && found == letter);
+    }
+    return NULL;
+}
+
+static void *map_and_store(void *unused) {
+    mapping = map(open_fresh(), WRITABLE);
+    mapping[0] = 'T';
+    return unused;
+}
+
+static void *unmap_slice(void *number) {
+    mapping[(long)number * SLICE] = 'a' + (long)number;
+    CHECK(munmap(mapping + (long)number * SLICE, SLICE) == 0);
+    return NULL;
+}
+
+int main(int argc, char **argv) {
+    CHECK(argc == 2);
+    int file = open_fresh();
+    char found = 0;
+    if (!strcmp(argv[1], "slices")) {
+        pthread_barrier_init(&barrier, NULL, TEAM);
+        team(fill_slice_of_own_mapping);
+    } else if (!strcmp(argv[1], "syncs")) {
+        mapping = map(file, WRITABLE);
+        team(store_and_sync);
+    } else if (!strcmp(argv[1], "calls")) {
+        mapping = map(file, WRITABLE);
+        mapping[0] = 'A';
+        CHECK(pread(file, &found, 1, 0) == 1 && found == 'A');
+        CHECK(pwrite(file, "B", 1, SLICE) == 1 && mapping[SLICE] == 'B');
+        mapping[2 * SLICE] = mapping[5 * SLICE] = 'C';
+        CHECK(map(file, PROT_READ)[2 * SLICE] == 'C');
+        CHECK(ftruncate(file, 4 * SLICE) == 0 && ftruncate(file, SIZE) == 0 && mapping[5 * SLICE] == 0);
+        CHECK(system("printf D | dd of=mapped.bin bs=1 seek=196608 conv=notrunc status=none") == 0);
+        CHECK(munmap(mapping, SIZE) == 0);
+    } else if (!strcmp(argv[1], "renamed")) {
+        mapping = map(file, WRITABLE);
+        CHECK(rename("mapped.bin", "renamed.bin") == 0 && open_fresh() >= 0);
+        team(unmap_slice);
+        show("renamed.bin");
+    } else if (!strcmp(argv[1], "made-writable")) {
+        mapping = map(file, PROT_READ);
+        CHECK(mprotect(mapping, SIZE, WRITABLE) == 0);
+        mapping[0] = 'W';
+        CHECK(msync(mapping, 1, MS_SYNC) == 0);
+    } else if (!strcmp(argv[1], "inherited")) {
+        finish(start(map_and_store, NULL));
+        mapping[SLICE] = 'M';
+        CHECK(munmap(mapping, SIZE) == 0);
+    } else if (!strcmp(argv[1], "out-of-reach")) {
+        finish(start(map_and_store, NULL));
+        mapping[SLICE] = 'M';
+        CHECK(rename("mapped.bin", "renamed.bin") == 0 && open_fresh() >= 0 && munmap(mapping, SIZE) == 0);
+    } else if (!strcmp(argv[1], "abrupt")) {
+        map(file, WRITABLE)[0] = 'X';
+        _exit(0);
+    } else if (!strcmp(argv[1], "pieces")) {
+        /* Far more than the job's memory in all, so each must really be freed. */
+        enum { HALF = 1 << 20 };
+        for (int i = 0; i < 300; i++) {
+            char *memory = mmap(NULL, 2 * HALF, WRITABLE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            CHECK(memory != MAP_FAILED && memory[HALF]++ == 0);
+            CHECK(i % 2 ? munmap(memory + HALF, HALF) == 0 : mremap(memory, 2 * HALF, HALF, 0) == memory);
+            CHECK(munmap(memory, HALF) == 0);
+        }
+    }
+    show("mapped.bin");
+    return 0;
+}
