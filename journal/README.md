@@ -92,3 +92,4 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [Runs of `lockclock chaos`](37-fault-runs.md)
 - [The independent check](50-independent-check.md)
 - [Reading the fast paths again](52-reading-the-fast-paths.md)
+- [A timeline and a log](83-timelines-and-logs.md)

@@ -54,7 +54,7 @@ enum Command {
     Replay {
         /// Which.
         seed: u64,
-        /// `info` for programs and faults, `debug` for rings too, `trace` for messages between nodes too.
+        /// `info` for programs, faults and views, `debug` for rings and decisions too, `trace` for messages too.
         #[arg(long, default_value = "trace")]
         level: Level,
     },

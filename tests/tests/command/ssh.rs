@@ -54,9 +54,12 @@ fn input_output_arguments_environment_and_status_cross_the_connection() {
 }
 
 #[test]
-fn one_trace_covers_every_machine() {
+fn one_trace_and_one_log_cover_every_machine() {
     let Some(site) = Site::new() else { return };
-    site.run(&format!("{HOSTS} --ranks 4 --trace t -- ./counter 20")).finish().success();
+    let script = format!("LOCKCLOCK_LOG=info ./lockclock run {HOSTS} --ranks 4 --trace t -- ./counter 20");
+    let finished = site.shell(&script).finish();
+    assert!(finished.stderr.contains("node 2 lockclock_node"), "{finished:?}");
+    finished.success();
     trace::assert_shows_counter(&trace::rows(&site.sandbox, &["t"]), 4, 20);
 }
 
