@@ -26,7 +26,8 @@ The price is that threads mode needs Linux 5.11 and x86-64, even where `mprotect
 ## Wrong guesses
 
 - *Touching the pages just before the call is enough.* An exclusive page can be recalled while the call sleeps.
-  `tests/programs/threads/recalled.c` made `poll` return -1 on the first try. A stub now repeats a call once after `EFAULT`.
+  `tests/programs/threads/recalled.c` made `poll` return -1 on the first try. A stub then repeated a call once after `EFAULT`,
+  which was [wrong too](74-system-calls-made-once.md).
 - *The gap between 4 and 27 TB is free.* With `ulimit -s unlimited` Linux loads libraries at 21 TB. Found by reading
   `/proc/self/maps`, before any program was harmed.
 - *The handle can be stored when `pthread_create` returns.* A new thread may compare `pthread_self()` with it at once, so

@@ -25,6 +25,10 @@ size, which would have covered most of them, but some write far beyond it.
 A child of `fork` needs no guess now. Its parent waits for the `exec` anyway, and meanwhile sends it each page that it
 faults on. `posix_spawn` is given private copies and a private stack.
 
+It costs a little. In three runs each at load 40, in microseconds of a thread's processor time, a `pread` of 64 bytes into a
+global took 4.7 to 4.9 before and 5.0 to 5.4 after (0.7 natively). An `open` and a `close` took 9.1 to 9.7, and 10.9 to 11.8
+after (2.7 natively). That includes the changes of the next two entries.
+
 ## Why the tests missed it
 
 The one test of a recall used `poll`, which is harmless to repeat: it was written to show that the repeat worked, and not

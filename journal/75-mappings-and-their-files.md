@@ -13,7 +13,8 @@ it was made. So four threads that each mapped one file and filled a slice erased
 - **The bytes go through a real mapping.** An array of small integers changes one byte in four, which would be one
   `pwrite` each.
 - **A lock for each mapping, and a publication before it.** Without them a thread could see the twin that another had just
-  brought up to date, beside contents that were still old, and write the old bytes back as if it had stored them.
+  brought up to date, beside contents that were still old, and write the old bytes back as if it had stored them. The first form also published
+  within a section, and so saved half of one whose thread then died. A job that outlives its workers now does without.
 - **The file is found by a kept descriptor,** by that descriptor's name in `/proc`, or by its path, and must then have the
   same inode and handle. If none leads to it the job stops. Device and inode were the first idea, but the device differs
   between the clients of a file server, and cloned machines give equal inodes to different files.

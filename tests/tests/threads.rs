@@ -178,6 +178,11 @@ fn a_shared_mapping_writes_back_only_its_stores_and_all_of_them() {
 }
 
 #[test]
+fn msync_saves_no_part_of_a_section_whose_thread_then_dies() {
+    Program::new("mapped_files.c").run("--on-failure continue", "death").success();
+}
+
+#[test]
 fn a_mapping_that_is_unmapped_in_pieces_is_freed() {
     Program::new("mapped_files.c").compare("--memory 64M", "pieces").success();
 }

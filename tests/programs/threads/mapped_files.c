@@ -1,10 +1,12 @@
 /* A shared mapping and its file agree, whoever writes either. The argument names one story. */
 #include "common.h"
 #include <fcntl.h>
+#include <signal.h>
 #include <sys/mman.h>
 
 enum { SLICE = 65536, SIZE = TEAM * SLICE, WRITABLE = PROT_READ | PROT_WRITE };
 static pthread_barrier_t barrier;
+static pthread_mutex_t mutex;
 static char *mapping;
 
 static int open_fresh(void) {
@@ -58,6 +60,13 @@ static void *unmap_slice(void *number) {
     return NULL;
 }
 
+static void *sync_and_die_in_section(void *unused) {
+    pthread_mutex_lock(&mutex);
+    mapping[0] = 'D';
+    CHECK(msync(mapping, SIZE, MS_SYNC) == 0);
+    return raise(SIGKILL), unused;
+}
+
 int main(int argc, char **argv) {
     CHECK(argc == 2);
     int file = open_fresh();
@@ -96,6 +105,10 @@ int main(int argc, char **argv) {
         finish(start(map_and_store, NULL));
         mapping[SLICE] = 'M';
         CHECK(rename("mapped.bin", "renamed.bin") == 0 && open_fresh() >= 0 && munmap(mapping, SIZE) == 0);
+    } else if (!strcmp(argv[1], "death")) {
+        mapping = map(file, WRITABLE);
+        CHECK(pthread_join(start(sync_and_die_in_section, NULL), NULL) == EOWNERDEAD);
+        CHECK(pthread_mutex_lock(&mutex) == 0 && mapping[0] == 0 && pthread_mutex_unlock(&mutex) == 0);
     } else if (!strcmp(argv[1], "abrupt")) {
         map(file, WRITABLE)[0] = 'X';
         _exit(0);

@@ -1,8 +1,11 @@
 /* System calls are made exactly once, on shared memory that is absent, too large to cache, or taken away meanwhile. */
 #include "common.h"
+#include <setjmp.h>
+#include <signal.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 enum { STEPS = 20, LARGE = 24 << 20 };
@@ -46,6 +49,20 @@ static void pass_messages(void) {
     CHECK(strlen(received + BYTES) == BYTES);
 }
 
+static sigjmp_buf timed_out;
+static void return_at_once(int signal) { (void)signal; }
+static void jump_out(int signal) { siglongjmp(timed_out, signal); }
+
+static void interrupt_reads(void) {
+    int ends[2];
+    CHECK(pipe(ends) == 0 && sigaction(SIGALRM, &(struct sigaction){.sa_handler = return_at_once}, NULL) == 0);
+    ualarm(20000, 20000);
+    CHECK(syscall(SYS_read, ends[0], text, 8192) == -1 && errno == EINTR);
+    if (!sigsetjmp(timed_out, 1)) signal(SIGALRM, jump_out), syscall(SYS_read, ends[0], text, 8192);
+    signal(SIGALRM, SIG_IGN);
+    ualarm(0, 0);
+}
+
 /* The child uses a large block that another thread has filled, after it has closed all its descriptors. */
 static void *fork_and_exec(void *unused) {
     int status;
@@ -67,6 +84,7 @@ int main(void) {
     text = calloc(1, LARGE + 1);
     finish(start(fill, NULL));
     pass_messages();
+    interrupt_reads();
     print_more_than_is_cached();
     fork_and_exec(NULL);
     finish(start(fork_and_exec, NULL));

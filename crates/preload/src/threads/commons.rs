@@ -77,6 +77,11 @@ impl<T> Record<T> {
     }
 }
 
+/// Whether this worker holds a lock that is not a record's.
+pub fn is_in_programs_section() -> bool {
+    runtime::inspect(|worker| worker.held().any(|lock| !COMMONS.contains(&(lock.0.0 as usize))))
+}
+
 /// Runs `work` under the runtime's own lock of this name, as [`Record::with`] does.
 pub fn locked<R>(name: usize, work: impl FnOnce() -> R) -> R {
     let lock = LockId(Address(name as u64));

@@ -7,7 +7,7 @@
 use super::header::Header;
 use super::identity::Identity;
 use super::{bytes, copy_changed, read_in, status};
-use crate::threads::{Solo, is_alone, me, stop};
+use crate::threads::{Solo, commons, is_alone, me, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
@@ -50,6 +50,12 @@ pub enum Occasion {
     Unmapping,
     /// Nobody will use the file again either, unless it has a name.
     Exiting,
+}
+
+/// A publication saves the open sections so far, which a job that outlives its workers must never do unasked. There
+/// another thread's write-back may put old bytes in the file, until the next one after the section has ended.
+fn may_publish() -> bool {
+    !(is_alone() || runtime::welcome().outlives_workers && commons::is_in_programs_section())
 }
 
 fn text(bytes: &[u8]) -> CString {
@@ -136,7 +142,7 @@ impl Header {
             return;
         }
         let keeps_twin = matches!(occasion, Occasion::Reading | Occasion::Syncing);
-        if keeps_twin && !is_alone() && self.changed(part.clone()).next().is_some() {
+        if keeps_twin && may_publish() && self.changed(part.clone()).next().is_some() {
             crate::synchronise(Call::Publish).expect("a publication is never refused");
         }
         let written = self.locked(|header| {

@@ -11,13 +11,13 @@ pub mod transfers;
 pub use file::before_leaving;
 
 use super::trap::descriptors;
-use super::{in_program, is_alone, layout, stop};
+use super::{commons, in_program, is_alone, layout, stop};
 use file::Occasion;
 use header::{Header, Kind};
 use libc::{MAP_FAILED, c_int, c_void, off_t};
 use lockclock::interpose::fail;
 use lockclock::next;
-use lockclock::runtime::{self, on_private_stack};
+use lockclock::runtime::on_private_stack;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat};
@@ -96,7 +96,7 @@ fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno
         fill(header, source).inspect_err(|_| release(header))?;
         // The program made none of these writes, so it cannot know that they need passing on. Within a section
         // they go with its locks.
-        if !is_alone() && runtime::inspect(|worker| worker.held().next().is_none()) {
+        if !is_alone() && !commons::is_in_programs_section() {
             crate::synchronise(Call::Publish).expect("a publication is never refused");
         }
     }
