@@ -2,6 +2,7 @@
 //!
 //! `run.sh` drives these with libFuzzer. The test below gives each a short run of plain random inputs.
 
+mod peers;
 mod workers;
 
 use lockclock_node::net::frames::Frames;
@@ -19,13 +20,14 @@ use std::time::Duration;
 pub type Target = fn(&[u8]);
 
 /// Every target, by name. The first two face anyone on the network, and the last two face the program.
-pub const TARGETS: [(&str, Target); 10] = [
+pub const TARGETS: [(&str, Target); 11] = [
     ("sealed", sealed),
     ("frames", frames),
     ("link", |input| decoders::links(&job(Mode::Threads), pieces(input))),
     ("paths", |input| decoders::links(&Job { machines: 3, ..job(Mode::Threads) }, pieces(input))),
     ("note", decoders::control_message),
     ("message", round_trip::<Message>),
+    ("peers", |input| drop(peers::peers(input))),
     ("aside", round_trip::<OutOfBand>),
     ("reply", round_trip::<Reply>),
     ("ring", workers::ring),

@@ -46,8 +46,10 @@ pub fn requests(input: &[u8]) {
         for _ in 0..=who / WORKERS {
             for (from, engine) in (0..).map(NodeId).zip(&mut engines) {
                 while let Some(output) = engine.poll_output() {
-                    if let Output::Send { to, message } = output {
-                        flying.push_back((from, to, message));
+                    match output {
+                        Output::Send { to, message } => flying.push_back((from, to, message)),
+                        Output::Refused(error) => panic!("a worker has brought a node down: {error}"),
+                        _ => {}
                     }
                 }
             }

@@ -283,6 +283,7 @@ impl<'a> Daemon<'a> {
             Event::Finished => self.phase = Phase::Finished(now()),
             Event::Expelled => self.leave("was dropped from the job, having been silent or cut off".into()),
             Event::GaveUp(why) => self.leave(format!("gave up: {why}")),
+            Event::Refused(error) => self.leave(format!("gave up: {error}")),
         }
     }
 

@@ -47,6 +47,10 @@ impl Pledge {
         self.stage == Stage::Standing
     }
 
+    pub fn is_asking(&self) -> bool {
+        matches!(self.stage, Stage::Asking(_))
+    }
+
     pub fn handle_recessed(&mut self) {
         match self.stage {
             Stage::Asking(1) => *self = Self::default(),

@@ -11,7 +11,9 @@ use crate::transport::piggybacks::Piggybacks;
 use crate::types::job::{Death, Ending, Job, OnFailure};
 use crate::types::view::View;
 use crate::wire::request::Reply;
-use crate::wire::{Message, Owner, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
+use crate::wire::{
+    Message, Owner, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit,
+};
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Page, Stamp};
 use pending_requests::PendingRequests;
@@ -63,6 +65,8 @@ pub enum Output {
     Dismissed,
     /// This node cannot go on, for this reason, though the job may.
     GaveUp(String),
+    /// This node stops, rather than act on a message that cannot be right.
+    Refused(PeerError),
 }
 
 /// What one node has done so far.

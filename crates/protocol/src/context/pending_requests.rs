@@ -3,7 +3,7 @@
 //! Each is safe to repeat, and a new epoch sends them all again, in their first order.
 
 use super::Context;
-use crate::wire::{Message, RequestId, ToPageHome};
+use crate::wire::{Message, RequestId, ToPageHome, ToPageUser};
 use crate::{LockId, ShardId, WorkerId};
 use lockclock_memory::PageSet;
 use rustc_hash::FxHashMap;
@@ -31,6 +31,20 @@ impl PendingRequests {
 
     pub fn count(&self, worker: WorkerId) -> usize {
         self.counts.get(&worker).copied().unwrap_or(0)
+    }
+
+    /// Whether this request is pending, and `answer` is of the kind that it waits for.
+    pub fn is_answered_by(&self, id: RequestId, answer: &Message) -> bool {
+        let Some(pending) = self.by_id.get(&id) else { return false };
+        match &pending.message {
+            Message::PageHome(block, ToPageHome::Publish(..) | ToPageHome::Silent(..)) => {
+                matches!(answer, Message::PageUser(answered, ToPageUser::Published { .. }) if answered == block)
+            }
+            Message::PageHome(block, ToPageHome::Claim(..)) => {
+                matches!(answer, Message::PageUser(answered, ToPageUser::Claimed(..)) if answered == block)
+            }
+            _ => matches!(answer, Message::Done(_)),
+        }
     }
 
     /// Takes out a request that has been answered.

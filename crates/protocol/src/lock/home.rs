@@ -96,6 +96,16 @@ impl Locks {
         }
     }
 
+    /// Only a node in the line can return the token, and only one can hold it.
+    pub fn expects(&self, from: NodeId, lock: LockId, message: &ToLockHome) -> bool {
+        let line = || self.lines.get(&lock);
+        match *message {
+            ToLockHome::Return(visit, _) => line().is_some_and(|line| line.position(from, visit).is_some()),
+            ToLockHome::Holding { .. } => line().is_none_or(|line| !line.out),
+            _ => true,
+        }
+    }
+
     pub fn handle(
         &mut self,
         from: NodeId,

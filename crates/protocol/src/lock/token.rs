@@ -296,6 +296,16 @@ impl Token {
         }
     }
 
+    /// Whether the token can come now, at this clock.
+    pub fn expects_token(&self, clock: Clock) -> bool {
+        self.is_coming() && clock >= self.clock()
+    }
+
+    /// Whether a token that came early would still be good after catching up to this clock.
+    pub fn expects_catch_up(&self, clock: Clock) -> bool {
+        self.early.as_ref().is_none_or(|token| self.expects_token(token.clock) && token.clock >= clock)
+    }
+
     pub fn handle_token(
         &mut self,
         lock: LockId,

@@ -79,6 +79,16 @@ impl Coordinator {
         self.told.insert(from, facts as usize);
     }
 
+    /// Only what was asked is answered, and only workers that exist ask.
+    pub fn expects(&self, message: &ToCoordinator, registry: &Registry) -> bool {
+        match message {
+            ToCoordinator::Asks(asks) => asks.iter().all(|ask| registry.knows_workers_of(ask)),
+            ToCoordinator::RoundDone { .. } => self.round.is_some(),
+            ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
+            _ => true,
+        }
+    }
+
     pub fn handle_message(&mut self, message: ToCoordinator, registry: &Registry, cx: &mut Context) {
         match message {
             ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),

@@ -13,7 +13,9 @@ use crate::page::home::Pages;
 use crate::page::write_back::{Occasion, WriteBacks};
 use crate::replication::chain::{Applied, Chains, Then};
 use crate::store::Effect;
-use crate::wire::{Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome};
+use crate::wire::{
+    Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome, ToPageUser,
+};
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Page};
 use std::collections::BTreeMap;
@@ -70,6 +72,22 @@ impl Home {
 
     pub fn is_serving(&self) -> bool {
         matches!(self.stage, Stage::Noticing(_) | Stage::Serving)
+    }
+
+    /// Whether a sound peer could send this now. True of any message that is not for the home.
+    pub fn expects(&self, from: NodeId, message: &Message) -> bool {
+        match message {
+            Message::Reported { .. } => matches!(self.stage, Stage::Gathering(_)),
+            Message::LockHome(lock, message) => self.locks.expects(from, *lock, message),
+            Message::PageUser(_, ToPageUser::WrittenBack(delegated)) => {
+                self.write_backs.expects_answer(delegated)
+            }
+            Message::Copy(shard, message) => self.chains.expects(*shard, message),
+            Message::Coordinator(message) => {
+                self.coordinator.expects(message, &self.chains.store(ShardId::REGISTRY).registry)
+            }
+            _ => true,
+        }
     }
 
     pub fn handle_report(&mut self, from: NodeId, facts: u32, cx: &mut Context) {

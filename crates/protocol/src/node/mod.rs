@@ -23,6 +23,7 @@ use crate::membership::{Membership, Turn};
 use crate::transport::Refusal;
 use crate::types::job::{Death, Ending, Exit, Job};
 use crate::types::view::{Member, View};
+use crate::wire::PeerError;
 use crate::wire::request::{Reply, Request};
 use crate::{Epoch, NodeId, Slot, Time, WorkerId};
 use engine::{Engine, Output};
@@ -76,6 +77,8 @@ pub enum Event {
     Expelled,
     /// This node cannot go on, though the job may. Tell the user, kill the workers and exit. The last event.
     GaveUp(String),
+    /// The same, for a message that cannot be right.
+    Refused(PeerError),
 }
 
 enum FromWorker {
@@ -349,6 +352,7 @@ impl Node {
                 Output::Died(death) => self.events.push_back(Event::Died(death)),
                 Output::Ended(ending) => self.end(ending),
                 Output::Dismissed => self.dismiss(),
+                Output::Refused(error) => self.stop(Event::Refused(error)),
                 Output::GaveUp(reason) => self.stop(Event::GaveUp(reason)),
             }
         }

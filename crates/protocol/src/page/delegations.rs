@@ -120,6 +120,10 @@ impl Delegates {
         pages.into_iter().collect()
     }
 
+    pub fn has_asked(&self, lock: LockId) -> bool {
+        self.delegations.contains_key(&lock)
+    }
+
     pub fn handle_delegated(&mut self, page: Page, lock: LockId) {
         self.delegations.get_mut(&lock).expect("only what was asked for is delegated").pages.push(page);
     }

@@ -64,6 +64,12 @@ impl WriteBacks {
         }
     }
 
+    /// Whether bytes are on their way to their pages, with wishes for these delegations.
+    pub fn expects_answer(&self, delegated: &[(Page, LockId)]) -> bool {
+        self.batch.as_ref().is_some_and(|batch| batch.todo.is_some() && batch.outstanding > 0)
+            && delegated.iter().all(|&(_, lock)| self.delegates.has_asked(lock))
+    }
+
     pub fn handle_acknowledged(&mut self, delegated: &[(Page, LockId)]) {
         delegated.iter().for_each(|&(page, lock)| self.delegates.handle_delegated(page, lock));
         self.batch.as_mut().expect("only a batch is acknowledged").outstanding -= 1;

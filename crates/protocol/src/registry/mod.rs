@@ -153,7 +153,8 @@ impl Registry {
     /// Applies inputs, and gives the workers that can now be answered.
     pub(crate) fn apply(&mut self, asks: &[Ask], job: &Job) -> Vec<WorkerId> {
         for ask in asks {
-            if !self.ended {
+            // A backup cannot check this on receipt, since it may not yet have applied the worker's creation.
+            if !self.ended && self.knows_workers_of(ask) {
                 self.apply_one(ask, job);
             }
         }
@@ -162,6 +163,32 @@ impl Registry {
             self.finish();
         }
         std::mem::take(&mut self.answered)
+    }
+
+    /// Whether every worker that an ask would change exists.
+    pub(crate) fn knows_workers_of(&self, ask: &Ask) -> bool {
+        match ask {
+            Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => self.knows(worker),
+            Ask::Resume(worker, .., meeting) => {
+                self.knows(worker) && meeting.members.iter().all(|it| self.knows(it))
+            }
+            Ask::Stop(_) | Ask::GiveUp(_) => true,
+        }
+    }
+
+    fn knows(&self, worker: &WorkerId) -> bool {
+        (worker.0 as usize) < self.workers.len()
+    }
+
+    /// Whether its counts and lists agree, as they do in any that was built by applying asks.
+    pub(crate) fn is_consistent(&self) -> bool {
+        let count = |is: fn(Life) -> bool| self.workers.iter().filter(|record| is(record.life)).count();
+        self.living == count(|life| life == Life::Living)
+            && self.deaths == count(|life| matches!(life, Life::Dead(_)))
+            && self.dealt <= u64::MAX / 2
+            && self.regions.values().all(|(start, bytes)| start.0.checked_add(*bytes).is_some())
+            && self.joining.keys().all(|worker| self.knows(worker))
+            && self.has_consistent_barriers()
     }
 
     fn apply_one(&mut self, ask: &Ask, job: &Job) {
@@ -360,7 +387,7 @@ fn ending_by(death: Death, job: &Job) -> Ending {
     let mut reason = death.describe(job);
     let status = match death.exit {
         Exit::Status(status) => status,
-        Exit::Signal(signal) => 128 + signal,
+        Exit::Signal(signal) => signal.saturating_add(128),
         Exit::MachineLost => Ending::FAILED,
     };
     if death.exit == Exit::MachineLost && job.on_failure == OnFailure::Stop {

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 const LONGEST_GAP: u64 = BLOCK_PAGES;
 /// The most pages that an extent tells apart. Their bits cost about as much as a question and its answer.
 const LONGEST_SIEVE: u64 = 24 * BLOCK_PAGES;
+/// The most pages in an extent. It bounds the work that a few bytes of a message can cause.
+const LONGEST_EXTENT: u64 = 256 * BLOCK_PAGES;
 
 /// Consecutive pages, some of which changed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,6 +31,11 @@ impl Extent {
         Self { first: page, count: 1, through, sieve: Vec::new() }
     }
 
+    /// Whether it is no longer than [`Self::join`] makes them.
+    pub(crate) fn is_bounded(&self) -> bool {
+        (1..=LONGEST_EXTENT).contains(&self.count)
+    }
+
     fn end(&self) -> u64 {
         self.first.0 + self.count
     }
@@ -37,7 +44,8 @@ impl Extent {
     pub(crate) fn join(mut extents: Vec<Self>) -> Vec<Self> {
         extents.sort_unstable_by_key(|extent| extent.first);
         extents.dedup_by(|next, joined| {
-            let near = next.first.0 <= joined.end() + LONGEST_GAP;
+            let near =
+                next.first.0 <= joined.end() + LONGEST_GAP && next.end() - joined.first.0 <= LONGEST_EXTENT;
             if near {
                 joined.absorb(next);
             }
@@ -83,6 +91,7 @@ impl Extent {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeSet;
 
     fn joined(old: Vec<Extent>, pages: &[u64]) -> Vec<Extent> {
         Extent::join(pages.iter().map(|&page| Extent::of(Page(page), Clock(1))).chain(old).collect())
@@ -108,7 +117,15 @@ mod tests {
     }
 
     #[test]
-    fn so_does_a_long_one() {
+    fn a_very_long_run_is_cut_into_bounded_extents() {
+        let pages = Vec::from_iter(0..3 * LONGEST_EXTENT);
+        let extents = joined(joined(Vec::new(), &pages), &pages);
+        assert!(extents.len() <= 6 && extents.iter().all(Extent::is_bounded));
+        assert_eq!(BTreeSet::from_iter(named(&extents)), BTreeSet::from_iter(pages));
+    }
+
+    #[test]
+    fn a_long_extent_names_all_its_pages() {
         let long = joined(Vec::new(), &Vec::from_iter((0..=2 * LONGEST_SIEVE).step_by(32)));
         assert_eq!(named(&long), Vec::from_iter(0..=2 * LONGEST_SIEVE));
     }

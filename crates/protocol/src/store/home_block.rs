@@ -48,6 +48,10 @@ impl HomeBlock {
         self.delegates.get(&page)?.1
     }
 
+    pub(crate) fn diffs(&self) -> impl Iterator<Item = (Page, &PageDiff)> {
+        self.pages.iter().map(|(&page, diff)| (page, diff))
+    }
+
     pub(super) fn len(&self) -> usize {
         self.pages.values().map(PageDiff::len).sum()
     }

@@ -45,6 +45,11 @@ impl LockState {
         self.nested = self.clock;
     }
 
+    /// Whether no byte is newer than the lock's clock, and its last section could have been held in memory.
+    pub(crate) fn is_consistent(&self) -> bool {
+        self.section <= usize::MAX / 8 && self.changes.iter().all(|(_, diff)| diff.clock() <= self.clock)
+    }
+
     /// Whether it is small, and a section rewrites nearly all of it.
     pub(crate) fn is_record(&self) -> bool {
         self.changes.page_count() <= 2

@@ -6,15 +6,20 @@
 mod circle;
 mod copy;
 mod disk;
+mod error;
+mod form;
 mod lock;
 mod page;
 mod purpose;
 pub mod request;
+mod route;
 
 pub use crate::store::{Extent, LockUpdate, Op, Owner, PageWrite, Piece, ReleaseBatch, Seq, Source};
 pub use circle::{Charter, Seat, ToCircle};
 pub use copy::ToCopy;
 pub use disk::DiskMessage;
+pub use error::{Inconsistency, PeerError};
+pub(crate) use form::WellFormed;
 pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 pub use page::{ToPageHome, ToPageUser};
 pub use purpose::Purpose;

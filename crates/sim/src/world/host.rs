@@ -126,6 +126,7 @@ impl World {
             }
             node::Event::Ended(ending) => self.ended(slot, ending),
             node::Event::Finished => self.host_mut(slot).node = None,
+            node::Event::Refused(error) => panic!("{slot:?} refused a message: {error}"),
             node::Event::Expelled | node::Event::GaveUp(_) => self.halt(slot),
         }
     }

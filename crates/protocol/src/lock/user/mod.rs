@@ -127,6 +127,20 @@ impl LockUser {
         self.publishing.insert(lock);
     }
 
+    /// A token comes only when it was asked for, and its clock never goes back.
+    pub fn expects(&self, lock: LockId, message: &ToLockUser) -> bool {
+        let token = || self.tokens.get(&lock);
+        match message {
+            ToLockUser::Token { lock_update, .. } => {
+                token().is_some_and(|it| it.expects_token(lock_update.clock))
+            }
+            ToLockUser::CatchUp(lock_update) => {
+                token().is_none_or(|it| it.expects_catch_up(lock_update.clock))
+            }
+            _ => true,
+        }
+    }
+
     pub fn handle_message(
         &mut self,
         lock: LockId,

@@ -5,6 +5,7 @@
 
 mod circles;
 mod client;
+mod expects;
 mod locks;
 mod pages;
 mod questions;

@@ -16,7 +16,9 @@ use crate::replication::Startup;
 use crate::types::job::{Ending, Exit, Job};
 use crate::types::view::View;
 use crate::wire::request::Request;
-use crate::wire::{FromCoordinator, Message, ToCoordinator, ToPageUser};
+use crate::wire::{
+    FromCoordinator, Inconsistency, Message, PeerError, ToCoordinator, ToPageUser, WellFormed,
+};
 use crate::{Epoch, NodeId, ShardId, WorkerId};
 use rustc_hash::FxHashMap;
 use tracing::{debug, info, trace, warn};
@@ -32,7 +34,7 @@ pub struct Engine {
     early: Vec<(NodeId, Epoch, Message)>,
     /// Requests that came while the home was recovering.
     parked: Vec<(NodeId, Message)>,
-    /// A shard has no copy left, so nothing more may be done.
+    /// A shard has no copy left, or this node has given up, so nothing more may be done.
     halted: bool,
     /// With `--data`, until the copies are in place.
     startup: Option<Box<Startup>>,
@@ -68,6 +70,8 @@ impl Engine {
     pub fn handle_message(&mut self, from: NodeId, message: Message) {
         if let Message::Entered(epoch) = message {
             self.peers.insert(from, epoch);
+        } else if !message.is_well_formed() {
+            self.refuse(from, Inconsistency::Malformed, &message);
         } else if !self.halted {
             self.admit(from, self.peers.get(&from).copied().unwrap_or(Epoch::FIRST), message);
             self.run();
@@ -167,7 +171,9 @@ impl Engine {
 
     /// The fence.
     fn admit(&mut self, from: NodeId, epoch: Epoch, message: Message) {
-        if let Message::Disk(message) = message {
+        if matches!(message, Message::Disk(_)) && self.cx.log_writer.is_none() {
+            self.refuse(from, Inconsistency::Unexpected, &message);
+        } else if let Message::Disk(message) = message {
             self.handle_disk_message(from, message);
         } else if epoch > self.cx.view.epoch || self.startup.is_some() {
             self.early.push((from, epoch, message));
@@ -184,7 +190,7 @@ impl Engine {
         if self.startup.is_some() {
             return self.run_startup();
         }
-        loop {
+        while !self.halted {
             self.home.advance(&mut self.cx);
             if self.home.is_serving() {
                 for (from, message) in std::mem::take(&mut self.parked) {
@@ -204,11 +210,33 @@ impl Engine {
         }
     }
 
+    /// Whether a message fits the view and what this node knows. If it does, no handler can fail on it.
+    fn check(&self, from: NodeId, message: &Message) -> Result<(), Inconsistency> {
+        if !message.may_pass(from, self.cx.me, &self.cx.view) {
+            Err(Inconsistency::Misrouted)
+        } else if self.agent.expects(from, message, &self.cx) && self.home.expects(from, message) {
+            Ok(())
+        } else {
+            Err(Inconsistency::Unexpected)
+        }
+    }
+
+    /// A link delivers every message, so going on without this one could break a promise. The node stops instead.
+    #[cold]
+    fn refuse(&mut self, from: NodeId, inconsistency: Inconsistency, message: &Message) {
+        if !std::mem::replace(&mut self.halted, true) {
+            self.cx.emit(Output::Refused(PeerError::new(from, inconsistency, message)));
+        }
+    }
+
     fn dispatch(&mut self, from: NodeId, message: Message) {
         if message.needs_recovery() && !(self.home.is_serving() && self.parked.is_empty()) {
             return self.parked.push((from, message));
         }
         trace!("from n{}: {message:?}", from.0);
+        if let Err(inconsistency) = self.check(from, &message) {
+            return self.refuse(from, inconsistency, &message);
+        }
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
             Message::Entered(_) | Message::Disk(_) => {}

@@ -210,6 +210,18 @@ impl Chains {
         }
     }
 
+    /// A log has no gaps, and a copy is seeded once, before anything else.
+    pub fn expects(&self, shard: ShardId, message: &ToCopy) -> bool {
+        let replica = self.replica(shard);
+        match *message {
+            ToCopy::Append(seq, _) => seq.0 <= replica.received().0 + 1,
+            ToCopy::Seed(..) => replica.received() == Seq(0) && !replica.whole,
+            ToCopy::Fill { .. } => !replica.whole,
+            // A confirmation takes a shorter way than the log, and may reach a new copy first.
+            ToCopy::Confirmed(_) | ToCopy::More | ToCopy::Synced(_) => true,
+        }
+    }
+
     pub fn handle_message(&mut self, shard: ShardId, message: ToCopy, cx: &mut Context) {
         let replica = self.replica_mut(shard);
         match message {

@@ -78,6 +78,10 @@ impl Circle {
             .for_each(|peer| cx.send(peer.node, Message::Circle(self.charter.id, message.clone())));
     }
 
+    pub fn has_peer(&self, node: NodeId) -> bool {
+        self.peers.iter().any(|peer| peer.node == node)
+    }
+
     fn peer(&mut self, node: NodeId) -> &mut Peer {
         self.peers.iter_mut().find(|peer| peer.node == node).expect("only its nodes speak of a circle")
     }

@@ -49,6 +49,16 @@ impl Circles {
         self.by_id.iter().find(|(_, circle)| circle.awaits(request_id)).map(|(&id, _)| id)
     }
 
+    /// Whether a charter is for a new circle, of which only its own nodes have spoken.
+    pub fn expects_charter(&self, charter: &Charter) -> bool {
+        !self.by_id.contains_key(&charter.id)
+            && self.early.iter().all(|(from, id, _)| *id != charter.id || charter.nodes.contains(from))
+    }
+
+    pub fn expects_word(&self, id: CircleId, from: NodeId) -> bool {
+        self.by_id.get(&id).is_none_or(|circle| circle.has_peer(from))
+    }
+
     fn get(&mut self, id: CircleId) -> &mut Circle {
         self.by_id.get_mut(&id).expect("the circle is not wound up")
     }

@@ -1,0 +1,189 @@
+//! Whether a message makes sense in itself: no sum with its numbers overflows, and its parts agree.
+
+use super::{
+    FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCircle, ToCoordinator, ToCopy,
+    ToLockHome, ToLockUser, ToPageHome, ToPageUser,
+};
+use crate::registry::Ask;
+use crate::types::call::Question;
+use lockclock_memory::{Block, Changes, Clock, EncodedDiff, PAGE_SIZE, Page, Stamp};
+
+/// The page of the last address.
+const LAST_PAGE: Page = Page(u64::MAX / PAGE_SIZE as u64);
+/// No clock, stamp or log gets this far. It is well above the stamps that a node takes from its own workers.
+const LAST_COUNT: u64 = u64::MAX / 4 * 3;
+
+/// Something that can be checked without knowing the receiver's state.
+pub(crate) trait WellFormed {
+    fn is_well_formed(&self) -> bool;
+}
+
+impl WellFormed for Message {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::LockHome(_, message) => message.is_well_formed(),
+            Self::LockUser(_, message) => message.is_well_formed(),
+            Self::PageHome(block, message) => block.is_well_formed() && message.stays_in(*block),
+            Self::PageUser(block, message) => block.is_well_formed() && message.stays_in(*block),
+            Self::Copy(_, message) => message.is_well_formed(),
+            Self::Coordinator(ToCoordinator::RoundDone { time, .. })
+            | Self::FromCoordinator(FromCoordinator::Facts { time, .. }) => time.is_well_formed(),
+            Self::FromCoordinator(FromCoordinator::Round { time, circles, .. }) => {
+                time.is_well_formed() && circles.iter().all(|nodes| !nodes.is_empty())
+            }
+            Self::FromCoordinator(FromCoordinator::Charter(charter)) => {
+                !charter.seats.is_empty() && charter.seats.is_sorted_by(|a, b| a.worker < b.worker)
+            }
+            Self::Circle(_, ToCircle::Arrived(changes)) => changes.is_well_formed(),
+            _ => true,
+        }
+    }
+}
+
+impl WellFormed for ToLockHome {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Submit(batch) => batch.is_well_formed(),
+            Self::Holding { since, .. } => since.is_well_formed(),
+            Self::Read { block, .. } => block.is_well_formed(),
+            Self::Check { page, .. } => page.is_well_formed(),
+            _ => true,
+        }
+    }
+}
+
+impl WellFormed for ToLockUser {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Token { lock_update, .. } | Self::CatchUp(lock_update) => lock_update.is_well_formed(),
+            Self::Expect(pages) => pages.iter().all(Page::is_well_formed),
+            Self::Checked(page, _, changes) => page.is_well_formed() && changes.is_well_formed(),
+            Self::Bytes { block, changes, .. } => block.is_well_formed() && changes.is_well_formed(),
+            _ => true,
+        }
+    }
+}
+
+impl ToPageHome {
+    fn stays_in(&self, block: Block) -> bool {
+        match self {
+            Self::Publish(_, changes) => is_of(block, changes),
+            Self::WriteBack(changes, wishes) => {
+                is_of(block, changes) && wishes.iter().all(|(page, ..)| page.block() == block)
+            }
+            Self::Written { page, .. } => page.block() == block,
+            Self::Surrender(.., surrender) => surrender.block == block,
+            _ => true,
+        }
+    }
+}
+
+impl ToPageUser {
+    fn stays_in(&self, block: Block) -> bool {
+        match self {
+            Self::Fetched { changes, delegates, .. } => {
+                is_of(block, changes) && delegates.iter().all(|(page, _)| page.block() == block)
+            }
+            Self::WrittenBack(delegates) => delegates.iter().all(|(page, _)| page.block() == block),
+            Self::Lost { page, .. } => page.block() == block,
+            _ => true,
+        }
+    }
+}
+
+fn is_of(block: Block, changes: &EncodedDiff) -> bool {
+    changes.latest().is_well_formed() && changes.pages().all(|page| page.block() == block)
+}
+
+impl WellFormed for ToCopy {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Append(seq, op) => seq.is_well_formed() && op.is_well_formed(),
+            Self::Seed(seq, registry) => seq.is_well_formed() && registry.is_consistent(),
+            Self::Fill { pieces, .. } => pieces.iter().all(Piece::is_well_formed),
+            Self::Confirmed(_) | Self::More | Self::Synced(_) => true,
+        }
+    }
+}
+
+impl WellFormed for Op {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Save(_, batch, _) => batch.is_well_formed(),
+            Self::Write(write) => write.block.is_well_formed() && is_of(write.block, &write.changes),
+            Self::Own(block, ..) => block.is_well_formed(),
+            // The coordinator chooses a new thread's node before it logs the question.
+            Self::Register(asks) => {
+                !asks.iter().any(|ask| matches!(ask, Ask::Question(.., Question::Spawn { .. })))
+            }
+            Self::Forget(_) | Self::Mark => true,
+        }
+    }
+}
+
+impl WellFormed for Piece {
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Lock(_, state) => {
+                state.clock().is_well_formed() && state.changes().is_well_formed() && state.is_consistent()
+            }
+            Self::Block(block, home_block) => {
+                block.is_well_formed()
+                    && home_block
+                        .diffs()
+                        .all(|(page, diff)| page.block() == *block && diff.latest().is_well_formed())
+            }
+        }
+    }
+}
+
+impl WellFormed for ReleaseBatch {
+    fn is_well_formed(&self) -> bool {
+        self.after <= self.through && self.through.is_well_formed() && self.changes.is_well_formed()
+    }
+}
+
+impl WellFormed for LockUpdate {
+    fn is_well_formed(&self) -> bool {
+        self.saved <= self.clock
+            && self.clock.is_well_formed()
+            && self.changes.is_well_formed()
+            && self.lazy.iter().all(|extent| extent.first.is_well_formed() && extent.is_bounded())
+    }
+}
+
+impl WellFormed for Changes {
+    fn is_well_formed(&self) -> bool {
+        self.iter().all(|(page, diff)| page.is_well_formed() && diff.latest().is_well_formed())
+    }
+}
+
+impl WellFormed for Page {
+    fn is_well_formed(&self) -> bool {
+        *self <= LAST_PAGE
+    }
+}
+
+impl WellFormed for Block {
+    fn is_well_formed(&self) -> bool {
+        *self <= LAST_PAGE.block()
+    }
+}
+
+impl WellFormed for Clock {
+    fn is_well_formed(&self) -> bool {
+        self.0 <= LAST_COUNT
+    }
+}
+
+impl WellFormed for Stamp {
+    fn is_well_formed(&self) -> bool {
+        self.0 <= LAST_COUNT
+    }
+}
+
+impl WellFormed for Seq {
+    fn is_well_formed(&self) -> bool {
+        self.0 <= LAST_COUNT
+    }
+}

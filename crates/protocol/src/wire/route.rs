@@ -1,0 +1,55 @@
+//! Who may say what to whom. Within an epoch, the view decides that.
+
+use super::{Message, Op, Piece, ToCopy, ToPageUser};
+use crate::types::view::View;
+use crate::{LockId, NodeId, ShardId};
+
+impl Message {
+    /// Whether these two nodes have the roles that this message needs.
+    pub(crate) fn may_pass(&self, from: NodeId, to: NodeId, view: &View) -> bool {
+        let is_home = |&lock: &LockId| view.primary(view.shard_of_lock(lock)) == to;
+        match self {
+            _ if self.is_timeless() => true,
+            Self::LockHome(lock, _) | Self::PageUser(_, ToPageUser::Delegable(lock)) => is_home(lock),
+            Self::WriteBack(_, locks) => locks.iter().all(is_home),
+            Self::PageHome(block, _) => view.primary(view.shard_of_block(*block)) == to,
+            Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
+            Self::Cond(cond, ..) => view.primary(view.shard_of_cond(*cond)) == to,
+            Self::Coordinator(_) => view.primary(ShardId::REGISTRY) == to,
+            Self::FromCoordinator(_) => view.primary(ShardId::REGISTRY) == from,
+            Self::Copy(shard, message) => {
+                message.may_pass(*shard, from, to, view) && message.is_of(*shard, view)
+            }
+            _ => true,
+        }
+    }
+}
+
+impl ToCopy {
+    fn may_pass(&self, shard: ShardId, from: NodeId, to: NodeId, view: &View) -> bool {
+        let Some(chain) = view.chains.get(usize::from(shard.0)) else { return false };
+        let place = |node| chain.copies.iter().position(|copy| copy.node == node);
+        let (Some(from), Some(to)) = (place(from), place(to)) else { return false };
+        match self {
+            Self::Append(..) | Self::Synced(_) => from + 1 == to,
+            Self::Seed(..) | Self::Fill { .. } => from + 1 == to && !chain.copies[to].filled,
+            Self::More => to + 1 == from && !chain.copies[from].filled,
+            Self::Confirmed(_) => from + 1 == chain.copies.len(),
+        }
+    }
+
+    /// Whether all that it would store belongs in this shard.
+    fn is_of(&self, shard: ShardId, view: &View) -> bool {
+        match self {
+            Self::Append(_, Op::Save(lock, ..)) => view.shard_of_lock(*lock) == shard,
+            Self::Append(_, Op::Write(write)) => view.shard_of_block(write.block) == shard,
+            Self::Append(_, Op::Own(block, ..)) => view.shard_of_block(*block) == shard,
+            Self::Append(_, Op::Register(_)) => shard == ShardId::REGISTRY,
+            Self::Fill { pieces, .. } => pieces.iter().all(|piece| match *piece {
+                Piece::Lock(lock, _) => view.shard_of_lock(lock) == shard,
+                Piece::Block(block, _) => view.shard_of_block(block) == shard,
+            }),
+            _ => true,
+        }
+    }
+}
