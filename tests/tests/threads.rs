@@ -244,7 +244,8 @@ fn random_programs_with_signal_handlers_read_only_what_they_planned() {
 #[test]
 fn a_handler_can_end_the_wait_that_it_interrupts() {
     let program = Program::new("signals.c");
-    for case in ["own-wait", "interrupted", "many-posts", "join", "exit", "sigset", "taken-later"] {
+    for case in ["own-wait", "interrupted", "many-posts", "printing", "join", "exit", "sigset", "taken-later"]
+    {
         program.compare("", case).success();
     }
 }

@@ -25,6 +25,8 @@ static void handle(void (*handler)(int), int flags) {
     sigaction(SIGALRM, &(struct sigaction){.sa_handler = handler, .sa_flags = flags}, NULL);
 }
 
+static void *nothing(void *unused) { return unused; }
+
 static void *await_post(void *unused) {
     while (sem_wait(&semaphore)) CHECK(errno == EINTR);
     return unused;
@@ -48,6 +50,13 @@ static void interrupted(void) {
 static void many_posts(void) {
     handle(post, SA_RESTART), tick(500, 500);
     for (int taken = 0; taken < POSTS;) taken += sem_trywait(&semaphore) == 0;
+}
+
+/* Handlers post while their thread is in the middle of printing. */
+static void printing(void) {
+    finish(start(nothing, NULL));
+    handle(post, SA_RESTART), tick(2000, 2000);
+    for (int line = 0; line < 300000; line++) printf("%d\n", line);
 }
 
 /* The thread that is being joined ends only after the handler has run. */
@@ -102,6 +111,7 @@ int main(int argc, char **argv) {
     static const struct { const char *name; void (*run)(void); } cases[] = {
         {"own-wait", own_wait}, {"interrupted", interrupted}, {"many-posts", many_posts}, {"join", join},
         {"exit", exit_in_join}, {"sigset", old_style},        {"sigwait", for_another},   {"taken-later", taken_later},
+        {"printing", printing},
     };
     sem_init(&semaphore, 0, 0);
     for (size_t i = 0; i < sizeof cases / sizeof *cases; i++)

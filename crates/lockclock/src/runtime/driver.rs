@@ -18,7 +18,7 @@ use lockclock_protocol::worker::Worker;
 use lockclock_sys::channel::{Garbled, Hints, Line, State};
 use lockclock_sys::futex::{Deadline, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// How long a worker may look for its answer before it sleeps: a few hops on one machine.
 const SPIN: Duration = Duration::from_micros(200);
@@ -26,6 +26,10 @@ const SPIN: Duration = Duration::from_micros(200);
 const TURNS: Duration = Duration::from_millis(1);
 /// The same at a barrier, where it also waits for the slowest of its team, which would then have to wake it.
 const BARRIER_SPIN: Duration = Duration::from_millis(1);
+/// The least that a wait lasts before it is given up for a signal's handler.
+const LEAST_WAIT: Duration = Duration::from_millis(10);
+/// The same, as a multiple of the time that its lock took to get.
+const WAIT_PER_TURN: u32 = 20;
 /// How long a signal handler waits for the call that it interrupted, before the user is told.
 const HANDLER_PATIENCE: Duration = Duration::from_secs(10);
 
@@ -42,6 +46,8 @@ pub(super) struct Driver {
     finished: Vec<(u64, Outcome)>,
     has_service: bool,
     has_complained: bool,
+    /// When the last lock was asked for with handlers held back.
+    asked_for_lock: Option<Instant>,
     spinner: Spinner,
     /// With `--trace`.
     marks: Option<Marks>,
@@ -50,17 +56,17 @@ pub(super) struct Driver {
 struct Current {
     deadline: Option<Deadline>,
     is_barrier: bool,
-    is_join: bool,
+    /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
+    yields_from: Option<Deadline>,
     /// When to say that a handler is waiting for it.
     complaint: Option<Deadline>,
-    /// It is a wait that ends early for a signal whose handler is being held back.
-    is_interruptible: bool,
 }
 
 impl Current {
-    fn gives_up(&mut self) -> bool {
-        self.deadline.take_if(|deadline| deadline.has_passed()).is_some()
-            || self.is_interruptible && inside::deferred().next().is_some()
+    /// A handler is waiting for this call to end.
+    fn hasten(&mut self) {
+        let moments = self.deadline.into_iter().chain(self.yields_from.take());
+        self.deadline = moments.min_by_key(|moment| moment.left());
     }
 }
 
@@ -93,6 +99,7 @@ impl Driver {
             finished: Vec::new(),
             has_service: false,
             has_complained: false,
+            asked_for_lock: None,
             spinner: Spinner::default(),
             marks,
         }
@@ -132,12 +139,7 @@ impl Driver {
                     self.begin(turn);
                     continue;
                 }
-                Turn::Waiting(..) if self.current.as_ref().is_some_and(|call| call.is_join) => {
-                    self.current.iter_mut().for_each(|call| call.is_join = false);
-                    self.worker.handle_deadline();
-                    continue;
-                }
-                Turn::Waiting(..) => self.complain_if_long(),
+                Turn::Waiting(..) => self.wait_behind(),
                 // A call is not over while the node lacks part of it: nobody would send the rest.
                 Turn::Begun(number) if flushed => {
                     if let Some(index) = self.finished.iter().position(|&(done, _)| done == number) {
@@ -159,10 +161,14 @@ impl Driver {
         }
     }
 
-    /// The wait may depend on what the handler is about to do, and then nothing else would explain the hang.
-    fn complain_if_long(&mut self) {
-        let Some(current) = self.current.as_mut().filter(|_| !self.has_complained) else { return };
-        if current.complaint.get_or_insert_with(|| Deadline::after(HANDLER_PATIENCE)).has_passed() {
+    /// A handler's call must wait for the one that it interrupted. That may depend on what the handler is about to
+    /// do, and then nothing but a warning would explain the hang.
+    fn wait_behind(&mut self) {
+        let Some(current) = &mut self.current else { return };
+        current.hasten();
+        if !self.has_complained
+            && current.complaint.get_or_insert_with(|| Deadline::after(HANDLER_PATIENCE)).has_passed()
+        {
             (current.complaint, self.has_complained) = (None, true);
             warn(format_args!(
                 "a signal handler needs shared memory, and cannot have it while its thread waits for a mutex, a \
@@ -196,11 +202,28 @@ impl Driver {
         self.current = Some(Current {
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
-            is_join: matches!(call, Call::Ask(Question::Join(_))),
+            yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,
-            is_interruptible: matches!(call, Call::Wait { .. }) && inside::holds_handlers(),
         });
         self.worker.begin(call, &mut self.memory);
+    }
+
+    /// How long a call lasts before it yields to a signal's handler, if it ever does.
+    ///
+    /// To leave a wait and come back takes turns at its lock. Were that not rare, the waiters of a program with a fast
+    /// timer would crowd out the one who is to wake them. So it is made rarer, the longer the lock took to get.
+    fn least_wait(&mut self, call: &Call) -> Option<Duration> {
+        match call {
+            Call::Ask(Question::Join(_)) => return Some(LEAST_WAIT),
+            _ if !inside::holds_handlers() => {}
+            Call::Lock(_) => self.asked_for_lock = Some(Instant::now()),
+            Call::Wait { .. } => {
+                let took = self.asked_for_lock.take().map_or(Duration::ZERO, |asked| asked.elapsed());
+                return Some(LEAST_WAIT.max(took * WAIT_PER_TURN));
+            }
+            _ => {}
+        }
+        None
     }
 
     /// For the service thread: answers the recalls that come before any other reply. False if some answers
@@ -213,7 +236,12 @@ impl Driver {
     fn exchange(&mut self) -> Result<bool, Garbled> {
         self.collect()?;
         self.handle_replies(|_| true)?;
-        if self.current.as_mut().is_some_and(Current::gives_up) {
+        if inside::holds_handlers() && inside::deferred().next().is_some() {
+            self.current.iter_mut().for_each(Current::hasten);
+        }
+        if let Some(current) = &mut self.current
+            && current.deadline.take_if(|deadline| deadline.has_passed()).is_some()
+        {
             self.worker.handle_deadline();
             self.collect()?;
         }

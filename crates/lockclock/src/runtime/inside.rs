@@ -36,7 +36,7 @@ pub fn privately<T>(work: impl FnOnce() -> T) -> T {
 }
 
 /// Runs `work`, which may make calls and touch shared memory, as one step: the program's signal handlers wait until
-/// it ends. So that they do not wait for long, a signal makes a `Call::Wait` give up as if its time were up.
+/// it ends. So that they do not wait for long, a signal soon ends a `Call::Wait`, as if its time were up.
 pub fn holding_handlers<T>(work: impl FnOnce() -> T) -> T {
     let was = HOLDS_HANDLERS.replace(true);
     compiler_fence(SeqCst);

@@ -31,7 +31,7 @@ pub use fatal::{at_once, fatal, warn};
 pub use fault::{as_precaution, explain_faults};
 pub use inside::{deferred, holding_handlers, inside, privately};
 pub use lockclock_sys::futex::Deadline;
-pub use signals::{action_of, adopt_thread};
+pub use signals::{action_of, adopt_thread, in_handler};
 pub use site::called_from;
 pub use space::{is_shared, overlaps_shared, shared_ranges};
 pub use state::{joined, may_fault, on_private_stack};

@@ -10,7 +10,7 @@ use super::mask::{FAULTS, SIGNALS, change_mask};
 use super::state::{on_private_stack, runtime};
 use crate::{Heap, next};
 use libc::{SIG_DFL, SIG_IGN, c_int, c_void, sigaction, siginfo_t, stack_t};
-use lockclock_sys::stack::Stack;
+use lockclock_sys::stack::{self, Stack};
 use std::cell::Cell;
 use std::io;
 use std::mem::{transmute, zeroed};
@@ -29,6 +29,9 @@ static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 thread_local! {
     /// The alternate stack that the program believes this thread has, if it really has the runtime's.
     pub(crate) static PROGRAMS_STACK: Cell<Option<stack_t>> = const { Cell::new(None) };
+    /// The bottom of the runtime's.
+    static OWN_STACK: Cell<usize> = const { Cell::new(0) };
+    /// It stays set if a handler is left by `siglongjmp`.
     static IN_HANDLER: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -41,6 +44,7 @@ pub fn adopt_thread() -> io::Result<()> {
         return Err(io::Error::last_os_error());
     }
     PROGRAMS_STACK.set(Some(programs));
+    OWN_STACK.set(ours.ss_sp.addr());
     Ok(())
 }
 
@@ -133,9 +137,14 @@ fn run_handler(signal: c_int, info: *mut siginfo_t, context: *mut c_void) -> boo
     true
 }
 
+/// Whether the caller is one of the program's signal handlers, which may have interrupted libc anywhere.
+pub fn in_handler() -> bool {
+    IN_HANDLER.get() && stack::pointer().wrapping_sub(OWN_STACK.get()) < Stack::BYTES
+}
+
 /// The runtime allocates, and a handler may have interrupted any allocator but [`Heap`] halfway.
 pub(super) fn refuse_unsafe_handler() {
-    if IN_HANDLER.get() && !Heap::is_in_use() {
+    if in_handler() && !Heap::is_in_use() {
         let reason = "lockclock: a signal handler used shared memory, and may have interrupted the allocator that \
                       this needs; make lockclock::Heap the program's #[global_allocator]\n";
         let _ = rustix::io::write(io::stderr(), reason.as_bytes());

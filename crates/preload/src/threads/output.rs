@@ -116,7 +116,10 @@ pub fn before(call: &Call) {
     if is_alone() {
         return;
     }
-    flush_streams();
+    // A handler that posts a semaphore may have interrupted a function that is using those buffers.
+    if !runtime::in_handler() {
+        flush_streams();
+    }
     with_lines(|lines| {
         for (descriptor, line) in (libc::STDOUT_FILENO..).zip(lines) {
             match call {
