@@ -70,6 +70,8 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [A heap without headers](41-the-shared-heap.md)
 - [Read-write locks from plain ones](42-read-write-locks.md)
 - [Workers' own counters beside each other](43-counters-in-the-heap.md)
+- [A signal handler's lost writes](72-a-handlers-lost-writes.md)
+- [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
 - [A shared mapping and its file](75-mappings-and-their-files.md)
 - [A descriptor's number says whose it is](76-whose-descriptor.md)
