@@ -65,6 +65,16 @@ fn many_threads_live_at_once() {
 }
 
 #[test]
+fn stacks_are_dealt_again_only_when_their_threads_have_ended() {
+    let program = Program::new("generations.c");
+    for consistency in ["auto", "release"] {
+        program.compare(&format!("--shrunk-limits --consistency {consistency}"), "650").success();
+    }
+    let complaint = Program::new("many.c").run("--shrunk-limits", "201").failure();
+    assert!(complaint.contains("no room for its stack"), "{complaint}");
+}
+
+#[test]
 fn every_ending_has_its_status_and_its_output() {
     let program = Program::new("endings.c");
     for ending in ["return", "exit"] {
@@ -273,6 +283,16 @@ fn the_cpp_library_works() {
         return;
     }
     Program::with_flags("standard.cpp", &["-std=c++17"]).compare_under(&["auto", "release"], "");
+}
+
+#[test]
+fn a_c_program_may_load_a_cpp_library() {
+    if !installed(&["c++"]) {
+        return;
+    }
+    let program = Program::new("host.c");
+    program.sandbox.compile("tests/programs/threads/plugin.cpp", &["-shared", "-fPIC"]);
+    program.compare_under(&["auto"], "./plugin");
 }
 
 #[test]

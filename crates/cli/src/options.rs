@@ -3,6 +3,7 @@
 use crate::units::{parse_duration, parse_size};
 use anyhow::ensure;
 use clap::{Args, ValueEnum, value_parser};
+use lockclock_protocol::Limits;
 use lockclock_protocol::job::{self, Job, Mode};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -96,6 +97,9 @@ pub struct RunOptions {
     /// Keep address randomisation for ranks that outnumber the cores, which makes them slower
     #[arg(long)]
     pub random_addresses: bool,
+    /// For tests: shrink every limit, so that a small program takes the paths of a large one
+    #[arg(long, hide = true)]
+    pub shrunk_limits: bool,
 }
 
 /// The values of `--consistency`.
@@ -157,7 +161,7 @@ impl RunOptions {
             failure_timeout,
             memory: self.memory.next_multiple_of(4096),
             cache: self.cache,
-            limits: Default::default(),
+            limits: if self.shrunk_limits { Limits::SHRUNK } else { Limits::USUAL },
         })
     }
 }

@@ -26,6 +26,8 @@ pub enum Place {
     Descriptors,
     Attachments,
     MappedFiles,
+    Plots,
+    OnceMarks,
 }
 
 /// A record that starts as all zeroes.

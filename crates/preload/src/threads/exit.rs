@@ -51,7 +51,7 @@ fn explain_fault(address: usize) {
             "used something that the C library made for another thread, at {address:#x}. A file opened by one \
              thread cannot be used by another, nor can a DIR or a regex_t; open it in the thread that uses it"
         )),
-        Some(Plot::Stack) if !layout::stack_area(super::me()).contains(&address) => stop(format_args!(
+        Some(Plot::Stack) if !super::plots::own().stack_area().contains(&address) => stop(format_args!(
             "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
              thread's descendants; put the data in the heap"
         )),

@@ -2,7 +2,6 @@
 //!
 //! Linux puts an executable near 0 or 85 TB, and libraries near 128 TB, or near 21 or 43 TB if the stack has no limit.
 
-use lockclock_protocol::WorkerId;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use std::ops::Range;
 
@@ -20,14 +19,14 @@ pub const ATTACHMENTS: Range<usize> = 112 * TB..124 * TB;
 /// Heap blocks too large for any class.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 
-/// Each worker has a *plot*, for its stack and for libc's allocations. No other worker maps anything there,
+/// Each worker has a *plot*, for its stack and for libc's allocations. No other living worker maps anything there,
 /// so a pointer that should not have left the worker faults, and can be explained.
 const PLOTS: Range<usize> = 50 * TB..84 * TB;
 const PLOT_BYTES: usize = GB;
 /// `main`'s plot is the first, and larger.
 const MAIN_PLOTS: usize = 16;
-/// After so many threads the plots are used again.
-const THREAD_PLOTS: usize = (PLOTS.end - PLOTS.start) / PLOT_BYTES - MAIN_PLOTS;
+/// The most threads that can be alive at once.
+pub const THREAD_PLOTS: usize = (PLOTS.end - PLOTS.start) / PLOT_BYTES - MAIN_PLOTS;
 /// The part at the top of a plot that is libc's.
 pub const LIBC_BYTES: usize = 256 << 20;
 
@@ -37,23 +36,33 @@ pub enum Plot {
     Stack,
 }
 
-/// Plots run downwards, so a stack that outgrows its own covers only those of later threads.
-fn plot(WorkerId(worker): WorkerId) -> Range<usize> {
-    let (index, count) = match worker.checked_sub(1) {
-        None => (0, MAIN_PLOTS),
-        Some(thread) => (MAIN_PLOTS + thread as usize % THREAD_PLOTS, 1),
-    };
-    PLOTS.end - (index + count) * PLOT_BYTES..PLOTS.end - index * PLOT_BYTES
+/// Where a worker keeps its stack and libc's allocations.
+#[derive(Clone, Copy)]
+pub enum Site {
+    Main,
+    /// One of the [`THREAD_PLOTS`].
+    Thread(usize),
 }
 
-/// Where libc's allocations for this worker lie.
-pub fn libc_area(worker: WorkerId) -> Range<usize> {
-    plot(worker).end - LIBC_BYTES..plot(worker).end
-}
+impl Site {
+    /// Plots run downwards, so a stack that outgrows its own never covers `main`'s.
+    fn plot(self) -> Range<usize> {
+        let (index, count) = match self {
+            Self::Main => (0, MAIN_PLOTS),
+            Self::Thread(index) => (MAIN_PLOTS + index, 1),
+        };
+        PLOTS.end - (index + count) * PLOT_BYTES..PLOTS.end - index * PLOT_BYTES
+    }
 
-/// The part of this worker's stack that can be shared. The stack starts at its end.
-pub fn stack_area(worker: WorkerId) -> Range<usize> {
-    plot(worker).start..libc_area(worker).start
+    /// Where libc's allocations lie.
+    pub fn libc_area(self) -> Range<usize> {
+        self.plot().end - LIBC_BYTES..self.plot().end
+    }
+
+    /// The part of the stack that can be shared. The stack starts at its end.
+    pub fn stack_area(self) -> Range<usize> {
+        self.plot().start..self.libc_area().start
+    }
 }
 
 /// Maps a part of this worker's plot. It costs memory only where it is used.

@@ -62,16 +62,21 @@ impl Launch {
         }
     }
 
+    /// What the program asked for, and the runtime's share.
+    pub fn whole_stack_bytes(&self) -> usize {
+        self.stack_bytes.saturating_add(STACK_EXTRA)
+    }
+
     pub fn of_main(routine: Routine, argument: *mut c_void) -> Self {
         let limit = getrlimit(Resource::Stack).current.map_or(usize::MAX, |bytes| bytes as usize);
-        Self::new(routine, argument, limit.min(layout::stack_area(MAIN).len() - STACK_EXTRA))
+        Self::new(routine, argument, limit.min(layout::Site::Main.stack_area().len() - STACK_EXTRA))
     }
 }
 
 /// Runs the program's thread to its end. It is a real thread, so libc itself unwinds it for `pthread_exit`,
 /// and destroys its thread-local data.
 pub fn run(launch: Launch) -> ! {
-    let stack = stack::make(launch.stack_bytes.saturating_add(STACK_EXTRA));
+    let stack = stack::make(launch.whole_stack_bytes());
     Signals(!0).without(exit::JOB_ENDED).block();
     let create =
         next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Routine, *const Launch) -> c_int);

@@ -18,6 +18,8 @@ mod lifecycle;
 mod mappings;
 mod once;
 mod output;
+mod plots;
+mod private_guard;
 mod program;
 mod random;
 mod signals;

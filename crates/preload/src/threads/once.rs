@@ -4,6 +4,8 @@
 //! worker dies, its writes are discarded and the next caller runs it. A worker may read a fresh word beside
 //! stale data, so it trusts only a word that it has itself read under the lock.
 
+use super::commons::{Place, Record};
+use super::private_guard::PrivateGuard;
 use super::{Solo, in_program, is_alone, me};
 use crate::synchronise;
 use libc::{c_int, c_void};
@@ -17,8 +19,13 @@ use std::arch::naked_asm;
 /// The bit of the unwinder's actions which says that frames are now being left.
 const CLEANUP_PHASE: c_int = 2;
 const CONTINUE_UNWIND: c_int = 8;
-/// The bits of a mark that count one worker's marks. The rest name the worker.
+/// The bits of a worker's own mark that count its marks. The rest name the worker.
 const SERIAL_BITS: u32 = 16;
+/// Marks from here on come from [`COMMON_MARKS`], for workers that have run out of their own, or have none.
+const FIRST_COMMON_MARK: u32 = 1 << 31;
+
+// SAFETY: zero means that none has been used.
+static COMMON_MARKS: Record<u32> = unsafe { Record::at(Place::OnceMarks) };
 
 struct State {
     /// What each finished word held. It differs if the memory has since been used for another.
@@ -57,13 +64,23 @@ unsafe fn begin(word: *mut u32) -> bool {
     mark == 0
 }
 
-unsafe fn finish(word: *mut u32, publish: bool) {
-    let mark = STATE.with(|state| {
-        state.marks = state.marks.checked_add(1).unwrap_or(1);
-        let mark = me().0 << SERIAL_BITS | u32::from(state.marks);
-        state.seen.insert(word.addr(), mark);
-        mark
+/// A number that no finished word has ever held, so that nobody takes a new word for one that it has seen.
+fn new_mark() -> u32 {
+    let own = STATE.with(|state| {
+        state.marks = state.marks.checked_add(1)?;
+        (me().0 < FIRST_COMMON_MARK >> SERIAL_BITS).then(|| me().0 << SERIAL_BITS | u32::from(state.marks))
     });
+    let common = |used: &mut u32| FIRST_COMMON_MARK.checked_add(std::mem::replace(used, *used + 1));
+    own.or_else(|| COMMON_MARKS.with(common)).unwrap_or_else(|| {
+        super::stop(format_args!(
+            "ran more initialisations than a job can count, which is {FIRST_COMMON_MARK}"
+        ))
+    })
+}
+
+unsafe fn finish(word: *mut u32, publish: bool) {
+    let mark = new_mark();
+    STATE.with(|state| state.seen.insert(word.addr(), mark));
     // SAFETY: the caller's pointer is good.
     unsafe { word.write_volatile(mark) };
     if publish && !is_alone() {
@@ -162,11 +179,7 @@ fn word_of(guard: *mut u64) -> *mut u32 {
 unsafe extern "C" fn __cxa_guard_acquire(guard: *mut u64) -> c_int {
     // SAFETY: the caller's pointer is good.
     unsafe {
-        if is_ours(guard) {
-            begin(word_of(guard)).into()
-        } else {
-            next!(fn __cxa_guard_acquire(*mut u64) -> c_int)(guard)
-        }
+        if is_ours(guard) { begin(word_of(guard)).into() } else { PrivateGuard::at(guard).acquire().into() }
     }
 }
 
@@ -175,7 +188,7 @@ unsafe extern "C" fn __cxa_guard_release(guard: *mut u64) {
     // SAFETY: the caller's pointer is good.
     unsafe {
         if !is_ours(guard) {
-            return next!(fn __cxa_guard_release(*mut u64))(guard);
+            return PrivateGuard::at(guard).release();
         }
         // Publishing would save the program's own open sections early, at a point that its author cannot see.
         finish(word_of(guard), runtime::inspect(|worker| worker.held().count()) == 1);
@@ -191,6 +204,6 @@ unsafe extern "C" fn __cxa_guard_abort(guard: *mut u64) {
         abandon(word_of(guard))
     } else {
         // SAFETY: the caller's pointer is good.
-        unsafe { next!(fn __cxa_guard_abort(*mut u64))(guard) }
+        unsafe { PrivateGuard::at(guard).abort() }
     }
 }

@@ -26,6 +26,8 @@ unsafe extern "C" {
     static stdout: *mut FILE;
     static stderr: *mut FILE;
     fn __fpending(stream: *mut FILE) -> usize;
+    fn __fbufsize(stream: *mut FILE) -> usize;
+    fn __flbf(stream: *mut FILE) -> c_int;
     safe fn fcloseall() -> c_int;
 }
 
@@ -84,6 +86,8 @@ pub fn start() {
 pub struct Settings {
     targets: [Target; 2],
     cout_format: Option<CoutFormat>,
+    /// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.
+    sends_lines: bool,
 }
 
 fn cout_format() -> Option<*mut CoutFormat> {
@@ -96,7 +100,9 @@ impl Settings {
             |line: &Line| if line.target == Target::Job { Target::Job } else { Target::OthersFile };
         // SAFETY: the stream is set up.
         let cout_format = cout_format().map(|format| unsafe { format.read() });
-        Self { targets: with_lines(|lines| lines.each_ref().map(inherited)), cout_format }
+        // SAFETY: the standard streams last as long as the process. An unbuffered one has a buffer of one byte.
+        let sends_lines = unsafe { __flbf(stdout) != 0 || __fbufsize(stdout) == 1 };
+        Self { targets: with_lines(|lines| lines.each_ref().map(inherited)), cout_format, sends_lines }
     }
 
     pub fn restore(&self) {
@@ -106,7 +112,10 @@ impl Settings {
         // SAFETY: both streams are set up, and have not been used.
         unsafe {
             cout_format().zip(self.cout_format).inspect(|(place, format)| place.write(*format));
-            libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
+            // A write to the creator's file must stop the job while the program's thread is still there to do so.
+            if self.sends_lines || self.targets[0] == Target::OthersFile {
+                libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
+            }
         }
     }
 }

@@ -4,7 +4,7 @@
 //! first `pthread_create`. Until then it costs nothing. Locks on it are the job's from the start, since one
 //! may be held at that moment.
 
-use super::{Solo, layout, me, stop};
+use super::{Solo, layout, plots, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use std::ops::Range;
@@ -25,12 +25,12 @@ static STACKS: Solo<Stacks> = Solo::new(Stacks { own: 0..0, is_shared: false, le
 
 /// Maps this worker's stack. Nothing is mapped below it, so that an overflow faults.
 pub fn make(bytes: usize) -> Range<usize> {
-    let top = layout::stack_area(me()).end;
+    let top = plots::own().stack_area().end;
     let stack = top.saturating_sub(bytes.next_multiple_of(PAGE_SIZE))..top;
     if let Err(error) = layout::map_private(&stack) {
         stop(format_args!("cannot have a stack of {bytes} bytes ({error}); ask for a smaller one"));
     }
-    STACKS.with(|stacks| stacks.own = stack.start.max(layout::stack_area(me()).start)..top);
+    STACKS.with(|stacks| stacks.own = stack.start.max(plots::own().stack_area().start)..top);
     stack
 }
 

@@ -3,7 +3,7 @@
 use super::image::{Constructor, Identity};
 use super::lifecycle::{self, Launch};
 use super::program::{Main, Program, Strings, environ, program, strings};
-use super::{ACTIVE, MAIN, THREADED, children, exit, heap, layout, me, output, stack, stop};
+use super::{ACTIVE, MAIN, THREADED, children, exit, heap, layout, me, output, plots, stack, stop};
 use libc::{c_char, c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_sys::channel::LINE_VARIABLE;
@@ -52,9 +52,10 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     hide_from_children();
     output::start();
     exit::start();
-    heap::start();
     children::start();
     share_memory();
+    plots::choose(launch.whole_stack_bytes(), &launch.lenders);
+    heap::start();
     stack::share_lenders(&launch.lenders);
     ACTIVE.store(true, Relaxed);
     lifecycle::run(launch)

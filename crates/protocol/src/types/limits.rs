@@ -74,6 +74,8 @@ limits! {
     standing_pages: usize = 16, 3;
     /// Sections that change a page before it stands open.
     changes_to_stand: u8 = 4, 2;
+    /// Places for threads' stacks, after which they are dealt again. The address space holds no more than the usual.
+    thread_plots: usize = 34_800, 200;
 
     // Barriers.
 

@@ -1,7 +1,8 @@
 //! What the memory model promises of each kind of failure, one at a time.
 
 use crate::story::{Story, TIMEOUT, read, write};
-use lockclock_protocol::Machine;
+use lockclock_protocol::call::Question;
+use lockclock_protocol::{Machine, WorkerId};
 use lockclock_sim::World;
 
 #[test]
@@ -136,4 +137,23 @@ fn losing_both_copies_stops_the_job_and_a_third_copy_saves_it() {
             assert_eq!(story.reads(3, lock, x), 1);
         }
     }
+}
+
+#[test]
+fn nodes_forget_workers_that_have_died_or_left() {
+    let mut story = Story::new(4, 12);
+    let page = story.page_at(&[3, 0]);
+    let lock = story.lock_at(&[0], page);
+    for worker in 1..12 {
+        story.writes(worker, lock, page, worker.into());
+        if worker % 2 == 1 {
+            assert!(story.does(worker, async |t| t.ask(Question::Leave { value: 0 }).await).is_ok());
+        }
+        // A story's process does not exit by itself when it has left.
+        story.world.kill(WorkerId(worker));
+        story.settle();
+    }
+    let engines = story.world.nodes().filter_map(|(_, node)| node.engine());
+    assert_eq!(engines.map(|engine| engine.workers_known()).sum::<usize>(), 1);
+    assert_eq!(story.reads(0, lock, page), 11);
 }

@@ -4,7 +4,7 @@
 //! worker's objects; here it faults.
 
 use crate::threads::layout::{self, LIBC_BYTES};
-use crate::threads::{Solo, me, stop};
+use crate::threads::{Solo, plots, stop};
 
 /// Block sizes are powers of two from this one, each with an equal share of the area.
 const SMALLEST: usize = 16;
@@ -19,7 +19,7 @@ struct Share {
 static SHARES: Solo<[Share; SIZES]> = Solo::new([const { Share { dealt: 0, spare: Vec::new() } }; SIZES]);
 
 pub fn start() {
-    if let Err(error) = layout::map_private(&layout::libc_area(me())) {
+    if let Err(error) = layout::map_private(&plots::own().libc_area()) {
         stop(format_args!(
             "cannot map its own memory ({error}); remove any limit on address space (ulimit -v)"
         ));
@@ -29,7 +29,7 @@ pub fn start() {
 /// `None` for a large block, or when its share is full: libc's own heap must then serve.
 pub fn allocate(size: usize) -> Option<usize> {
     let index = (size.max(SMALLEST).checked_next_power_of_two()? / SMALLEST).ilog2() as usize;
-    let start = layout::libc_area(me()).start + index * SHARE_BYTES;
+    let start = plots::own().libc_area().start + index * SHARE_BYTES;
     SHARES.with(|shares| {
         let share = shares.get_mut(index)?;
         share.spare.pop().or_else(|| {
@@ -50,7 +50,7 @@ pub fn size_of(block: usize) -> usize {
 
 /// Another worker's block stays with that worker.
 pub fn free(block: usize) {
-    if layout::libc_area(me()).contains(&block) {
+    if plots::own().libc_area().contains(&block) {
         SHARES.with(|shares| shares[index_of(block)].spare.push(block));
     }
 }

@@ -92,6 +92,10 @@ impl Agent {
         self.locks.statuses()
     }
 
+    pub fn workers_known(&self) -> usize {
+        self.clients.len()
+    }
+
     pub fn wants_tick(&self) -> bool {
         self.locks.wants_tick()
     }

@@ -131,6 +131,11 @@ impl Engine {
         self.agent.locks()
     }
 
+    /// The entries in this node's table of workers: the living, and those for which something is left to do.
+    pub fn workers_known(&self) -> usize {
+        self.agent.workers_known()
+    }
+
     fn enter(&mut self, view: View, previous: Epoch) {
         let lost: Vec<ShardId> = view.shards().filter(|&shard| view.chain(shard).copies.is_empty()).collect();
         if !lost.is_empty() {
