@@ -3,7 +3,12 @@
 use super::Choice;
 use super::picture::{NodePicture, Picture, WaitPicture};
 use anyhow::anyhow;
-use std::fmt::Write;
+use prometheus_client::encoding::prometheus_text::{CONTENT_TYPE, encode};
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::{MetricType, TypedMetric, counter::ConstCounter, gauge::ConstGauge};
+use prometheus_client::registry::Registry;
+use std::collections::BTreeMap;
+use std::fmt;
 use std::net::SocketAddr;
 use tiny_http::{Header, Response, Server};
 
@@ -25,7 +30,7 @@ impl MetricsOptions {
         let Some(address) = self.listen else { return Ok(super::print(&render(&self.choice.picture()?))) };
         let server = Server::http(address).map_err(|error| anyhow!("cannot listen at {address}: {error}"))?;
         crate::terminal::say(format_args!("serving http://{}/metrics", server.server_addr()));
-        let format = Header::from_bytes("Content-Type", "text/plain; version=0.0.4").expect("it is ASCII");
+        let format = Header::from_bytes("Content-Type", CONTENT_TYPE).expect("it is ASCII");
         for request in server.incoming_requests() {
             let _ = request.respond(match self.choice.picture() {
                 Ok(picture) => Response::from_string(render(&picture)).with_header(format.clone()),
@@ -36,71 +41,90 @@ impl MetricsOptions {
     }
 }
 
-/// The text so far.
-struct Page {
-    text: String,
-    job: String,
+type Labels = Vec<(&'static str, String)>;
+
+/// One metric's value for each set of labels. The nodes do the counting, so each is a constant here.
+#[derive(Debug)]
+struct Samples<M>(Vec<(Labels, M)>);
+
+impl<M: EncodeMetric + TypedMetric> EncodeMetric for Samples<M> {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        self.0.iter().try_for_each(|(labels, sample)| sample.encode(encoder.encode_family(labels)?))
+    }
+
+    fn metric_type(&self) -> MetricType {
+        M::TYPE
+    }
 }
 
-/// `name="value"`, escaped as the format wants.
-fn label(name: &str, value: &str) -> String {
-    format!(",{name}=\"{}\"", value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"))
+/// One kind of wait, in the buckets of [`BOUNDS`].
+#[derive(Debug)]
+struct WaitHistogram {
+    total_s: f64,
+    count: u64,
+    buckets: [(f64, u64); BOUNDS.len()],
 }
 
-impl Page {
-    /// A metric, with a sample for each set of further labels. A name that ends in `_total` is a counter's.
-    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, f64)>) {
-        self.head(name, if name.ends_with("_total") { "counter" } else { "gauge" }, help);
-        samples.into_iter().for_each(|(labels, value)| self.sample(name, &labels, value));
-    }
-
-    fn head(&mut self, name: &str, kind: &str, help: &str) {
-        let _ = writeln!(self.text, "# HELP lockclock_{name} {help}\n# TYPE lockclock_{name} {kind}");
-    }
-
-    fn sample(&mut self, name: &str, labels: &str, value: f64) {
-        let _ = writeln!(self.text, "lockclock_{name}{{{}{labels}}} {value}", &self.job[1..]);
-    }
-
-    fn histogram(&mut self, labels: &str, waits: &WaitPicture) {
-        for bound in BOUNDS {
-            let within = waits.histogram.iter().filter(|&&(upper, _)| upper <= bound).map(|(_, count)| count);
-            let bound = label("le", &(bound as f64 / 1e6).to_string());
-            self.sample("wait_seconds_bucket", &format!("{labels}{bound}"), within.sum::<u64>() as f64);
+impl WaitHistogram {
+    fn new(waits: &WaitPicture) -> Self {
+        let mut buckets = BOUNDS.map(|micros| (micros as f64 / 1e6, 0));
+        for &(micros, count) in &waits.histogram {
+            if let Some(index) = BOUNDS.iter().position(|&bound| micros <= bound) {
+                buckets[index].1 += count;
+            }
         }
-        self.sample("wait_seconds_bucket", &format!("{labels}{}", label("le", "+Inf")), waits.count as f64);
-        self.sample("wait_seconds_sum", labels, waits.total_s);
-        self.sample("wait_seconds_count", labels, waits.count as f64);
+        Self { total_s: waits.total_s, count: waits.count, buckets }
     }
+}
+
+impl TypedMetric for WaitHistogram {
+    const TYPE: MetricType = MetricType::Histogram;
+}
+
+impl EncodeMetric for WaitHistogram {
+    fn encode(&self, mut encoder: MetricEncoder) -> fmt::Result {
+        encoder.encode_histogram::<NoLabelSet>(self.total_s, self.count, &self.buckets, None)
+    }
+
+    fn metric_type(&self) -> MetricType {
+        Self::TYPE
+    }
+}
+
+fn by_name<V, M>(label: &'static str, values: &BTreeMap<String, V>, metric: fn(&V) -> M) -> Samples<M> {
+    Samples(values.iter().map(|(name, value)| (vec![(label, name.clone())], metric(value))).collect())
+}
+
+fn by_node<M>(picture: &Picture, metric: fn(&NodePicture) -> M) -> Samples<M> {
+    let labels = |node: &NodePicture| vec![("node", node.slot.to_string()), ("host", node.host.clone())];
+    Samples(picture.nodes.iter().map(|node| (labels(node), metric(node))).collect())
 }
 
 fn render(picture: &Picture) -> String {
-    let mut page = Page { text: String::new(), job: label("name", &picture.name) };
-    let alone = |value: f64| [(String::new(), value)];
-    page.family("sections_total", "Critical sections saved.", alone(picture.sections as f64));
-    page.family("changed_bytes_total", "Bytes that they changed.", alone(picture.changed_bytes as f64));
-    page.family(
-        "under_replicated_shards",
-        "Shards that lack a copy.",
-        alone(picture.under_replicated as f64),
-    );
-    page.family("failures_total", "Nodes and workers lost.", alone(picture.failures.len() as f64));
-    let purposes =
-        picture.bytes_by_purpose.iter().map(|(name, &bytes)| (label("purpose", name), bytes as f64));
-    page.family("sent_bytes_total", "Bytes on the wire, by what they were for.", purposes);
-    let events = picture.counters.iter().map(|(name, &count)| (label("event", name), count as f64));
-    page.family("events_total", "The protocol's own counts.", events);
+    let job = [("name".into(), picture.name.clone().into())];
+    let mut registry = Registry::with_prefix_and_labels("lockclock", job.into_iter());
+    registry.register("sections", "Critical sections saved", ConstCounter::new(picture.sections));
+    registry.register("changed_bytes", "Bytes that they changed", ConstCounter::new(picture.changed_bytes));
+    let short = ConstGauge::new(picture.under_replicated);
+    registry.register("under_replicated_shards", "Shards that lack a copy", short);
+    registry.register("failures", "Nodes and workers lost", ConstCounter::new(picture.failures.len()));
+    let sent = by_name("purpose", &picture.bytes_by_purpose, |&bytes| ConstCounter::new(bytes));
+    registry.register("sent_bytes", "Bytes on the wire, by what they were for", sent);
+    let events = by_name("event", &picture.counters, |&count| ConstCounter::new(count));
+    registry.register("events", "The protocol's own counts", events);
 
-    let nodes = |value: fn(&NodePicture) -> f64| {
-        let labels = |node: &NodePicture| label("node", &node.slot.to_string()) + &label("host", &node.host);
-        picture.nodes.iter().map(move |node| (labels(node), value(node)))
-    };
-    page.family("node_up", "Whether a node is a member and answers.", nodes(|node| node.responding.into()));
-    page.family("node_workers", "A node's running workers.", nodes(|node| node.workers.len() as f64));
-    page.family("node_resident_bytes", "A node's own memory.", nodes(|node| node.resident_bytes as f64));
-    page.family("node_cpu_seconds_total", "A node's own processor time.", nodes(|node| node.processor_s));
+    let up = by_node(picture, |node| ConstGauge::new(u32::from(node.responding)));
+    registry.register("node_up", "Whether a node is a member and answers", up);
+    let workers = by_node(picture, |node| ConstGauge::new(node.workers.len()));
+    registry.register("node_workers", "A node's running workers", workers);
+    let resident = by_node(picture, |node| ConstGauge::new(node.resident_bytes));
+    registry.register("node_resident_bytes", "A node's own memory", resident);
+    let processor = by_node(picture, |node| ConstCounter::new(node.processor_s));
+    registry.register("node_cpu_seconds", "A node's own processor time", processor);
 
-    page.head("wait_seconds", "histogram", "Workers' waits, by what they waited for.");
-    picture.waits.iter().for_each(|(kind, waits)| page.histogram(&label("kind", kind), waits));
-    page.text
+    let waits = by_name("kind", &picture.waits, WaitHistogram::new);
+    registry.register("wait_seconds", "Workers' waits, by what they waited for", waits);
+    let mut page = String::new();
+    encode(&mut page, &registry).expect("a string takes any text");
+    page
 }

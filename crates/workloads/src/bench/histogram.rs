@@ -1,41 +1,56 @@
 //! Durations counted to within 1%, in a form that is small to send and exact to merge.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-const SIGNIFICANT_BITS: u32 = 8;
+const SIGNIFICANT_DIGITS: u8 = 2;
 
 /// Counts by microseconds, rounded up.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Histogram(BTreeMap<u64, u64>);
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Buckets", into = "Buckets")]
+pub struct Histogram(hdrhistogram::Histogram<u64>);
+
+/// The upper bound and the count of each bucket that is not empty.
+type Buckets = Vec<(u64, u64)>;
+
+impl Default for Histogram {
+    fn default() -> Self {
+        Self(hdrhistogram::Histogram::new(SIGNIFICANT_DIGITS).expect("the precision is valid"))
+    }
+}
 
 impl Histogram {
     pub fn add(&mut self, duration: Duration) {
-        let micros = duration.as_micros() as u64;
-        let dropped = (u64::BITS - micros.leading_zeros()).saturating_sub(SIGNIFICANT_BITS);
-        *self.0.entry(micros.next_multiple_of(1 << dropped)).or_default() += 1;
+        self.0 += duration.as_micros() as u64;
     }
 
     pub fn merge(&mut self, other: &Self) {
-        for (&micros, count) in &other.0 {
-            *self.0.entry(micros).or_default() += count;
-        }
+        self.0 += &other.0;
     }
 
     pub fn count(&self) -> u64 {
-        self.0.values().sum()
+        self.0.len()
     }
 
     /// The microseconds that this share of the durations did not exceed, or zero if there are none.
     pub fn quantile_us(&self, share: f64) -> u64 {
-        let wanted = (share * self.count() as f64).ceil() as u64;
-        let mut seen = 0;
-        let reached = self.0.iter().find(|&(_, count)| {
-            seen += count;
-            seen >= wanted
-        });
-        reached.map_or(0, |(&micros, _)| micros)
+        self.0.value_at_quantile(share)
+    }
+}
+
+impl From<Histogram> for Buckets {
+    fn from(Histogram(counts): Histogram) -> Self {
+        counts.iter_recorded().map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect()
+    }
+}
+
+impl From<Buckets> for Histogram {
+    fn from(buckets: Buckets) -> Self {
+        let mut histogram = Self::default();
+        for (micros, count) in buckets {
+            histogram.0.record_n(micros, count).expect("the histogram grows by itself");
+        }
+        histogram
     }
 }
 
@@ -50,7 +65,7 @@ mod tests {
             parts[micros as usize % 2].add(Duration::from_micros(micros));
         }
         let [mut all, rest] = parts;
-        all.merge(&rest);
+        all.merge(&postcard::from_bytes(&postcard::to_stdvec(&rest).unwrap()).unwrap());
         for (share, exact) in [(0.001, 100), (0.5, 50_000), (0.99, 99_000), (1.0, 100_000)] {
             assert!((exact..=exact + exact / 100).contains(&all.quantile_us(share)), "{share}");
         }

@@ -1,0 +1,24 @@
+# Libraries where we had our own, and checks on them
+
+**The benchmark's histogram** was a `BTreeMap` of rounded microseconds. `hdrhistogram` records a value in 5 ns against
+that map's 44 ns (best of 200 batches, values spread over 20 ms), so it replaced ours. What remains is the form in which
+tallies are sent: the buckets that are not empty.
+
+A node's waits were already recorded with `hdrhistogram`. They travel, and appear in `--report`, as such a list of
+buckets, and the few lines that add two lists and find a quantile stay: `top` subtracts one list from another and must
+put up with counts that went down when a node died, which the library takes for an error.
+
+**`lockclock metrics`** wrote Prometheus's text format by hand. It now uses `prometheus-client`, with the same names and
+labels. That is no shorter, because the library expects to do the counting itself and we hand it finished counts, but
+escaping and suffixes are no longer ours to get wrong. It runs once for each scrape, so its speed was not measured.
+
+**Advisories.** The RustSec database could not be reached when this was written, so these three were found by reading
+`Cargo.lock`, their numbers are from memory, and `make advisories` has not yet been run. There may be others.
+
+| Crate | Advisory | What was done |
+|---|---|---|
+| `atomic-polyfill` | RUSTSEC-2023-0089, unmaintained | gone: it came with a default feature of `postcard` that we do not use |
+| `protobuf` 2 | RUSTSEC-2024-0437, deep nesting overflows the stack | kept, for `raft`. It parses only packets that opened, and a holder of the key can stop the job anyway |
+| `fxhash` | RUSTSEC-2025-0057, unmaintained | kept, for `raft`, which hashes only node ids with it |
+
+`make lint` needs no database. It checks licences and sources, and that these crates come in by no other way.
