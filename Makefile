@@ -6,17 +6,18 @@ CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 TESTED_PROFILE ?= quick
 
-.PHONY: all quick demo install uninstall test needs planted-bugs fuzz lint comparisons clean
+.PHONY: all quick demo install uninstall test needs planted-bugs fuzz lint advisories comparisons clean
 
 # With link-time optimisation, which takes minutes: for installing, and for benchmarks.
 all:
 	$(CARGO) build --release --workspace
 
-# Without it: for the demonstration, and for tests.
+# Without it, as for the demonstration and the tests.
 quick:
 	$(CARGO) build --profile quick --workspace
 
-demo: quick build/rtm_threads
+demo: build/rtm_threads
+	$(CARGO) build --profile quick -p lockclock-cli -p lockclock-preload
 	@examples/demo.sh
 
 install: all
@@ -52,6 +53,12 @@ fuzz:
 lint:
 	$(CARGO) fmt --all --check
 	$(CARGO) clippy --workspace --all-targets -- -D warnings
+	RUSTDOCFLAGS="-D warnings" $(CARGO) doc --workspace --no-deps --document-private-items
+	$(CARGO) deny check bans licenses sources
+
+# Apart from `lint`, because it downloads a database.
+advisories:
+	$(CARGO) deny check advisories
 
 # What benchmarks/compare.py runs. It names the packages that these need.
 comparisons: all $(addprefix build/,sweep rtm rtm_threads threads_records wire_floor redis_records mpi_records)

@@ -6,7 +6,7 @@ tallies are sent: the buckets that are not empty.
 
 A node's waits were already recorded with `hdrhistogram`. They travel, and appear in `--report`, as such a list of
 buckets, and the few lines that add two lists and find a quantile stay: `top` subtracts one list from another and must
-put up with counts that went down when a node died, which the library takes for an error.
+put up with a count that has gone down, which the library takes for an error.
 
 **`lockclock metrics`** wrote Prometheus's text format by hand. It now uses `prometheus-client`, with the same names and
 labels. That is no shorter, because the library expects to do the counting itself and we hand it finished counts, but

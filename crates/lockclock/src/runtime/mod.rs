@@ -66,7 +66,7 @@ pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     calls::make(call, deadline)
 }
 
-/// Looks at the page logic. `look` runs [`inside`], so it must own what it uses: make it a `move` closure.
+/// Looks at the page logic. `look` runs [`inside()`], so it must own what it uses: make it a `move` closure.
 pub fn inspect<T>(look: impl FnOnce(&Worker) -> T) -> T {
     join::ensure();
     on_private_stack(move || with_driver(move |driver| look(driver.worker())))

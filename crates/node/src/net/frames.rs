@@ -27,7 +27,7 @@ pub struct Frames {
 }
 
 impl Frames {
-    /// Reads once, and says how many bytes came. Call it only when [`Self::next`] has no more.
+    /// Reads once, and says how many bytes came. Call it only when [`Self::pop`] has no more.
     pub fn fill(&mut self, mut stream: impl Read) -> io::Result<usize> {
         /// The buffer starts this small, and doubles each time that a read fills it.
         const FIRST_BYTES: usize = 64;
