@@ -1,4 +1,4 @@
-# Libraries where we had our own, and checks on them
+# Libraries where we had our own, checks on them, and the cost of a build
 
 **The benchmark's histogram** was a `BTreeMap` of rounded microseconds. `hdrhistogram` records a value in 5 ns against
 that map's 44 ns (best of 200 batches, values spread over 20 ms), so it replaced ours. What remains is the form in which
@@ -22,3 +22,16 @@ escaping and suffixes are no longer ours to get wrong. It runs once for each scr
 | `fxhash` | RUSTSEC-2025-0057, unmaintained | kept, for `raft`, which hashes only node ids with it |
 
 `make lint` needs no database. It checks licences and sources, and that these crates come in by no other way.
+Where `cargo-deny` is missing, CI builds it unoptimised, which takes two minutes of processor time.
+
+**`make demo` from a fresh clone,** with the crates already downloaded. One run of each, one after the other, on 32 cores at
+load averages of 41 to 67:
+
+| | By the clock | Of that, building | Processor time |
+|---|---|---|---|
+| fc1533c: everything, with link-time optimisation | 243 s | 204 s | 759 s |
+| the command and the library alone, without it | 114 s | 61 s | 723 s |
+
+The wait is halved because link-time optimisation ran on one core. The work is hardly less, so a machine of few cores
+should expect to gain little; that was not measured. In further runs the demonstration itself took 220 to 290 s of
+processor time, and the build 480 s, of which `protocol` is the largest part with 70.

@@ -98,4 +98,4 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [The independent check](50-independent-check.md)
 - [Reading the fast paths again](52-reading-the-fast-paths.md)
 - [A timeline and a log](83-timelines-and-logs.md)
-- [Libraries where we had our own, and checks on them](82-libraries-and-their-checks.md)
+- [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)

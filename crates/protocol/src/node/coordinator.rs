@@ -2,7 +2,7 @@
 //!
 //! Why it is safe. A barrier's waiters are answered only after a round that began after the last of them
 //! arrived, and in a round every lock writes back what it has saved, or has its delegated pages doubted; or else
-//! in a [lull]. A death is logged only after a round too. The coordinator keeps nothing that
+//! in a [`Lull`]. A death is logged only after a round too. The coordinator keeps nothing that
 //! matters: a new epoch has a new one, and agents ask again.
 
 use crate::barrier::arrivals::{Arrivals, RoundNumber};

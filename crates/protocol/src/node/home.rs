@@ -1,7 +1,7 @@
 //! The home: a node as keeper of some shards' locks, pages and condition variables.
 //!
-//! What must outlive a crash is in each shard's [`store`](crate::store), and changes only through the log in [`chain`].
-//! All else ([`locks`], [`pages`], [`conds`], [`write_back`]) is the primary's alone, and is rebuilt in each epoch.
+//! What must outlive a crash is in each shard's [`store`](crate::store), and changes only through the log in [`Chains`].
+//! All else ([`Locks`], [`Pages`], [`Conds`], [`WriteBacks`]) is the primary's alone, and is rebuilt in each epoch.
 
 use super::coordinator::Coordinator;
 use crate::context::Context;
