@@ -1,4 +1,4 @@
-//! Diffs for many pages: a diff, a grant, or all that is bound to a lock.
+//! Diffs for many pages: what a section wrote, what a grant brings, or all that is bound to a lock.
 
 use crate::{Clock, Page, PageDiff, Stamp};
 use serde::de::{SeqAccess, Visitor};
@@ -11,7 +11,7 @@ use std::{fmt, option};
 /// A diff for each of some pages, in page order. None of them is empty.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Changes {
-    /// The lowest page. Most changes have no other, and so need no map.
+    /// The lowest page. Most changes touch only one page, and so need no map.
     first: Option<(Page, PageDiff)>,
     rest: BTreeMap<Page, PageDiff>,
 }

@@ -1,22 +1,22 @@
-//! One page's sparse bytes, each with the stamp of the write that made it and the clock at which it arrived.
+//! Some of one page's bytes, each with the stamp of the write that made it and the clock at which it arrived.
 //!
-//! Bytes written together share a stamp and a clock, so these are kept once for each *layer*, beside a mask of
-//! the layer's bytes. All values lie in one buffer, at their own offsets. Every operation is then a pass over
-//! the layers that works on 64 bytes at a time, however ragged the bytes are.
+//! Bytes that were written together share a stamp and a clock, and form a *layer*, which keeps those two once beside
+//! a mask of its bytes. The values of all layers lie in one buffer, at their offsets in the page. Every operation is
+//! then a pass over the layers that handles a *line* of 64 bytes at a time, however scattered the bytes are.
 
 use crate::line::{self, LINE_SIZE, LINES};
 use crate::mask::{Bitmap, Mask, hull, lines_of};
 use crate::{Clock, Image, PageBytes, Stamp};
 use std::fmt;
 
-/// Values for some of a page's bytes. Merging is repeatable and order-free: the later stamp wins.
+/// Values for some of a page's bytes. Merging is idempotent and commutative: for each byte, the later stamp wins.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct PageDiff {
     /// Disjoint, not empty, and strictly ascending by stamp and then clock.
     pub(crate) layers: Vec<Layer>,
     /// Spans exactly the layers' lines, and is zero where no layer has a byte.
     pub(crate) values: Image,
-    /// The greatest clock, kept here so that looking for news need not visit the layers.
+    /// The greatest clock, kept here so that a search for newer bytes can skip the whole diff.
     pub(crate) clock: Clock,
 }
 
@@ -102,8 +102,8 @@ impl PageDiff {
         self.clock
     }
 
-    /// Takes each byte of `other`, with its clock, unless this diff has a stamp as late there. Tells whether
-    /// any was taken.
+    /// Takes each byte of `other`, with its clock, unless this diff has the same or a later stamp for that byte.
+    /// Tells whether any was taken.
     pub fn merge(&mut self, other: &Self) -> bool {
         self.merge_with(other, None)
     }

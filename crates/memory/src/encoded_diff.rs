@@ -1,7 +1,7 @@
 //! Changes that stay encoded while they are passed on and logged.
 //!
-//! Decoded, a block's changes are some 200 allocations, and writing those to cold memory costs more than
-//! merging them. An encoded diff is one buffer, and each diff is decoded just before it is used.
+//! Decoding a block's changes takes some 200 allocations, and writing those to cold memory costs more than merging
+//! them. So they stay in one buffer, and each page's diff is decoded just before it is used.
 
 use crate::{Changes, Clock, Page, PageDiff, Stamp, wire};
 use serde::de::{Error, SeqAccess, Visitor};
@@ -10,15 +10,15 @@ use serde_bytes::Bytes;
 use smallvec::SmallVec;
 use std::fmt;
 
-/// Something for each diff. Most encoded diffs have only one.
+/// One entry for each page. Most changes touch only one page.
 type PageDiffs<T> = SmallVec<[T; 1]>;
 
 /// A [`Changes`] that can only be read. Both are encoded alike.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct EncodedDiff {
-    /// Sound diffs, none of them empty.
+    /// The pages' diffs, one after another. Each is known to decode, and none is empty.
     bytes: Vec<u8>,
-    /// Ascending pages, each with the end of its diff.
+    /// The pages in ascending order, each with the offset at which its diff ends.
     index: PageDiffs<(Page, usize)>,
     len: usize,
     latest: Stamp,

@@ -1,4 +1,8 @@
-//! Addresses, diffs and stamped byte maps: the one data structure that every other crate moves around.
+//! Addresses, and the diffs that every other crate moves around.
+//!
+//! A [`PageDiff`] holds some of a page's bytes. Unlike a plain diff it gives each byte a [`Stamp`], a Lamport time,
+//! and merging keeps the later one. So diffs can be merged in any order and more than once. [`Changes`] are diffs for
+//! many pages, and an [`EncodedDiff`] is the same in the form that it has on the wire.
 #![deny(unsafe_code)]
 
 mod address;

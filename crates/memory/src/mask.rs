@@ -7,7 +7,7 @@ use std::ops::Range;
 /// Lines that a mask spans before it needs the heap: enough for an unaligned record of 320 bytes.
 const INLINE_LINES: usize = 6;
 
-/// A set to keep: it stores only the lines from its first byte to its last.
+/// The compact form of a set, for keeping: it stores only the lines from its first byte to its last.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Mask {
     first: usize,
@@ -15,7 +15,7 @@ pub struct Mask {
     bits: SmallVec<[u64; INLINE_LINES]>,
 }
 
-/// A set to work in: a word for every line of the page.
+/// The form for computing with: a word for every line of the page.
 pub struct Bitmap(pub [u64; LINES]);
 
 impl Mask {
@@ -26,7 +26,7 @@ impl Mask {
         mask
     }
 
-    /// Becomes that set, in the memory that it has.
+    /// Becomes the set with these bits, reusing its memory.
     pub fn assign(&mut self, first: usize, bits: &[u64]) {
         let end = bits.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
         let start = bits[..end].iter().position(|&word| word != 0).unwrap_or(0);

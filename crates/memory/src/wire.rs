@@ -19,10 +19,11 @@ use serde_bytes::Bytes;
 use std::fmt;
 use std::ops::Range;
 
-/// Room to reserve for a layer's header; a ragged one takes more.
+/// Room to reserve for a layer's header. A layer of many short runs takes more.
 const USUAL_LAYER_BYTES: usize = 24;
 
-/// A mask with more edges goes as bits: at most 384 bytes more, and much quicker to write and read.
+/// A mask with more edges is encoded as a bitmap, which is at most 384 bytes longer and much quicker to write and
+/// read.
 const MAX_EDGES: usize = 128;
 
 /// Room that is nearly always enough to encode a diff in.
@@ -47,7 +48,7 @@ pub(crate) fn encode(diff: &PageDiff, wanted: impl Fn(&Layer) -> bool, out: &mut
     (out.len() - header, last.0)
 }
 
-/// Decodes into the memory that `diff` has already. After a failure, it is fit only to be dropped.
+/// Decodes into `diff`, reusing its memory. After a failure `diff` is inconsistent, and must be dropped.
 pub(crate) fn decode(bytes: &[u8], diff: &mut PageDiff) -> Option<()> {
     let mut count = 0;
     let (present, packed) = Input(bytes).diff(|(stamp, clock), first, bits| {

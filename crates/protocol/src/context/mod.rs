@@ -90,7 +90,7 @@ pub struct Counters {
     pub pages_fetched: u64,
     /// Unlocked bytes that its workers published.
     pub published_bytes: u64,
-    /// Bytes that its locks written back into their pages.
+    /// Bytes that its locks wrote back into their pages.
     pub written_back_bytes: u64,
     /// Pages that became exclusive to its workers.
     pub pages_claimed: u64,

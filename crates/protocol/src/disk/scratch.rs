@@ -55,7 +55,7 @@ mod tests {
     use crate::store::PageWrite;
     use lockclock_memory::Stamp;
 
-    /// Without it, replay would merge the page's stamps over bytes that the lock has yet to write back in.
+    /// Without it, replay would merge the page's stamps over bytes that the lock has yet to write back.
     #[test]
     fn a_delegation_that_changes_no_byte_is_kept() {
         let page = Page(1);

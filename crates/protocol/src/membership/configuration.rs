@@ -1,8 +1,8 @@
-//! What the voters have decided, and the view that follows from it.
+//! The replicated state of the membership: the view changes so far, and the view that follows from them.
 //!
-//! The first view follows from the job's settings, and each later one from a short list of view changes.
-//! So nodes pass on view changes of a few bytes, never views, and may take them from anyone: a view change is
-//! committed before it is told, and every node's list is a prefix of the same list.
+//! The first view follows from the job's settings, and each later one from a short list of view changes. So nodes
+//! send each other changes of a few bytes, never whole views. They may accept a change from anyone, because it is
+//! sent only after Raft has committed it, so every node's list is a prefix of the same list.
 
 use super::placement::Placement;
 use crate::types::job::Job;
@@ -14,30 +14,30 @@ use std::collections::BTreeSet;
 /// One decision of the voters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ViewChange {
-    /// The processes with these boot numbers take these vacant slots. A new epoch.
+    /// Lets the processes with these boot numbers into these vacant slots. It starts a new epoch.
     Admit(Vec<(Slot, u64)>),
-    /// These nodes get no more leases.
+    /// These nodes get no more leases. This is the first of the two steps that remove a node.
     Condemn(Vec<NodeId>),
-    /// The leases of these condemned nodes have run out. A new epoch.
+    /// Removes these condemned nodes, whose leases have run out. It starts a new epoch.
     Drop(Vec<NodeId>),
-    /// These copies were filled in the current epoch.
+    /// These new copies have received all of their shards' contents in the current epoch.
     Filled(Vec<(ShardId, NodeId)>),
-    /// The copies that joiners have replaced are given up. A new epoch.
+    /// Removes the copies that joiners have replaced. It starts a new epoch.
     Settle,
     /// These are the voters now: one more or one fewer than before.
     Voters(Vec<NodeId>),
 }
 
-/// Counts the changes of voters. Leases and accusations are only ever added up within one.
+/// Counts the changes of the set of voters. A majority of grants or of reports counts only if all are of one session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session(u32);
 
-/// The latest node to have had a slot.
+/// The node that holds a slot, or that held it last.
 #[derive(Clone, Copy, Debug)]
 struct Occupant {
     node: NodeId,
     boot: Option<u64>,
-    /// How many view changes there were once it had been dropped.
+    /// The length of the list of view changes just after the one that dropped it.
     vacated: Option<usize>,
 }
 
@@ -54,8 +54,8 @@ pub struct Configuration {
     session: Session,
 }
 
-/// How many voters suit so many machines. Two machines both vote, so that neither goes on alone with
-/// the only copy of everything.
+/// How many voters a job of so many machines should have. With two machines both vote, so that neither can carry on
+/// alone with the only copy of everything.
 pub fn voters_for(machines: usize) -> usize {
     match machines {
         5.. => 5,
@@ -64,7 +64,7 @@ pub fn voters_for(machines: usize) -> usize {
     }
 }
 
-/// The last node on each of the first machines, since slot 0 has enough to do.
+/// The last node on each of the first machines. Slot 0 is avoided, since it also starts as the registry's primary.
 pub fn first_voters(job: &Job) -> Vec<NodeId> {
     let machines = 1..=voters_for(job.machines.into()) as u32;
     machines.map(|machine| NodeId(machine * u32::from(job.nodes_per_host) - 1)).collect()
@@ -205,7 +205,8 @@ impl Configuration {
         occupant.node == node && occupant.vacated.is_none() && !self.condemned.contains(&node)
     }
 
-    /// Whether `node` was condemned or dropped. One that is neither in nor out is not heard of yet.
+    /// Whether `node` was condemned or dropped. A node that is neither in nor out was admitted by a view change that
+    /// has not arrived here yet.
     pub fn is_out(&self, node: NodeId) -> bool {
         node <= self.occupants[self.job.slot_of(node).index()].node && !self.is_in(node)
     }
@@ -216,8 +217,8 @@ impl Configuration {
         (occupant.boot == Some(boot) && self.is_in(occupant.node)).then_some(occupant.node)
     }
 
-    /// Whether `slot` is free for a process that knows `known` view changes. A late packet from the slot's
-    /// last holder cannot know of that holder's end.
+    /// Whether `slot` is free for a process that knows `known` view changes. The process must know of the change that
+    /// vacated the slot. That rules out a delayed request from the slot's previous holder.
     pub fn is_open_to(&self, slot: Slot, known: usize) -> bool {
         self.occupants[slot.index()].vacated.is_some_and(|vacated| vacated <= known)
     }
@@ -233,7 +234,7 @@ impl Configuration {
         )
     }
 
-    /// Shards that lack a filled copy. The view counts as one more while it lacks a living voter.
+    /// How many shards lack a filled copy, plus one if a voter has yet to be replaced.
     pub fn under_replicated(&self) -> usize {
         let living = self.voters.iter().filter(|&&voter| self.is_in(voter)).count();
         self.placement.under_replicated() + usize::from(living < self.voters_wanted().max(self.voters.len()))

@@ -1,5 +1,5 @@
-//! What nodes say to each other to keep the view. A control message may be lost, repeated or late: each is
-//! repeated until its effect shows, and none relies on a link.
+//! The messages of the membership protocol. They are plain datagrams that bypass the links, so each may be lost,
+//! repeated or late. The sender repeats each until it sees the effect.
 
 use super::configuration::{Configuration, Session, ViewChange};
 use crate::types::job::{Ending, Job};
@@ -18,12 +18,13 @@ pub const CONTROL_MESSAGE_ENTRIES: usize = 128;
 pub enum ControlMessage {
     /// A process that is not a member yet asks to be one.
     JoinRequest(Box<JoinRequest>),
-    /// Slot 0 asks the process with this boot number to pledge itself to a formation.
+    /// Slot 0 asks the process with this boot number to promise that it will join this formation and no other.
     Call {
         boot: u64,
         formation: Formation,
     },
-    /// The job runs, made by this formation. All who pledged themselves to it are founders; others catch up.
+    /// The job is running, and was made by this formation. Processes that pledged themselves to it are its founders;
+    /// any other must join as a new member.
     Running(Formation, ViewChanges),
     /// The process with this boot number will never be let in.
     Refused {
@@ -31,7 +32,7 @@ pub enum ControlMessage {
         reason: String,
     },
     Heartbeat(Heartbeat),
-    /// This node, the sender, is alive but too busy for heartbeats. It asks for no lease.
+    /// The sender is alive, but its event loop is too busy to send heartbeats. This asks for no lease.
     Busy(NodeId),
     Grant(Grant),
     ViewChanges(ViewChanges),
@@ -45,7 +46,8 @@ pub enum ControlMessage {
     },
     /// This node, the receiver, is out of the job.
     Out(NodeId),
-    /// This node, the sender, knows that it is out. It has stopped for good, so its lease need not run out.
+    /// The sender knows that it has been removed and has stopped for good, so nobody need wait for its lease to run
+    /// out.
     Resigned(NodeId),
     /// The job is over, everyone knows, and the sender has gone.
     Farewell(Ending),
@@ -60,27 +62,27 @@ pub struct JoinRequest {
     pub boot: u64,
     pub job: Job,
     pub pledge: Option<Formation>,
-    /// View changes that it has.
+    /// How many view changes the sender knows.
     pub known: usize,
 }
 
-/// A member's heartbeat: it asks for a lease, and for news.
+/// A member's heartbeat. It asks a voter for a lease, and for any view changes that the member lacks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub from: NodeId,
-    /// By the sender's clock.
+    /// When it was sent, by the sender's clock.
     pub sent: Time,
-    /// View changes that it has.
+    /// How many view changes the sender knows.
     pub known: usize,
-    /// Its ticks since it last heard the receiver. To be heard is not enough: a deaf node has failed too.
+    /// Ticks since the sender last heard from the receiver. A node that can send but not receive has failed too.
     pub deaf: u32,
-    /// Whether it has a lease. Without one, its packets may be slow on every link.
+    /// Whether the sender has a lease. Without one, its packets may be slow on every link.
     pub leased: bool,
-    /// Machines whose bulk has reached it since its last heartbeat.
+    /// Machines from which the sender has had bulk packets since its last heartbeat.
     pub bulk_from: Vec<Machine>,
-    /// Members that do not answer on their links.
+    /// Members that do not answer the sender on their links.
     pub out_of_reach: Vec<NodeId>,
-    /// Copies that it filled in `epoch`, and has not seen decided.
+    /// Copies that the sender filled in `epoch`, and that no view change records yet.
     pub filled: Vec<ShardId>,
     pub epoch: Epoch,
 }
@@ -90,7 +92,7 @@ pub struct Heartbeat {
 pub struct Grant {
     pub from: NodeId,
     pub to: NodeId,
-    /// The heartbeat's.
+    /// The time in the heartbeat that this answers.
     pub sent: Time,
     pub session: Session,
     pub leads: bool,
@@ -111,9 +113,9 @@ pub struct Report {
     pub session: Session,
     /// Members that it has not heard for the failure timeout.
     pub silent: Vec<NodeId>,
-    /// Condemned members for which it honours no grant any more, and never will again.
+    /// Condemned members whose last lease from this voter has run out. It will never grant them another.
     pub expired: Vec<NodeId>,
-    /// Pairs of members that it hears well, but of which the first cannot reach the second.
+    /// Pairs of members that both reach this voter, although the first cannot reach the second.
     pub cut: Vec<(NodeId, NodeId)>,
 }
 
@@ -136,7 +138,7 @@ impl ControlMessage {
 }
 
 impl ViewChanges {
-    /// What fits into a control message of the view changes after the first `known`.
+    /// The view changes after the first `known`, as far as they fit into one message.
     pub fn after(known: usize, configuration: &Configuration) -> Self {
         let mut bytes = 0;
         let fitting = configuration.view_changes().iter().skip(known).enumerate().take_while(

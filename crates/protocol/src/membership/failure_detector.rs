@@ -1,8 +1,9 @@
-//! A voter's watch over the members: it grants their leases, and notices who is silent or cut off.
+//! A voter's failure detector: it grants the members' leases, and notices who is silent or cut off.
 //!
-//! Why it is safe while the voters change: they change one at a time, so the majorities of two
-//! neighbouring sessions share a voter. A session two behind can grant nothing once the current one is
-//! decided, and each voter begins a session by outwaiting whatever may have been granted before.
+//! Why it is safe while the set of voters changes. Voters are added or removed one at a time, so a majority of one
+//! session and a majority of the next always share a voter. Once a session is committed, the voters of two sessions
+//! earlier can no longer form a majority to grant anything. And each voter begins a session by waiting until any
+//! lease that was granted before it must have run out.
 
 use super::configuration::{Configuration, Session};
 use super::control_message::{CONTROL_MESSAGE_ENTRIES, Heartbeat, Report};
@@ -12,9 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Default)]
 struct Watched {
-    /// Ticks since it and this voter last heard each other.
+    /// Ticks since the member and this voter last heard each other.
     silence: u32,
-    /// Ticks since it was long silent, or it or this voter had no lease. Until then complaints may be stale.
+    /// Ticks since the member was last silent for long, or since either of the two lacked a lease. While this is
+    /// small, complaints that involve the member may be out of date.
     steady: u32,
     promised: Option<Time>,
     resigned: bool,
@@ -63,8 +65,9 @@ impl FailureDetector {
         }
     }
 
-    /// Bulk moves only on a connection that works both ways, so a machine at either end lives. If all its nodes
-    /// are late, their heartbeats are queued behind that bulk. If only some are, the queue is no excuse.
+    /// Bulk packets travel by TCP, which needs a path in both directions, so a machine that sends or receives them is
+    /// alive. If all of its nodes' heartbeats are late, they are taken to be queued behind that traffic. If only some
+    /// are late, a queue cannot be the cause, and those nodes are still suspected.
     pub fn excuse_the_flooded(&mut self, configuration: &Configuration) {
         for machine in std::mem::take(&mut self.hauling) {
             let is_late = |node| self.members.get(&node).is_some_and(|watched| watched.silence > LATE_TICKS);
@@ -74,7 +77,7 @@ impl FailureDetector {
         }
     }
 
-    /// It is not silent, but nor does it answer on its links, so complaints about it mean nothing.
+    /// A busy node is alive but does not serve its links, so complaints that it is unreachable are ignored.
     pub fn handle_busy(&mut self, node: NodeId) {
         self.members.entry(node).and_modify(|watched| (watched.silence, watched.steady) = (0, 0));
     }
@@ -83,8 +86,8 @@ impl FailureDetector {
         self.members.entry(node).and_modify(|watched| watched.resigned = true);
     }
 
-    /// A voter without a lease may be the one that is cut off. It accuses nobody, and when it is back it
-    /// leaves the others half a timeout to be heard.
+    /// A voter without a lease may itself be the one that is cut off, so it suspects nobody. When it has a lease
+    /// again, it gives the others half a timeout to be heard.
     pub fn handle_tick(&mut self, leased: bool) {
         let long = self.timing.silence_ticks() / 2;
         for watched in self.members.values_mut() {
@@ -99,7 +102,8 @@ impl FailureDetector {
         self.members.get(&node).is_some_and(|watched| watched.silence < self.timing.silence_ticks() / 2)
     }
 
-    /// Whether nobody looks about to be dropped. A change of voters would put that off by a timeout.
+    /// Whether no member is close to being dropped. The voters change only then, because a new session would delay
+    /// the drop by a whole timeout.
     pub fn is_calm(&self) -> bool {
         let failing = LATE_TICKS + 1..2 * self.timing.silence_ticks();
         !self.members.values().any(|watched| failing.contains(&watched.silence))

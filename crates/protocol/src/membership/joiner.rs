@@ -1,9 +1,11 @@
-//! A process that is not a member yet. It cannot know whether the job is forming or running, so it knocks.
+//! A process that is not a member yet. It cannot know whether the job is forming or running, so it sends join
+//! requests until some node tells it.
 //!
-//! Why a job is formed only once: the process in slot 0 forms it when every slot has pledged itself to
-//! that very process, and a process pledges once in its life, and never after it has seen the job run.
-//! So while any process of the job lives, no second formation gathers all its pledges. And a pledge
-//! answers a call that names the pledger, so whoever held its slot before had gone before the job began.
+//! Why a job is formed only once. The process in slot 0 forms the job when the process in every slot has *pledged*,
+//! that is, promised to join that very process. A process pledges once in its life, and never after it has seen the
+//! job run. So while any process of the job lives, no second formation can gather all its pledges. A pledge answers a
+//! call that names the process that makes it, so an old pledge cannot be replayed: whoever held that slot earlier had
+//! gone before the job began.
 
 use super::configuration::Configuration;
 use super::control_message::{ControlMessage, Formation, JoinRequest, Outbox, ViewChanges};
@@ -14,14 +16,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tracing::debug;
 
-const COORDINATOR: Slot = Slot(0);
+const FIRST_SLOT: Slot = Slot(0);
 const LONGEST_JOIN_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
-/// A pledge counts only while it is repeated, so that the job is not formed round a process long dead.
+/// A pledge counts only while it is repeated, so that the job is not formed with a process that died long ago.
 const PLEDGE_LIFE: Duration = Duration::from_secs(5);
 /// How long slot 0 stays to tell the others that the job cannot be formed.
 const REFUSAL_LINGER: Duration = Duration::from_secs(1);
 
-/// How the knocking ends.
+/// How an attempt to join ends.
 #[derive(Debug)]
 pub enum Entry {
     Member(NodeId, Formation),
@@ -36,7 +38,7 @@ pub struct Joiner {
     pledge: Option<Formation>,
     /// The formation that made the job, once it has been seen to run.
     running: Option<Formation>,
-    knocks: u16,
+    attempts: u16,
     join_request_at: Time,
     give_up_at: Time,
     /// In slot 0: when each slot last pledged itself.
@@ -51,9 +53,9 @@ impl Joiner {
             slot,
             boot,
             interval: timing.tick.min(LONGEST_JOIN_REQUEST_INTERVAL),
-            pledge: (slot == COORDINATOR).then_some(Formation(boot)),
+            pledge: (slot == FIRST_SLOT).then_some(Formation(boot)),
             running: None,
-            knocks: 0,
+            attempts: 0,
             join_request_at: now,
             give_up_at: now + FORMATION_PATIENCE,
             pledged: BTreeMap::new(),
@@ -80,29 +82,29 @@ impl Joiner {
             ));
         }
         self.join_request_at = now + self.interval;
-        self.knocks = self.knocks.wrapping_add(1);
-        // Any door may be a dead one, so each time it also tries another machine. And any may not have heard that
-        // the job has formed, so each time round the machines it tries another of their nodes.
+        self.attempts = self.attempts.wrapping_add(1);
+        // The node that it asks may be dead, so each request also goes to another machine. And a node may not have
+        // heard that the job has formed, so each pass over the machines asks a different one of their nodes.
         let job = configuration.job();
         let each = usize::from(job.nodes_per_host);
-        let (knocks, laps) = (usize::from(self.knocks), usize::from(self.knocks / job.machines));
-        let other = (self.slot.index() + knocks * each + laps % each) % usize::from(job.slots());
-        let mut doors = BTreeSet::from([COORDINATOR, Slot(other as u16)]);
+        let (attempts, passes) = (usize::from(self.attempts), usize::from(self.attempts / job.machines));
+        let other = (self.slot.index() + attempts * each + passes % each) % usize::from(job.slots());
+        let mut targets = BTreeSet::from([FIRST_SLOT, Slot(other as u16)]);
         if self.running.is_some() {
-            doors.extend(configuration.voters().iter().map(|&voter| job.slot_of(voter)));
+            targets.extend(configuration.voters().iter().map(|&voter| job.slot_of(voter)));
         }
-        doors.into_iter().for_each(|door| self.join_request(door, configuration, outbox));
+        targets.into_iter().for_each(|target| self.request_to_join(target, configuration, outbox));
         None
     }
 
-    fn join_request(&self, door: Slot, configuration: &Configuration, outbox: &mut Outbox) {
+    fn request_to_join(&self, target: Slot, configuration: &Configuration, outbox: &mut Outbox) {
         let join_request = JoinRequest {
             boot: self.boot,
             job: configuration.job().clone(),
             pledge: self.pledge,
             known: configuration.view_changes().len(),
         };
-        outbox.push_back((door, ControlMessage::JoinRequest(Box::new(join_request))));
+        outbox.push_back((target, ControlMessage::JoinRequest(Box::new(join_request))));
     }
 
     pub fn handle_control_message(
@@ -115,7 +117,7 @@ impl Joiner {
     ) -> Option<Entry> {
         match control_message {
             ControlMessage::JoinRequest(join_request)
-                if self.slot == COORDINATOR && self.running.is_none() =>
+                if self.slot == FIRST_SLOT && self.running.is_none() =>
             {
                 self.coordinate(from, &join_request, configuration.job(), now, outbox);
             }
@@ -124,7 +126,7 @@ impl Joiner {
             {
                 debug!("pledged to the job that slot 0 is forming");
                 self.pledge = Some(formation);
-                self.join_request(from, configuration, outbox);
+                self.request_to_join(from, configuration, outbox);
             }
             ControlMessage::Running(formation, news) => {
                 self.running = Some(formation);
@@ -139,7 +141,8 @@ impl Joiner {
         None
     }
 
-    /// A founder is one however late it hears of it, and then shares the fate of its machine.
+    /// A process that pledged itself to the formation is a founder, however late it hears of that. If its machine has
+    /// been dropped meanwhile, so has it.
     fn catch_up(
         &self,
         from: Slot,
@@ -149,7 +152,7 @@ impl Joiner {
     ) -> Option<Entry> {
         let formation = self.running?;
         if news.tell(configuration) {
-            self.join_request(from, configuration, outbox);
+            self.request_to_join(from, configuration, outbox);
         }
         let founder = (self.pledge == self.running).then(|| configuration.job().node_in(self.slot, 0));
         founder
@@ -203,7 +206,7 @@ impl Joiner {
             );
         }
         let cause = match (self.slot, self.pledge) {
-            (COORDINATOR, _) => format!("{} did not check in", job.name_machines(self.missing(job, now))),
+            (FIRST_SLOT, _) => format!("{} did not check in", job.name_machines(self.missing(job, now))),
             (_, None) => "machine 0 did not answer".to_owned(),
             (_, Some(_)) => "machine 0 has stopped, or still waits for another machine".to_owned(),
         };
@@ -254,16 +257,16 @@ mod tests {
     use super::*;
     use crate::testing::job;
 
-    /// Slot 0 may die just as it has told some that the job has formed, and they can be any.
+    /// Slot 0 may die when it has told only some nodes that the job has formed, so a joiner must ask them all.
     #[test]
-    fn it_knocks_at_every_door_in_time() {
+    fn it_asks_every_node_in_time() {
         let job = job(3, 2, 2);
         let (timing, configuration) = (Timing::new(job.failure_timeout), Configuration::new(&job));
         let (mut joiner, mut outbox) = (Joiner::new(Slot(2), 7, timing, Time(0)), Outbox::default());
         for _ in 0..2 * job.slots() {
             joiner.handle_timeout(&configuration, joiner.poll_timeout(), &mut outbox);
         }
-        let doors: BTreeSet<Slot> = outbox.into_iter().map(|(door, _)| door).collect();
-        assert_eq!(doors.len(), job.slots().into());
+        let targets: BTreeSet<Slot> = outbox.into_iter().map(|(target, _)| target).collect();
+        assert_eq!(targets.len(), job.slots().into());
     }
 }

@@ -1,7 +1,7 @@
-//! The leader's judgement: what to put to the vote next.
+//! The Raft leader's policy: which view change to propose next.
 //!
-//! Only one rule here bears on safety: a node is dropped when a majority of one session's voters report
-//! its lease expired. All else is policy, and all that the leader policy knows is told again to its successor.
+//! Only one rule here bears on safety: a node is dropped only when a majority of one session's voters report that its
+//! lease has run out. This state is not replicated, since voters and joiners repeat their messages to a new leader.
 
 use super::configuration::{Configuration, ViewChange};
 use super::control_message::{CONTROL_MESSAGE_ENTRIES, Heartbeat, JoinRequest, Report};
@@ -11,9 +11,9 @@ use super::timing::{HEARTBEAT_TICKS, LATE_TICKS, Timing};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Ticks for which a report or a knock counts.
+/// Ticks for which a voter's report or a join request stays valid.
 const FRESH_TICKS: u32 = 3;
-/// Ticks for which complaints and knocks are gathered, so that one epoch serves all with one cause.
+/// Ticks for which complaints and join requests are gathered, so that those with one cause start only one epoch.
 const GATHER_TICKS: u32 = 2 * HEARTBEAT_TICKS;
 
 #[derive(Debug)]
@@ -70,7 +70,7 @@ impl LeaderPolicy {
         }
     }
 
-    /// The most urgent proposal. Fills come first, since a new epoch would throw them away.
+    /// The most urgent proposal. Finished copies are recorded first, since a new epoch would start them again.
     pub fn decide(
         &mut self,
         configuration: &Configuration,
@@ -109,7 +109,8 @@ impl LeaderPolicy {
             .then(|| ViewChange::Drop(configuration.condemned().iter().copied().collect()))
     }
 
-    /// A silent node takes its whole machine along, unless the voter there cannot be spared.
+    /// When a node is silent, all nodes of its machine are removed with it, unless the voter there is needed for a
+    /// majority.
     fn condemn_silent(
         &self,
         configuration: &Configuration,
@@ -134,8 +135,8 @@ impl LeaderPolicy {
         some(doomed.into_iter().filter(|&node| configuration.is_in(node)).collect()).map(ViewChange::Condemn)
     }
 
-    /// Of machines that reach the voters but not each other, the one that is cut off from most goes. One
-    /// with the last copy of a shard is spared, until it is plain that the network will not heal.
+    /// When machines reach the voters but not each other, the one that is cut off from the most others is removed.
+    /// One that has the last copy of a shard is spared, until it is plain that the network will not heal.
     fn condemn_cut(
         &mut self,
         configuration: &Configuration,

@@ -1,9 +1,9 @@
 //! A node's lease: its right to act, which it holds while a majority of the voters have lately granted it.
 //!
-//! Why it is safe: a node is dropped only once it has been condemned, and a majority of the voters
-//! have each seen that and outwaited their last grant (see `failure_detector`). Any two majorities share a voter,
-//! and that voter's wait began later than the lease and is longer. Who leads Raft plays no part, so an
-//! election interrupts no lease and a deposed leader can extend none.
+//! Why it is safe. A node is dropped only after it has been condemned, and a majority of the voters have each learned
+//! that and waited for their last grant to run out (see `failure_detector`). Any two majorities share a voter, and
+//! that voter's wait began later than the lease and lasts longer. The Raft leader plays no part, so an election
+//! interrupts no lease and a deposed leader cannot extend one.
 
 use super::configuration::{Configuration, Session};
 use super::control_message::Grant;
@@ -35,7 +35,7 @@ impl Lease {
         Self { timing, session: configuration.session(), grantors, until: Time(0) }
     }
 
-    /// When the voters change, the lease runs on, but its renewal starts afresh.
+    /// When the set of voters changes, the lease keeps its end, but only grants of the new session can extend it.
     pub fn follow(&mut self, configuration: &Configuration) {
         if self.session != configuration.session() {
             *self = Self { until: self.until, ..Self::new(self.timing, configuration) };

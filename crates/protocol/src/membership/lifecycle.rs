@@ -60,7 +60,7 @@ impl Membership {
         if let Stage::LocalMember(local_member) = &self.stage { Some(local_member) } else { None }
     }
 
-    /// Whether this node may act: no view without it can exist yet.
+    /// Whether this node holds a lease, so that no view without it can exist yet.
     pub fn is_leased(&self, now: Time) -> bool {
         planted::bug!(LeaseIgnored => return self.local_member().is_some());
         self.local_member().is_some_and(|local_member| local_member.is_leased(now))
@@ -100,7 +100,7 @@ impl Membership {
         true
     }
 
-    /// A link's packet came from `node`, which is not in the view. If it is out for good, it is told.
+    /// A link's packet came from `node`, which is not in the view. If that node has been removed, it is told so.
     pub fn handle_stranger(&mut self, node: NodeId) {
         if self.configuration.is_out(node) {
             debug!(node = node.0, "telling a dropped node that it is out");

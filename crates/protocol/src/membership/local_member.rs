@@ -1,5 +1,5 @@
-//! A member's part in keeping the view: heartbeats and news for all, a watch and Raft for voters, and the
-//! leader policy for whichever of them leads.
+//! This node as a member. Every member sends heartbeats and learns view changes. A voter also runs a failure detector
+//! and Raft, and the voter that leads runs the leader's policy.
 
 use super::configuration::{Configuration, ViewChange, first_voters};
 use super::control_message::{
@@ -48,7 +48,7 @@ pub struct LocalMember {
     bulk_from: BTreeSet<Machine>,
     out_of_reach: Vec<NodeId>,
     failure_detector: Option<FailureDetector>,
-    /// Kept for life once made, even by a former voter: Raft must never forget a vote.
+    /// Once made it is kept for life, even if this node stops being a voter, because Raft must never forget a vote.
     raft_group: Option<Box<RaftGroup>>,
     leader_policy: Option<LeaderPolicy>,
 }
@@ -140,7 +140,7 @@ impl LocalMember {
     }
 
     fn tick(&mut self, step: &mut Step) {
-        // A tick that is a little late keeps the rhythm; one that is much later is simply lost.
+        // A tick that is a little late does not shift the later ones. Ticks that were missed altogether are skipped.
         self.tick_at = (self.tick_at + self.timing.tick).max(step.now + self.timing.tick / 2);
         let leased = self.lease.holds(step.now);
         match (leased, self.ticks_unleased) {
@@ -171,7 +171,7 @@ impl LocalMember {
         }
         self.heartbeat_at = step.now + self.retry;
         self.retry = (self.retry * 2).min(self.timing.tick);
-        // The voters that it knows may all have been replaced, and any member can say so.
+        // All the voters that this node knows of may have been replaced. Any member can tell it who they are now.
         let members = &step.configuration.view().members;
         let other = members[(self.me.0 + self.ticks_unleased) as usize % members.len()].id;
         if self.ticks_unleased > 0 && !step.configuration.voters().contains(&other) {
@@ -208,7 +208,8 @@ impl LocalMember {
 
     pub fn handle_control_message(&mut self, from: Slot, control_message: ControlMessage, step: &mut Step) {
         match control_message {
-            // The two common control messages change nothing that cannot wait for the next tick.
+            // Heartbeats and grants are by far the most common, and what follows from them can wait for the next
+            // tick.
             ControlMessage::Heartbeat(heartbeat) => return self.handle_heartbeat(&heartbeat, step),
             ControlMessage::Grant(grant) if grant.to == self.me => return self.handle_grant(&grant, step),
             ControlMessage::Busy(node) => self
@@ -274,7 +275,7 @@ impl LocalMember {
 
     fn handle_grant(&mut self, grant: &Grant, step: &mut Step) {
         if self.lease.handle_grant(grant) > LATE_TICKS {
-            // That voter takes this node for deaf, and may be about to accuse it.
+            // That voter believes that this node cannot hear it, and may be about to report it as failed.
             self.heartbeat_to(grant.from, 0, step);
         }
         if grant.leads && self.leader.replace(grant.from) != Some(grant.from) {
@@ -341,7 +342,8 @@ impl LocalMember {
         }
         let is_urgent = new.iter().any(|view_change| !matches!(view_change, ViewChange::Filled(_)));
         if is_urgent && self.leader_policy.is_some() {
-            // Fills travel with heartbeats, so a member may lack those just before.
+            // Filled copies are announced only in answers to heartbeats, so a member may lack the changes just before
+            // this one.
             let earlier = configuration.view_changes()[..self.followed].iter().rev();
             let fills = earlier
                 .take_while(|view_change| matches!(view_change, ViewChange::Filled(_)))

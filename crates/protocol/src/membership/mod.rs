@@ -1,8 +1,12 @@
-//! The view: which nodes are in the job, and where each shard is kept.
+//! Membership: which nodes are in the job, and where each shard is kept.
 //!
-//! Up to five *voters* agree, by Raft (`raft_group`), on a list of view changes from which every node derives
-//! the view (`configuration`, `placement`). Each member holds a `lease` from a majority of them; they `failure_detector`
-//! for silence, and their leader takes the `leader_policy`. docs/FAILURES.md tells the whole story.
+//! Up to five nodes are *voters*. They agree by Raft (`raft_group`) on a list of view changes, from which every node
+//! derives the same view (`configuration`, `placement`). A node may act only while it holds a `lease` from a majority
+//! of the voters, which it renews with heartbeats. Each voter runs a `failure_detector` on those heartbeats and
+//! reports to the Raft leader, whose `leader_policy` chooses the next view change to propose.
+//!
+//! A process starts as a `joiner` and becomes a `local_member`; `lifecycle` moves it from one to the other.
+//! docs/FAILURES.md tells the whole story.
 
 mod configuration;
 mod control_message;

@@ -1,7 +1,8 @@
 //! Where each shard's copies are, and how they move when nodes leave and join.
 //!
-//! Every node computes this for itself from the same view changes, so it depends on nothing else. It keeps
-//! the rules at the top of `layout`: copies are only ever inserted unfilled, or removed.
+//! Every node computes this for itself from the same view changes, so it must depend on nothing else. It keeps the
+//! rules at the top of `types::view`: a copy is only ever inserted empty, to be *filled* from its neighbour, or
+//! removed.
 
 use crate::types::job::Job;
 use crate::types::view::{Chain, Copy, View};
@@ -13,11 +14,11 @@ use std::collections::BTreeMap;
 pub struct Placement {
     job: Job,
     chains: Vec<Chain>,
-    /// The copy that each over-long chain gives up, once the joiner's is filled.
+    /// For each chain that has a copy too many, the one that is removed once the joiner's copy is filled.
     leaving: BTreeMap<usize, NodeId>,
 }
 
-/// The two kinds of place in a chain, which are balanced apart.
+/// Primary and backup places are balanced separately.
 #[derive(Clone, Copy, PartialEq)]
 enum Duty {
     Primary,
@@ -31,7 +32,7 @@ impl Duty {
 }
 
 impl Placement {
-    /// Equal shares, with the backups of each machine dealt round all the others.
+    /// Gives each node an equal share, and spreads the backups of each machine's shards over all the other machines.
     pub fn first(job: &Job) -> Self {
         assert!((1..=job.machines).contains(&job.copies.into()), "each copy needs a machine of its own");
         let [slots, machines, per_host] = [job.slots(), job.machines, job.nodes_per_host].map(usize::from);
@@ -119,7 +120,7 @@ impl Placement {
         self.replenish(members);
         for duty in [Duty::Primary, Duty::Backup] {
             let mut loads = self.loads(members, |position| Duty::of(position) == duty);
-            // In turns, so that no joiner finds every chain taken by the others.
+            // The joiners take one place each in turn, so that none finds every chain taken by the others.
             while joiners.iter().filter(|&&joiner| self.relieve(joiner, duty, &mut loads)).count() > 0 {}
         }
     }

@@ -15,8 +15,8 @@ use raft::storage::MemStorage;
 use raft::{Config, RawNode, StateRole};
 use tracing::debug;
 
-/// Ticks without a leader after which the first voter stands. Each further voter waits one more: fixed
-/// turns instead of random ones, so that a run can be replayed.
+/// Ticks without a leader after which the first voter starts an election. Each further voter waits one tick more.
+/// Raft usually draws these timeouts at random; they are fixed here so that a run can be replayed.
 const ELECTION_TICKS: usize = 6;
 const ELECTION_TURNS: usize = 8;
 
@@ -39,7 +39,8 @@ pub struct Learner {
 pub struct RaftGroup {
     me: NodeId,
     raft: RawNode<MemStorage>,
-    /// The view changes applied from the log. The configuration may have more, by hearsay.
+    /// How many view changes have been applied from the log. The configuration may have learned more from other
+    /// nodes.
     view_changes: usize,
     voters: Vec<NodeId>,
 }
@@ -113,7 +114,7 @@ impl RaftGroup {
 
     pub fn handle_message(&mut self, bytes: &[u8]) {
         if let Ok(message) = Message::parse_from_bytes(bytes) {
-            // Raft refuses answers from nodes that it has removed, and nothing follows from that.
+            // Raft rejects messages from nodes that it has removed, which is harmless.
             self.raft.step(message).ok();
         }
     }
@@ -146,7 +147,7 @@ impl RaftGroup {
                     ControlMessage::Raft { from: self.me, to, message },
                 ));
             }
-            // A voter can be elected while its removal is in the log. Raft would let it lead for ever.
+            // A voter can be elected while its own removal is in the log. Raft would then let it lead for ever.
             if self.leads() && !self.voters.contains(&self.me) {
                 self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
             }

@@ -1,7 +1,8 @@
-//! Every span of time in the keeping of the view, derived from the job's failure timeout.
+//! Every timeout of the membership protocol, derived from the job's failure timeout.
 //!
-//! Safety is measured on the clock. Suspicion is counted in *ticks*, and a late node does not make up
-//! the ticks that it missed: whoever is paused or starved grows patient instead of accusing others.
+//! Leases, on which safety rests, are measured on the clock. Suspicion is counted in *ticks*, and a node that runs
+//! late skips the ticks that it missed. So a node that was paused or starved does not wake up and suspect all the
+//! others.
 
 use std::time::Duration;
 
@@ -51,7 +52,8 @@ impl Timing {
         self.timeout * 3 / 2
     }
 
-    /// Silence beyond this is failure. A pause may begin just before a heartbeat is due, hence the extra.
+    /// A node that is silent for longer has failed. A pause may begin just before a heartbeat is due, so this allows
+    /// for one more heartbeat than the failure timeout does.
     pub fn silence_ticks(&self) -> u32 {
         self.ticks_in(self.timeout) + HEARTBEAT_TICKS + 1
     }

@@ -18,12 +18,12 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::collections::BTreeMap;
 
-/// The most pages that a lock borrows. One with more writes back them all.
+/// The most pages that a lock borrows. One with more writes them all back.
 const MOST_PAGES: usize = 4;
 /// The release at which a lock tells its pages' homes that it writes them. It asks for them later.
 const TELLS_AT: Clock = Clock(2);
 
-/// A release batch of releases has been saved, which may bring its lock to tell of its pages or to ask for them.
+/// A batch of releases has been saved, which may bring its lock to tell of its pages or to ask for them.
 pub(crate) fn announce(lock: LockId, release_batch: &ReleaseBatch, store: &Store, cx: &mut Context) {
     let asks_at = cx.job.limits.delegation_asks_at;
     let reaches = |clock| release_batch.after < clock && clock <= release_batch.through;

@@ -1,8 +1,11 @@
 //! How a job with `--data` starts: before any worker does, every copy is whole on the disk where it belongs.
 //!
-//! Why it is safe. Nothing is written until the census has allowed it. Then a copy is only ever brought further
-//! along its log, or replaced at a stroke by one that has every saved write, so the last run can still be
-//! resumed. The new run begins, and copies that have moved are given up, only when every disk is ready for it.
+//! Each founding node reads its folder, and sends an inventory to one of them, which takes the *census*: it chooses
+//! the copy of each shard to start from. Each node then fetches the copies that it is to keep.
+//!
+//! Why it is safe. Nothing is written until the census has allowed it. After that a copy is only ever brought further
+//! along its log, or replaced atomically by one that has every saved write, so the last run can still be resumed. The
+//! new run begins, and copies that have moved are deleted, only when every disk is ready for it.
 
 use crate::context::{Context, Output};
 use crate::disk::census::{Census, Inventory, Plan};
@@ -36,7 +39,7 @@ pub struct Startup {
     /// Shards that have yet to come, and the pieces of those that are asked for.
     awaited: usize,
     keys: BTreeMap<ShardId, Vec<Key>>,
-    /// At the counter.
+    /// Only at the node that takes the census.
     inventories: BTreeMap<NodeId, Inventory>,
     ready: usize,
 }
@@ -60,7 +63,7 @@ impl Startup {
         self.image = Some(image);
     }
 
-    /// A founder that cannot start stops them all.
+    /// If one founder cannot start, none does.
     pub fn refuse(&mut self, reason: String, cx: &mut Context) {
         if cx.is_founder() {
             cx.broadcast(&Message::Disk(DiskMessage::Refusal(reason.clone())));
@@ -151,7 +154,7 @@ impl Startup {
                 }
             }
         }
-        // The plan itself counts as an arrival, in case no shard is to come.
+        // The plan is counted like one more shard, so that a node which expects no shard also finishes.
         (self.plan, self.awaited) = (Some(plan), self.awaited + 1);
         self.arrived(cx);
     }

@@ -5,7 +5,7 @@
 use lockclock_memory::{BLOCK_PAGES, Block, Clock, Page, PageSet};
 use serde::{Deserialize, Serialize};
 
-/// Unchanged pages that an extent may release batch, to stay short.
+/// Unchanged pages that an extent may span, to stay short.
 const LONGEST_GAP: u64 = BLOCK_PAGES;
 /// The most pages that an extent tells apart. Their bits cost about as much as a question and its answer.
 const LONGEST_SIEVE: u64 = 24 * BLOCK_PAGES;

@@ -35,8 +35,8 @@ use tracing::{debug, info};
 /// The size of the largest bulk packet. It holds a whole block's changes, so those are not cut and joined again.
 pub const LARGEST_PACKET: usize = 320 << 10;
 
-/// Packets to each peer that ask for an acknowledgement after a change of members, since a peer that
-/// has not heard of the change yet drops them.
+/// After a change of members, so many packets to each peer ask to be acknowledged at once. A peer that has not heard
+/// of the change drops them, and this finds that out quickly.
 const ASKS_PER_CHANGE: usize = 2;
 
 /// A packet to send. It may be lost.
@@ -44,7 +44,7 @@ const ASKS_PER_CHANGE: usize = 2;
 pub struct Transmit {
     /// Where to. Never the sender's own slot.
     pub to: Slot,
-    /// If these are more than the node's packet limit, they go by the path for bulk.
+    /// The packet. One that is larger than the node's packet limit is *bulk*, and goes by TCP instead of UDP.
     pub bytes: Vec<u8>,
 }
 
@@ -59,7 +59,7 @@ pub enum Refusal {
     Stranger(NodeId),
 }
 
-/// Bytes that links have sent besides each message once.
+/// Bytes that links have sent beyond one copy of each message: headers, acknowledgements and retransmissions.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Overhead {
     pub header_bytes: u64,
@@ -76,7 +76,7 @@ struct Link {
     receiver: Receiver,
     /// Whether it is in the queue of links that may have something to send.
     ready: bool,
-    /// The time of its entry in the heap of alarms. Entries with other times are stale.
+    /// The time of its entry in the heap of timers. Entries with other times are stale.
     alarm: Option<Time>,
 }
 
@@ -91,7 +91,8 @@ pub struct Links {
     alarms: BinaryHeap<Reverse<(Time, Slot)>>,
     rtt_estimator: RttEstimator,
     paths: Paths,
-    /// Signals that are ready to leave. Each answers an input, and all leave with the next poll.
+    /// Pings, pongs and relayed packets that are ready to leave. Each answers an input, and all leave with the next
+    /// poll.
     signals: VecDeque<Transmit>,
     overhead: Overhead,
 }
@@ -191,7 +192,7 @@ impl Links {
         self.by_slot.get(slot.index()).is_some_and(Option::is_some)
     }
 
-    /// Acts as a relay, but never as a second one.
+    /// A relayed packet is passed on at most once, so it cannot go round in a loop.
     fn forward(&mut self, from: Slot, origin: Slot, to: Slot, detour: &[u8]) {
         if from == origin && self.is_peer(to) {
             self.overhead.resent_bytes += detour.len() as u64;
@@ -322,7 +323,8 @@ impl Links {
         }
     }
 
-    /// An alarm is only ever moved forward, so a busy link touches the heap a few times a second.
+    /// A link's timer is only ever made earlier. It may fire for nothing, but a busy link then touches the heap only
+    /// a few times a second.
     fn rest(&mut self, slot: Slot) {
         let Some(link) = &mut self.by_slot[slot.index()] else { return };
         link.ready = false;

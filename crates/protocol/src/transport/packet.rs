@@ -7,20 +7,20 @@ pub const HEADER_ROOM: usize = 41;
 /// The most that a varint can take.
 pub const LONGEST_NUMBER: usize = 10;
 
-/// A packet's first byte. Its top bit is never set, and is left to tell other packets from a link's.
+/// A packet's first byte. Its top bit is always clear, which tells a link's packets from all others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Flags(u8);
 
 impl Flags {
     /// Acknowledge at once.
     pub const ASK: Self = Self(1);
-    /// Sent because of an [`ASK`](Self::ASK): the path works both ways.
+    /// This answers an [`ASK`](Self::ASK), which shows that the path works both ways.
     pub const ANSWER: Self = Self(1 << 1);
     /// The segment has been sent before.
     pub const RESENT: Self = Self(1 << 2);
-    /// A resent segment was new to me, so it really had been lost.
+    /// The sender of this packet has had a retransmission that it did not have before, so the loss was real.
     pub const MENDED: Self = Self(1 << 3);
-    /// A bulk segment is still on its slower way, so a gap before this one means nothing.
+    /// An earlier bulk segment is still on its way by TCP, so a gap before this segment does not mean a loss.
     pub const BEHIND_BULK: Self = Self(1 << 4);
     const HAS_BEYOND: Self = Self(1 << 5);
     const HAS_GENERATIONS: Self = Self(1 << 6);
@@ -61,7 +61,8 @@ pub struct Ack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Packet<'a> {
     pub flags: Flags,
-    /// How often the sender's and the receiver's slot have been taken anew. Free between founders.
+    /// The incarnations of the sender and the receiver: how often their slots have been taken anew. They are left out
+    /// of the header if both are zero.
     pub generations: (u32, u32),
     pub ack: Ack,
     /// A sequence number and its piece of the stream.

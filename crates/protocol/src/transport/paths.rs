@@ -1,9 +1,10 @@
 //! Paths: whether packets get to each other machine and back, and the detour to take while they do not.
 //!
-//! One link is too quiet to notice a stall soon, but an acknowledgement from any of a machine's nodes proves
-//! the path to all of them. A path that has gone unproven for a while is pinged. If that goes unanswered, a *scout*,
-//! a second ping, goes by way of a third machine. If the scout is back first, the path has stalled and not the
-//! machine, and every small packet is also sent the scout's way until a ping comes straight back.
+//! One link carries too little traffic to notice a stall soon, but an acknowledgement from any of a machine's nodes
+//! shows that the path to all of them works. A path is *in doubt* while something sent on it is unacknowledged, and
+//! after a while it is pinged. If that goes unanswered, a second ping, the *scout*, is relayed through a third
+//! machine. If the scout returns first, the machine is alive and only the path has stalled. Every small packet is
+//! then also sent through that relay, until a direct ping is answered.
 //!
 //! Why it is safe: to a link, a detour is one more way for a packet to be late or repeated.
 
@@ -12,18 +13,19 @@ use crate::types::job::Job;
 use crate::{Machine, Slot, Time};
 use std::time::Duration;
 
-/// How long a path may go unproven before it is pinged, on top of the round trip.
+/// How long a path may go without an acknowledgement before it is pinged, on top of the round trip.
 const UNPROVEN_WAIT: Duration = Duration::from_millis(40);
-/// The least time that a ping is given, and the least between two looks at all paths.
+/// The shortest wait for the answer to a ping, and the shortest interval between two scans of all paths.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy, Debug)]
 struct Doubt {
-    /// When the oldest segment was sent that nothing has been heard of since.
+    /// When the oldest segment was sent since which nothing has been acknowledged.
     since: Time,
     due: Time,
     pings: u32,
-    /// Summed from the waits between pings, so that a pause of this node adds nothing.
+    /// How long the path has been silent. It is summed from the waits between pings, so a pause of this node adds
+    /// nothing.
     unanswered: Duration,
     relay: Option<Slot>,
 }
@@ -47,7 +49,7 @@ pub struct Paths {
     home: Machine,
     by_machine: Vec<Path>,
     alarm: Option<Time>,
-    /// Counts the choices of a relay or of a node to ping, so that each is a new one.
+    /// Counts the choices of a relay or of a node to ping, so that they rotate.
     turn: usize,
     /// Detours begun so far.
     pub detours: u64,
@@ -75,7 +77,7 @@ impl Paths {
         self.by_machine[self.index(to)].doubt
     }
 
-    /// Nothing, where no third machine could help.
+    /// Nothing, if the job has no third machine that could relay.
     fn path(&mut self, to: Slot) -> Option<&mut Path> {
         let index = self.index(to);
         (self.job.machine_of(to) != self.home && self.job.machines > 2).then(|| &mut self.by_machine[index])
@@ -86,7 +88,7 @@ impl Paths {
         self.doubt_of(to)?.relay
     }
 
-    /// For how long a detour to `to` has hidden from its link that the path is dead.
+    /// How long packets to `to` have gone by a detour. The link cannot tell, since they are acknowledged.
     pub fn detoured(&self, to: Slot) -> Duration {
         self.doubt_of(to)
             .filter(|doubt| doubt.relay.is_some())
@@ -114,7 +116,7 @@ impl Paths {
 
     pub fn handle_pong(&mut self, from: Slot, round_trip: Duration, rtt_estimator: &mut RttEstimator) {
         if self.path(from).and_then(|path| path.doubt.take()).is_some() {
-            // One stall says little about the next round trip.
+            // The time that a stalled packet took is no measure of the usual round trip.
             rtt_estimator.handle_round_trip(round_trip.min(2 * rtt_estimator.retry()));
         }
     }
@@ -147,7 +149,7 @@ impl Paths {
         self.alarm
     }
 
-    /// Takes each doubt that is due a step further.
+    /// Pings or scouts each path whose wait is over.
     pub fn handle_timeout(
         &mut self,
         now: Time,
@@ -187,7 +189,7 @@ impl Paths {
         Some(Step { ping, scout })
     }
 
-    /// One of these slots that will do, starting from a different one each turn.
+    /// Chooses one of these slots that is suitable, starting from a different one each time.
     fn choose(&self, slots: std::ops::Range<u16>, will_do: impl Fn(Slot) -> bool) -> Option<Slot> {
         const STRIDE: usize = 61;
         let first = self.turn.wrapping_mul(STRIDE) % slots.len();

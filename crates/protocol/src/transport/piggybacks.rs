@@ -1,17 +1,17 @@
-//! Messages that are in no hurry, and so wait a little for a packet that goes their way anyway.
+//! Messages that are not urgent, and so wait a little to share a packet that goes to the same node anyway.
 //!
-//! They wait only on a way that has lately been travelled. An idle node has no packets to save.
+//! They wait only if that has lately paid off. When a node is idle no such packet comes, and one more costs nothing.
 
 use crate::NodeId;
 use crate::wire::Message;
 use std::collections::BTreeMap;
 
-/// Ticks after which they leave by themselves.
+/// Ticks after which waiting messages are sent in a packet of their own.
 const PATIENCE_TICKS: u8 = 2;
-/// Times in a row that they may wait in vain.
+/// After so many waits in a row that found no packet, messages to that node stop waiting.
 const HOPES: u8 = 4;
 
-/// The way to one node.
+/// What waits for one node.
 #[derive(Default)]
 struct Way {
     waiting: Vec<Message>,
@@ -31,7 +31,7 @@ impl Piggybacks {
         self.0.values().all(|way| way.waiting.is_empty())
     }
 
-    /// A packet is going to this node. Gives those that go with it.
+    /// A packet is going to this node. Gives the messages that go with it.
     pub fn board(&mut self, to: NodeId) -> impl Iterator<Item = Message> {
         self.0.get_mut(&to).into_iter().flat_map(|way| {
             (way.ticks, way.hopes) = (0, HOPES);
@@ -39,7 +39,7 @@ impl Piggybacks {
         })
     }
 
-    /// Gives those that must leave by themselves.
+    /// Gives the messages that have waited long enough, and need a packet of their own.
     pub fn handle_tick(&mut self) -> Vec<(NodeId, Message)> {
         let mut leaving = Vec::new();
         for (&to, way) in self.0.iter_mut().filter(|(_, way)| !way.waiting.is_empty()) {
@@ -60,7 +60,7 @@ mod tests {
 
     const PEER: NodeId = NodeId(1);
 
-    /// The ticks that a piggyback sits out, if no packet comes.
+    /// The ticks that a message waits, if no packet comes.
     fn wait(piggybacks: &mut Piggybacks) -> usize {
         piggybacks.add(PEER, Message::Recess);
         std::iter::repeat_with(|| piggybacks.handle_tick()).take_while(Vec::is_empty).count()

@@ -1,4 +1,4 @@
-//! The receiving half of a link: puts segments in order, finds the messages in them, and owes acknowledgements.
+//! The receiving half of a link: puts segments in order, finds the messages in them, and decides when to acknowledge.
 
 use super::packet::{Ack, Flags, Packet, take_number};
 use super::rtt_estimator::{ACK_DELAY, RttEstimator};
@@ -6,13 +6,14 @@ use super::sender::WINDOW_SEGMENTS;
 use crate::Time;
 use std::collections::BTreeMap;
 
-/// Segments after which an acknowledgement waits no longer, so that one-way traffic never fills its window.
+/// After so many segments an acknowledgement is sent at once, so that one-way traffic never fills the sender's
+/// window.
 const ACK_EVERY: usize = WINDOW_SEGMENTS / 8;
 
 #[derive(Debug, Default)]
 pub struct Receiver {
     next: u64,
-    /// Segments that came before their turn: at most the sender's window.
+    /// Segments that came out of order: at most the sender's window.
     early: BTreeMap<u64, Vec<u8>>,
     /// The start of a message whose end has not come.
     partial: Vec<u8>,

@@ -1,4 +1,8 @@
-//! How soon a node expects acknowledgements: one estimate for all its links, since each alone is too quiet to learn.
+//! Round-trip times, and the retransmission timeouts that follow from them. A node has one estimate for all its
+//! links, since a single link carries too few packets to measure.
+//!
+//! An acknowledgement usually waits for other traffic to carry it. A packet can instead *ask* to be acknowledged at
+//! once, which finds a loss sooner but doubles the packets.
 
 use crate::Time;
 use std::time::Duration;
@@ -11,14 +15,14 @@ pub const UNASKED_WAIT: Duration = Duration::from_millis(250);
 /// How long a bulk segment may be on its way before it is sent again, at least and at most.
 const BULK_WAIT: Duration = Duration::from_millis(500);
 const BULK_DOUBLINGS: u32 = 3;
-/// Slow bulk is nearly always queued, not lost, and sending it again only lengthens the queue. So one that
-/// arrives makes the node wait so many times as long for the others, and ever less as that time passes.
+/// A bulk segment that is slow is nearly always queued, not lost, and sending it again only lengthens the queue. So
+/// when one arrives, the timeout for the others becomes this multiple of the time that it took, and then decays.
 const BULK_MARGIN: u32 = 4;
 
 const FIRST_ROUND_TRIP: Duration = Duration::from_millis(10);
 const SHORTEST_RETRY: Duration = Duration::from_millis(3);
 const LONGEST_RETRY: Duration = Duration::from_millis(250);
-/// Retries that fit into one failure timeout at least, so that mere loss never looks like a cut.
+/// At least so many retransmissions fit into one failure timeout, so that mere loss never looks like a partition.
 const RETRIES_PER_TIMEOUT: u32 = 20;
 
 /// Packets that ask for an acknowledgement after each proven loss. Asking doubles the packets, so
@@ -55,7 +59,7 @@ impl RttEstimator {
         self.round_trip = (self.round_trip * 7 + sample) / 8;
     }
 
-    /// A bulk segment has arrived at its first sending.
+    /// A bulk segment has been acknowledged without having been sent again, so its time is a valid sample.
     pub fn handle_bulk_trip(&mut self, sent: Time, now: Time) {
         self.bulk_slow_until = self.bulk_slow_until.max(now + (now - sent) * BULK_MARGIN);
     }
@@ -64,7 +68,7 @@ impl RttEstimator {
         self.ask_for(ASKS_PER_LOSS);
     }
 
-    /// Makes so many more packets ask.
+    /// Makes so many more packets ask to be acknowledged at once.
     pub fn ask_for(&mut self, packets: usize) {
         self.asks = (self.asks + packets).min(MOST_ASKS_OWED);
     }
@@ -76,7 +80,7 @@ impl RttEstimator {
         asks
     }
 
-    /// How long the answer to an ask may take.
+    /// How long to wait for an acknowledgement that was asked for.
     pub fn retry(&self) -> Duration {
         (self.round_trip + self.deviation * 4).clamp(SHORTEST_RETRY, LONGEST_RETRY)
     }
@@ -88,7 +92,7 @@ impl RttEstimator {
         (self.bulk_slow_until - now).clamp(least, most)
     }
 
-    /// How long to wait after so many retries in vain.
+    /// How long to wait after so many retransmissions that went unanswered.
     pub fn backoff(&self, tries: u32) -> Duration {
         let retry = self.retry();
         retry.saturating_mul(2u32.saturating_pow(tries)).min(self.longest_backoff.max(retry))

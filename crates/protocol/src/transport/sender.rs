@@ -7,10 +7,11 @@ use crate::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Unacknowledged segments. At this limit or the next, messages wait in the stream and leave later in bulk.
+/// The most segments that may be unacknowledged. At this limit or the next, messages wait in the stream and leave
+/// later in bulk.
 pub const WINDOW_SEGMENTS: usize = 256;
 const WINDOW_BYTES: usize = 8 * LARGEST_PACKET;
-/// A backlog of more small packets than this leaves in bulk. Fewer are not worth a connection.
+/// A backlog of more small packets than this leaves in bulk. Fewer are not worth a TCP connection.
 const SMALL_BURST: usize = 4;
 /// Segments sent again at once when a loss has been proven.
 const RESEND_BURST: usize = 32;
@@ -56,7 +57,8 @@ pub struct Sender {
     retry_at: Option<Time>,
     tries: u32,
     last_progress: Option<Time>,
-    /// Summed from the waits between retries, so that a pause of this node adds nothing.
+    /// How long the peer has not answered. It is summed from the waits between retransmissions, so a pause of this
+    /// node adds nothing.
     unanswered: Duration,
 }
 
@@ -143,7 +145,8 @@ impl Sender {
         self.retry_at = ends.map(|(front, back)| front.due.min(back.due).max(now + rtt_estimator.retry()));
     }
 
-    /// The peer hears us, yet lacks the first segment. If that is bulk, it is slow or its connection broke.
+    /// The peer answers, yet lacks the first segment in flight. If that is bulk, it is slow or its TCP connection
+    /// broke.
     fn handle_empty_answer(&mut self, now: Time, rtt_estimator: &RttEstimator) {
         let Some(front) = self.flight.front() else { return };
         if !front.bulk || front.resends < BULK_TRIES {
@@ -176,7 +179,7 @@ impl Sender {
         }
     }
 
-    /// There is a new way to the peer.
+    /// A detour to the peer has begun, so what is in flight is worth sending again.
     pub fn resend_small(&mut self, now: Time) {
         for index in 0..self.flight.len().min(RESEND_BURST) {
             if !self.flight[index].arrived && !self.flight[index].bulk {

@@ -59,7 +59,7 @@ pub enum Message {
     Cond(CondId, RequestId, ToCondHome),
     /// A worker has been taken from a condition variable's queue.
     Wake(WorkerId),
-    /// To these locks' home: write back their saved bytes into their pages.
+    /// To these locks' home: write their saved bytes back into their pages.
     WriteBack(RequestId, Vec<LockId>),
     /// The pending request is complete.
     Done(RequestId),
@@ -96,7 +96,7 @@ pub enum ToCondHome {
 /// To the registry's primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// Questions of the sender's workers, and lock update of their deaths.
+    /// Questions of the sender's workers, and news of their deaths.
     Asks(Vec<Ask>),
     /// The sender has done its part of the round.
     RoundDone {
