@@ -2,6 +2,7 @@
 
 Mostly one entry for each decision: the problem, what was tried with its numbers, and why one option won. An entry describes the code
 as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is. The numbers are only names, and have gaps.
+[The glossary](../docs/GLOSSARY.md#the-journals-words) maps the older entries' words to today's.
 
 ## Start here
 
@@ -10,6 +11,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [The node merges; the worker only diffs](03-one-copy-of-each-page.md)
 - [Patches: layers of masks over one buffer](10-patches.md)
 - [Stamps only where they matter](23-stamps-for-rivals-only.md)
+- [The field's words, and modules without cycles](80-words-and-layers.md)
 
 ## Locks
 
