@@ -112,8 +112,10 @@ impl Settings {
         // SAFETY: both streams are set up, and have not been used.
         unsafe {
             cout_format().zip(self.cout_format).inspect(|(place, format)| place.write(*format));
-            // A write to the creator's file must stop the job while the program's thread is still there to do so.
-            if self.sends_lines || self.targets[0] == Target::OthersFile {
+            if self.targets[0] == Target::OthersFile {
+                // The first write stops the job. Anything left in a buffer would be flushed to the wrong file.
+                libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IONBF, 0);
+            } else if self.sends_lines {
                 libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
             }
         }
