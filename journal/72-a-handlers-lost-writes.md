@@ -47,3 +47,9 @@ to that lock, and the stamps of such a page are never merged. With that data mov
 
 `tests/programs/threads/phases.c` is a random program of the kind that found this, and CI runs eight of its seeds. On the
 old code it failed in 2 of seeds 1 to 40, so it is a net for the unknown, and `handlers.c` is the regression test.
+
+## Afterwards
+
+The longer program that first found it passed 2,000 new seeds of two epochs each, half under `userfaultfd` and half under
+`mprotect`, and the reported seed 32 times in 32. The machine's load was about twice its cores. The same seeds had first
+found the crowding of [entry 73](73-where-a-handler-can-run.md#giving-up-a-wait-but-not-too-often).
