@@ -117,6 +117,14 @@ impl Sandbox {
         program
     }
 
+    /// Compiles a Rust file that needs only the standard library, likewise.
+    pub fn compile_rust(&self, source: &str) -> PathBuf {
+        let source = repository().join(source);
+        let program = self.0.path().join(source.file_stem().unwrap());
+        succeed(Command::new("rustc").args(["--edition", "2024", "-O"]).arg(source).arg("-o").arg(&program));
+        program
+    }
+
     /// Compiles a program that uses `lockclock.h`.
     pub fn compile_ranks(&self, source: &str) -> PathBuf {
         self.compile(source, &["-llockclock", "-lm"])

@@ -1,5 +1,8 @@
 //! Unmodified threads programs on four nodes, each compared with a native run of the same binary.
 
+#[path = "threads/atomics.rs"]
+mod atomics;
+
 use lockclock_tests::{Finished, Running, Sandbox, installed};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -17,7 +20,12 @@ impl Program {
 
     fn with_flags(source: &str, flags: &[&str]) -> Self {
         let sandbox = Sandbox::new();
-        let path = sandbox.compile(&format!("tests/programs/threads/{source}"), flags);
+        let source = format!("tests/programs/threads/{source}");
+        let path = if source.ends_with(".rs") {
+            sandbox.compile_rust(&source)
+        } else {
+            sandbox.compile(&source, flags)
+        };
         Self { sandbox, name: path.file_name().unwrap().to_str().unwrap().to_owned() }
     }
 
@@ -377,9 +385,4 @@ fn programs_that_cannot_work_are_refused() {
     let setuid = Program::new("many.c");
     fs::set_permissions(setuid.sandbox.path("many"), fs::Permissions::from_mode(0o4755)).unwrap();
     setuid.is_stopped("1", "setuid");
-}
-
-#[test]
-fn atomic_instructions_are_warned_of_by_function() {
-    assert!(Program::new("atomics.c").compare("", "").stderr.contains("take_ticket"));
 }

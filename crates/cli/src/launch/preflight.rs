@@ -1,12 +1,14 @@
-//! What can be told of a threads program before it starts: whether it can run at all, and whether it uses
-//! instructions that do not reach across machines.
+//! What can be told of a threads program before it starts: whether it can run at all, and whether it has
+//! atomic instructions that the runtime will not find.
 
+use addr2line::gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
 use anyhow::{Context, bail, ensure};
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind};
 use object::elf::PT_INTERP;
 use object::read::elf::{ElfFile64, ProgramHeader};
 use object::{Architecture, Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
@@ -51,15 +53,16 @@ pub fn inspect(path: &Path) -> anyhow::Result<Option<String>> {
         "{name} uses lockclock.h, so it runs as ranks; say how many with --ranks N"
     );
 
-    let functions = functions_with_atomics(&program);
+    let functions = functions_with_hidden_atomics(&program);
     Ok((!functions.is_empty()).then(|| {
         let mut named: Vec<_> = functions.iter().take(FUNCTIONS_NAMED).cloned().collect();
         if functions.len() > FUNCTIONS_NAMED {
             named.push(format!("and {} more", functions.len() - FUNCTIONS_NAMED));
         }
         format!(
-            "{name} contains atomic instructions, which are neither atomic nor seen across threads here; \
-             if threads share what these functions change, guard it with a mutex:\n  {}",
+            "{name} has atomic instructions in code without unwind tables, where they cannot be made to work across \
+             threads; if threads share what these functions change, compile them with \
+             -fasynchronous-unwind-tables:\n  {}",
             named.join("\n  ")
         )
     }))
@@ -69,7 +72,7 @@ fn imports<'a>(program: &'a Program) -> impl Iterator<Item = &'a str> {
     program.dynamic_symbols().filter(ObjectSymbol::is_undefined).filter_map(|symbol| symbol.name().ok())
 }
 
-fn functions_with_atomics(program: &Program) -> BTreeSet<String> {
+fn functions_with_hidden_atomics(program: &Program) -> BTreeSet<String> {
     let mut functions: Vec<_> = program
         .symbols()
         .chain(program.dynamic_symbols())
@@ -81,23 +84,42 @@ fn functions_with_atomics(program: &Program) -> BTreeSet<String> {
         symbol.name().ok().filter(|_| address < symbol.address() + symbol.size())
     };
 
+    let listed = unwindable_code(program);
+    let is_listed = |address| {
+        listed[..listed.partition_point(|it| it.start <= address)]
+            .last()
+            .is_some_and(|it| it.contains(&address))
+    };
+
     let code = program.sections().filter(|section| section.kind() == SectionKind::Text);
     code.flat_map(|section| {
         Decoder::with_ip(64, section.data().unwrap_or_default(), section.address(), DecoderOptions::NONE)
     })
-    .filter(is_atomic)
+    .filter(|found| is_atomic(found) && !is_listed(found.ip()))
     .map(|found| function_at(found.ip()).map_or_else(|| format!("the code at {:#x}", found.ip()), demangle))
-    .chain(imports(program).filter(|import| import.starts_with("__atomic_")).map(str::to_owned))
     .collect()
 }
 
+/// The functions that the unwind tables list, in order. The runtime looks for atomics only there.
+fn unwindable_code(program: &Program) -> Vec<Range<u64>> {
+    let Some(section) = program.section_by_name(".eh_frame") else { return Vec::new() };
+    let tables = EhFrame::new(section.data().unwrap_or_default(), LittleEndian);
+    let bases = BaseAddresses::default().set_eh_frame(section.address());
+    let (mut entries, mut functions) = (tables.entries(&bases), Vec::new());
+    while let Ok(Some(entry)) = entries.next() {
+        if let CieOrFde::Fde(entry) = entry
+            && let Ok(function) = entry.parse(EhFrame::cie_from_offset)
+        {
+            functions.push(function.initial_address()..function.end_address());
+        }
+    }
+    functions.sort_by_key(|function| function.start);
+    functions
+}
+
 fn is_atomic(instruction: &Instruction) -> bool {
-    let exchanges = instruction.mnemonic() == Mnemonic::Xchg && instruction.op0_kind() == OpKind::Memory;
-    // Compilers write a fence as a locked `or` of zero on the stack.
-    let is_fence = instruction.mnemonic() == Mnemonic::Or
-        && instruction.memory_base() == Register::RSP
-        && instruction.try_immediate(1).is_ok_and(|value| value == 0);
-    exchanges || instruction.has_lock_prefix() && !is_fence
+    (instruction.has_lock_prefix() || instruction.mnemonic() == Mnemonic::Xchg)
+        && instruction.op0_kind() == OpKind::Memory
 }
 
 fn demangle(name: &str) -> String {

@@ -17,6 +17,13 @@ const SEGV_MAPERR: c_int = 1;
 
 static EXPLAIN: OnceLock<fn(usize)> = OnceLock::new();
 static IS_PRECAUTION: AtomicBool = AtomicBool::new(false);
+static ON_TRAP: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
+
+/// Has `serve` shown each instruction that the processor refuses to run. If it gives true, the thread goes on with the
+/// registers as it left them.
+pub fn on_trap(serve: fn(&mut ucontext_t) -> bool) {
+    ON_TRAP.get_or_init(|| serve);
+}
 
 /// Runs `stores` that only open pages. They must not pass for the program's, which can make a page die with its worker.
 pub fn as_precaution(stores: impl FnOnce()) {
@@ -32,6 +39,12 @@ pub fn explain_faults(explain: fn(usize)) {
 
 /// The handler of `SIGSEGV` and `SIGBUS`. It runs on the alternate stack, with no signal blocked.
 pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes both.
+    if unsafe {
+        (*info).si_code == libc::SI_KERNEL && ON_TRAP.get().is_some_and(|serve| serve(&mut *context.cast()))
+    } {
+        return;
+    }
     // SAFETY: the kernel passes both, and an address with every fault.
     let (info, address, access) = unsafe { (&mut *info, (*info).si_addr(), access(&*context.cast())) };
     let was_sent = info.si_code <= 0;

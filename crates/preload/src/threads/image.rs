@@ -82,14 +82,21 @@ pub fn code_around(address: usize) -> Range<usize> {
 }
 
 impl Object {
-    fn segments(&self, kind: u32) -> impl Iterator<Item = (&Elf64_Phdr, Range<usize>)> {
+    /// Its name, without the folder. The executable's is empty.
+    pub fn file_name(&self) -> &[u8] {
+        self.name.to_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default()
+    }
+
+    /// Its segments of one kind, and where each lies.
+    pub fn segments(&self, kind: u32) -> impl Iterator<Item = (&Elf64_Phdr, Range<usize>)> {
         self.headers.iter().filter(move |header| header.p_type == kind).map(|header| {
             let start = self.base + header.p_vaddr as usize;
             (header, start..start + header.p_memsz as usize)
         })
     }
 
-    fn span(&self, flags: u32) -> Range<usize> {
+    /// From the first of its loaded segments that have these flags to the last.
+    pub fn span(&self, flags: u32) -> Range<usize> {
         let chosen = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & flags == flags);
         chosen.map(|(_, range)| range).reduce(|first, last| first.start..last.end).unwrap_or_default()
     }

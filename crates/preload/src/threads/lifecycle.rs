@@ -5,8 +5,8 @@ use super::program::program;
 use super::signals::Signals;
 use super::surroundings::Surroundings;
 use super::{
-    IS_PROGRAMS, MAIN, THREADED, exit, handles, heap, join, layout, mappings, me, output, program_or_libc,
-    stack, stalled, stop, trap,
+    IS_PROGRAMS, MAIN, THREADED, atomics, exit, handles, heap, join, layout, mappings, me, output,
+    program_or_libc, stack, stalled, stop, trap,
 };
 use crate::synchronise;
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
@@ -44,6 +44,7 @@ pub struct Launch {
     pub files: Vec<Identity>,
     /// The stacks of others that it can reach.
     pub lenders: Vec<Range<usize>>,
+    atomics: Vec<atomics::Found>,
 }
 
 impl Launch {
@@ -59,6 +60,7 @@ impl Launch {
             surroundings: None,
             files,
             lenders: Vec::new(),
+            atomics: Vec::new(),
         }
     }
 
@@ -128,6 +130,7 @@ unsafe extern "C" fn enter(launch: *mut c_void) -> *mut c_void {
 
 extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     adopt_thread();
+    atomics::adopt(&launch.atomics);
     handles::set_own(launch.handle);
     if let Some(surroundings) = &launch.surroundings {
         surroundings.restore();
@@ -203,6 +206,7 @@ unsafe extern "C" fn pthread_create(
         handle,
         surroundings: Some(Surroundings::capture()),
         lenders: stack::lend(),
+        atomics: atomics::watch(),
         ..Launch::new(routine, argument, stack_bytes)
     };
     let start = postcard::to_stdvec(&launch).expect("a launch can be encoded");

@@ -5,6 +5,7 @@
 //! thread only waits for it. All that the program does is then seen in one of three ways: as a fault, as a
 //! call of one of our stand-ins, or as a system call in the [`trap`].
 
+mod atomics;
 mod children;
 mod commons;
 mod exit;

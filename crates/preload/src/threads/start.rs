@@ -53,6 +53,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     output::start();
     exit::start();
     children::start();
+    runtime::on_trap(super::atomics::serve);
     share_memory();
     plots::choose(launch.whole_stack_bytes(), &launch.lenders);
     heap::start();

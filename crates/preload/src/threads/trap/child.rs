@@ -77,7 +77,10 @@ pub fn serve(child: &OwnedFd) {
     }
 }
 
-extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, _: *mut c_void) {
+extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc::ucontext_t) {
+    if info.si_code == libc::SI_KERNEL && crate::threads::atomics::serve(context) {
+        return;
+    }
     // SAFETY: the kernel passes an address with every fault.
     let address = unsafe { info.si_addr() }.addr();
     if !CHILD.get().is_some_and(|child| child.is_shared(address) && child.fetch(address)) {

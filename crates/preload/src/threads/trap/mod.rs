@@ -15,7 +15,7 @@ mod signature;
 mod stubs;
 
 use super::signals::{self, Signals};
-use super::{image, mappings, output, stop};
+use super::{atomics, image, mappings, output, stop};
 use descriptors::Opens;
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
 use lockclock::runtime;
@@ -161,7 +161,7 @@ unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
 }
 
 unsafe fn refuse_impossible(call: SystemCall) {
-    let [first, second, ..] = call.arguments;
+    let [first, ..] = call.arguments;
     let clone_flags = match call.number {
         libc::SYS_fork => 0,
         libc::SYS_clone => first,
@@ -170,10 +170,6 @@ unsafe fn refuse_impossible(call: SystemCall) {
         libc::SYS_execve | libc::SYS_execveat => stop(format_args!(
             "called exec without fork, which would take it out of the job; give `lockclock run` the threads \
              program itself, not one that starts it"
-        )),
-        libc::SYS_futex if is_futex_wait(second) && runtime::is_shared(first) => stop(format_args!(
-            "waited for an atomic variable to change, as std::future, std::latch and atomic::wait do. Atomics are \
-             not shared; use a mutex and a condition variable"
         )),
         _ => return,
     } as c_int;
@@ -205,6 +201,8 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
             let pieces = unsafe { pointers::vectors(second, third) };
             output::write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
         }
+        // SAFETY: as above.
+        libc::SYS_futex => unsafe { atomics::futex::emulate(call) },
         libc::SYS_kill | libc::SYS_rt_sigqueueinfo => {
             signals::note_sent(first as c_int, second as c_int);
             None

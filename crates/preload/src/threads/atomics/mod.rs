@@ -1,0 +1,82 @@
+//! Atomic read-modify-write instructions, fences and futexes on shared memory.
+//!
+//! Compilers inline atomics, so there is no function to stand in for. Once a program has a second thread, [`scan`]
+//! finds those instructions in its code, [`sites`] makes each of them trap, and the handler here has [`execute`] do
+//! the work. On private memory that is all. On shared memory it is done under a lock of the job's, named after the word.
+//!
+//! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. The
+//! publication before it means that whoever sees the new value, even by a plain load, can see all that came before.
+//! The one after it means that the thread goes on only when the new value is there for all, and that it sees what
+//! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
+
+mod execute;
+pub mod futex;
+mod scan;
+mod sites;
+
+pub use sites::{Found, adopt, watch};
+
+use super::{commons, in_program, is_still_private, trap};
+use crate::synchronise;
+use execute::Registers;
+use iced_x86::Instruction;
+use libc::{REG_RIP, ucontext_t};
+use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+
+/// The widest operand. Atomics of different widths that overlap must take the same lock.
+const WIDEST: usize = 16;
+
+/// Does the work of the instruction that has trapped, and steps over it. False if the trap is none of ours.
+pub fn serve(context: &mut ucontext_t) -> bool {
+    let registers = &mut context.uc_mcontext.gregs;
+    let Some(instruction) = sites::instruction_at(registers[REG_RIP as usize] as usize) else { return false };
+    perform(&instruction, &mut Registers(registers));
+    registers[REG_RIP as usize] = instruction.next_ip() as i64;
+    true
+}
+
+fn perform(instruction: &Instruction, registers: &mut Registers) {
+    let is_jobs = in_program() && !trap::child::is_child();
+    if scan::is_fence(instruction) {
+        if is_jobs {
+            publish();
+        }
+        return;
+    }
+    let word = registers.word_of(instruction);
+    // SAFETY: the program was about to do just this.
+    let mut execute = || unsafe { registers.execute(instruction, word) };
+    if is_jobs && runtime::is_shared(word) && !is_still_private(word) {
+        with_word(word, |_| execute());
+        publish();
+    } else {
+        execute();
+    }
+}
+
+/// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
+fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
+    // The address is odd, so that it is not the name of a mutex that lies beside the word.
+    let lock = LockId(Address((word / WIDEST * WIDEST + 1) as u64));
+    publish();
+    runtime::holding_handlers(|| {
+        runtime::call(Call::Lock(lock)).expect("no handler can find it held by its own worker");
+        let result = work(lock);
+        runtime::call(Call::UnlockOwn(lock)).expect("the lock was taken above");
+        result
+    })
+}
+
+/// Passes on what this thread has written, and shows it what others have passed on.
+///
+/// A publication saves the open sections so far, which a job that outlives its workers must never do unasked.
+fn publish() {
+    if !(runtime::welcome().outlives_workers && commons::is_in_programs_section()) {
+        synchronise(Call::Publish).expect("a publication is never refused");
+    }
+    // A publication that has nothing to pass on asks the node nothing, and so brings no news.
+    let _ = runtime::call(Call::Alive(super::me()));
+}

@@ -1,0 +1,121 @@
+//! The places in this process's code that have been made to trap.
+//!
+//! The first byte of each instruction becomes `hlt`, which a program may not execute. That raises `SIGSEGV`, which the
+//! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
+
+use super::scan;
+use crate::threads::image::{self, Object};
+use crate::threads::{heap, stop};
+use iced_x86::{Decoder, DecoderOptions, Instruction};
+use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
+use rustix::mm::{MprotectFlags, mprotect};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+
+const HLT: u8 = 0xF4;
+const LONGEST_INSTRUCTION: usize = 15;
+
+/// Files whose atomics are left alone, by how their names begin. Each keeps the state of one process with them, and
+/// what it would do for shared objects is done by our stand-ins.
+const LOCAL_FILES: [&str; 7] = ["libc.so", "libc-", "ld-", "libpthread", "libgcc_s", "libgomp", "linux-vdso"];
+
+/// What `main` found in a file that every worker loads, so that threads need not decode it again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Found {
+    code: Range<usize>,
+    /// A list of addresses in the shared heap, and its length.
+    list: (usize, usize),
+}
+
+struct Sites {
+    /// The files that have been dealt with.
+    files: Vec<Found>,
+    /// The bytes that lay at each site.
+    originals: BTreeMap<usize, [u8; LONGEST_INSTRUCTION]>,
+}
+
+/// Threads that libraries started before `main` run the same code, so this is not the program's thread's alone.
+static SITES: Mutex<Sites> = Mutex::new(Sites { files: Vec::new(), originals: BTreeMap::new() });
+
+fn with_sites<T>(work: impl FnOnce(&mut Sites) -> T) -> T {
+    runtime::privately(|| work(&mut SITES.lock().expect("never poisoned")))
+}
+
+/// Sets the traps in all loaded files that have none yet. Gives what a new thread is to [`adopt`].
+pub fn watch() -> Vec<Found> {
+    for object in runtime::privately(image::objects) {
+        let code = object.span(libc::PF_X);
+        if with_sites(|sites| sites.files.iter().all(|file| file.code != code)) {
+            let found = if is_local(&object) { Vec::new() } else { scan::atomics_in(&object) };
+            let list = if found.is_empty() { 0 } else { heap::copy_of(&found).addr() };
+            set_traps(Found { code, list: (list, found.len()) }, &found);
+        }
+    }
+    with_sites(|sites| sites.files.clone())
+}
+
+/// Sets the traps of this thread's creator, in those of its files that were loaded at the start.
+pub fn adopt(files: &[Found]) {
+    let loaded: Vec<_> = image::objects().iter().map(|object| object.span(libc::PF_X)).collect();
+    for file in files.iter().filter(|file| loaded.contains(&file.code)) {
+        let (list, length) = file.list;
+        // SAFETY: the list was published before this thread was created, and is never freed.
+        let found: Vec<_> = (0..length).map(|index| unsafe { *(list as *const usize).add(index) }).collect();
+        set_traps(file.clone(), &found);
+    }
+}
+
+/// The Python interpreter runs in one worker only, so its atomics concern nobody else.
+fn is_local(object: &Object) -> bool {
+    // SAFETY: the name is a C string.
+    let python = runtime::privately(|| unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"Py_Initialize".as_ptr()) });
+    LOCAL_FILES.iter().any(|start| object.file_name().starts_with(start.as_bytes()))
+        || [python.addr(), (watch as *const ()).addr()].iter().any(|code| object.extent().contains(code))
+}
+
+fn set_traps(file: Found, found: &[usize]) {
+    let code = file.code.clone();
+    let originals = found.iter().map(|&site| {
+        let (mut original, length) = ([0; LONGEST_INSTRUCTION], LONGEST_INSTRUCTION.min(code.end - site));
+        // SAFETY: the bytes lie in the file's code.
+        original[..length].copy_from_slice(unsafe { scan::bytes(site..site + length) });
+        (site, original)
+    });
+    with_sites(|sites| {
+        sites.originals.extend(originals);
+        sites.files.push(file);
+    });
+    if !found.is_empty() {
+        // SAFETY: each site is the first byte of an instruction that is now in the table.
+        change_code(code, || found.iter().for_each(|&site| unsafe { (site as *mut u8).write_volatile(HLT) }));
+    }
+}
+
+/// Runs `change` while this process's copy of some code allows stores.
+fn change_code(code: Range<usize>, change: impl FnOnce()) {
+    let start = code.start / PAGE_SIZE * PAGE_SIZE;
+    let allow = |more| {
+        let flags = MprotectFlags::READ | MprotectFlags::EXEC | more;
+        // SAFETY: the code can be read and run all the while.
+        if let Err(error) = unsafe { mprotect(start as _, code.end - start, flags) } {
+            stop(format_args!(
+                "cannot change its code ({error}), which it must for atomic instructions to work across threads; \
+                 allow the program writable code"
+            ));
+        }
+    };
+    allow(MprotectFlags::WRITE);
+    change();
+    allow(MprotectFlags::empty());
+}
+
+/// The instruction in whose place there is a trap at `address`.
+pub fn instruction_at(address: usize) -> Option<Instruction> {
+    with_sites(|sites| {
+        let original = sites.originals.get(&address)?;
+        Some(Decoder::with_ip(64, original, address as u64, DecoderOptions::NONE).decode())
+    })
+}

@@ -1,0 +1,171 @@
+/* C11's atomics, used in the ways that programs use them. The argument names one. */
+#include "../common.h"
+#include <sched.h>
+#include <signal.h>
+#include <stdatomic.h>
+#include <stdbool.h>
+#include <sys/time.h>
+
+enum { ROUNDS = 50 };
+
+/* Neighbours of every width, of which the first few share a lock. */
+static struct {
+    _Alignas(16) atomic_uchar byte;
+    atomic_ushort half;
+    atomic_uint word;
+    atomic_ulong bits;
+    _Atomic double sum;
+    atomic_int tickets;
+} counters;
+static int drawn[TEAM * ROUNDS];
+
+static void *count(void *argument) {
+    for (int round = 0; round < ROUNDS; round++) {
+        counters.byte++;
+        counters.half += 300;
+        counters.word -= 7;
+        counters.bits ^= 1ul << (round + (long)argument);
+        counters.sum += 0.5;
+        drawn[atomic_fetch_add_explicit(&counters.tickets, 1, memory_order_relaxed)]++;
+    }
+    return NULL;
+}
+
+static void counting(void) {
+    team(count);
+    for (int ticket = 0; ticket < TEAM * ROUNDS; ticket++) CHECK(drawn[ticket] == 1);
+    printf("%d %d %u %lx %g\n", counters.byte, counters.half, counters.word, counters.bits, counters.sum);
+}
+
+/* A lock-free list. Its items are filled by plain stores, and taken while others still push. */
+struct item {
+    struct item *next;
+    long value;
+};
+static struct item *_Atomic head;
+static atomic_long taken;
+
+static void take_all(void) {
+    for (struct item *item = atomic_exchange(&head, NULL), *next; item; item = next) {
+        next = item->next;
+        taken += item->value;
+        free(item);
+    }
+}
+
+static void *push(void *argument) {
+    for (int round = 0; round < ROUNDS; round++) {
+        struct item *item = malloc(sizeof *item), *next = head;
+        item->value = 1000 * (long)argument + round;
+        do item->next = next;
+        while (!atomic_compare_exchange_weak(&head, &next, item));
+        if (round % 8 == 0) take_all();
+    }
+    return NULL;
+}
+
+static void list(void) {
+    team(push);
+    take_all();
+    printf("%ld\n", taken);
+}
+
+/* A lock made by hand, around plain data on another page. */
+static atomic_bool is_held;
+static _Alignas(4096) long guarded;
+
+static void *exclude(void *unused) {
+    for (int round = 0; round < ROUNDS; round++) {
+        while (atomic_exchange(&is_held, true)) sched_yield();
+        guarded++;
+        is_held = false;
+    }
+    return unused;
+}
+
+static void spin_lock(void) {
+    team(exclude);
+    printf("%ld\n", guarded);
+}
+
+/* Two threads each store, fence, and load what the other stores. They cannot both miss it. */
+static struct {
+    _Alignas(4096) atomic_int flag;
+} sides[2];
+static int saw[2][2 * ROUNDS];
+static pthread_barrier_t both;
+
+static void *store_and_load(void *argument) {
+    long side = (long)argument;
+    for (int round = 0; round < 2 * ROUNDS; round++) {
+        pthread_barrier_wait(&both);
+        if (round % 2) {
+            atomic_store_explicit(&sides[side].flag, round + 1, memory_order_relaxed);
+            atomic_thread_fence(memory_order_seq_cst);
+        } else {
+            sides[side].flag = round + 1;
+        }
+        saw[side][round] = sides[!side].flag == round + 1;
+    }
+    return NULL;
+}
+
+static void fences(void) {
+    pthread_barrier_init(&both, NULL, 2);
+    pthread_t first = start(store_and_load, (void *)0), second = start(store_and_load, (void *)1);
+    finish(first), finish(second);
+    for (int round = 0; round < 2 * ROUNDS; round++) CHECK(saw[0][round] || saw[1][round]);
+}
+
+/* One counter, changed both within a mutex's sections and outside them. */
+static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
+
+static void *mix(void *unused) {
+    for (int round = 0; round < ROUNDS; round++) {
+        pthread_mutex_lock(&mutex);
+        guarded++;
+        taken++;
+        guarded++;
+        pthread_mutex_unlock(&mutex);
+        taken++;
+    }
+    return unused;
+}
+
+static void sections(void) {
+    team(mix);
+    printf("%ld %ld\n", guarded, taken);
+}
+
+/* A handler changes the very word that its thread is changing. */
+static __thread volatile sig_atomic_t ticks;
+
+static void tick(int signal) { ticks++, taken++; }
+
+static void *be_interrupted(void *unused) {
+    struct sigevent event = {.sigev_notify = SIGEV_THREAD_ID, .sigev_signo = SIGUSR1, ._sigev_un._tid = gettid()};
+    timer_t timer;
+    CHECK(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0);
+    for (int round = 0; round < ROUNDS; round++) {
+        timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = 1 + 10000 * round}, NULL);
+        taken++;
+        while (ticks <= round) usleep(100);
+    }
+    return unused;
+}
+
+static void handlers(void) {
+    signal(SIGUSR1, tick);
+    team(be_interrupted);
+    printf("%ld\n", taken);
+}
+
+int main(int count, char **arguments) {
+    struct { char *name; void (*run)(void); } uses[] = {
+        {"counting", counting}, {"list", list},         {"spin-lock", spin_lock},
+        {"fences", fences},     {"sections", sections}, {"handlers", handlers},
+    };
+    for (size_t i = 0; i < sizeof uses / sizeof *uses; i++)
+        if (strcmp(arguments[1], uses[i].name) == 0) return uses[i].run(), 0;
+    return 2;
+}
