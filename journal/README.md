@@ -45,6 +45,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 ## Failures and the network
 
 - [Going round a stalled path](08-detours.md)
+- [What piggybacks and detours pay](85-what-piggybacks-and-detours-pay.md)
 - [Acknowledge lazily, until loss is proven](15-lazy-acknowledgements.md)
 - [Leases come from a majority of the voters, not from their leader](16-leases-from-a-majority.md)
 - [Send decrees, and let every node compute the view](17-decrees-not-views.md)
@@ -99,5 +100,6 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [Runs of `lockclock chaos`](37-fault-runs.md)
 - [The independent check](50-independent-check.md)
 - [Reading the fast paths again](52-reading-the-fast-paths.md)
+- [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
 - [A timeline and a log](83-timelines-and-logs.md)
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
