@@ -105,12 +105,15 @@ impl Sandbox {
         self.0.path().file_name().unwrap().to_string_lossy().into_owned()
     }
 
-    /// Compiles a C or C++ file, named from the repository's root, to `./STEM`. `flags` come last.
+    /// Compiles a C, C++ or Fortran file, named from the repository's root, to `./STEM`. `flags` come last.
     pub fn compile(&self, source: &str, flags: &[&str]) -> PathBuf {
         let source = repository().join(source);
         let program = self.0.path().join(source.file_stem().unwrap());
-        let compiler =
-            if source.extension().is_some_and(|extension| extension == "c") { "cc" } else { "c++" };
+        let compiler = match source.extension().and_then(OsStr::to_str) {
+            Some("c") => "cc",
+            Some("f90") => "gfortran",
+            _ => "c++",
+        };
         let mut command = Command::new(compiler);
         command.args(["-O2", "-g", "-Wall", "-pthread", "-I"]).arg(repository().join("include"));
         succeed(command.arg(source).arg("-o").arg(&program).arg("-L").arg(self.0.path()).args(flags));

@@ -381,7 +381,6 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
 #[test]
 fn programs_that_cannot_work_are_refused() {
     Program::with_flags("many.c", &["-static"]).is_stopped("1", "without -static");
-    Program::with_flags("openmp.c", &["-fopenmp"]).is_stopped("", "OpenMP");
     let setuid = Program::new("many.c");
     fs::set_permissions(setuid.sandbox.path("many"), fs::Permissions::from_mode(0o4755)).unwrap();
     setuid.is_stopped("1", "setuid");

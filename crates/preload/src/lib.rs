@@ -7,6 +7,8 @@ mod api;
 mod barrier;
 mod cond;
 mod mutex;
+#[cfg(target_arch = "x86_64")]
+mod openmp;
 mod patience;
 mod rwlock;
 mod semaphore;

@@ -57,7 +57,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     if setting.job.mode == Mode::Threads
         && let Ok(path) = find_program(&program[0])
     {
-        preflight::inspect(&path)?.into_iter().for_each(say);
+        preflight::inspect(&path, setting.job.on_failure)?.into_iter().for_each(say);
     }
     let report = Report::prepare(options, &setting)?;
     let trace = options.trace.as_ref().map(|path| Trace::create(path, &setting)).transpose()?;

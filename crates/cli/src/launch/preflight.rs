@@ -4,6 +4,7 @@
 use addr2line::gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
 use anyhow::{Context, bail, ensure};
 use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind};
+use lockclock_protocol::job::OnFailure;
 use object::elf::PT_INTERP;
 use object::read::elf::{ElfFile64, ProgramHeader};
 use object::{Architecture, Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
@@ -16,14 +17,24 @@ use std::path::Path;
 const FUNCTIONS_NAMED: usize = 12;
 /// The mode bits with which the loader ignores preloaded libraries.
 const SET_ID: u32 = 0o6000;
-/// How the entry points of GCC's and LLVM's OpenMP runtimes begin.
-const OPENMP_IMPORTS: [&str; 2] = ["GOMP_", "__kmpc_"];
+/// The OpenMP that is not served: how its entry points begin, and why.
+const FOREIGN_OPENMP: [(&str, &str); 3] = [
+    (
+        "GOMP_target",
+        "has OpenMP `target` constructs, but a device cannot use shared memory; build it without them",
+    ),
+    (
+        "__kmpc_",
+        "uses LLVM's or Intel's OpenMP runtime, but only GCC's is served; build it with gcc, g++ or gfortran",
+    ),
+    ("GOMP_parallel_end", "has OpenMP that was compiled before GCC 4.9; build it with a newer one"),
+];
 const C11_IMPORTS: [&str; 3] = ["thrd_create", "mtx_lock", "call_once"];
 
 type Program<'a> = ElfFile64<'a>;
 
 /// Refuses a program that cannot run as threads, and gives a warning for one that may go wrong.
-pub fn inspect(path: &Path) -> anyhow::Result<Option<String>> {
+pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<Option<String>> {
     let name = path.display();
     let mode = path.metadata().with_context(|| format!("cannot find {name}"))?.permissions().mode();
     ensure!(
@@ -40,10 +51,9 @@ pub fn inspect(path: &Path) -> anyhow::Result<Option<String>> {
         program.elf_program_headers().iter().any(|header| header.p_type(program.endian()) == PT_INTERP),
         "{name} is statically linked, so its threads cannot be taken over; link it again without -static"
     );
-    ensure!(
-        !imports(&program).any(|import| OPENMP_IMPORTS.iter().any(|start| import.starts_with(start))),
-        "{name} uses OpenMP, whose runtime relies on atomic instructions; use POSIX threads, or ranks"
-    );
+    if let Some(reason) = objection_to_openmp(&program, on_failure) {
+        bail!("{name} {reason}");
+    }
     ensure!(
         !imports(&program).any(|import| C11_IMPORTS.contains(&import)),
         "{name} uses <threads.h>, which libc serves by itself; use the same functions of <pthread.h>"
@@ -66,6 +76,21 @@ pub fn inspect(path: &Path) -> anyhow::Result<Option<String>> {
             named.join("\n  ")
         )
     }))
+}
+
+fn objection_to_openmp(program: &Program, on_failure: OnFailure) -> Option<&'static str> {
+    let uses = |start| imports(program).any(|import| import.starts_with(start));
+    let is_linked_in = program.symbols().any(|it| it.is_definition() && it.name() == Ok("GOMP_parallel"));
+    match FOREIGN_OPENMP.into_iter().find(|&(start, _)| uses(start)) {
+        Some((_, reason)) => Some(reason),
+        None if is_linked_in => {
+            Some("has its own copy of libgomp, which cannot be replaced; link it with -fopenmp alone")
+        }
+        None if uses("GOMP_") && on_failure == OnFailure::Continue => Some(
+            "uses OpenMP, whose teams cannot go on without one of their threads; run it without --on-failure continue",
+        ),
+        None => None,
+    }
 }
 
 fn imports<'a>(program: &'a Program) -> impl Iterator<Item = &'a str> {

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 /// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
 const SEGV_MAPERR: c_int = 1;
 
-static EXPLAIN: OnceLock<fn(usize)> = OnceLock::new();
+static ON_REAL_FAULT: OnceLock<fn(usize) -> bool> = OnceLock::new();
 static IS_PRECAUTION: AtomicBool = AtomicBool::new(false);
 static ON_TRAP: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
 
@@ -32,9 +32,10 @@ pub fn as_precaution(stores: impl FnOnce()) {
     IS_PRECAUTION.store(was, SeqCst);
 }
 
-/// Has `explain` shown the address of each real fault before the program is, so that it may end the job instead.
-pub fn explain_faults(explain: fn(usize)) {
-    EXPLAIN.get_or_init(|| explain);
+/// Has `serve` shown the address of each real fault before the program is. It may end the job instead, or give
+/// true to have the instruction tried again.
+pub fn on_real_fault(serve: fn(usize) -> bool) {
+    ON_REAL_FAULT.get_or_init(|| serve);
 }
 
 /// The handler of `SIGSEGV` and `SIGBUS`. It runs on the alternate stack, with no signal blocked.
@@ -50,7 +51,9 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     let was_sent = info.si_code <= 0;
     let ours = !was_sent && is_shared(address.addr()) && signal == signal_of(runtime().mechanism);
     let Some(access) = access.filter(|_| ours) else {
-        EXPLAIN.get().filter(|_| !was_sent).inspect(|explain| explain(address.addr()));
+        if !was_sent && ON_REAL_FAULT.get().is_some_and(|serve| serve(address.addr())) {
+            return;
+        }
         return signals::pass_on_fault(signal, info, context);
     };
     if !may_fault() {

@@ -28,7 +28,7 @@ mod state;
 
 pub use exit::at_exit;
 pub use fatal::{at_once, fatal, warn};
-pub use fault::{as_precaution, explain_faults, on_trap};
+pub use fault::{as_precaution, on_real_fault, on_trap};
 pub use inside::{deferred, holding_handlers, inside, privately};
 pub use lockclock_sys::futex::Deadline;
 pub use signals::{action_of, adopt_thread, in_handler};

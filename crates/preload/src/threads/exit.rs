@@ -36,12 +36,21 @@ pub fn start() {
         mappings::transfers::before_exit();
         output::flush_own();
     });
-    runtime::explain_faults(explain_fault);
+    runtime::on_real_fault(serve_fault);
     // SAFETY: neither handler takes a pointer.
     unsafe {
         next!(fn on_exit(StatusHandler, *mut c_void) -> c_int)(run_handlers, std::ptr::null_mut());
         libc::signal(JOB_ENDED, flush_and_end as extern "C" fn(c_int) as usize);
     }
+}
+
+/// Whether a fault outside shared memory has been served, so that its instruction can be tried again.
+fn serve_fault(address: usize) -> bool {
+    let is_served = in_program() && crate::openmp::borrow_leaders(address);
+    if !is_served {
+        explain_fault(address);
+    }
+    is_served
 }
 
 /// Stops the job if a fault came of using something that is not shared. Any other is left to be a crash.

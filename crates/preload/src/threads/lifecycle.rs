@@ -92,6 +92,7 @@ pub fn run(launch: Launch) -> ! {
         }
         next!(fn pthread_join(pthread_t, *mut *mut c_void) -> c_int)(thread, &mut value);
     }
+    crate::openmp::dismiss_all();
     if me() == MAIN { outlive_threads(value as u64) } else { leave(value as u64) }
 }
 
@@ -202,6 +203,28 @@ unsafe extern "C" fn pthread_create(
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.
     unsafe { thread.write(handle) };
+    match create(handle, routine, argument, stack_bytes) {
+        Err(_) => libc::EAGAIN,
+        Ok(()) if detached => join::pthread_detach(handle),
+        Ok(()) => 0,
+    }
+}
+
+/// Starts a thread of the runtime's own, which nobody joins. By default its stack is as large as any other's.
+pub fn spawn(routine: Routine, argument: *mut c_void, stack_bytes: Option<usize>) {
+    // SAFETY: null stands for the default attributes.
+    let stack_bytes = stack_bytes.unwrap_or_else(|| unsafe { read_attributes(std::ptr::null()) }.0);
+    if let Err(refusal) = create(handles::next(), routine, argument, stack_bytes) {
+        stop(format_args!("cannot start a thread: {refusal}"));
+    }
+}
+
+fn create(
+    handle: pthread_t,
+    routine: Routine,
+    argument: *mut c_void,
+    stack_bytes: usize,
+) -> Result<(), Refusal> {
     let launch = Launch {
         handle,
         surroundings: Some(Surroundings::capture()),
@@ -213,9 +236,9 @@ unsafe extern "C" fn pthread_create(
     if !THREADED.swap(true, Relaxed) {
         program().warn_of_own_libraries();
     }
-    let Ok(Answer::Spawned(worker)) = synchronise(Call::Ask(Question::Spawn { start })) else {
-        return libc::EAGAIN;
-    };
-    handles::add_child(worker);
-    if detached { join::pthread_detach(handle) } else { 0 }
+    match synchronise(Call::Ask(Question::Spawn { start }))? {
+        Answer::Spawned(worker) => handles::add_child(worker),
+        other => unreachable!("a spawn was answered with {other:?}"),
+    }
+    Ok(())
 }

@@ -10,7 +10,7 @@ mod children;
 mod commons;
 mod exit;
 mod handles;
-mod heap;
+pub(crate) mod heap;
 mod image;
 mod join;
 mod keys;
@@ -30,8 +30,10 @@ mod start;
 mod surroundings;
 mod trap;
 
-pub(crate) use stack::is_still_private;
+pub(crate) use lifecycle::spawn;
+pub(crate) use stack::{is_still_private, thread_local_pages};
 pub(crate) use stalled::{is_stalled, revive};
+pub(crate) use surroundings::machines;
 
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
@@ -53,7 +55,7 @@ thread_local! {
 }
 
 /// Whether the caller is a threads program's own code, or a library working for it.
-fn in_program() -> bool {
+pub(crate) fn in_program() -> bool {
     ACTIVE.load(Relaxed) && IS_PROGRAMS.get() && !runtime::inside()
 }
 
@@ -87,7 +89,7 @@ pub(crate) fn before(call: &Call) {
 }
 
 /// Ends the job, because the program has asked for something that cannot work.
-fn stop(reason: Arguments) -> ! {
+pub(crate) fn stop(reason: Arguments) -> ! {
     let reason = Some(format!("{} {reason}", runtime::welcome().job.name_of(me())));
     output::flush_own();
     let _ = runtime::call(Call::Ask(Question::End { status: Ending::FAILED, reason }));
@@ -95,17 +97,17 @@ fn stop(reason: Arguments) -> ! {
 }
 
 /// State of the program's thread. Its signal handlers wait while it is in use.
-struct Solo<T>(RefCell<T>);
+pub(crate) struct Solo<T>(RefCell<T>);
 
 // SAFETY: only the program's thread uses it, and the process's first thread once that one has ended.
 unsafe impl<T> Sync for Solo<T> {}
 
 impl<T> Solo<T> {
-    const fn new(state: T) -> Self {
+    pub const fn new(state: T) -> Self {
         Self(RefCell::new(state))
     }
 
-    fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
+    pub fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
         runtime::privately(|| work(&mut self.0.borrow_mut()))
     }
 }

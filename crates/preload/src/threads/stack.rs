@@ -51,6 +51,11 @@ fn in_use() -> Range<usize> {
     (lockclock_sys::stack::pointer() - FRAME_SLACK).clamp(own.start, own.end)..own.end
 }
 
+/// The pages above this thread's frames, where libc keeps its thread-local data.
+pub fn thread_local_pages() -> Range<usize> {
+    STACKS.with(|stacks| stacks.own.end)..plots::own().stack_area().end
+}
+
 /// Whether `address` is on this thread's stack, and no other thread can reach it yet.
 pub fn is_still_private(address: usize) -> bool {
     layout::plot_use(address).is_some()

@@ -50,6 +50,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     };
     check_files(&launch.files);
     hide_from_children();
+    crate::openmp::undo_binding();
     output::start();
     exit::start();
     children::start();

@@ -102,7 +102,7 @@ impl Handler {
 }
 
 /// Programs size their teams by the number of processors, so that counts those of every machine.
-fn machines() -> u16 {
+pub fn machines() -> u16 {
     if in_program() { program().machines } else { 1 }
 }
 

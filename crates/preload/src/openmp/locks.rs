@@ -1,0 +1,127 @@
+//! `critical`, the `omp_` locks, and the lock with which the compiler merges reductions. Each is named by its address.
+//!
+//! OpenMP's locks pass on all that a thread has written, while the job's carry only what is written under them.
+//! So a thread publishes before it takes one, which others need not wait for. What it writes inside then goes
+//! with the lock. Only if it has taken another lock meanwhile must it publish again before it unlocks.
+
+use super::call;
+use super::exports::{call_site, exports};
+use crate::synchronise;
+use crate::threads::{self, Solo};
+use libc::{c_int, c_void};
+use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+
+/// The locks that have no place in the program. This library lies at the same address in every worker.
+static UNNAMED: [u64; 2] = [0; 2];
+static HELD: Solo<Vec<Held>> = Solo::new(Vec::new());
+
+struct Held {
+    lock: LockId,
+    /// How many times it has been set, if it is nestable.
+    depth: c_int,
+    has_had_inner: bool,
+}
+
+fn named<T>(place: *const T) -> LockId {
+    LockId(Address(place.addr() as u64))
+}
+
+fn acquire(lock: LockId, how: fn(LockId) -> Call) -> bool {
+    call(Call::Publish);
+    runtime::called_from(call_site());
+    let taken = synchronise(how(lock)).is_ok();
+    if taken {
+        HELD.with(|held| {
+            held.iter_mut().for_each(|outer| outer.has_had_inner = true);
+            held.push(Held { lock, depth: 1, has_had_inner: false });
+        });
+    }
+    taken
+}
+
+/// Sets a nestable lock again if this thread has it, and gives its new depth.
+fn deepen(lock: LockId) -> Option<c_int> {
+    HELD.with(|held| {
+        let held = held.iter_mut().find(|held| held.lock == lock)?;
+        held.depth += 1;
+        Some(held.depth)
+    })
+}
+
+extern "C" fn set(lock: *const c_void) {
+    if !acquire(named(lock), Call::Lock) {
+        threads::stop(format_args!("waited for the OpenMP lock at {lock:p}, which it holds already"));
+    }
+}
+
+extern "C" fn test(lock: *const c_void) -> c_int {
+    acquire(named(lock), Call::TryLock).into()
+}
+
+extern "C" fn set_nestable(lock: *const c_void) {
+    if deepen(named(lock)).is_none() {
+        set(lock);
+    }
+}
+
+extern "C" fn test_nestable(lock: *const c_void) -> c_int {
+    deepen(named(lock)).unwrap_or_else(|| test(lock))
+}
+
+extern "C" fn unset(place: *const c_void) {
+    let lock = named(place);
+    let Some(index) = HELD.with(|held| held.iter().rposition(|held| held.lock == lock)) else {
+        threads::stop(format_args!(
+            "unset the OpenMP lock at {place:p}, which it does not hold; unset it in the thread that set it"
+        ));
+    };
+    let released = HELD.with(|held| {
+        held[index].depth -= 1;
+        (held[index].depth == 0).then(|| held.remove(index))
+    });
+    if let Some(Held { has_had_inner, .. }) = released {
+        if has_had_inner {
+            call(Call::Publish);
+        }
+        call(Call::UnlockOwn(lock));
+    }
+}
+
+/// A lock's bytes are never looked at.
+extern "C" fn nothing() {}
+
+extern "C" fn begin_critical() {
+    set((&raw const UNNAMED[0]).cast());
+}
+
+extern "C" fn end_critical() {
+    unset((&raw const UNNAMED[0]).cast());
+}
+
+/// Guards an update that no instruction can make, such as that of several reductions. It passes on nothing else.
+extern "C" fn begin_atomic() {
+    runtime::called_from(call_site());
+    call(Call::Lock(named(&UNNAMED[1])));
+}
+
+extern "C" fn end_atomic() {
+    call(Call::UnlockOwn(named(&UNNAMED[1])));
+}
+
+exports! {
+    begin_critical: GOMP_critical_start;
+    end_critical: GOMP_critical_end;
+    begin_atomic: GOMP_atomic_start;
+    end_atomic: GOMP_atomic_end;
+    set: GOMP_critical_name_start, omp_set_lock, omp_set_lock_;
+    test: omp_test_lock, omp_test_lock_;
+    set_nestable: omp_set_nest_lock, omp_set_nest_lock_;
+    test_nestable: omp_test_nest_lock, omp_test_nest_lock_;
+    unset: GOMP_critical_name_end, omp_unset_lock, omp_unset_lock_, omp_unset_nest_lock, omp_unset_nest_lock_;
+    nothing: omp_init_lock, omp_init_lock_, omp_init_lock_with_hint, omp_init_lock_with_hint_,
+        omp_init_nest_lock, omp_init_nest_lock_, omp_init_nest_lock_with_hint, omp_init_nest_lock_with_hint_,
+        omp_destroy_lock, omp_destroy_lock_, omp_destroy_nest_lock, omp_destroy_nest_lock_;
+}

@@ -1,0 +1,130 @@
+//! One thread's way through a loop that the runtime schedules. Plain static loops never come here.
+
+use super::dealer::{self, Draw, Hand};
+use super::exports::call_site;
+use super::ordered::Queue;
+use super::schedule::{Chunks, Iterations, Schedule};
+use super::team::Team;
+use super::{team, with_task};
+use std::ops::Range;
+
+/// What the iterations of a loop need of each other.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Ordering {
+    Independent,
+    /// It has an `ordered` block.
+    Ordered,
+    /// Iterations wait for one another, by `depend(sink)`. One thread runs them sooner than machines could take turns.
+    Dependent,
+}
+
+/// A loop, as the program describes it.
+#[derive(Clone, Copy)]
+pub struct Plan {
+    iterations: Iterations,
+    schedule: Schedule,
+    ordering: Ordering,
+    site: usize,
+}
+
+impl Plan {
+    /// With no `schedule`, it has that of `omp_set_schedule`.
+    pub fn new(iterations: Iterations, schedule: Option<Schedule>, ordering: Ordering) -> Self {
+        let schedule = schedule.unwrap_or_else(|| with_task(|task| task.settings.schedule));
+        Self { iterations, schedule, ordering, site: call_site() }
+    }
+}
+
+/// Where a thread's next chunks come from.
+#[derive(Clone, Copy)]
+enum Source {
+    /// This one, and then every one that is a team's size further on.
+    RoundRobin(u64),
+    /// These, all at once.
+    Block(u64, u64),
+    Dealt(Hand),
+}
+
+#[derive(Clone, Copy)]
+pub struct Loop {
+    chunks: Chunks,
+    source: Source,
+    queue: Option<Queue>,
+    /// The bounds of what [`next_one`] has taken and not yet given out.
+    rest: [u64; 2],
+}
+
+impl Loop {
+    fn new(Plan { iterations, schedule, ordering, site }: Plan, team: Team) -> Self {
+        let chunks = Chunks { iterations, size: schedule.chunk, threads: team.size.into() };
+        let count = chunks.count();
+        let block = |chunks: Range<u64>| Source::Block(chunks.start, chunks.end);
+        let source = match ordering {
+            _ if team.is_alone() => block(0..count),
+            Ordering::Dependent => block(0..if team.is_leader() { count } else { 0 }),
+            Ordering::Independent if schedule.is_free() => {
+                Hand::new(team, site, count).map_or(block(dealer::block(team, count)), Source::Dealt)
+            }
+            _ => Source::RoundRobin(team.number.into()),
+        };
+        let queue = (ordering == Ordering::Ordered && !team.is_alone()).then(|| Queue::new(team, count));
+        Self { chunks, source, queue, rest: [0; 2] }
+    }
+
+    fn next_chunks(&mut self, team: Team) -> Range<u64> {
+        let count = self.chunks.count();
+        let last = match &mut self.source {
+            Source::RoundRobin(next) => {
+                let chunk = std::mem::replace(next, next.saturating_add(team.size.into()));
+                return chunk..count.min(chunk.saturating_add(1));
+            }
+            Source::Block(start, end) => *start..*end,
+            Source::Dealt(hand) => match hand.draw(team, count) {
+                Draw::One(chunk) => return chunk..chunk + 1,
+                Draw::Last(chunks) => chunks,
+            },
+        };
+        self.source = Source::Block(0, 0);
+        last
+    }
+}
+
+pub fn begin(plan: Plan) {
+    let begun = Loop::new(plan, team());
+    with_task(|task| task.current_loop = Some(begun));
+}
+
+/// Runs `work`, which may synchronise, on the loop that this thread is in.
+fn with_loop<R>(work: impl FnOnce(&mut Loop, Team) -> R) -> Option<R> {
+    let (mut current, team) = with_task(|task| task.current_loop.map(|current| (current, task.team)))?;
+    let result = work(&mut current, team);
+    with_task(|task| task.current_loop = Some(current));
+    Some(result)
+}
+
+/// The bounds of the iterations that this thread is to run next.
+pub fn next() -> Option<[u64; 2]> {
+    with_loop(|current, team| {
+        if let Some(queue) = &mut current.queue {
+            queue.end(team);
+        }
+        let chunks = Some(current.next_chunks(team)).filter(|chunks| !chunks.is_empty())?;
+        if let Some(queue) = &mut current.queue {
+            queue.begin(chunks.start);
+        }
+        Some(current.chunks.bounds(chunks))
+    })?
+}
+
+/// The same, one iteration at a time, in a loop whose step is 1.
+pub fn next_one() -> Option<u64> {
+    let [first, end] =
+        with_loop(|current, _| current.rest).filter(|[first, end]| first < end).or_else(next)?;
+    with_loop(|current, _| current.rest = [first + 1, end]);
+    Some(first)
+}
+
+/// The start of an `ordered` block.
+pub extern "C" fn await_turn() {
+    with_loop(|current, team| current.queue.as_mut().map(|queue| queue.await_turn(team)));
+}

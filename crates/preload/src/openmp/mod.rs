@@ -1,0 +1,109 @@
+//! OpenMP: the interface of GCC's runtime, libgomp, served on the job's workers.
+//!
+//! The compiler turns each construct into calls of that interface, which [`exports`] catches. A region runs on a
+//! [`pool`] of threads that live on. They are a [`team`], and all that passes between them goes with the team's
+//! one barrier, or under its one lock. Whatever can be worked out by each thread alone is, so a region with
+//! static loops takes no lock, and adds one small write to the program's own.
+
+mod dealer;
+mod exports;
+mod locks;
+mod loops;
+mod ordered;
+mod pool;
+mod queries;
+mod refusals;
+mod regions;
+mod schedule;
+mod settings;
+mod task_reductions;
+mod tasks;
+mod team;
+mod thread_locals;
+mod worksharing;
+
+pub use pool::dismiss_all;
+pub use settings::undo_binding;
+pub use thread_locals::borrow_leaders;
+
+use crate::synchronise;
+use crate::threads::{self, Solo};
+use libc::c_void;
+use lockclock_protocol::call::Call;
+use loops::Loop;
+use regions::Lineage;
+use settings::Settings;
+use task_reductions::Reductions;
+use team::Team;
+
+/// The body of a construct, which the compiler has made a function of, and the variables that it uses.
+#[derive(Clone, Copy)]
+struct Body(Function, *mut c_void);
+
+type Function = unsafe extern "C" fn(*mut c_void);
+
+impl Body {
+    fn run(self) {
+        // SAFETY: the compiler gave the two together.
+        unsafe { self.0(self.1) }
+    }
+}
+
+/// What OpenMP calls an implicit task: this thread's part in its innermost region.
+#[derive(Clone, Copy)]
+struct Task {
+    settings: Settings,
+    lineage: Lineage,
+    team: Team,
+    /// The loop, or the sections, that it is working through.
+    current_loop: Option<Loop>,
+    /// What it has allocated for its team's last construct.
+    scratch: Option<*mut c_void>,
+    reductions: Reductions,
+    is_final: bool,
+}
+
+impl Task {
+    fn new(settings: Settings, lineage: Lineage, team: Team, reductions: Reductions) -> Self {
+        Self { settings, lineage, team, current_loop: None, scratch: None, reductions, is_final: false }
+    }
+
+    /// That of a thread outside all regions.
+    fn initial() -> Self {
+        Self::new(Settings::from_environment(), Lineage::default(), Team::ALONE, Reductions::NONE)
+    }
+
+    /// Runs `work` as this task, and then goes back to the one before.
+    fn run(self, work: impl FnOnce()) {
+        let outer = TASK.with(|task| task.replace(Self { scratch: None, ..self }));
+        work();
+        let ended = TASK.with(|task| std::mem::replace(task, outer));
+        ended.and_then(|task| task.scratch).into_iter().for_each(free);
+    }
+}
+
+static TASK: Solo<Option<Task>> = Solo::new(None);
+
+/// Looks at the running task, or changes it. `work` must neither synchronise nor call the program.
+fn with_task<R>(work: impl FnOnce(&mut Task) -> R) -> R {
+    TASK.with(|task| work(task.get_or_insert_with(Task::initial)))
+}
+
+fn team() -> Team {
+    with_task(|task| task.team)
+}
+
+/// Makes a call that can be refused only after a death, which ends every job that runs OpenMP.
+fn call(call: Call) {
+    synchronise(call).expect("no worker has died");
+}
+
+/// Zeroed memory in the shared heap.
+fn allocate(bytes: usize, alignment: usize) -> *mut c_void {
+    let block = threads::heap::allocate(bytes.max(1), alignment, true);
+    block.unwrap_or_else(|| threads::stop(format_args!("has run out of shared memory; raise --memory"))) as _
+}
+
+fn free(block: *mut c_void) {
+    threads::heap::free(block.addr());
+}

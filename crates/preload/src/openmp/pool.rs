@@ -1,0 +1,89 @@
+//! The threads that a leader keeps for its regions. Between regions they all wait at one barrier for its order.
+//!
+//! A thread has the same number in every region, so it keeps its `threadprivate` data, and the pages of its part
+//! of each array stay on its machine.
+
+use super::regions::Region;
+use super::team::Team;
+use crate::threads::{self, Solo};
+use libc::c_void;
+use lockclock::runtime;
+use lockclock_protocol::job::OnFailure;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Copy)]
+#[expect(clippy::large_enum_variant, reason = "it is sent as it is, and nearly always holds a region")]
+enum Order {
+    /// Those that are not in its team wait for the next order.
+    Run(Region),
+    /// The pool has grown, and is now this team.
+    Regroup(Team),
+    Leave,
+}
+
+/// The teams that have been made of one pool's threads, by size. The largest is the whole pool.
+#[derive(Default)]
+struct Pool(BTreeMap<u32, Team>);
+
+impl Pool {
+    fn whole(&self) -> Team {
+        self.0.last_key_value().map_or(Team::ALONE, |(_, &team)| team)
+    }
+}
+
+/// This thread's pools, by the number of teams that it is in when it uses each.
+static POOLS: Solo<BTreeMap<usize, Pool>> = Solo::new(BTreeMap::new());
+
+fn with_pool<R>(depth: usize, work: impl FnOnce(&mut Pool) -> R) -> R {
+    POOLS.with(|pools| work(pools.entry(depth).or_default()))
+}
+
+/// The team of `size` threads that this one leads at that depth. If it needs more threads, they are started.
+pub fn team_of(size: u32, depth: usize, stack_bytes: Option<usize>) -> Team {
+    let (known, whole) = with_pool(depth, |pool| (pool.0.get(&size).copied(), pool.whole()));
+    known.unwrap_or_else(|| {
+        let team = Team::new(size);
+        if size > whole.size {
+            whole.broadcast(|| Order::Regroup(team));
+            (whole.size..size).for_each(|number| recruit(team.seen_by(number), stack_bytes));
+        }
+        with_pool(depth, |pool| pool.0.insert(size, team));
+        team
+    })
+}
+
+/// Has the other members of the region's team begin it.
+pub fn fork(region: Region, depth: usize) {
+    with_pool(depth, |pool| pool.whole()).broadcast(|| Order::Run(region));
+}
+
+/// Lets this thread's pools end, since it is ending itself.
+pub fn dismiss_all() {
+    for pool in POOLS.with(std::mem::take).values() {
+        pool.whole().broadcast(|| Order::Leave);
+    }
+}
+
+fn recruit(whole: Team, stack_bytes: Option<usize>) {
+    if runtime::welcome().job.on_failure == OnFailure::Continue {
+        threads::stop(format_args!(
+            "began an OpenMP region, whose team cannot go on without one of its threads; run it without \
+             --on-failure continue"
+        ));
+    }
+    threads::spawn(serve, threads::heap::copy_of(&[whole]).cast(), stack_bytes);
+}
+
+/// The life of a pool's thread.
+unsafe extern "C" fn serve(whole: *mut c_void) -> *mut c_void {
+    // SAFETY: `recruit` put it there.
+    let mut whole = unsafe { whole.cast::<Team>().read() };
+    loop {
+        match whole.receive() {
+            Order::Run(region) if whole.number < region.team.size => region.take_part(whole.number),
+            Order::Run(_) => {}
+            Order::Regroup(larger) => whole = larger.seen_by(whole.number),
+            Order::Leave => return std::ptr::null_mut(),
+        }
+    }
+}

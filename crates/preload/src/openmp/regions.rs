@@ -1,0 +1,135 @@
+//! `parallel` regions: one barrier to begin, which carries what is to be done, and one to end.
+
+use super::exports::exports;
+use super::loops::{self, Plan};
+use super::settings::{MAX_ACTIVE_LEVELS, Settings};
+use super::task_reductions::Reductions;
+use super::team::Team;
+use super::thread_locals::{self, ThreadLocals};
+use super::{Body, Function, Task, pool, with_task};
+use libc::c_void;
+use lockclock_memory::PAGE_SIZE;
+use std::hint::black_box;
+use std::mem::MaybeUninit;
+
+/// A thread's place in one region of several threads.
+#[derive(Clone, Copy, Default)]
+pub struct Ancestor {
+    level: u32,
+    pub number: u32,
+    pub size: u32,
+}
+
+/// The regions that a task is in. Only the *active* ones are listed, which have more than one thread.
+#[derive(Clone, Copy, Default)]
+pub struct Lineage {
+    pub level: u32,
+    pub active_level: usize,
+    active: [Ancestor; MAX_ACTIVE_LEVELS],
+    /// The leader's, in the innermost region.
+    pub thread_locals: ThreadLocals,
+}
+
+impl Lineage {
+    /// The place at that level of nesting, of this thread or of the one whose region led to it.
+    pub fn at(&self, level: u32) -> Option<Ancestor> {
+        let active = self.active[..self.active_level].iter().find(|ancestor| ancestor.level == level);
+        (level <= self.level).then(|| active.copied().unwrap_or(Ancestor { level, number: 0, size: 1 }))
+    }
+
+    /// How many threads there are if every team around this task has as many regions as its own.
+    pub fn threads(&self) -> u32 {
+        self.active[..self.active_level].iter().map(|ancestor| ancestor.size).product()
+    }
+
+    fn within(mut self, Team { number, size, .. }: Team) -> Self {
+        self.level += 1;
+        if size > 1 {
+            self.active[self.active_level] = Ancestor { level: self.level, number, size };
+            self.active_level += 1;
+        }
+        self
+    }
+}
+
+/// All that a thread needs to take part in a region.
+#[derive(Clone, Copy)]
+pub struct Region {
+    body: Body,
+    pub team: Team,
+    settings: Settings,
+    lineage: Lineage,
+    /// In a combined construct, such as `parallel for`, the loop has begun when the body does.
+    pub first_loop: Option<Plan>,
+    pub reductions: Reductions,
+}
+
+impl Region {
+    /// `threads` is what the `num_threads` clause asks for, or 0.
+    pub fn new(body: Body, threads: u32) -> Self {
+        let (settings, lineage) = with_task(|task| (task.settings, task.lineage));
+        let team = match settings.team_size(threads, &lineage) {
+            1 => Team::ALONE,
+            size => pool::team_of(size, lineage.active_level, settings.stack_bytes),
+        };
+        Self {
+            body,
+            team,
+            settings: settings.one_level_down(),
+            lineage: Lineage { thread_locals: thread_locals::own(), ..lineage },
+            first_loop: None,
+            reductions: Reductions::NONE,
+        }
+    }
+
+    /// Runs it, as its leader.
+    pub fn lead(self) {
+        if self.team.is_alone() {
+            return self.take_part(0);
+        }
+        a_page_further_down(|| {
+            pool::fork(self, self.lineage.active_level);
+            self.take_part(0);
+        });
+    }
+
+    pub fn take_part(&self, number: u32) {
+        let team = self.team.seen_by(number);
+        Task::new(self.settings, self.lineage.within(team), team, self.reductions).run(|| {
+            self.first_loop.inspect(|&plan| loops::begin(plan));
+            self.body.run();
+            team.barrier();
+        });
+    }
+}
+
+/// Every thread reads the region's variables from the leader's stack. Were the leader's own frames on the same
+/// page, it would be sent to every machine at every barrier.
+#[inline(never)]
+fn a_page_further_down(work: impl FnOnce()) {
+    #[inline(never)]
+    fn in_its_own_frame(work: impl FnOnce()) {
+        work()
+    }
+    let gap = MaybeUninit::<[u8; PAGE_SIZE]>::uninit();
+    in_its_own_frame(work);
+    black_box(&gap);
+}
+
+extern "C" fn parallel(function: Function, data: *mut c_void, threads: u32) {
+    Region::new(Body(function, data), threads).lead();
+}
+
+/// A `teams` construct outside `target`. Its teams may not synchronise, so they run one after another.
+extern "C" fn teams(function: Function, data: *mut c_void, count: u32, thread_limit: u32) {
+    let outer = with_task(|task| *task);
+    let first = outer.settings.first_team(count, thread_limit);
+    for team_number in 0..first.teams {
+        Task { settings: Settings { team_number, ..first }, ..outer }.run(|| Body(function, data).run());
+    }
+}
+
+exports! {
+    parallel: GOMP_parallel;
+    teams: GOMP_teams_reg;
+}

@@ -1,0 +1,145 @@
+//! What OpenMP calls the internal control variables, and the `OMP_` variables that they start from.
+
+use super::regions::Lineage;
+use super::schedule::{Kind, Schedule};
+use crate::threads;
+use lockclock::runtime;
+use rustix::process::getppid;
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
+use std::env;
+
+/// How many regions of several threads can be nested. Further ones get one thread.
+pub const MAX_ACTIVE_LEVELS: usize = 8;
+/// With any of these set, libgomp binds the process to one core as it is loaded.
+const BINDING_VARIABLES: [&str; 3] = ["OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY"];
+
+/// Each task has its own, and passes them on to the regions and tasks that it makes.
+#[derive(Clone, Copy)]
+pub struct Settings {
+    /// The size of a team, at this level of nesting and at each below it.
+    pub threads: [u32; MAX_ACTIVE_LEVELS],
+    pub thread_limit: u32,
+    pub max_active_levels: usize,
+    /// Whether a team may be smaller than was asked. It never is.
+    pub dynamic: bool,
+    /// For `schedule(runtime)`.
+    pub schedule: Schedule,
+    pub stack_bytes: Option<usize>,
+    /// What a `teams` construct has unless it says otherwise: how many, and the thread limit of each. 0 if not set.
+    pub max_teams: u32,
+    pub teams_thread_limit: u32,
+    /// Within a `teams` construct: which team this is, and of how many.
+    pub team_number: u32,
+    pub teams: u32,
+}
+
+impl Settings {
+    pub fn from_environment() -> Self {
+        let sizes = read("OMP_NUM_THREADS", |list| list.split(',').map(positive).collect::<Option<Vec<_>>>());
+        let is_nested =
+            read("OMP_NESTED", boolean).unwrap_or(sizes.as_ref().is_some_and(|sizes| sizes.len() > 1));
+        let levels = read("OMP_MAX_ACTIVE_LEVELS", |text| text.parse().ok());
+        // An inner team stays on one machine.
+        let sizes = sizes.unwrap_or_else(|| vec![processors(), cores()]);
+        if read("OMP_CANCELLATION", boolean) == Some(true) {
+            runtime::warn(format_args!("OMP_CANCELLATION is ignored, so `cancel` constructs do nothing"));
+        }
+        Self {
+            threads: std::array::from_fn(|level| sizes[level.min(sizes.len() - 1)]),
+            thread_limit: read("OMP_THREAD_LIMIT", positive).unwrap_or(i32::MAX as u32),
+            max_active_levels: levels
+                .unwrap_or(if is_nested { usize::MAX } else { 1 })
+                .min(MAX_ACTIVE_LEVELS),
+            dynamic: read("OMP_DYNAMIC", boolean).unwrap_or(false),
+            schedule: read("OMP_SCHEDULE", schedule).unwrap_or(Schedule::new(Kind::Dynamic, 1)),
+            stack_bytes: read("OMP_STACKSIZE", bytes).or_else(|| read("GOMP_STACKSIZE", bytes)),
+            max_teams: read("OMP_NUM_TEAMS", positive).unwrap_or(0),
+            teams_thread_limit: read("OMP_TEAMS_THREAD_LIMIT", positive).unwrap_or(0),
+            team_number: 0,
+            teams: 1,
+        }
+    }
+
+    /// How many threads a region gets that has `asked` for so many, or for 0.
+    pub fn team_size(&self, asked: u32, lineage: &Lineage) -> u32 {
+        if lineage.active_level >= self.max_active_levels {
+            return 1;
+        }
+        let wanted = if asked == 0 { self.threads[0] } else { asked };
+        wanted.min(self.thread_limit / lineage.threads()).max(1)
+    }
+
+    /// Those that a region's threads start with.
+    pub fn one_level_down(mut self) -> Self {
+        self.threads.copy_within(1.., 0);
+        self
+    }
+
+    /// Those of the first team of a `teams` construct, whose clauses are 0 if it has none.
+    pub fn first_team(self, teams: u32, thread_limit: u32) -> Self {
+        let first_set =
+            |choices: [u32; 2], default| choices.into_iter().find(|&it| it > 0).unwrap_or(default);
+        let teams = first_set([teams, self.max_teams], 1);
+        let thread_limit = first_set([thread_limit, self.teams_thread_limit], self.thread_limit);
+        Self { team_number: 0, teams, thread_limit, ..self }
+    }
+
+    /// What `omp_set_num_threads` does. Levels below follow, unless they were given sizes of their own.
+    pub fn set_threads(&mut self, threads: u32) {
+        let is_uniform = self.threads.iter().all(|&size| size == self.threads[0]);
+        self.threads[..if is_uniform { MAX_ACTIVE_LEVELS } else { 1 }].fill(threads);
+    }
+}
+
+/// The cores of this machine that the job may use.
+fn cores() -> u32 {
+    sched_getaffinity(None).map_or(1, |cores| cores.count())
+}
+
+/// Those of all its machines.
+pub fn processors() -> u32 {
+    cores() * u32::from(threads::machines())
+}
+
+/// Gives this worker back its node's cores. Each worker loads libgomp, and so all would be bound to the first.
+pub fn undo_binding() {
+    if BINDING_VARIABLES.iter().any(|name| env::var_os(name).is_some()) {
+        _ = sched_getaffinity(getppid()).and_then(|cores| sched_setaffinity(None, &cores));
+    }
+}
+
+/// A variable's value. libgomp has complained of one that makes no sense.
+fn read<T>(name: &str, parse: impl FnOnce(&str) -> Option<T>) -> Option<T> {
+    parse(&env::var(name).ok()?.replace(char::is_whitespace, "").to_lowercase())
+}
+
+fn positive(text: &str) -> Option<u32> {
+    text.parse().ok().filter(|&number| number > 0)
+}
+
+fn boolean(text: &str) -> Option<bool> {
+    text.parse().ok()
+}
+
+/// Such as `monotonic:dynamic,4`.
+fn schedule(text: &str) -> Option<Schedule> {
+    let (modifier, text) = text.split_once(':').unwrap_or(("", text));
+    let (kind, chunk) = text.split_once(',').unwrap_or((text, "0"));
+    let kind = match kind {
+        "static" => Kind::Static,
+        "dynamic" => Kind::Dynamic,
+        "guided" => Kind::Guided,
+        "auto" => Kind::Auto,
+        _ => return None,
+    };
+    let monotonic = modifier == "monotonic" || modifier.is_empty() && kind == Kind::Static;
+    Some(Schedule { monotonic, ..Schedule::new(kind, chunk.parse().ok()?) })
+}
+
+/// Such as `64m`. A bare number counts kilobytes.
+fn bytes(text: &str) -> Option<usize> {
+    let units = [("b", 0), ("k", 10), ("m", 20), ("g", 30), ("", 10)];
+    let (number, shift) =
+        units.into_iter().find_map(|(unit, shift)| Some((text.strip_suffix(unit)?, shift)))?;
+    number.parse::<usize>().ok()?.checked_mul(1 << shift)
+}

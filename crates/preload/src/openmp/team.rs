@@ -1,0 +1,173 @@
+//! A team: the first so many threads of a pool. It lasts from one region of that size to the next.
+//!
+//! Why it is safe. Every member passes every one of the team's barriers, so each can count them by itself. What
+//! goes with a barrier is written to one of two mailboxes, in turn, before it, and read before the next. A
+//! mailbox is therefore never written again until all have read it.
+
+use super::{allocate, call, dealer, ordered, thread_locals};
+use crate::threads::Solo;
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::call::{Barrier, Call, Question};
+use lockclock_protocol::{CondId, LockId};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::mem::MaybeUninit;
+
+/// Room for whatever is broadcast.
+type Letter = MaybeUninit<[u64; 64]>;
+
+/// What goes with one barrier.
+#[repr(C)]
+struct Mailbox {
+    /// The number of the last barrier at which a member asked for the leader's thread-local data.
+    asked_at: u64,
+    letter: Letter,
+}
+
+/// What is changed only under the team's lock. It has pages to itself, so that the mailboxes never belong to a lock.
+#[repr(C, align(4096))]
+pub struct Guarded {
+    pub turn: ordered::Turn,
+    pub decks: dealer::Decks,
+}
+
+/// A team's record in the shared heap. It starts as zeroes, and its address names the barrier and the lock.
+#[repr(C)]
+struct Record {
+    mailboxes: [Mailbox; 2],
+    guarded: Guarded,
+}
+
+/// What every member knows of its team's past without being told.
+#[derive(Default)]
+pub struct History {
+    barriers: u64,
+    pub next_turn: ordered::Turn,
+    pub deals: dealer::History,
+}
+
+static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new(FxHashMap::with_hasher(FxBuildHasher));
+
+/// A team, as one of its members sees it.
+#[derive(Clone, Copy)]
+pub struct Team {
+    record: *mut Record,
+    pub size: u32,
+    /// The member's. Thread 0 is the *leader*, which began the region.
+    pub number: u32,
+}
+
+impl Team {
+    /// A thread by itself, which needs no record.
+    pub const ALONE: Self = Self { record: std::ptr::null_mut(), size: 1, number: 0 };
+
+    /// A new team, as its leader sees it.
+    pub fn new(size: u32) -> Self {
+        Self { record: allocate(size_of::<Record>(), PAGE_SIZE).cast(), size, number: 0 }
+    }
+
+    pub fn seen_by(self, number: u32) -> Self {
+        Self { number, ..self }
+    }
+
+    pub fn is_alone(self) -> bool {
+        self.size == 1
+    }
+
+    pub fn is_leader(self) -> bool {
+        self.number == 0
+    }
+
+    pub fn history<R>(self, work: impl FnOnce(&mut History) -> R) -> R {
+        HISTORIES.with(|histories| work(histories.entry(self.record).or_default()))
+    }
+
+    /// The program's barrier. It is held up for as long as members ask for the leader's thread-local data.
+    pub fn barrier(self) {
+        thread_locals::give_back();
+        while !self.is_alone() && self.meet(false) {
+            thread_locals::pass_round(self);
+        }
+    }
+
+    /// Passes the team's barrier once, and tells whether any member came `asking` for thread-local data.
+    pub fn meet(self, asking: bool) -> bool {
+        let (number, mailbox) = self.next_barrier();
+        // SAFETY: the mailbox is this barrier's, and all who write here write the same.
+        unsafe {
+            if asking {
+                (&raw mut (*mailbox).asked_at).write_volatile(number);
+            }
+            self.wait();
+            (&raw const (*mailbox).asked_at).read_volatile() == number
+        }
+    }
+
+    /// A barrier that brings every member what the leader has composed.
+    pub fn broadcast<T: Copy>(self, compose: impl FnOnce() -> T) -> T {
+        const { assert!(size_of::<T>() <= size_of::<Letter>() && align_of::<T>() <= align_of::<Letter>()) };
+        let composed = self.is_leader().then(compose);
+        if self.is_alone() {
+            return composed.expect("it is the leader");
+        }
+        let (_, mailbox) = self.next_barrier();
+        // SAFETY: the mailbox is this barrier's, a `T` fits, and every member expects one.
+        unsafe {
+            let letter = (&raw mut (*mailbox).letter).cast::<T>();
+            composed.inspect(|&composed| letter.write(composed));
+            self.wait();
+            composed.unwrap_or_else(|| letter.read())
+        }
+    }
+
+    /// The other members' side of a [`Self::broadcast`].
+    pub fn receive<T: Copy>(self) -> T {
+        self.broadcast(|| unreachable!("the leader sends"))
+    }
+
+    fn next_barrier(self) -> (u64, *mut Mailbox) {
+        let number = self.history(|history| {
+            history.barriers += 1;
+            history.barriers
+        });
+        // SAFETY: a team of several has a record.
+        (number, unsafe { &raw mut (*self.record).mailboxes[number as usize % 2] })
+    }
+
+    fn wait(self) {
+        // A record is never freed, so no other barrier will have its address.
+        call(Call::Ask(Question::Barrier(Barrier::At {
+            address: self.address(),
+            count: self.size,
+            instance: 0,
+        })));
+    }
+
+    /// Tries `attempt` under the team's lock until it gives something. Between tries it waits to be [woken](Self::wake).
+    pub fn when<R>(self, mut attempt: impl FnMut(&mut Guarded) -> Option<R>) -> R {
+        let lock = LockId(self.address());
+        call(Call::Lock(lock));
+        let result = loop {
+            // SAFETY: a team of several has a record, and we hold its lock.
+            match attempt(unsafe { &mut (*self.record).guarded }) {
+                Some(result) => break result,
+                None => call(Call::Wait { cond: self.bell(self.number), lock, publishes: false }),
+            }
+        };
+        call(Call::UnlockOwn(lock));
+        result
+    }
+
+    /// Has that member try again, if it is waiting in [`Self::when`].
+    pub fn wake(self, number: u32) {
+        call(Call::Signal { cond: self.bell(number), all: true, publishes: false });
+    }
+
+    /// Members beyond the record's bytes share their condition variables, which only wakes them needlessly.
+    fn bell(self, number: u32) -> CondId {
+        CondId(Address(self.address().0 + u64::from(number) % size_of::<Record>() as u64))
+    }
+
+    fn address(self) -> Address {
+        Address(self.record.addr() as u64)
+    }
+}

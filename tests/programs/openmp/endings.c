@@ -1,0 +1,31 @@
+/* A program may end while its pool waits, or from within a region, and a mistake ends it with the reason. */
+#include "common.h"
+
+#include <pthread.h>
+
+static int own;
+#pragma omp threadprivate(own)
+
+int main(int count, char **arguments) {
+    CHECK(count == 2);
+    const char *how = arguments[1];
+    omp_lock_t lock;
+    omp_event_handle_t event;
+    int *volatile leaders = &own;
+    omp_init_lock(&lock);
+    omp_set_lock(&lock);
+    puts("begun");
+#pragma omp parallel
+    if (omp_get_thread_num() == 2) {
+        if (!strcmp(how, "exit")) exit(7);
+        if (!strcmp(how, "unset")) omp_unset_lock(&lock);
+        if (!strcmp(how, "store")) *leaders = 1;
+        if (!strcmp(how, "detach")) {
+#pragma omp task detach(event)
+            omp_fulfill_event(event);
+        }
+    }
+    omp_unset_lock(&lock);
+    if (!strcmp(how, "pthread_exit")) pthread_exit(NULL);
+    return 3;
+}

@@ -1,0 +1,156 @@
+//! Unmodified OpenMP programs on four nodes, each compared with a native run of the same binary.
+
+use lockclock_tests::{Finished, Running, Sandbox, installed};
+use std::path::PathBuf;
+use std::process::Command;
+
+/// A compiled program, with the variables that it is to be run with.
+struct Program {
+    sandbox: Sandbox,
+    path: PathBuf,
+    variables: &'static str,
+}
+
+impl Program {
+    /// One of `tests/programs/openmp`.
+    fn new(source: &str) -> Self {
+        Self::with_flags(&format!("tests/programs/openmp/{source}"), &[])
+    }
+
+    fn with_flags(source: &str, flags: &[&str]) -> Self {
+        let sandbox = Sandbox::new();
+        let path = sandbox.compile(source, &[&["-fopenmp"], flags].concat());
+        Self { sandbox, path, variables: "OMP_NUM_THREADS=6 OMP_WAIT_POLICY=passive" }
+    }
+
+    fn finish(&self, command: &mut Command, arguments: &str) -> Finished {
+        command.env_remove("OMP_NUM_THREADS");
+        command.envs(self.variables.split_whitespace().map(|setting| setting.split_once('=').unwrap()));
+        Running::start(command.args(arguments.split_whitespace())).finish()
+    }
+
+    fn run(&self, options: &str, arguments: &str) -> Finished {
+        self.finish(self.sandbox.lockclock(&format!("run --nodes 4 {options} --")).arg(&self.path), arguments)
+    }
+
+    fn run_natively(&self, arguments: &str) -> Finished {
+        self.finish(&mut self.sandbox.command(&self.path), arguments)
+    }
+
+    /// Asserts that the job prints and exits as the native run does.
+    #[track_caller]
+    fn compare(&self, options: &str, arguments: &str) -> Finished {
+        let (native, job) = (self.run_natively(arguments), self.run(options, arguments));
+        let context = format!("{} {options}: {}", self.variables, job.stderr);
+        assert_eq!((job.status, &job.stdout), (native.status, &native.stdout), "{context}");
+        job
+    }
+
+    #[track_caller]
+    fn is_right(&self) {
+        self.compare("", "").success();
+    }
+
+    #[track_caller]
+    fn is_stopped(&self, options: &str, arguments: &str, reason: &str) {
+        let complaint = self.run(options, arguments).failure();
+        assert!(complaint.contains(reason), "{arguments}: {complaint}");
+    }
+}
+
+#[test]
+fn regions_change_size_and_nest() {
+    Program::new("regions.c").is_right();
+}
+
+#[test]
+fn every_schedule_runs_every_iteration_once() {
+    let mut program = Program::new("loops.c");
+    program.is_right();
+    program.variables = "OMP_NUM_THREADS=1";
+    program.is_right();
+}
+
+#[test]
+fn long_chunks_are_dealt_and_short_ones_stay() {
+    Program::new("dealing.c").run("", "").success();
+}
+
+#[test]
+fn locks_exclude_and_pass_on_every_write_under_any_consistency() {
+    let program = Program::new("exclusion.c");
+    for consistency in ["entry", "auto", "release"] {
+        program.compare(&format!("--consistency {consistency}"), "").success();
+    }
+}
+
+#[test]
+fn threadprivate_data_is_kept_and_copied() {
+    Program::new("threadprivate.c").is_right();
+}
+
+#[test]
+fn tasks_run_at_once() {
+    Program::new("tasks.c").is_right();
+}
+
+#[test]
+fn the_constructs_work_in_cpp() {
+    if installed(&["c++"]) {
+        Program::new("objects.cpp").is_right();
+    }
+}
+
+#[test]
+fn the_constructs_work_in_fortran() {
+    if installed(&["gfortran"]) {
+        Program::new("constructs.f90").is_right();
+    }
+}
+
+#[test]
+fn the_variables_are_obeyed_but_no_worker_is_bound() {
+    let mut program = Program::new("settings.c");
+    for (variables, megabytes) in [
+        ("", "0"),
+        ("OMP_NUM_THREADS=2,3 OMP_SCHEDULE=guided,7 OMP_STACKSIZE=40M", "30"),
+        ("OMP_NUM_THREADS=2 OMP_NESTED=TRUE OMP_SCHEDULE=static", "0"),
+        (
+            "OMP_NUM_THREADS=4,4 OMP_MAX_ACTIVE_LEVELS=1 OMP_THREAD_LIMIT=3 OMP_SCHEDULE=monotonic:dynamic",
+            "0",
+        ),
+        ("OMP_NUM_THREADS=2 OMP_PROC_BIND=true OMP_PLACES=threads", "0"),
+    ] {
+        program.variables = variables;
+        let job = program.compare("", megabytes);
+        assert!(!job.stderr.contains("bound"), "{variables}: {}", job.stderr);
+        job.success();
+    }
+}
+
+#[test]
+fn a_program_ends_while_its_pool_lives() {
+    let program = Program::new("endings.c");
+    for ending in ["return", "exit"] {
+        program.compare("", ending);
+    }
+    assert_eq!(program.run("", "pthread_exit").success(), "begun\n");
+}
+
+#[test]
+fn what_cannot_work_stops_the_job_with_its_reason() {
+    let program = Program::new("endings.c");
+    program.is_stopped("", "unset", "does not hold");
+    program.is_stopped("", "store", "thread-local data");
+    program.is_stopped("", "detach", "`detach`");
+    program.is_stopped("--on-failure continue", "return", "without --on-failure continue");
+    Program::new("foreign.c").is_stopped("", "", "`target`");
+    Program::with_flags("tests/programs/openmp/foreign.c", &["-DLLVM"]).is_stopped("", "", "only GCC's");
+    Program::with_flags("tests/programs/openmp/tasks.c", &["-l:libgomp.a"]).is_stopped("", "", "own copy");
+}
+
+#[test]
+fn a_rank_keeps_libgomps_own_threads() {
+    let program = Program::with_flags("tests/programs/openmp/rank.c", &["-Wl,--as-needed", "-llockclock"]);
+    assert_eq!(program.run("--ranks 2", "").success(), "4950\n");
+}
