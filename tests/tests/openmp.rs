@@ -109,6 +109,14 @@ fn the_constructs_work_in_fortran() {
 }
 
 #[test]
+fn the_examples_draw_what_they_draw_natively() {
+    Program::with_flags("examples/openmp/slits.c", &["-lm"]).compare("", "96").success();
+    if installed(&["gfortran"]) {
+        Program::with_flags("examples/openmp/quake.f90", &[]).compare("", "192").success();
+    }
+}
+
+#[test]
 fn the_variables_are_obeyed_but_no_worker_is_bound() {
     let mut program = Program::new("settings.c");
     for (variables, megabytes) in [
