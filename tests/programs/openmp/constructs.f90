@@ -51,7 +51,7 @@ contains
   subroutine exclusion
     integer(omp_lock_kind) :: lock
     integer(omp_nest_lock_kind) :: nestable
-    integer :: counts(6), chosen(2)
+    integer :: counts(7), chosen(2)
     counts = 0
     call omp_init_lock(lock)
     call omp_init_nest_lock(nestable)
@@ -62,6 +62,8 @@ contains
     counts(6) = 9
     !$omp end task
     !$omp end single copyprivate(chosen)
+    !$omp atomic
+    counts(7) = counts(7) + chosen(1)
     !$omp critical (tally)
     counts(1) = counts(1) + chosen(2)
     !$omp end critical (tally)

@@ -1,4 +1,4 @@
-/* Sections, single, critical, locks and reductions, and what each passes on. */
+/* Sections, single, critical, locks, reductions and atomics, and what each passes on. */
 #include "common.h"
 
 #include <complex.h>
@@ -59,7 +59,7 @@ static void critical_passes_on_everything(void) {
     printf("parcels: %ld\n", total);
 }
 
-/* Thread 2 never takes the lock under which the value was written, nor does thread 1 before it takes its own. */
+/* Thread 2 never takes the lock under which the value was written. */
 static void a_lock_passes_on_what_an_inner_one_showed(void) {
     static long value, is_ready;
 #pragma omp parallel num_threads(3)
@@ -132,11 +132,44 @@ static void reductions(void) {
     report("reductions", results, MOST_THREADS);
 }
 
+/* The compiler makes atomic instructions of these, with no call. */
+static void atomics(void) {
+    static int is_ready, message;
+    double sum = 0, halves = 0;
+    long tickets = 0, next = 0;
+#pragma omp parallel
+    {
+#pragma omp for reduction(+ : sum)
+        for (int i = 0; i < 100; i++) sum += i;
+#pragma omp for reduction(+ : tickets)
+        for (int i = 0; i < 12; i++) {
+            long ticket;
+#pragma omp atomic capture
+            ticket = next++;
+#pragma omp atomic
+            halves += sum / 2;
+            tickets += 1 << ticket;
+        }
+        if (omp_get_thread_num() == 1) {
+            message = 17;
+#pragma omp flush
+            is_ready = 1;
+#pragma omp flush
+        }
+        while (omp_get_thread_num() == 0 && !is_ready) {
+#pragma omp flush
+        }
+#pragma omp master
+        printf("%g %g %lx %d\n", sum, halves, tickets, message);
+    }
+}
+
 int main(void) {
     sections_and_single();
     critical_passes_on_everything();
     a_lock_passes_on_what_an_inner_one_showed();
     locks();
     reductions();
+    atomics();
     return 0;
 }
