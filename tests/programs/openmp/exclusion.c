@@ -103,6 +103,8 @@ static void locks(void) {
         omp_set_nest_lock(&nestable);
         omp_set_nest_lock(&nestable);
         CHECK(omp_test_nest_lock(&nestable) == 3);
+#pragma omp task if (0) shared(nestable)
+        CHECK(!omp_test_nest_lock(&nestable));
         for (int depth = 3; depth > 0; depth--) {
             results[BINS] += depth;
             omp_unset_nest_lock(&nestable);

@@ -58,9 +58,21 @@ static void *lead_a_team(void *part) {
     return NULL;
 }
 
+static void allocators(void) {
+    omp_alloctrait_t aligned = {omp_atk_alignment, 1 << 16};
+    omp_set_default_allocator(omp_init_allocator(omp_default_mem_space, 1, &aligned));
+#pragma omp parallel
+    {
+        CHECK((long)omp_alloc(8, omp_null_allocator) % aligned.value == 0);
+        omp_set_default_allocator(omp_default_mem_alloc);
+    }
+    CHECK(omp_get_default_allocator() != omp_default_mem_alloc);
+}
+
 int main(void) {
     printf("outside: %lx\n", describe());
     sizes();
+    allocators();
     nested();
     omp_set_max_active_levels(2);
     nested();

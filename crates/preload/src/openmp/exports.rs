@@ -50,7 +50,7 @@ impl Export {
 
     /// The function that the program would have called without us. A linker that found every name in this
     /// library may have left libgomp out, so it is loaded if need be.
-    fn original(&self) -> *mut c_void {
+    pub fn original(&self) -> *mut c_void {
         let mut address = self.original.load(Relaxed);
         if address.is_null() {
             // SAFETY: both names are C strings.

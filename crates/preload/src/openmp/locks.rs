@@ -4,8 +4,8 @@
 //! So a thread publishes before it takes one, which others need not wait for. What it writes inside then goes
 //! with the lock. Only if it has taken another lock meanwhile must it publish again before it unlocks.
 
-use super::call;
 use super::exports::{call_site, exports};
+use super::{call, with_task};
 use crate::synchronise;
 use crate::threads::{self, Solo};
 use libc::{c_int, c_void};
@@ -20,7 +20,8 @@ static HELD: Solo<Vec<Held>> = Solo::new(Vec::new());
 
 struct Held {
     lock: LockId,
-    /// How many times it has been set, if it is nestable.
+    /// The task that has set it, and how many times, if it is nestable.
+    owner: u64,
     depth: c_int,
     has_had_inner: bool,
 }
@@ -34,18 +35,20 @@ fn acquire(lock: LockId, how: fn(LockId) -> Call) -> bool {
     runtime::called_from(call_site());
     let taken = synchronise(how(lock)).is_ok();
     if taken {
+        let owner = with_task(|task| task.serial);
         HELD.with(|held| {
             held.iter_mut().for_each(|outer| outer.has_had_inner = true);
-            held.push(Held { lock, depth: 1, has_had_inner: false });
+            held.push(Held { lock, owner, depth: 1, has_had_inner: false });
         });
     }
     taken
 }
 
-/// Sets a nestable lock again if this thread has it, and gives its new depth.
+/// Sets a nestable lock again if this task has it, and gives its new depth.
 fn deepen(lock: LockId) -> Option<c_int> {
+    let owner = with_task(|task| task.serial);
     HELD.with(|held| {
-        let held = held.iter_mut().find(|held| held.lock == lock)?;
+        let held = held.iter_mut().find(|held| (held.lock, held.owner) == (lock, owner))?;
         held.depth += 1;
         Some(held.depth)
     })

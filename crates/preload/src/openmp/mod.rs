@@ -5,6 +5,7 @@
 //! one barrier, or under its one lock. Whatever can be worked out by each thread alone is, so a region with
 //! static loops takes no lock, and adds one small write to the program's own.
 
+mod allocators;
 mod dealer;
 mod exports;
 mod locks;
@@ -33,6 +34,7 @@ use lockclock_protocol::call::Call;
 use loops::Loop;
 use regions::Lineage;
 use settings::Settings;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use task_reductions::Reductions;
 use team::Team;
 
@@ -52,6 +54,8 @@ impl Body {
 /// What OpenMP calls an implicit task: this thread's part in its innermost region.
 #[derive(Clone, Copy)]
 struct Task {
+    /// Tells it from this thread's other tasks.
+    serial: u64,
     settings: Settings,
     lineage: Lineage,
     team: Team,
@@ -65,7 +69,16 @@ struct Task {
 
 impl Task {
     fn new(settings: Settings, lineage: Lineage, team: Team, reductions: Reductions) -> Self {
-        Self { settings, lineage, team, current_loop: None, scratch: None, reductions, is_final: false }
+        Self {
+            serial: 0,
+            settings,
+            lineage,
+            team,
+            current_loop: None,
+            scratch: None,
+            reductions,
+            is_final: false,
+        }
     }
 
     /// That of a thread outside all regions.
@@ -75,14 +88,22 @@ impl Task {
 
     /// Runs `work` as this task, and then goes back to the one before.
     fn run(self, work: impl FnOnce()) {
-        let outer = TASK.with(|task| task.replace(Self { scratch: None, ..self }));
+        static BEGUN: AtomicU64 = AtomicU64::new(0);
+        let serial = BEGUN.fetch_add(1, Relaxed) + 1;
+        let outer = switch_to(Some(Self { serial, scratch: None, ..self }));
         work();
-        let ended = TASK.with(|task| std::mem::replace(task, outer));
+        let ended = switch_to(outer);
         ended.and_then(|task| task.scratch).into_iter().for_each(free);
     }
 }
 
 static TASK: Solo<Option<Task>> = Solo::new(None);
+
+/// Gives the task that was running.
+fn switch_to(next: Option<Task>) -> Option<Task> {
+    allocators::make_default(next.and_then(|task| task.settings.allocator));
+    TASK.with(|task| std::mem::replace(task, next))
+}
 
 /// Looks at the running task, or changes it. `work` must neither synchronise nor call the program.
 fn with_task<R>(work: impl FnOnce(&mut Task) -> R) -> R {

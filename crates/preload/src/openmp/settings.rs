@@ -25,6 +25,8 @@ pub struct Settings {
     /// For `schedule(runtime)`.
     pub schedule: Schedule,
     pub stack_bytes: Option<usize>,
+    /// What `omp_set_default_allocator` was given.
+    pub allocator: Option<usize>,
     /// What a `teams` construct has unless it says otherwise: how many, and the thread limit of each. 0 if not set.
     pub max_teams: u32,
     pub teams_thread_limit: u32,
@@ -53,6 +55,7 @@ impl Settings {
             dynamic: read("OMP_DYNAMIC", boolean).unwrap_or(false),
             schedule: read("OMP_SCHEDULE", schedule).unwrap_or(Schedule::new(Kind::Dynamic, 1)),
             stack_bytes: read("OMP_STACKSIZE", bytes).or_else(|| read("GOMP_STACKSIZE", bytes)),
+            allocator: None,
             max_teams: read("OMP_NUM_TEAMS", positive).unwrap_or(0),
             teams_thread_limit: read("OMP_TEAMS_THREAD_LIMIT", positive).unwrap_or(0),
             team_number: 0,
