@@ -104,7 +104,9 @@ fn the_constructs_work_in_cpp() {
 #[test]
 fn the_constructs_work_in_fortran() {
     if installed(&["gfortran"]) {
-        Program::new("constructs.f90").is_right();
+        for flags in [&["-O3"][..], &["-O0", "-no-pie", "-fno-pie"], &["-O0", "-fcf-protection"]] {
+            Program::with_flags("tests/programs/openmp/constructs.f90", flags).is_right();
+        }
     }
 }
 

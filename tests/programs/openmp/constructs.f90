@@ -7,6 +7,7 @@ program constructs
   !$omp threadprivate(spare)
 
   call loops
+  call callbacks
   call exclusion
   call private_data
   call settings
@@ -118,3 +119,25 @@ contains
   end subroutine
 
 end program
+
+! An internal procedure that is passed as an argument is called through code on its host's stack.
+subroutine callbacks
+  real :: scale, values(8)
+  real, external :: apply
+  scale = 2
+  scale = apply(scaled, 1.5)
+  !$omp parallel do
+  do i = 1, 8
+    values(i) = apply(scaled, real(i))
+  end do
+  print *, values
+contains
+  real function scaled(x)
+    scaled = scale*x
+  end function
+end subroutine
+
+real function apply(given, x)
+  procedure(real) :: given
+  apply = given(x)
+end function

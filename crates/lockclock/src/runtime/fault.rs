@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 /// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
 const SEGV_MAPERR: c_int = 1;
 
-static ON_REAL_FAULT: OnceLock<fn(usize) -> bool> = OnceLock::new();
+static ON_REAL_FAULT: OnceLock<fn(usize, &mut ucontext_t) -> bool> = OnceLock::new();
 static IS_PRECAUTION: AtomicBool = AtomicBool::new(false);
 static ON_TRAP: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
 
@@ -33,8 +33,8 @@ pub fn as_precaution(stores: impl FnOnce()) {
 }
 
 /// Has `serve` shown the address of each real fault before the program is. It may end the job instead, or give
-/// true to have the instruction tried again.
-pub fn on_real_fault(serve: fn(usize) -> bool) {
+/// true to have the program go on from the context.
+pub fn on_real_fault(serve: fn(usize, &mut ucontext_t) -> bool) {
     ON_REAL_FAULT.get_or_init(|| serve);
 }
 
@@ -51,7 +51,9 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     let was_sent = info.si_code <= 0;
     let ours = !was_sent && is_shared(address.addr()) && signal == signal_of(runtime().mechanism);
     let Some(access) = access.filter(|_| ours) else {
-        if !was_sent && ON_REAL_FAULT.get().is_some_and(|serve| serve(address.addr())) {
+        // SAFETY: as above.
+        let is_served = |serve: &fn(_, &mut _) -> _| serve(address.addr(), unsafe { &mut *context.cast() });
+        if !was_sent && ON_REAL_FAULT.get().is_some_and(is_served) {
             return;
         }
         return signals::pass_on_fault(signal, info, context);

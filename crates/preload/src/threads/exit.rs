@@ -44,9 +44,10 @@ pub fn start() {
     }
 }
 
-/// Whether a fault outside shared memory has been served, so that its instruction can be tried again.
-fn serve_fault(address: usize) -> bool {
-    let is_served = in_program() && crate::openmp::borrow_leaders(address);
+/// Whether a fault outside shared memory has been served, so that the program can go on.
+fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
+    let is_served = in_program()
+        && (super::trampolines::follow(address, context) || crate::openmp::borrow_leaders(address));
     if !is_served {
         explain_fault(address);
     }

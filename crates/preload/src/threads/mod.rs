@@ -28,6 +28,7 @@ mod stack;
 mod stalled;
 mod start;
 mod surroundings;
+mod trampolines;
 mod trap;
 
 pub(crate) use lifecycle::spawn;
