@@ -9,5 +9,6 @@ pub mod descriptor;
 pub mod futex;
 pub mod pages;
 pub mod process;
+pub mod source;
 pub mod spin;
 pub mod stack;

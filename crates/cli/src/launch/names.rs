@@ -1,9 +1,9 @@
 //! Names for shared addresses and for places in the program, in the program's own terms.
 
 use crate::launch::setting::Setting;
-use addr2line::Loader;
 use lockclock_memory::Address;
 use lockclock_protocol::job::Mode;
+use lockclock_sys::source::{Lines, demangled};
 use object::{Object, ObjectKind, ObjectSymbol, ReadCache, SymbolKind};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ pub struct Names {
     program: Option<PathBuf>,
     shares_globals: bool,
     symbols: OnceCell<Symbols>,
-    lines: OnceCell<Option<Loader>>,
+    lines: OnceCell<Option<Lines>>,
 }
 
 impl Names {
@@ -70,20 +70,8 @@ impl Names {
     pub fn source_line(&self, site: i32) -> Option<String> {
         (site != 0).then_some(())?;
         let call = self.symbols().entry.checked_add_signed(i64::from(site) - 1)?;
-        let lines = self.lines.get_or_init(|| Loader::new(self.program.as_ref()?).ok()).as_ref()?;
-        let mut frames = lines.find_frames(call).ok()?;
-        // C++ takes its mutexes through several inlined functions of the system's headers.
-        let own = std::iter::from_fn(|| frames.next().ok()?).find_map(|frame| {
-            let location = frame.location?;
-            let file = Path::new(location.file.filter(|file| !file.starts_with("/usr/"))?).file_name()?;
-            Some(format!("{}:{}", file.display(), location.line?))
-        });
-        own.or_else(|| lines.find_symbol(call).map(demangled))
+        self.lines.get_or_init(|| Lines::of(self.program.as_ref()?)).as_ref()?.at(call)
     }
-}
-
-fn demangled(name: &str) -> String {
-    addr2line::demangle_auto(name.into(), None).into_owned()
 }
 
 fn read(program: &Path) -> Option<Symbols> {

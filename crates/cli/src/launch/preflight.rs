@@ -1,10 +1,11 @@
 //! What can be told of a threads program before it starts: whether it can run at all, and whether it has
 //! atomic instructions that the runtime will not find.
 
-use addr2line::gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
 use anyhow::{Context, bail, ensure};
+use gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
 use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind};
 use lockclock_protocol::job::OnFailure;
+use lockclock_sys::source::demangled;
 use object::elf::PT_INTERP;
 use object::read::elf::{ElfFile64, ProgramHeader};
 use object::{Architecture, Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
@@ -121,7 +122,7 @@ fn functions_with_hidden_atomics(program: &Program) -> BTreeSet<String> {
         Decoder::with_ip(64, section.data().unwrap_or_default(), section.address(), DecoderOptions::NONE)
     })
     .filter(|found| is_atomic(found) && !is_listed(found.ip()))
-    .map(|found| function_at(found.ip()).map_or_else(|| format!("the code at {:#x}", found.ip()), demangle))
+    .map(|found| function_at(found.ip()).map_or_else(|| format!("the code at {:#x}", found.ip()), demangled))
     .collect()
 }
 
@@ -145,8 +146,4 @@ fn unwindable_code(program: &Program) -> Vec<Range<u64>> {
 fn is_atomic(instruction: &Instruction) -> bool {
     (instruction.has_lock_prefix() || instruction.mnemonic() == Mnemonic::Xchg)
         && instruction.op0_kind() == OpKind::Memory
-}
-
-fn demangle(name: &str) -> String {
-    addr2line::demangle_auto(name.into(), None).into_owned()
 }

@@ -3,8 +3,10 @@
 use libc::{Elf64_Phdr, Elf64_Sym, c_char, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;
 use serde::{Deserialize, Serialize};
-use std::ffi::CStr;
+use std::ffi::{CStr, OsStr};
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 
 const DT_PLTRELSZ: u64 = 2;
 const DT_PLTGOT: u64 = 3;
@@ -85,6 +87,20 @@ impl Object {
     /// Its name, without the folder. The executable's is empty.
     pub fn file_name(&self) -> &[u8] {
         self.name.to_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default()
+    }
+
+    /// A path that leads to it.
+    pub fn path(&self) -> &Path {
+        Path::new(if self.name.is_empty() {
+            "/proc/self/exe".as_ref()
+        } else {
+            OsStr::from_bytes(self.name.to_bytes())
+        })
+    }
+
+    /// What the loader has added to each address in the file.
+    pub fn base(&self) -> usize {
+        self.base
     }
 
     /// Its segments of one kind, and where each lies.

@@ -86,6 +86,7 @@ pub(crate) fn before(call: &Call) {
         output::before(call);
         heap::before(call);
         signals::before(call);
+        atomics::spinning::note_progress();
     }
 }
 

@@ -160,10 +160,51 @@ static void handlers(void) {
     printf("%ld\n", taken);
 }
 
+/* Too large for any instruction, so libatomic serves it. */
+struct triple {
+    long one, two, three;
+};
+static _Atomic struct triple triple;
+
+static void *step_triple(void *unused) {
+    for (int round = 0; round < ROUNDS / 5; round++) {
+        struct triple old = triple, new;
+        do new = (struct triple){old.one + 1, old.two + 2, old.three + 3};
+        while (!atomic_compare_exchange_weak(&triple, &old, new));
+    }
+    return unused;
+}
+
+static void large(void) {
+    triple = (struct triple){3, 2, 1};
+    team(step_triple);
+    struct triple last = atomic_exchange(&triple, (struct triple){0});
+    printf("%ld %ld %ld\n", last.one, last.two, last.three);
+}
+
+/* One site meets a word on the stack while that is private, and again once it is shared. */
+__attribute__((noinline)) static void *add_often(void *word) {
+    for (int round = 0; round < ROUNDS; round++) atomic_fetch_add((atomic_int *)word, 1);
+    return NULL;
+}
+
+static void *lend_stack(void *unused) {
+    atomic_int word = 0;
+    add_often(&word);
+    pthread_t child = start(add_often, &word);
+    add_often(&word);
+    finish(child);
+    printf("%d\n", word);
+    return unused;
+}
+
+static void lent_stack(void) { team(lend_stack); }
+
 int main(int count, char **arguments) {
     struct { char *name; void (*run)(void); } uses[] = {
         {"counting", counting}, {"list", list},         {"spin-lock", spin_lock},
         {"fences", fences},     {"sections", sections}, {"handlers", handlers},
+        {"large", large},       {"lent-stack", lent_stack},
     };
     for (size_t i = 0; i < sizeof uses / sizeof *uses; i++)
         if (strcmp(arguments[1], uses[i].name) == 0) return uses[i].run(), 0;

@@ -46,6 +46,19 @@ void shared_pointers() {
     std::cout << ' ' << destroyed << ' ' << whole << '\n';
 }
 
+void atomic_pointers() {
+    auto old_style = std::make_shared<int>(0);
+    std::atomic<std::shared_ptr<int>> new_style = old_style;
+    team([&](int) {
+        for (int round = 0; round < 3; round++) {
+            auto seen = std::atomic_load(&old_style);
+            while (!std::atomic_compare_exchange_weak(&old_style, &seen, std::make_shared<int>(*seen + 1))) {}
+            for (seen = new_style; !new_style.compare_exchange_weak(seen, std::make_shared<int>(*seen + 2));) {}
+        }
+    });
+    std::cout << *old_style << ' ' << *new_style.load() << '\n';
+}
+
 // The exception's count of references is changed within libstdc++ itself.
 void promises() {
     std::promise<std::string> question;
@@ -114,6 +127,6 @@ void stop_tokens() {
 int main(int, char **arguments) {
     std::map<std::string, void (*)()>{
         {"shared-pointers", shared_pointers}, {"promises", promises}, {"latches", latches_and_barriers},
-        {"waits", waits}, {"stop-tokens", stop_tokens},
+        {"waits", waits}, {"stop-tokens", stop_tokens}, {"atomic-pointers", atomic_pointers},
     }.at(arguments[1])();
 }

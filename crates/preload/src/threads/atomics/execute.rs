@@ -28,7 +28,7 @@ struct Operands {
 
 impl Registers<'_> {
     /// A register, with what lies above it. `ah` and its kind are rotated down.
-    pub fn get(&self, register: Register) -> u64 {
+    fn get(&self, register: Register) -> u64 {
         (self.0[slot(register)] as u64).rotate_right(offset(register))
     }
 
@@ -36,15 +36,10 @@ impl Registers<'_> {
         self.0[slot(register)] = value.rotate_left(offset(register)) as greg_t;
     }
 
-    /// The address of an instruction's operand in memory.
-    pub fn address_of(&self, instruction: &Instruction, operand: u32) -> usize {
-        let value = |register: Register, _, _| Some(if register.is_gpr() { self.get(register) } else { 0 });
-        instruction.virtual_address(operand, 0, value).expect("every register has a value") as usize
-    }
-
     /// The address of the word that an atomic instruction changes.
     pub fn word_of(&self, instruction: &Instruction) -> usize {
-        let address = self.address_of(instruction, 0);
+        let value = |register: Register, _, _| Some(if register.is_gpr() { self.get(register) } else { 0 });
+        let address = instruction.virtual_address(0, 0, value).expect("every register has a value") as usize;
         if !is_on_a_bit(instruction) || instruction.op1_kind() != OpKind::Register {
             return address;
         }
@@ -89,7 +84,8 @@ fn offset(register: Register) -> u32 {
     if matches!(register, Register::AH | Register::BH | Register::CH | Register::DH) { 8 } else { 0 }
 }
 
-fn is_on_a_bit(instruction: &Instruction) -> bool {
+/// Whether it changes one bit, which need not lie in the word that its operand names.
+pub fn is_on_a_bit(instruction: &Instruction) -> bool {
     matches!(instruction.mnemonic(), Mnemonic::Bts | Mnemonic::Btr | Mnemonic::Btc)
 }
 

@@ -2,17 +2,22 @@
 //!
 //! Compilers inline atomics, so there is no function to stand in for. Once a program has a second thread, [`scan`]
 //! finds those instructions in its code, [`sites`] makes each of them trap, and the handler here has [`execute`] do
-//! the work. On private memory that is all. On shared memory it is done under a lock of the job's, named after the word.
+//! the work. On shared memory that is done under a lock of the job's, named after the word. A site that keeps meeting
+//! private memory gets a [`detour`] in place of its trap. Plain loads and stores cannot be found so, and [`spinning`]
+//! does what can be done for threads that poll with them.
 //!
 //! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. The
 //! publication before it means that whoever sees the new value, even by a plain load, can see all that came before.
 //! The one after it means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
+mod detour;
 mod execute;
 pub mod futex;
+mod libraries;
 mod scan;
 mod sites;
+pub mod spinning;
 
 pub use sites::{Found, adopt, watch};
 
@@ -39,9 +44,8 @@ pub fn serve(context: &mut ucontext_t) -> bool {
 }
 
 fn perform(instruction: &Instruction, registers: &mut Registers) {
-    let is_jobs = in_program() && !trap::child::is_child();
     if scan::is_fence(instruction) {
-        if is_jobs {
+        if is_worker() {
             publish();
         }
         return;
@@ -49,18 +53,36 @@ fn perform(instruction: &Instruction, registers: &mut Registers) {
     let word = registers.word_of(instruction);
     // SAFETY: the program was about to do just this.
     let mut execute = || unsafe { registers.execute(instruction, word) };
-    if is_jobs && runtime::is_shared(word) && !is_still_private(word) {
+    if is_jobs(word) {
         with_word(word, |_| execute());
-        publish();
-    } else {
-        execute();
+        return publish();
     }
+    execute();
+    if is_worker() {
+        detour::note_private(word);
+        sites::note_private(instruction);
+    }
+}
+
+/// A library's own threads run the same code, and so does a forked child.
+pub fn is_worker() -> bool {
+    in_program() && !trap::child::is_child()
+}
+
+/// Whether other threads may use this word.
+fn is_jobs(word: usize) -> bool {
+    is_worker() && runtime::is_shared(word) && !is_still_private(word)
+}
+
+/// The address is odd, so that it is not the name of a mutex that lies beside the word.
+fn lock_of(word: usize) -> LockId {
+    LockId(Address((word / WIDEST * WIDEST + 1) as u64))
 }
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
 fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
-    // The address is odd, so that it is not the name of a mutex that lies beside the word.
-    let lock = LockId(Address((word / WIDEST * WIDEST + 1) as u64));
+    let lock = lock_of(word);
+    spinning::note_atomic();
     publish();
     runtime::holding_handlers(|| {
         runtime::call(Call::Lock(lock)).expect("no handler can find it held by its own worker");
@@ -77,6 +99,10 @@ fn publish() {
     if !(runtime::welcome().outlives_workers && commons::is_in_programs_section()) {
         synchronise(Call::Publish).expect("a publication is never refused");
     }
-    // A publication that has nothing to pass on asks the node nothing, and so brings no news.
+    refresh();
+}
+
+/// Shows this thread what others have published. Its own publication may not, since it may have nothing to send.
+fn refresh() {
     let _ = runtime::call(Call::Alive(super::me()));
 }

@@ -14,12 +14,12 @@ pub mod pointers;
 mod signature;
 mod stubs;
 
+use super::atomics::spinning;
 use super::signals::{self, Signals};
 use super::{atomics, image, mappings, output, stop};
 use descriptors::Opens;
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
 use lockclock::runtime;
-use lockclock_protocol::call::Call;
 use rustix::io::Errno;
 use signature::Signature;
 use std::arch::{asm, naked_asm};
@@ -55,10 +55,7 @@ struct Action {
 pub fn start() -> io::Result<()> {
     static OWN_CODE: OnceLock<std::ops::Range<usize>> = OnceLock::new();
     let own_code = OWN_CODE.get_or_init(|| image::code_around((restorer as *const ()).addr()));
-    let flags = (libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_NODEFER | SA_RESTORER) as usize;
-    change_action(libc::SIGSYS, |action| {
-        *action = Action { handler: (handle as *const ()).addr(), flags, ..*action }
-    });
+    keep_signal(libc::SIGSYS, handle, libc::SA_NODEFER);
     // Returning from a fault is a system call too, and need not be seen.
     change_action(libc::SIGBUS, |_| ());
     change_action(libc::SIGSEGV, |_| ());
@@ -66,6 +63,16 @@ pub fn start() -> io::Result<()> {
     let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len(), 0, 0];
     // SAFETY: the handler is in place.
     Ok(unsafe { SystemCall { number: libc::SYS_prctl, arguments }.make() }.map(drop)?)
+}
+
+/// Has the kernel itself call `handler` for a signal that is not the program's.
+pub fn keep_signal(
+    signal: c_int,
+    handler: extern "C" fn(c_int, &libc::siginfo_t, &mut ucontext_t),
+    flags: c_int,
+) {
+    let flags = (flags | libc::SA_SIGINFO | libc::SA_ONSTACK | SA_RESTORER) as usize;
+    change_action(signal, |action| *action = Action { handler: handler as usize, flags, ..*action });
 }
 
 fn change_action(signal: c_int, change: impl FnOnce(&mut Action)) {
@@ -116,6 +123,9 @@ extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t)
         [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
     let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
     let call = SystemCall { number, arguments };
+    if number == libc::SYS_sched_yield && atomics::is_worker() {
+        spinning::note_yield(context);
+    }
     // SAFETY: the program owes the kernel good pointers.
     let emulated = unsafe { masks::keep_open(call, context).or_else(|| consider(call)) };
     let registers = &mut context.uc_mcontext.gregs;
@@ -207,9 +217,8 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
             signals::note_sent(first as c_int, second as c_int);
             None
         }
-        // A thread that sleeps is often waiting for news, and its node may have some.
         libc::SYS_nanosleep | libc::SYS_clock_nanosleep | libc::SYS_sched_yield => {
-            let _ = runtime::call(Call::Alive(super::me()));
+            spinning::rest();
             None
         }
         libc::SYS_mprotect | libc::SYS_madvise | libc::SYS_mlock | libc::SYS_munlock | libc::SYS_msync

@@ -1,0 +1,34 @@
+//! Places in a program's code, in the terms of its source.
+
+use addr2line::Loader;
+use std::path::Path;
+
+/// Where the headers of C and C++ lie, and where Rust's standard library says that it does.
+const SYSTEM_SOURCES: [&str; 2] = ["/usr/", "/rustc/"];
+
+/// What an executable or a library says of its source.
+pub struct Lines(Loader);
+
+impl Lines {
+    /// `None` if the file cannot be read.
+    pub fn of(file: &Path) -> Option<Self> {
+        Loader::new(file).ok().map(Self)
+    }
+
+    /// The source line, or else the function, of the code at this address in the file.
+    pub fn at(&self, address: u64) -> Option<String> {
+        let mut frames = self.0.find_frames(address).ok()?;
+        // Locks and atomics are often used through several inlined functions of the system's.
+        let own = std::iter::from_fn(|| frames.next().ok()?).find_map(|frame| {
+            let location = frame.location?;
+            let file = location.file.filter(|file| !SYSTEM_SOURCES.iter().any(|it| file.starts_with(it)))?;
+            Some(format!("{}:{}", Path::new(file).file_name()?.display(), location.line?))
+        });
+        own.or_else(|| self.0.find_symbol(address).map(demangled))
+    }
+}
+
+/// A symbol as the source spells it.
+pub fn demangled(name: &str) -> String {
+    addr2line::demangle_auto(name.into(), None).into_owned()
+}
