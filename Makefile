@@ -6,7 +6,7 @@ CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 TESTED_PROFILE ?= quick
 
-.PHONY: all quick demo install uninstall test needs planted-bugs fuzz lint advisories comparisons clean
+.PHONY: all quick demo install uninstall test needs planted-bugs fuzz lint advisories yardsticks comparisons clean
 
 # With link-time optimisation, which takes minutes: for installing, and for benchmarks.
 all:
@@ -61,6 +61,10 @@ lint:
 advisories:
 	$(CARGO) deny check advisories
 
+# Plain threads programs that stand for solvers. They run natively too.
+YARDSTICKS := $(addprefix build/,wave survey model)
+yardsticks: $(YARDSTICKS)
+
 # What benchmarks/compare.py runs. It names the packages that these need.
 comparisons: all $(addprefix build/,sweep rtm rtm_threads threads_records wire_floor redis_records mpi_records)
 	$(CARGO) build --release --workspace --example native_stencil
@@ -76,6 +80,9 @@ build/rtm: examples/rtm.c $(wildcard examples/rtm/*.h) | all build
 	$(CC) $(CFLAGS) -Iinclude -o $@ $< -L$(RELEASE) -llockclock -lm
 
 build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | build
+	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
+
+$(YARDSTICKS): build/%: benchmarks/%.c benchmarks/common.h | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
 
 build/wire_floor: benchmarks/wire_floor.c | build

@@ -38,6 +38,8 @@ fn job(mode: Mode) -> Job {
     Job {
         machines: 2,
         nodes_per_host: 1,
+        workers_per_node: std::num::NonZeroU16::MIN,
+        count_main: true,
         copies: 2,
         mode,
         consistency: Consistency::Auto,

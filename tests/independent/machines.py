@@ -85,6 +85,7 @@ class Machine:
         setting = ["env", f"LOCKCLOCK_DETECTION={detection}"] if detection else []
         if cores:
             setting += ["taskset", "-c", ",".join(map(str, cores))]
+        options = ["--workers-per-node", 1, "--count-main", *options]  # A scenario's own K comes later, and prevails.
         command = [*self.enter, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options, "--", *program]
         with self.log.open("a") as log:
             self.launcher = subprocess.Popen(map(str, command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)

@@ -91,7 +91,7 @@ def play(build, scene, style, options, rule, folder):
         "run",
         "--name",
         name,
-        *ranks,
+        *(ranks or ["--count-main"]),
         *options,
         *rule.options,
         "--",

@@ -130,7 +130,7 @@ def objection(check, *arguments):
 
 def wrong_systems(build, folder):
     """Each client passes on libc alone, and fails where something is taken away, or claimed and not done."""
-    entry = (LOCKCLOCK, "run", "--consistency", "entry", "--")
+    entry = (LOCKCLOCK, "run", "--count-main", "--consistency", "entry", "--")
     trials = [
         ((), "peak_threads", None, None),
         ((), "halos_threads", None, None),

@@ -30,7 +30,7 @@ impl Program {
     }
 
     fn run(&self, options: &str, arguments: &str) -> Finished {
-        self.sandbox.run(&format!("run --nodes 4 {options} -- ./{} {arguments}", self.name))
+        self.sandbox.run(&format!("run --nodes 4 --count-main {options} -- ./{} {arguments}", self.name))
     }
 
     fn run_natively(&self, arguments: &str) -> Finished {

@@ -5,6 +5,7 @@ use anyhow::ensure;
 use clap::{Args, ValueEnum, value_parser};
 use lockclock_protocol::Limits;
 use lockclock_protocol::job::{self, Job, Mode};
+use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -32,6 +33,13 @@ pub struct RunOptions {
     /// Nodes on each machine; they fail together
     #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
     pub nodes_per_host: u16,
+    /// Consecutive ranks or threads that stay together on one node [default: the cores of the first node, or
+    /// 1 if the machines are posed]
+    #[arg(long, value_name = "K", overrides_with = "workers_per_node")]
+    pub workers_per_node: Option<NonZeroU16>,
+    /// Count main as the first node's first worker, for programs in which it does a thread's share of the work
+    #[arg(long)]
+    pub count_main: bool,
     /// Run N copies of main, which share named regions, instead of spreading one main's threads
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=MAX_RANKS))]
     pub ranks: Option<u32>,
@@ -150,6 +158,8 @@ impl RunOptions {
         Ok(Job {
             machines: machines as u16,
             nodes_per_host: self.nodes_per_host,
+            workers_per_node: self.workers_per_node.unwrap_or(NonZeroU16::MIN),
+            count_main: self.count_main,
             copies: self.copies,
             mode: self.ranks.map_or(Mode::Threads, Mode::Ranks),
             consistency: match self.consistency {

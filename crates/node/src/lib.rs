@@ -49,7 +49,10 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let poll = Poll::new()?;
     let waker = Arc::new(Waker::new(poll.registry(), source::Source::Thread.into())?);
     let launcher = Launcher::new(connection, waker.clone())?;
-    let (plan, network, mut program, folder) = prepare(slot, command, &launcher, &poll)?;
+    let (mut plan, network, mut program, folder) = prepare(slot, command, &launcher, &poll)?;
+    if plan.fill_cores {
+        plan.job.workers_per_node = room::cores_of_node(slot, &plan);
+    }
     info!(address = %plan.addresses[slot.index()], packet_limit = network.packet_limit(), "listening");
     let disk = folder.map(|folder| Disk::start(folder, waker.clone())).transpose()?;
     let room = room::CoreShare::take(slot, &plan);

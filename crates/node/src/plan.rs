@@ -11,6 +11,8 @@ use std::path::PathBuf;
 pub struct Plan {
     /// The job's settings.
     pub job: Job,
+    /// Whether `job.workers_per_node` is to be replaced by the number of a node's cores.
+    pub fill_cores: bool,
     /// The job's secret.
     pub key: JobKey,
     /// A hash of what tells this job from another with the same key.

@@ -4,6 +4,7 @@ use crate::plan::Plan;
 use lockclock_protocol::Slot;
 use lockclock_sys::spin::Manner;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::num::NonZeroU16;
 
 /// The most waiting workers that take turns on one core. With more, a turn comes later than a wake-up would.
 const SHARERS: usize = 4;
@@ -58,6 +59,14 @@ impl CoreShare {
             Manner::Sleep
         }
     }
+}
+
+/// This machine's cores, divided among the nodes that are at its address.
+pub fn cores_of_node(slot: Slot, plan: &Plan) -> NonZeroU16 {
+    let here = plan.addresses[slot.index()].ip();
+    let nodes = plan.addresses.iter().filter(|address| address.ip() == here).count();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from) / nodes;
+    NonZeroU16::new(cores.try_into().unwrap_or(u16::MAX)).unwrap_or(NonZeroU16::MIN)
 }
 
 fn keep_to(cores: &[usize]) {

@@ -352,6 +352,8 @@ mod tests {
         let job = Job {
             machines: 1,
             nodes_per_host: 1,
+            workers_per_node: std::num::NonZeroU16::MIN,
+            count_main: true,
             copies: 1,
             mode: Mode::Ranks(1),
             consistency: Consistency::Auto,

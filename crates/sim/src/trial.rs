@@ -6,6 +6,7 @@ use crate::{Dice, Setup, Tally, Weather, World};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
 use lockclock_protocol::{Limits, WorkerId};
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 /// Failure timeouts without any call returning, after which a job has hung.
@@ -88,6 +89,8 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut 
     let job = Job {
         machines,
         nodes_per_host: dice.pick(&[1, 1, 1, 2]),
+        workers_per_node: NonZeroU16::new(dice.pick(&[1, 1, 2, 3, 4])).expect("none is zero"),
+        count_main: dice.chance(50),
         copies: dice.pick(&[2, 2, 3]).min(machines as u8),
         mode: if dice.chance(25) { Mode::Threads } else { Mode::Ranks(workers) },
         consistency: dice.pick(&[

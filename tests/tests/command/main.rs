@@ -4,6 +4,7 @@ mod basics;
 mod hostile;
 mod hosts;
 mod install;
+mod placement;
 mod refusals;
 mod slurm;
 mod ssh;

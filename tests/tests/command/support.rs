@@ -103,7 +103,7 @@ pub fn assert_one_message(finished: Finished, words: &[&str]) {
 /// The imaging job as four ranks, and how many workers that makes.
 pub const RANKS: (&str, usize) = ("--ranks 4 -- ./rtm", 4);
 /// The same as an unmodified program of four threads.
-pub const THREADS: (&str, usize) = ("-- ./rtm_threads --threads 4", 5);
+pub const THREADS: (&str, usize) = ("--count-main -- ./rtm_threads --threads 4", 5);
 
 /// Runs the imaging job by `launch`, which gets the command's arguments. One process is killed after the
 /// first shot: the one that `victim` picks from the job's status. The image must be a sequential run's.

@@ -73,6 +73,12 @@ impl Cluster {
         Ok(Self { hosts, role })
     }
 
+    /// Whether several machines are only loopback addresses of this one.
+    pub fn is_posed(&self) -> bool {
+        self.role == Role::Posing
+            || (self.hosts.len() > 1 && self.hosts.iter().all(|host| host.ip.is_loopback()))
+    }
+
     /// This machine's place in the list, if each machine has a launcher of its own.
     pub fn own_machine(&self) -> Option<u16> {
         match &self.role {

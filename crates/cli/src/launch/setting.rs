@@ -22,6 +22,7 @@ pub struct Setting {
     pub job: Job,
     pub program: Vec<OsString>,
     pub allow_deadlock: bool,
+    fill_cores: bool,
     key: JobKey,
     port: Option<u16>,
     mtu: Option<usize>,
@@ -54,6 +55,7 @@ impl Setting {
         let data = path.map(|path| Data { path, resume: options.resume });
         Ok(Self {
             name,
+            fill_cores: options.workers_per_node.is_none() && !cluster.is_posed(),
             cluster,
             job,
             program: program.into(),
@@ -89,8 +91,11 @@ impl Setting {
         let port = self.port.unwrap_or(FIRST_PORTS.start + offset);
         Ok(Plan {
             job: self.job.clone(),
+            fill_cores: self.fill_cores,
             key: self.key.clone(),
-            identity: fingerprint(format!("{description} {:?}", (&self.job, self.data.is_some())).as_bytes()),
+            identity: fingerprint(
+                format!("{description} {:?}", (&self.job, self.fill_cores, self.data.is_some())).as_bytes(),
+            ),
             addresses: self.cluster.addresses(self.job.nodes_per_host, port)?,
             mtu: self.mtu,
             bind: self.bind,

@@ -253,7 +253,7 @@ impl<'a> Daemon<'a> {
                 self.workers.send(worker, &reply);
             }
             Event::Start { worker, start } if self.phase == Phase::Running => {
-                let job = self.plan.job.clone();
+                let job = self.node.job().clone();
                 let outlives_workers = job.outlives_workers(self.plan.data.is_some());
                 if let Err(error) = self.workers.start(&Welcome { worker, job, outlives_workers, start }) {
                     self.fail_to_start(worker, &error);

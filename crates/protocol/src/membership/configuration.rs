@@ -4,6 +4,7 @@
 //! send each other changes of a few bytes, never whole views. They may accept a change from anyone, because it is
 //! sent only after Raft has committed it, so every node's list is a prefix of the same list.
 
+use super::control_message::Formation;
 use super::placement::Placement;
 use crate::types::job::Job;
 use crate::types::view::{Member, View};
@@ -160,6 +161,11 @@ impl Configuration {
         let epoch = Epoch(self.view.epoch.0 + 1);
         let members = self.seated().into_iter().map(|id| Member { id, slot: self.job.slot_of(id) }).collect();
         self.view = View { epoch, members, chains: self.placement.chains_after(&self.view, epoch) };
+    }
+
+    /// Takes what the job's formation settled. No view depends on it.
+    pub fn adopt(&mut self, formation: Formation) {
+        self.job.workers_per_node = formation.workers_per_node;
     }
 
     pub fn job(&self) -> &Job {

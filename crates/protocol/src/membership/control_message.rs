@@ -6,6 +6,7 @@ use crate::types::job::{Ending, Job};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::num::NonZeroU16;
 
 /// The first byte of every control message, and of no link's packet.
 const MARK: u8 = 0x80;
@@ -53,9 +54,14 @@ pub enum ControlMessage {
     Farewell(Ending),
 }
 
-/// One attempt to form a job, named by the boot number of the process in slot 0.
+/// One attempt to form a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Formation(pub u64);
+pub struct Formation {
+    /// The boot number of the process in slot 0.
+    pub boot: u64,
+    /// That process's setting, which becomes the job's.
+    pub workers_per_node: NonZeroU16,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinRequest {

@@ -48,12 +48,13 @@ pub struct Joiner {
 }
 
 impl Joiner {
-    pub fn new(slot: Slot, boot: u64, timing: Timing, now: Time) -> Self {
+    pub fn new(slot: Slot, boot: u64, job: &Job, timing: Timing, now: Time) -> Self {
         Self {
             slot,
             boot,
             interval: timing.tick.min(LONGEST_JOIN_REQUEST_INTERVAL),
-            pledge: (slot == FIRST_SLOT).then_some(Formation(boot)),
+            pledge: (slot == FIRST_SLOT)
+                .then_some(Formation { boot, workers_per_node: job.workers_per_node }),
             running: None,
             attempts: 0,
             join_request_at: now,
@@ -130,6 +131,7 @@ impl Joiner {
             }
             ControlMessage::Running(formation, news) => {
                 self.running = Some(formation);
+                configuration.adopt(formation);
                 return self.catch_up(from, news, configuration, outbox);
             }
             ControlMessage::Refused { boot, reason } if boot == self.boot => {
@@ -168,8 +170,8 @@ impl Joiner {
         now: Time,
         outbox: &mut Outbox,
     ) {
-        let formation = Formation(self.boot);
-        if self.refusal.is_none() && join_request.job != *job {
+        let formation = Formation { boot: self.boot, workers_per_node: job.workers_per_node };
+        if self.refusal.is_none() && !join_request.job.agrees_with(job) {
             self.refusal = Some(mismatch(from, &join_request.job, job));
             self.give_up_at = now + REFUSAL_LINGER;
         }
@@ -220,6 +222,8 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
         let Job {
             machines,
             nodes_per_host,
+            workers_per_node: _,
+            count_main,
             copies,
             mode,
             consistency,
@@ -232,6 +236,7 @@ pub fn mismatch(slot: Slot, theirs: &Job, ours: &Job) -> String {
         [
             format!("{machines} machines"),
             format!("--nodes-per-host {nodes_per_host}"),
+            if *count_main { "--count-main" } else { "no --count-main" }.to_owned(),
             format!("--copies {copies}"),
             format!("{mode:?}"),
             format!("--consistency {consistency:?}"),
@@ -262,7 +267,7 @@ mod tests {
     fn it_asks_every_node_in_time() {
         let job = job(3, 2, 2);
         let (timing, configuration) = (Timing::new(job.failure_timeout), Configuration::new(&job));
-        let (mut joiner, mut outbox) = (Joiner::new(Slot(2), 7, timing, Time(0)), Outbox::default());
+        let (mut joiner, mut outbox) = (Joiner::new(Slot(2), 7, &job, timing, Time(0)), Outbox::default());
         for _ in 0..2 * job.slots() {
             joiner.handle_timeout(&configuration, joiner.poll_timeout(), &mut outbox);
         }

@@ -47,7 +47,7 @@ pub struct Membership {
 impl Membership {
     pub fn new(slot: Slot, job: &Job, boot: u64, now: Time) -> Self {
         let timing = Timing::new(job.failure_timeout);
-        let stage = Stage::Joiner(Joiner::new(slot, boot, timing, now));
+        let stage = Stage::Joiner(Joiner::new(slot, boot, job, timing, now));
         let (outbox, transmits, turns) = Default::default();
         Self { slot, timing, configuration: Configuration::new(job), stage, outbox, transmits, turns }
     }

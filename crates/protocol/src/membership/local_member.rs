@@ -285,7 +285,7 @@ impl LocalMember {
 
     fn handle_join_request(&mut self, from: Slot, join_request: &JoinRequest, step: &mut Step) {
         let (configuration, job) = (&*step.configuration, step.configuration.job());
-        let answer = if join_request.job == *job {
+        let answer = if join_request.job.agrees_with(job) {
             if let Some(leader_policy) =
                 self.leader_policy.as_mut().filter(|_| join_request.pledge != Some(self.formation))
             {

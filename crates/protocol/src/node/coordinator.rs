@@ -69,6 +69,7 @@ pub(crate) struct Coordinator {
     farewells: Option<usize>,
     /// Inputs that are ready for the log.
     asks: Vec<Ask>,
+    /// The number of the last thread that was placed, which the registry may not have yet.
     spawned: usize,
     /// Broken barriers that have waiters, and the ticks for which they have had them.
     doomed: BTreeMap<Barrier, u128>,
@@ -188,8 +189,8 @@ impl Coordinator {
                 self.asks.push(ask);
             }
             Ask::Question(worker, number, Question::Spawn { start }) => {
-                self.spawned += 1;
-                let node = cx.view.members[self.spawned % cx.view.members.len()].id;
+                self.spawned = registry.workers.len().max(self.spawned + 1);
+                let node = cx.view.node_for(cx.job.place_of(WorkerId(self.spawned as u32)), &cx.job);
                 self.asks.push(Ask::Spawn(worker, number, start, node));
             }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {

@@ -275,7 +275,8 @@ impl Node {
         self.service.as_ref().map(|_| self.membership.configuration().view())
     }
 
-    fn job(&self) -> &Job {
+    /// The job's settings, as settled by its formation once this node is a member.
+    pub fn job(&self) -> &Job {
         self.membership.configuration().job()
     }
 

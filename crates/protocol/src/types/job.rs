@@ -4,6 +4,7 @@ use crate::{Limits, Machine, NodeId, Slot, WorkerId};
 use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::num::NonZeroU16;
 use std::time::Duration;
 
 /// Where the shared address space starts in every worker. Regions are dealt from it.
@@ -16,6 +17,11 @@ pub struct Job {
     pub machines: u16,
     /// Nodes on each machine.
     pub nodes_per_host: u16,
+    /// Consecutive workers that stay together on one node. Machines may differ in their default for this, so
+    /// each node takes it from slot 0 as the job is formed.
+    pub workers_per_node: NonZeroU16,
+    /// Whether `main` takes the first place among the threads.
+    pub count_main: bool,
     /// Machines that hold each saved write.
     pub copies: u8,
     /// Ranks or threads.
@@ -50,10 +56,26 @@ impl Job {
         machine.0 * self.nodes_per_host..(machine.0 + 1) * self.nodes_per_host
     }
 
+    /// Whether nodes with these settings can be in one job.
+    pub fn agrees_with(&self, other: &Self) -> bool {
+        *self == Self { workers_per_node: self.workers_per_node, ..other.clone() }
+    }
+
+    /// The slot to which a place is dealt.
+    pub fn slot_of_place(&self, Place(place): Place) -> Slot {
+        Slot((place / u32::from(self.workers_per_node.get()) % u32::from(self.slots())) as u16)
+    }
+
+    /// A worker's place, unless its creator names another.
+    pub fn place_of(&self, WorkerId(worker): WorkerId) -> Place {
+        Place(worker.saturating_sub((self.mode == Mode::Threads && !self.count_main).into()))
+    }
+
     /// The workers that start with the job, each with the founder that runs it.
-    pub fn first_workers(&self) -> impl Iterator<Item = (WorkerId, NodeId)> + use<> {
-        let (count, slots) = (if let Mode::Ranks(ranks) = self.mode { ranks } else { 1 }, self.slots());
-        (0..count).map(move |worker| (WorkerId(worker), NodeId(worker % u32::from(slots))))
+    pub fn first_workers(&self) -> impl Iterator<Item = (WorkerId, NodeId)> {
+        let count = if let Mode::Ranks(ranks) = self.mode { ranks } else { 1 };
+        let founder = |worker| self.node_in(self.slot_of_place(self.place_of(worker)), 0);
+        (0..count).map(WorkerId).map(move |worker| (worker, founder(worker)))
     }
 
     /// Whether the job cannot go on without this worker.
@@ -76,6 +98,10 @@ impl Job {
     }
 }
 
+/// A position in the order in which workers are dealt round the nodes, [`Job::workers_per_node`] at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place(pub u32);
+
 /// The first thing that a node tells a worker's process.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Welcome {
@@ -92,7 +118,7 @@ pub struct Welcome {
 /// The two ways to write a program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mode {
-    /// This many copies of `main`. Rank `r` runs in slot `r % slots`.
+    /// This many copies of `main`. Rank `r` has [`Place`] `r`.
     Ranks(u32),
     /// One `main`, in slot 0, which creates threads.
     Threads,

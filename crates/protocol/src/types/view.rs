@@ -5,6 +5,7 @@
 //! - the filled copies of a chain keep their order, so each has all that those after it have;
 //! - a chain starts with a filled copy, or it is empty and the shard is lost.
 
+use super::job::{Job, Place};
 use crate::{CondId, Epoch, LockId, NodeId, ShardId, Slot};
 use lockclock_memory::Block;
 use serde::{Deserialize, Serialize};
@@ -62,6 +63,14 @@ impl View {
     /// The living nodes.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         self.members.iter().map(|member| member.id)
+    }
+
+    /// The node for a worker in this place. Only the places of a vacant slot move, and neighbours move together.
+    pub fn node_for(&self, place: Place, job: &Job) -> NodeId {
+        let slot = job.slot_of_place(place);
+        let turn = (place.0 / u32::from(job.workers_per_node.get())) as usize;
+        let stand_in = &self.members[turn % self.members.len()];
+        self.members.iter().find(|member| member.slot == slot).unwrap_or(stand_in).id
     }
 
     /// Every shard.

@@ -2,10 +2,10 @@
 
 use super::{Event, Setup, World};
 use crate::{Dice, trace};
-use lockclock_protocol::job::{Ending, Mode};
+use lockclock_protocol::job::{Ending, Job};
 use lockclock_protocol::node::{self, Node, Transmit};
 use lockclock_protocol::types::view::Member;
-use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
+use lockclock_protocol::{NodeId, Slot, Time};
 use std::time::Duration;
 
 const MILLION: u64 = 1_000_000;
@@ -56,7 +56,10 @@ impl World {
     pub(super) fn boot(&mut self, slot: Slot) {
         let (boot, now) = (self.dice.roll(0..=u64::MAX), self.host(slot).clock.read(self.now()));
         trace::set_actor(trace::Actor::Node(slot));
-        let mut node = Node::new(slot, self.job().clone(), boot, self.setup.packet_limit, now);
+        // Every machine would choose otherwise, and slot 0's choice must prevail.
+        let workers_per_node = self.job().workers_per_node.saturating_add(slot.0);
+        let job = Job { workers_per_node, ..self.job().clone() };
+        let mut node = Node::new(slot, job, boot, self.setup.packet_limit, now);
         if let Some(disks) = &self.disks {
             node = node.with_disk(disks.resume, boot);
         }
@@ -141,8 +144,7 @@ impl World {
 
     pub(super) fn bury(&mut self, node: NodeId) {
         let started = self.processes.iter().filter(|(_, process)| process.node == node).map(|(&id, _)| id);
-        let ranks = if let Mode::Ranks(ranks) = self.job().mode { ranks } else { 1 };
-        let dealt = (0..ranks).filter(|rank| rank % u32::from(self.job().slots()) == node.0).map(WorkerId);
+        let dealt = self.job().first_workers().filter(|&(_, founder)| founder == node).map(|(id, _)| id);
         let mut oracle = self.oracle.borrow_mut();
         oracle.trouble();
         started.chain(dealt).for_each(|id| oracle.die(id));

@@ -16,7 +16,8 @@ pub const TIMEOUT: Duration = Duration::from_secs(1);
 /// Long enough for every message to arrive that can, and too short for anyone to be suspected.
 const MOMENT: Duration = Duration::from_millis(30);
 
-/// Each machine has one node, and worker `w` runs on machine `w % machines`. The oracle watches throughout.
+/// Unless adjusted, each machine has one node, and worker `w` runs on machine `w % machines`.
+/// The oracle watches throughout.
 pub struct Story {
     pub world: World,
 }
@@ -34,6 +35,8 @@ impl Story {
         let job = Job {
             machines,
             nodes_per_host: 1,
+            workers_per_node: std::num::NonZeroU16::MIN,
+            count_main: true,
             copies: 2,
             mode: Mode::Ranks(ranks),
             consistency: Consistency::Auto,

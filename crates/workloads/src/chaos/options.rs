@@ -22,6 +22,9 @@ pub struct Chaos {
     /// Workers in each job [default: 4 for each machine]
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(6..))]
     pub(super) workers: Option<u32>,
+    /// Consecutive workers that stay together on one node
+    #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    pub(super) workers_per_node: u16,
     /// How many faults to cause
     #[arg(long, value_name = "N", default_value_t = 26)]
     pub(super) faults: u32,
@@ -62,12 +65,14 @@ impl Chaos {
         let workers = self.workers.unwrap_or(4 * u32::from(self.machines)).to_string();
         let mut arguments: Vec<OsString> = vec!["--on-failure=continue".into(), "--failure-timeout".into()];
         arguments.push(timeout.into());
+        arguments.push(format!("--workers-per-node={}", self.workers_per_node).into());
         arguments.extend_from_slice(&self.run_options);
         arguments.extend((run > 0).then(|| "--resume".into()));
         let (seed, run) = (seed.to_string(), run.to_string());
         match &self.threads {
             Some(program) => {
-                arguments.extend(["--".into(), program.into(), records.into(), seed.into(), workers.into()]);
+                arguments.extend(["--count-main".into(), "--".into()]);
+                arguments.extend([program.into(), records.into(), seed.into(), workers.into()]);
             }
             None => {
                 arguments.extend(["--ranks".into(), workers.into(), "--".into(), lockclock.into()]);

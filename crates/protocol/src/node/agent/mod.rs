@@ -53,7 +53,7 @@ impl Agent {
         if std::mem::replace(&mut self.begun, true) || self.ended {
             return;
         }
-        for (worker, node) in cx.job.first_workers() {
+        for (worker, node) in Vec::from_iter(cx.job.first_workers()) {
             if node == cx.me {
                 self.start(worker, Vec::new(), cx);
             }

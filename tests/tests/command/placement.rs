@@ -1,0 +1,45 @@
+//! Which node runs which worker.
+
+use crate::support::*;
+
+/// The number of workers on each node, once so many run.
+fn shares(sandbox: &lockclock_tests::Sandbox, workers: usize) -> Vec<usize> {
+    let status = await_workers(sandbox, workers);
+    let nodes = status["nodes"].as_array().unwrap();
+    nodes.iter().map(|node| node["workers"].as_array().unwrap().len()).collect()
+}
+
+#[test]
+fn ranks_are_dealt_several_at_a_time() {
+    let sandbox = furnished();
+    let options = format!("--name {} --workers-per-node 3 --ranks 11", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./counter stop"));
+    assert_eq!(shares(&sandbox, 11), [5, 3, 3]);
+    stop(&sandbox);
+    job.finish().success();
+}
+
+#[test]
+fn main_is_counted_only_on_request() {
+    for (option, expected) in [("", [3, 2, 1]), ("--count-main", [2, 2, 2])] {
+        let sandbox = furnished();
+        sandbox.compile("tests/programs/threads/idle.c", &[]);
+        let options = format!("--name {} --workers-per-node 2 {option}", sandbox.job_name());
+        let _job = sandbox.start(&format!("run {options} -- ./idle 5"));
+        assert_eq!(shares(&sandbox, 6), expected);
+    }
+}
+
+#[test]
+fn machines_that_differ_go_by_the_cores_of_the_first() {
+    let script = "ip address add 192.0.2.1/24 dev lo
+        core=$(taskset -cp $$ | grep -o '[0-9]*$')
+        job='./lockclock run --hosts 192.0.2.1,192.0.2.2 --key-file key --ranks 4 --tag-output --host-index'
+        taskset -c $core $job 0 -- echo first &
+        $job 1 -- echo second
+        wait $!";
+    let output = isolated(&furnished(), script).success();
+    let mut lines = Vec::from_iter(output.lines());
+    lines.sort();
+    assert_eq!(lines, ["[0] first", "[1] second", "[2] first", "[3] second"]);
+}
