@@ -62,11 +62,11 @@ advisories:
 	$(CARGO) deny check advisories
 
 # Plain threads programs that stand for solvers. They run natively too.
-YARDSTICKS := $(addprefix build/,wave survey model)
+YARDSTICKS := $(addprefix build/,wave survey model barriers)
 yardsticks: $(YARDSTICKS)
 
 # What benchmarks/compare.py runs. It names the packages that these need.
-comparisons: all $(addprefix build/,sweep rtm rtm_threads threads_records wire_floor redis_records mpi_records)
+comparisons: all $(addprefix build/,sweep rtm rtm_threads threads_records wire_floor redis_records mpi_records mpi_wave)
 	$(CARGO) build --release --workspace --example native_stencil
 
 clean:
@@ -95,6 +95,9 @@ build/redis_records: benchmarks/redis_records.c benchmarks/records.h | build
 	$(CC) $(CFLAGS) -o $@ $< -lhiredis -lm
 
 build/mpi_records: benchmarks/mpi_records.c benchmarks/records.h | build
+	mpicc $(CFLAGS) -o $@ $< -lm
+
+build/mpi_wave: benchmarks/mpi_wave.c benchmarks/common.h | build
 	mpicc $(CFLAGS) -o $@ $< -lm
 
 build/sweep: benchmarks/sweep.c | all build
