@@ -48,7 +48,9 @@ impl Program {
 
     #[track_caller]
     fn is_right(&self) {
-        self.compare("", "").success();
+        for workers in [1, 3] {
+            self.compare(&format!("--workers-per-node {workers}"), "").success();
+        }
     }
 
     #[track_caller]
@@ -61,6 +63,17 @@ impl Program {
 #[test]
 fn regions_change_size_and_nest() {
     Program::new("regions.c").is_right();
+}
+
+#[test]
+fn a_team_fills_the_nodes_in_order_and_an_inner_team_stays_on_one() {
+    let mut program = Program::new("places.c");
+    for (variables, nodes) in
+        [("OMP_NUM_THREADS=7", "a a a b b b c \n"), ("OMP_NUM_THREADS=4,3", "aaa bbb ccc ddd \n")]
+    {
+        program.variables = variables;
+        assert_eq!(program.run("--workers-per-node 3", "").success(), nodes);
+    }
 }
 
 #[test]

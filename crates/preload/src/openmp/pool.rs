@@ -4,12 +4,14 @@
 //! of each array stay on its machine.
 
 use super::regions::Region;
+use super::settings::Settings;
 use super::team::Team;
 use crate::threads::{self, Solo};
 use libc::c_void;
 use lockclock::runtime;
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::{OnFailure, Place, Welcome};
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 #[derive(Clone, Copy)]
 #[expect(clippy::large_enum_variant, reason = "it is sent as it is, and nearly always holds a region")]
@@ -34,18 +36,21 @@ impl Pool {
 /// This thread's pools, by the number of teams that it is in when it uses each.
 static POOLS: Solo<BTreeMap<usize, Pool>> = Solo::new(BTreeMap::new());
 
+/// Where this thread was asked to run, if it is a pool's.
+static GIVEN_PLACE: OnceLock<Option<Place>> = OnceLock::new();
+
 fn with_pool<R>(depth: usize, work: impl FnOnce(&mut Pool) -> R) -> R {
     POOLS.with(|pools| work(pools.entry(depth).or_default()))
 }
 
 /// The team of `size` threads that this one leads at that depth. If it needs more threads, they are started.
-pub fn team_of(size: u32, depth: usize, stack_bytes: Option<usize>) -> Team {
+pub fn team_of(size: u32, depth: usize, settings: &Settings) -> Team {
     let (known, whole) = with_pool(depth, |pool| (pool.0.get(&size).copied(), pool.whole()));
     known.unwrap_or_else(|| {
         let team = Team::new(size);
         if size > whole.size {
             whole.broadcast(|| Order::Regroup(team));
-            (whole.size..size).for_each(|number| recruit(team.seen_by(number), stack_bytes));
+            (whole.size..size).for_each(|number| recruit(team.seen_by(number), depth, settings));
         }
         with_pool(depth, |pool| pool.0.insert(size, team));
         team
@@ -64,20 +69,37 @@ pub fn dismiss_all() {
     }
 }
 
-fn recruit(whole: Team, stack_bytes: Option<usize>) {
+/// Where a new member of the team is to run.
+///
+/// An inner team stays on its leader's node. `main`'s fills the nodes in order, beginning with `main` itself, unless
+/// its members may have teams of their own: then it leaves room for those. Other threads' teams take what comes next.
+fn place_for(team: Team, depth: usize, settings: &Settings) -> Option<Place> {
+    let Welcome { job, worker, .. } = runtime::welcome();
+    if depth > 0 {
+        return Some(GIVEN_PLACE.get().copied().flatten().unwrap_or(job.place_of(*worker)));
+    }
+    let places = u64::from(job.slots()) * u64::from(job.workers_per_node.get());
+    let (number, size) = (u64::from(team.number), u64::from(team.size));
+    let room = if settings.max_active_levels > 1 { places.max(size) } else { size };
+    (*worker == threads::MAIN).then_some(Place((number * room / size) as u32))
+}
+
+fn recruit(whole: Team, depth: usize, settings: &Settings) {
     if runtime::welcome().job.on_failure == OnFailure::Continue {
         threads::stop(format_args!(
             "began an OpenMP region, whose team cannot go on without one of its threads; run it without \
              --on-failure continue"
         ));
     }
-    threads::spawn(serve, threads::heap::copy_of(&[whole]).cast(), stack_bytes);
+    let place = place_for(whole, depth, settings);
+    threads::spawn(serve, threads::heap::copy_of(&[(whole, place)]).cast(), settings.stack_bytes, place);
 }
 
 /// The life of a pool's thread.
-unsafe extern "C" fn serve(whole: *mut c_void) -> *mut c_void {
+unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
     // SAFETY: `recruit` put it there.
-    let mut whole = unsafe { whole.cast::<Team>().read() };
+    let (mut whole, place) = unsafe { argument.cast::<(Team, Option<Place>)>().read() };
+    GIVEN_PLACE.get_or_init(|| place);
     loop {
         match whole.receive() {
             Order::Run(region) if whole.number < region.team.size => region.take_part(whole.number),

@@ -70,7 +70,7 @@ impl Region {
         let (settings, lineage) = with_task(|task| (task.settings, task.lineage));
         let team = match settings.team_size(threads, &lineage) {
             1 => Team::ALONE,
-            size => pool::team_of(size, lineage.active_level, settings.stack_bytes),
+            size => pool::team_of(size, lineage.active_level, &settings),
         };
         Self {
             body,

@@ -13,7 +13,8 @@ use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::next;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Answer, Call, Question, Refusal};
+use lockclock_protocol::call::{Answer, Call, Question, Refusal, Start};
+use lockclock_protocol::job::Place;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use std::arch::naked_asm;
@@ -203,7 +204,7 @@ unsafe extern "C" fn pthread_create(
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.
     unsafe { thread.write(handle) };
-    match create(handle, routine, argument, stack_bytes) {
+    match create(handle, routine, argument, stack_bytes, None) {
         Err(_) => libc::EAGAIN,
         Ok(()) if detached => join::pthread_detach(handle),
         Ok(()) => 0,
@@ -211,10 +212,10 @@ unsafe extern "C" fn pthread_create(
 }
 
 /// Starts a thread of the runtime's own, which nobody joins. By default its stack is as large as any other's.
-pub fn spawn(routine: Routine, argument: *mut c_void, stack_bytes: Option<usize>) {
+pub fn spawn(routine: Routine, argument: *mut c_void, stack_bytes: Option<usize>, place: Option<Place>) {
     // SAFETY: null stands for the default attributes.
     let stack_bytes = stack_bytes.unwrap_or_else(|| unsafe { read_attributes(std::ptr::null()) }.0);
-    if let Err(refusal) = create(handles::next(), routine, argument, stack_bytes) {
+    if let Err(refusal) = create(handles::next(), routine, argument, stack_bytes, place) {
         stop(format_args!("cannot start a thread: {refusal}"));
     }
 }
@@ -224,6 +225,7 @@ fn create(
     routine: Routine,
     argument: *mut c_void,
     stack_bytes: usize,
+    place: Option<Place>,
 ) -> Result<(), Refusal> {
     let launch = Launch {
         handle,
@@ -232,7 +234,7 @@ fn create(
         atomics: atomics::watch(),
         ..Launch::new(routine, argument, stack_bytes)
     };
-    let start = postcard::to_stdvec(&launch).expect("a launch can be encoded");
+    let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };
     if !THREADED.swap(true, Relaxed) {
         program().warn_of_own_libraries();
     }

@@ -44,7 +44,7 @@ use std::cell::{Cell, RefCell};
 use std::fmt::Arguments;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-const MAIN: WorkerId = WorkerId(0);
+pub(crate) const MAIN: WorkerId = WorkerId(0);
 
 /// Whether this process is a worker of a threads program.
 static ACTIVE: AtomicBool = AtomicBool::new(false);

@@ -190,8 +190,8 @@ impl Coordinator {
             }
             Ask::Question(worker, number, Question::Spawn { start }) => {
                 self.spawned = registry.workers.len().max(self.spawned + 1);
-                let node = cx.view.node_for(cx.job.place_of(WorkerId(self.spawned as u32)), &cx.job);
-                self.asks.push(Ask::Spawn(worker, number, start, node));
+                let place = start.place.unwrap_or(cx.job.place_of(WorkerId(self.spawned as u32)));
+                self.asks.push(Ask::Spawn(worker, number, start.bytes, cx.view.node_for(place, &cx.job)));
             }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)

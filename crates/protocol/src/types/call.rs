@@ -1,5 +1,6 @@
 //! What a program asks of its worker's page logic, and what that logic needs of real memory.
 
+use super::job::Place;
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Address, Page, PageBytes, Stamp};
 use serde::{Deserialize, Serialize};
@@ -84,8 +85,8 @@ pub enum Question {
     Publishing(LockId),
     /// Starts a thread on some node. Answered by [`Answer::Spawned`].
     Spawn {
-        /// Handed to the new worker's process as it is.
-        start: Vec<u8>,
+        /// What it is to be, and where.
+        start: Start,
     },
     /// The thread that a worker started after so many others. Answered by [`Answer::Spawned`].
     Child(WorkerId, u32),
@@ -107,6 +108,15 @@ pub enum Question {
     },
     /// What a [`Question::Join`] becomes when it is given up: the same, but [`Refusal::Busy`] in place of waiting.
     TryJoin(WorkerId),
+}
+
+/// What a creator says of a new thread.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    /// Handed to the new worker's process as they are.
+    pub bytes: Vec<u8>,
+    /// Where it is to run, if not in the place that its number gives it.
+    pub place: Option<Place>,
 }
 
 /// Which barrier.

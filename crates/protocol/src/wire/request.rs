@@ -3,7 +3,7 @@
 //! A worker has one request outstanding at a time, and each is answered by one [`Reply::Done`]. The
 //! exceptions are marked: they are never answered, and may be sent at any time.
 
-use crate::types::call::{Answer, Barrier, Outcome, Question};
+use crate::types::call::{Answer, Barrier, Outcome, Question, Start};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Block, Changes, EncodedDiff, Image, PAGE_SIZE, Page, PageDiff, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
@@ -73,7 +73,7 @@ pub enum Request {
         /// The writes.
         changes: Changes,
         /// What to hand to the thread.
-        start: Vec<u8>,
+        start: Start,
         /// As in [`Request::Ask`].
         oldest: Option<Stamp>,
     },

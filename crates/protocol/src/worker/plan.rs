@@ -2,7 +2,7 @@
 
 use super::Worker;
 use super::frames::Closing;
-use crate::types::call::{Access, Barrier, Call, Question, Refusal};
+use crate::types::call::{Access, Barrier, Call, Question, Refusal, Start};
 use crate::types::job::{Consistency, Mode};
 use crate::wire::request::Request;
 use crate::{CondId, LockId};
@@ -33,7 +33,7 @@ pub(super) enum Step {
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
     Arrive(Barrier),
-    Spawn(Vec<u8>),
+    Spawn(Start),
     Sleep,
     Ask(Question),
     /// Binds what has been written so far to the locks now held.

@@ -9,7 +9,7 @@ use super::team::Team;
 use super::{Patience, Task, Thread};
 use crate::Dice;
 use lockclock_memory::Address;
-use lockclock_protocol::call::{Barrier, Call, Question};
+use lockclock_protocol::call::{Barrier, Call, Question, Start};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use std::ops::Range;
@@ -151,7 +151,7 @@ impl RandomProgram {
     async fn main(&self, mix: &mut Mix<'_>) {
         for _ in 1..self.workers {
             mix.run(3).await;
-            _ = mix.thread.ask(Question::Spawn { start: vec![1] }).await;
+            _ = mix.thread.ask(Question::Spawn { start: Start { bytes: vec![1], place: None } }).await;
         }
         self.work(mix).await;
         for child in 1..self.workers {
