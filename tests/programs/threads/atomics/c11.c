@@ -4,7 +4,7 @@
 #include <signal.h>
 #include <stdatomic.h>
 #include <stdbool.h>
-#include <sys/time.h>
+#include <sys/wait.h>
 
 enum { ROUNDS = 50 };
 
@@ -200,11 +200,35 @@ static void *lend_stack(void *unused) {
 
 static void lent_stack(void) { team(lend_stack); }
 
+/* A compare-and-swap fails, and is not tried again: its thread polls, sleeps or ends instead. */
+static atomic_int arrived;
+
+static void *fail_once(void *argument) {
+    arrived++;
+    CHECK(!atomic_compare_exchange_strong(&arrived, &(int){-1}, 0));
+    if ((long)argument % 3 == 0) while (arrived != TEAM) continue;
+    if ((long)argument % 3 == 1) while (arrived != TEAM) usleep(1000);
+    return NULL;
+}
+
+static void no_retry(void) { team(fail_once); }
+
+/* Between fork and exec, a child changes only its own copy. */
+static void *run_child(void *unused) {
+    int status;
+    if (fork() == 0) taken++, execlp("true", "true", NULL);
+    CHECK(wait(&status) > 0 && status == 0 && taken == 0);
+    return unused;
+}
+
+static void child(void) { finish(start(run_child, NULL)); }
+
 int main(int count, char **arguments) {
     struct { char *name; void (*run)(void); } uses[] = {
         {"counting", counting}, {"list", list},         {"spin-lock", spin_lock},
         {"fences", fences},     {"sections", sections}, {"handlers", handlers},
-        {"large", large},       {"lent-stack", lent_stack},
+        {"large", large},       {"lent-stack", lent_stack}, {"no-retry", no_retry},
+        {"child", child},
     };
     for (size_t i = 0; i < sizeof uses / sizeof *uses; i++)
         if (strcmp(arguments[1], uses[i].name) == 0) return uses[i].run(), 0;

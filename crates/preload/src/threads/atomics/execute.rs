@@ -8,6 +8,7 @@ use std::arch::asm;
 
 /// Carry, parity, half carry, zero, sign and overflow.
 const ARITHMETIC_FLAGS: u64 = 0x8D5;
+const ZERO_FLAG: u64 = 0x40;
 /// Where the kernel saves each register, in the order of their numbers in instructions.
 const SLOTS: [c_int; 16] = [
     REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8, REG_R9, REG_R10, REG_R11,
@@ -48,6 +49,12 @@ impl Registers<'_> {
         let unused = 64 - 8 * bytes;
         let bit = (self.get(instruction.op1_register()) as isize) << unused >> unused;
         address.wrapping_add_signed(bit.div_euclid(8 * bytes) * bytes)
+    }
+
+    /// Whether an instruction that has been executed was a compare-and-swap that found another value.
+    pub fn has_failed(&self, instruction: &Instruction) -> bool {
+        matches!(instruction.mnemonic(), Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b)
+            && self.0[REG_EFL as usize] as u64 & ZERO_FLAG == 0
     }
 
     /// # Safety

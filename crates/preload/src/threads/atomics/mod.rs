@@ -15,6 +15,7 @@ mod detour;
 mod execute;
 pub mod futex;
 mod libraries;
+pub mod retry;
 mod scan;
 mod sites;
 pub mod spinning;
@@ -51,11 +52,13 @@ fn perform(instruction: &Instruction, registers: &mut Registers) {
         return;
     }
     let word = registers.word_of(instruction);
-    // SAFETY: the program was about to do just this.
-    let mut execute = || unsafe { registers.execute(instruction, word) };
+    let mut execute = || {
+        // SAFETY: the program was about to do just this.
+        unsafe { registers.execute(instruction, word) };
+        registers.has_failed(instruction)
+    };
     if is_jobs(word) {
-        with_word(word, |_| execute());
-        return publish();
+        return change(word, execute);
     }
     execute();
     if is_worker() {
@@ -79,17 +82,42 @@ fn lock_of(word: usize) -> LockId {
     LockId(Address((word / WIDEST * WIDEST + 1) as u64))
 }
 
+/// Runs `attempt` as one atomic step on a shared word. It gives true for a compare-and-swap that has failed.
+fn change(word: usize, attempt: impl FnOnce() -> bool) {
+    let lock = lock_of(word);
+    runtime::holding_handlers(|| {
+        let is_retry = retry::take(lock);
+        if is_retry {
+            publish()
+        } else {
+            enter(lock)
+        }
+        if !(attempt() && !is_retry && retry::keep(lock)) {
+            leave(lock);
+            publish();
+        }
+    });
+}
+
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
 fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
     let lock = lock_of(word);
-    spinning::note_atomic();
-    publish();
     runtime::holding_handlers(|| {
-        runtime::call(Call::Lock(lock)).expect("no handler can find it held by its own worker");
+        enter(lock);
         let result = work(lock);
-        runtime::call(Call::UnlockOwn(lock)).expect("the lock was taken above");
+        leave(lock);
         result
     })
+}
+
+fn enter(lock: LockId) {
+    spinning::note_atomic();
+    publish();
+    synchronise(Call::Lock(lock)).expect("no handler can find it held by its own worker");
+}
+
+fn leave(lock: LockId) {
+    synchronise(Call::UnlockOwn(lock)).expect("it was entered");
 }
 
 /// Passes on what this thread has written, and shows it what others have passed on.

@@ -5,7 +5,7 @@
 //! made to pass on its own writes, and is shown the news. That ends the loop if the store that it awaits has been
 //! published. If the loop goes on for long, the user is told where it is.
 
-use super::{refresh, sites};
+use super::{refresh, retry, sites};
 use crate::threads::{Solo, commons, image, in_program, is_alone, me, trap};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
@@ -27,6 +27,7 @@ const FRESH_STATES: u32 = 8;
 /// How long a thread may spin before it is named.
 const PATIENCE: Duration = Duration::from_secs(3);
 
+static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 /// Whether the thread has not synchronised since it last yielded, or was found spinning.
 static IS_POLLING: AtomicBool = AtomicBool::new(false);
 /// Whether it has used an atomic instruction on shared memory since it last slept or yielded.
@@ -57,8 +58,14 @@ pub fn start() {
         if libc::syscall(libc::SYS_timer_create, libc::CLOCK_THREAD_CPUTIME_ID, &event, &mut timer) == 0 {
             let times = libc::itimerspec { it_interval: period, it_value: period };
             libc::syscall(libc::SYS_timer_settime, timer, 0, &times, 0usize);
+            IS_WATCHED.store(true, Relaxed);
         }
     });
+}
+
+/// Whether the thread's timer is running.
+pub fn is_watched() -> bool {
+    IS_WATCHED.load(Relaxed)
 }
 
 /// To be told of each call that the program's synchronisation makes.
@@ -109,7 +116,11 @@ extern "C" fn tick(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
         return;
     }
     let site = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
-    if sites::is_programs_code(site) && WATCH.with(|watch| watch.has_seen(state_of(context))) {
+    if !sites::is_programs_code(site) {
+        return;
+    }
+    retry::give_up();
+    if WATCH.with(|watch| watch.has_seen(state_of(context))) {
         pass_on_stores();
         refresh();
         IS_POLLING.store(true, Relaxed);
