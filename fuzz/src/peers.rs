@@ -4,14 +4,15 @@
 //! message, and its job may hang or go wrong, but it must not crash.
 
 use crate::{job, pieces};
-use lockclock_memory::{Address, Changes, PageDiff, Stamp};
-use lockclock_protocol::call::{Barrier, Question};
+use lockclock_memory::{Address, Changes, Image, PageDiff, Stamp};
+use lockclock_protocol::call::{Access, Barrier, Question};
 use lockclock_protocol::job::{Exit, Job, Mode};
 use lockclock_protocol::node::engine::{Engine, Output};
-use lockclock_protocol::request::{Part, Reply, Request};
+use lockclock_protocol::request::{Reply, Request, WriteBack};
 use lockclock_protocol::types::view::{Copy, View};
 use lockclock_protocol::wire::{Message, PeerError};
 use lockclock_protocol::{CondId, Epoch, Limits, LockId, NodeId, WorkerId};
+use lockclock_sim::SharedImage;
 use std::collections::{BTreeMap, VecDeque};
 
 const NODES: u8 = 3;
@@ -54,6 +55,7 @@ fn replace_byte(bytes: &mut Vec<u8>, at: usize, with: &[u8]) {
 struct Cluster {
     view: View,
     engines: BTreeMap<NodeId, Engine>,
+    images: BTreeMap<NodeId, SharedImage>,
     /// Messages on their way, each with its sender and its receiver.
     flying: VecDeque<(NodeId, NodeId, Message)>,
     /// The requests that each worker has made.
@@ -65,9 +67,15 @@ impl Cluster {
     fn new(limits: Limits) -> Self {
         let job = Job { machines: NODES.into(), limits, ..job(Mode::Ranks(WORKERS.into())) };
         let view = View::first(&job);
-        let engines = view.nodes().map(|node| (node, Engine::new(node, job.clone(), view.clone()))).collect();
+        let images: BTreeMap<_, _> = view.nodes().map(|node| (node, SharedImage::default())).collect();
+        let engines = images
+            .iter()
+            .map(|(&node, image)| {
+                (node, Engine::new(node, job.clone(), view.clone(), Box::new(image.clone())))
+            })
+            .collect();
         let (flying, progress, refusals) = Default::default();
-        Self { view, engines, flying, progress, refusals }
+        Self { view, engines, images, flying, progress, refusals }
     }
 
     /// Delivers so many messages, with a tick whenever none is on its way.
@@ -96,6 +104,10 @@ impl Cluster {
                     Some(Output::Send { to, message }) => self.flying.push_back((from, to, message)),
                     Some(Output::Start { worker, .. } | Output::Reply { worker, reply: Reply::Done(_) }) => {
                         let step = self.progress.entry(worker).or_default();
+                        self.images[&from].clone().store(
+                            address(*step % 3).page(),
+                            &PageDiff::written(0, &[*step as u8], Stamp::ZERO),
+                        );
                         engine.handle_request(worker, program(worker, *step));
                         *step += 1;
                     }
@@ -148,9 +160,12 @@ impl Cluster {
     }
 }
 
+fn address(index: u64) -> Address {
+    Address(0x2000_0000_0000 + index * 0x2_1000)
+}
+
 /// A worker's request at a step of its endless loop, which uses a little of everything.
 fn program(worker: WorkerId, step: u64) -> Request {
-    let address = |index: u64| Address(0x2000_0000_0000 + index * 0x2_1000);
     let (lock, other, cond) = (LockId(address(0)), LockId(address(worker.0.into())), CondId(address(1)));
     let written = |index| -> Changes {
         let stamp = Stamp(step << 14).next(worker.0);
@@ -158,21 +173,21 @@ fn program(worker: WorkerId, step: u64) -> Request {
             .into_iter()
             .collect()
     };
-    let acquire = |lock, wait| Request::Acquire { lock, wait, standing: Vec::new() };
-    let release = |lock, changes| Request::Release { lock, changes, keep: false, withheld: false };
+    let acquire = |lock, wait| Request::Acquire { lock, wait, written: Vec::new() };
+    let release =
+        |lock, changes| Request::Release { lock, changes, opened: Vec::new(), keep: false, withheld: false };
     let ask = |question| Request::Ask { question, oldest: None };
     match step % 16 {
         0 => acquire(lock, true),
-        1 | 7 => Request::Fetch { page: address(step % 3).page(), own: None, optional: false },
+        1 | 9 => Request::Fetch { page: address(step % 3).page(), access: Access::Read },
+        7 | 11 => Request::Fetch { page: address(step % 3).page(), access: Access::Write },
         2 => release(lock, written(step % 3)),
         3 => acquire(other, true),
         4 => release(other, written(3)),
         5 => Request::Signal { cond, all: true },
-        6 => {
-            Request::Publish { changes: written(4 + u64::from(worker.0)), part: Part::Last { except: None } }
-        }
+        6 => Request::Publish(WriteBack::Used { except: None }),
         8 => ask(Question::Region { name: "grid".to_owned(), bytes: 4096 }),
-        _ => Request::Arrive { changes: written(step % 3), barrier: Barrier::All, oldest: None },
+        _ => Request::Arrive { barrier: Barrier::All, needs_round: step % 16 == 10, passed: 0, oldest: None },
     }
 }
 

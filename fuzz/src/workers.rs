@@ -6,6 +6,7 @@ use lockclock_protocol::node::engine::{Engine, Output};
 use lockclock_protocol::request::Request;
 use lockclock_protocol::types::view::View;
 use lockclock_protocol::{NodeId, WorkerId};
+use lockclock_sim::SharedImage;
 use lockclock_sys::channel::Switchboard;
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -15,7 +16,7 @@ const WORKERS: u8 = 4;
 /// Writes each piece into a line's memory, where its first byte says. Positions and data both begin there.
 pub fn ring(input: &[u8]) {
     thread_local! {
-        static BOARD: RefCell<Switchboard> = RefCell::new(Switchboard::new().unwrap());
+        static BOARD: RefCell<Switchboard> = RefCell::new(Switchboard::new(&lockclock_sys::image::ImageFile::create().unwrap()).unwrap());
     }
     BOARD.with_borrow_mut(|board| {
         let (line, plug) = board.connect(&()).unwrap();
@@ -23,7 +24,7 @@ pub fn ring(input: &[u8]) {
             rustix::io::pwrite(plug.descriptors()[0], bytes, u64::from(place) * 8).unwrap();
             board.sweep();
             while board.receive::<Request>().is_some() {}
-            board.send(line, &bytes, false);
+            board.send(line, &bytes);
             board.flush();
         }
         board.disconnect::<Request>(line);
@@ -34,7 +35,9 @@ pub fn ring(input: &[u8]) {
 pub fn requests(input: &[u8]) {
     let Some((&mode, input)) = input.split_first() else { return };
     let job = job(if mode % 2 == 0 { Mode::Ranks(WORKERS.into()) } else { Mode::Threads });
-    let mut engines = [0, 1].map(|node| Engine::new(NodeId(node), job.clone(), View::first(&job)));
+    let mut engines = [0, 1].map(|node| {
+        Engine::new(NodeId(node), job.clone(), View::first(&job), Box::new(SharedImage::default()))
+    });
     let mut flying = VecDeque::new();
     for (&who, bytes) in pieces(input).filter_map(<[u8]>::split_first) {
         let (worker, engine) = (WorkerId((who % WORKERS).into()), &mut engines[usize::from(who % 2)]);

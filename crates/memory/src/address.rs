@@ -1,7 +1,7 @@
 //! Bytes, pages and blocks of the shared address space. Addresses are the same in every worker.
 
 use serde::{Deserialize, Serialize};
-use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Not};
+use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Not, Range};
 
 /// Bytes in a page, the unit of protection.
 pub const PAGE_SIZE: usize = 4096;
@@ -40,6 +40,9 @@ impl Address {
 }
 
 impl Page {
+    /// The page after the last that a process can have.
+    pub const END: Self = Self((1 << 47) / PAGE_SIZE as u64);
+
     /// The page's first byte.
     pub fn start(self) -> Address {
         Address(self.0 * PAGE_SIZE as u64)
@@ -49,6 +52,29 @@ impl Page {
     #[must_use]
     pub fn next(self) -> Self {
         Self(self.0 + 1)
+    }
+
+    /// The longest run of pages around this one, at most `reach` either way, that `members` gives for their blocks.
+    /// This page counts as a member.
+    pub fn run_around(self, reach: u64, members: impl Fn(Block) -> PageSet) -> Range<Self> {
+        let (mut start, mut end) = (self.0, self.0 + 1);
+        while start > self.0.saturating_sub(reach) {
+            let (last, room) = (start - 1, (start - 1) % BLOCK_PAGES + 1);
+            let found = u64::from((members(Self(last).block()).0 << (BLOCK_PAGES - room)).leading_ones());
+            start -= found;
+            if found < room {
+                break;
+            }
+        }
+        while end <= self.0 + reach {
+            let room = BLOCK_PAGES - end % BLOCK_PAGES;
+            let found = u64::from((members(Self(end).block()).0 >> (BLOCK_PAGES - room)).trailing_ones());
+            end += found;
+            if found < room {
+                break;
+            }
+        }
+        Self(start.max(self.0.saturating_sub(reach)))..Self(end.min(self.0 + reach + 1))
     }
 
     /// The block that holds this page.
@@ -69,6 +95,15 @@ impl Block {
         Self(self.0 + 1)
     }
 
+    /// The blocks that hold a range of pages, each with its part of the range.
+    pub fn covering(pages: Range<Page>) -> impl DoubleEndedIterator<Item = (Self, PageSet)> {
+        let end = if pages.is_empty() { 0 } else { pages.end.0.div_ceil(BLOCK_PAGES) };
+        (pages.start.block().0..end).map(Self).map(move |block| {
+            let first = pages.start.max(block.start());
+            (block, PageSet::run(first, (pages.end.0 - first.0).min(BLOCK_PAGES) as u32))
+        })
+    }
+
     /// The pages that `set` names in this block, in order.
     pub fn pages(self, set: PageSet) -> impl Iterator<Item = Page> {
         let mut rest = set.0;
@@ -78,6 +113,19 @@ impl Block {
             Some(Page(self.0 * BLOCK_PAGES + index))
         })
     }
+}
+
+/// Joins ascending pages into ranges.
+pub fn runs(pages: impl IntoIterator<Item = Page>) -> impl Iterator<Item = Range<Page>> {
+    let mut pages = pages.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let start = pages.next()?;
+        let mut end = start.next();
+        while pages.next_if_eq(&end).is_some() {
+            end = end.next();
+        }
+        Some(start..end)
+    })
 }
 
 impl PageSet {

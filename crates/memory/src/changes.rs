@@ -104,6 +104,16 @@ impl Changes {
         other.iter().for_each(|(page, diff)| self.add(page, diff));
     }
 
+    /// Drops the bytes for which `by` has a stamp at least as late.
+    pub fn drop_covered(&mut self, by: &Self) {
+        for (page, covering) in by.iter() {
+            if let Some(mut diff) = self.remove(page) {
+                diff.drop_covered(covering);
+                self.insert(page, diff);
+            }
+        }
+    }
+
     /// Gives every byte this clock.
     pub fn set_clock(&mut self, clock: Clock) {
         self.diffs_mut().for_each(|diff| diff.set_clock(clock));

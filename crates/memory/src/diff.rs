@@ -6,7 +6,8 @@
 
 use crate::line::{self, LINE_SIZE, LINES};
 use crate::mask::{Bitmap, Mask, hull, lines_of};
-use crate::{Clock, Image, PageBytes, Stamp};
+use crate::values::Values;
+use crate::{Clock, PAGE_SIZE, PageBytes, Stamp};
 use std::fmt;
 
 /// Values for some of a page's bytes. Merging is idempotent and commutative: for each byte, the later stamp wins.
@@ -15,7 +16,7 @@ pub struct PageDiff {
     /// Disjoint, not empty, and strictly ascending by stamp and then clock.
     pub(crate) layers: Vec<Layer>,
     /// Spans exactly the layers' lines, and is zero where no layer has a byte.
-    pub(crate) values: Image,
+    pub(crate) values: Values,
     /// The greatest clock, kept here so that a search for newer bytes can skip the whole diff.
     pub(crate) clock: Clock,
 }
@@ -36,7 +37,7 @@ impl PageDiff {
         if mask.is_empty() {
             return Self::default();
         }
-        let mut values = Image::blank(mask.span());
+        let mut values = Values::blank(mask.span());
         line::blend(&mut values.lines, &line::of(now)[mask.span()], mask.bits());
         Self::of_one_write(mask, values, stamp)
     }
@@ -47,14 +48,14 @@ impl PageDiff {
             return Self::default();
         }
         let run = offset..offset + bytes.len();
-        let mut values = Image::blank(lines_of(&run));
+        let mut values = Values::blank(lines_of(&run));
         values.lines.as_flattened_mut()[offset % LINE_SIZE..][..bytes.len()].copy_from_slice(bytes);
         let mut bitmap = Bitmap::EMPTY;
         bitmap.add_run(run);
         Self::of_one_write(bitmap.take(values.span()), values, stamp)
     }
 
-    fn of_one_write(mask: Mask, values: Image, stamp: Stamp) -> Self {
+    fn of_one_write(mask: Mask, values: Values, stamp: Stamp) -> Self {
         if mask.is_empty() {
             return Self::default();
         }
@@ -198,13 +199,13 @@ impl PageDiff {
         self.part(self.layers.iter().filter(|layer| is_chosen(layer.stamp)).cloned().collect())
     }
 
-    /// Drops the bytes for which `by` has a strictly later stamp.
-    pub fn drop_superseded(&mut self, by: &Self) {
+    /// Drops the bytes for which `by` has a stamp at least as late.
+    pub fn drop_covered(&mut self, by: &Self) {
         let mut later = Bitmap::EMPTY;
         let mut rivals = by.layers.iter().rev().peekable();
         let mut dropped = false;
         for layer in self.layers.iter_mut().rev() {
-            while let Some(rival) = rivals.next_if(|rival| rival.stamp > layer.stamp) {
+            while let Some(rival) = rivals.next_if(|rival| rival.stamp >= layer.stamp) {
                 later.add(&rival.mask);
             }
             if layer.mask.meets(&later) {
@@ -255,8 +256,20 @@ impl PageDiff {
     }
 
     /// The page that has these values, and zeroes elsewhere.
-    pub fn image(&self) -> Image {
-        self.values.clone()
+    pub fn page(&self) -> PageBytes {
+        let mut page = [0; PAGE_SIZE];
+        line::of_mut(&mut page)[self.values.span()].copy_from_slice(&self.values.lines);
+        page
+    }
+
+    /// Each run of bytes that have a value, with its offset.
+    pub fn runs(&self) -> impl Iterator<Item = (usize, &[u8])> {
+        let (values, start) = (self.values.lines.as_flattened(), self.values.span().start * LINE_SIZE);
+        self.masks().flat_map(move |mask| {
+            let mut edges = mask.edges();
+            std::iter::from_fn(move || edges.next().zip(edges.next()))
+                .map(move |(first, end)| (first, &values[first - start..end - start]))
+        })
     }
 
     pub(crate) fn masks(&self) -> impl Iterator<Item = &Mask> {
@@ -265,7 +278,7 @@ impl PageDiff {
 
     /// A diff of `layers`, which cover only bytes that this one has values for.
     fn part(&self, layers: Vec<Layer>) -> Self {
-        let mut values = Image::blank(hull(layers.iter().map(|layer| layer.mask.span())));
+        let mut values = Values::blank(hull(layers.iter().map(|layer| layer.mask.span())));
         layers.iter().for_each(|layer| values.copy(&self.values, &layer.mask));
         let mut part = Self { layers, values, clock: Clock::ZERO };
         part.tidy();

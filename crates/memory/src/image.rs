@@ -1,71 +1,58 @@
-//! A page's values, without stamps.
+//! The image: the one copy of shared memory that a node and all its workers have between them.
 
-use crate::PageBytes;
-use crate::line::{self, BLANK, Line};
-use crate::mask::{Mask, hull};
-use std::fmt;
+use crate::{Address, Block, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::sync::atomic::AtomicU32;
 
-/// A whole page's contents, stored without the zeroes at either end.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub struct Image {
-    pub(crate) first: usize,
-    pub(crate) lines: Vec<Line>,
-}
+/// How many [`Word`]s an image has.
+pub const WORDS: u32 = 1 << 16;
 
-impl Image {
-    /// Makes `page` equal to this image, in every byte.
-    pub fn write_to(&self, page: &mut PageBytes) {
-        let (before, rest) = line::of_mut(page).split_at_mut(self.first);
-        let (window, after) = rest.split_at_mut(self.lines.len());
-        before.fill(BLANK);
-        window.copy_from_slice(&self.lines);
-        after.fill(BLANK);
+/// One of the words beside an image's pages, on which a node's workers meet without asking it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Word(pub u32);
+
+/// A node's memory. Every byte starts as zero. Workers load and store there at any moment, without a latch.
+pub trait Image {
+    /// Copies consecutive pages out.
+    fn read(&mut self, first: Page, pages: &mut [PageBytes]);
+
+    /// Replaces consecutive bytes, and touches no others.
+    fn write(&mut self, at: Address, bytes: &[u8]);
+
+    /// Stores the bytes of a diff, and touches no others.
+    fn store(&mut self, page: Page, diff: &PageDiff);
+
+    /// Gives back the memory of pages that no worker has, which makes them zeroes again.
+    fn free(&mut self, pages: Range<Page>);
+
+    /// A word that all share.
+    fn word(&self, word: Word) -> &AtomicU32;
+
+    /// Wakes the workers that sleep on a word.
+    fn wake(&self, word: Word);
+
+    /// A copy of one page.
+    fn page(&mut self, page: Page) -> PageBytes {
+        let mut bytes = [[0; PAGE_SIZE]];
+        self.read(page, &mut bytes);
+        bytes[0]
     }
 
-    /// The page, if none of it is left out.
-    pub fn as_whole(&self) -> Option<&PageBytes> {
-        self.lines.as_flattened().try_into().ok()
-    }
-
-    /// Zeroes, with room for `lines`.
-    pub(crate) fn blank(lines: Range<usize>) -> Self {
-        Self { first: lines.start, lines: vec![BLANK; lines.len()] }
-    }
-
-    /// The lines that are stored.
-    pub(crate) fn span(&self) -> Range<usize> {
-        self.first..self.first + self.lines.len()
-    }
-
-    /// Makes room for `lines` too.
-    pub(crate) fn widen(&mut self, lines: Range<usize>) {
-        let old = self.span();
-        let new = hull([old.clone(), lines]);
-        if old.is_empty() {
-            *self = Self::blank(new);
-        } else if new != old {
-            let mut wider = Self::blank(new);
-            wider.lines[old.start - wider.first..][..old.len()].copy_from_slice(&self.lines);
-            *self = wider;
+    /// Copies some of a block's pages out, in order, into a buffer that is kept from one use to the next.
+    fn gather<'a>(
+        &mut self,
+        block: Block,
+        pages: PageSet,
+        buffer: &'a mut Vec<PageBytes>,
+    ) -> &'a [PageBytes] {
+        buffer.resize(buffer.len().max(pages.len()), [0; PAGE_SIZE]);
+        let mut filled = 0;
+        for run in runs(block.pages(pages)) {
+            let count = (run.end.0 - run.start.0) as usize;
+            self.read(run.start, &mut buffer[filled..filled + count]);
+            filled += count;
         }
-    }
-
-    /// Takes the bytes in `mask` from `other`. Both must store its lines.
-    pub(crate) fn copy(&mut self, other: &Self, mask: &Mask) {
-        if !mask.is_empty() {
-            let first = mask.span().start;
-            line::blend(
-                &mut self.lines[first - self.first..],
-                &other.lines[first - other.first..],
-                mask.bits(),
-            );
-        }
-    }
-}
-
-impl fmt::Debug for Image {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Image(lines {:?})", self.span())
+        &buffer[..filled]
     }
 }

@@ -1,21 +1,19 @@
-//! Diffs and images as compact byte strings. Whatever decodes keeps every invariant of its type.
+//! Diffs as compact byte strings. Whatever decodes keeps every invariant of its type.
 //!
 //! ```text
 //! diff = count, count * layer, the values in address order
 //! layer = stamp less the last layer's, clock less the last layer's (zigzag), mask
 //! mask  = 2 * edges, edges * distance from the last edge      runs
 //!       | 2 * lines + 1, first line, lines * 8 bytes of bits   when the runs would take more, or are many
-//! image = first line, the lines
 //! ```
 //! All numbers are base-128 varints.
 
 use crate::diff::Layer;
 use crate::line::{self, LINE_SIZE, LINES};
 use crate::mask::{Bitmap, Mask, hull, lines_of};
-use crate::{Clock, Image, PAGE_SIZE, PageDiff, Stamp};
+use crate::{Clock, PAGE_SIZE, PageDiff, Stamp};
 use serde::de::{Error, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_bytes::Bytes;
 use std::fmt;
 use std::ops::Range;
 
@@ -85,22 +83,6 @@ impl Serialize for PageDiff {
 impl<'de> Deserialize<'de> for PageDiff {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         deserializer.deserialize_bytes(Decode)
-    }
-}
-
-impl Serialize for Image {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (self.first as u8, Bytes::new(self.lines.as_flattened())).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for Image {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (first, bytes) = <(u8, &Bytes)>::deserialize(deserializer)?;
-        match (usize::from(first), bytes.as_chunks()) {
-            (first, (lines, [])) if first + lines.len() <= LINES => Ok(Self { first, lines: lines.to_vec() }),
-            _ => Err(D::Error::custom("these bytes are not a page's image")),
-        }
     }
 }
 

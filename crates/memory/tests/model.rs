@@ -1,6 +1,6 @@
 //! Diffs against the simplest thing that could mean the same: a map with an entry for each byte.
 
-use lockclock_memory::{Changes, Clock, Image, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp};
+use lockclock_memory::{Changes, Clock, Excerpts, PAGE_SIZE, Page, PageBytes, PageDiff, Stamp};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,8 +57,19 @@ impl Pair {
         let mut page: PageBytes = [0xa5; PAGE_SIZE];
         diff.write_to(&mut page);
         assert_eq!(page, over(0xa5));
-        round_trip(&diff.image()).write_to(&mut page);
-        assert_eq!(page, over(0));
+        assert_eq!(diff.page(), over(0));
+        page.fill(0xa5);
+        diff.runs().for_each(|(offset, bytes)| page[offset..][..bytes.len()].copy_from_slice(bytes));
+        assert_eq!(page, over(0xa5));
+        let mut excerpts = Excerpts::default();
+        [Page(65), Page(66), Page(70)]
+            .into_iter()
+            .for_each(|page| excerpts.add(page, &[0; PAGE_SIZE], &over(0)));
+        assert!(round_trip(&excerpts).is_sound());
+        assert_eq!(
+            [Page(66), Page(67)].map(|page| round_trip(&excerpts).page(page)),
+            [over(0), [0; PAGE_SIZE]]
+        );
 
         let mut rebuilt = PageDiff::default();
         for (&offset, byte) in model {
@@ -145,8 +156,8 @@ proptest! {
     fn stamps_select_bytes(pair in layered(), other in layered(), stamp in stamp()) {
         pair.check_part(pair.diff.stamped_after(stamp), |_, byte| byte.stamp > stamp);
         let mut rest = pair.diff.clone();
-        rest.drop_superseded(&other.diff);
-        pair.check_part(rest, |at, byte| other.model.get(&at).is_none_or(|rival| rival.stamp <= byte.stamp));
+        rest.drop_covered(&other.diff);
+        pair.check_part(rest, |at, byte| other.model.get(&at).is_none_or(|rival| rival.stamp < byte.stamp));
     }
 
     #[test]
@@ -195,8 +206,8 @@ proptest! {
             merged.merge(&diff);
             prop_assert_eq!(round_trip(&merged), diff);
         }
-        if let Ok(image) = postcard::from_bytes::<Image>(&bytes) {
-            image.write_to(&mut [0; PAGE_SIZE]);
+        if let Ok(excerpts) = postcard::from_bytes::<Excerpts>(&bytes) && excerpts.is_sound() {
+            excerpts.page(Page(0));
         }
     }
 }

@@ -81,17 +81,12 @@ impl Activity {
                 Wait::Answer
             }
             Request::Sleep => self.queue.map_or(Wait::Answer, Wait::Signal),
-            Request::Fetch { .. } => Wait::Page,
+            Request::Fetch { .. } | Request::Rewrite { .. } | Request::Refresh => Wait::Page,
             Request::Publish { .. } | Request::Spawn { .. } => Wait::Publication,
             Request::Arrive { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,
-            Request::Ahead(..)
-            | Request::Silent(..)
-            | Request::Cancel
-            | Request::Surrender(_)
-            | Request::HeldBack { .. }
-            | Request::Shed => return,
+            _ if !request.is_answered() => return,
             _ => Wait::Answer,
         };
         self.leaving |= wait == Wait::Leave;

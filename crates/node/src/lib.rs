@@ -59,11 +59,12 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     if room.is_crowded() && !plan.random_addresses {
         program.lay_out_alike();
     }
-    let mut workers = Workers::new(program, room, poll.registry(), waker)?;
+    let image = lockclock_sys::image::ImageFile::create()?;
+    let mut workers = Workers::new(program, &image, room, poll.registry(), waker)?;
     if plan.trace {
         workers.trace();
     }
-    let mut daemon = Daemon::new(slot, plan, network, workers, disk, &launcher);
+    let mut daemon = Daemon::new(slot, plan, image, network, workers, disk, &launcher);
     let outcome = daemon.run(poll);
     info!(?outcome, "stopping");
     // Freeing a store of many gigabytes piece by piece would only delay the exit.

@@ -14,6 +14,7 @@ use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::{Time, WorkerId};
 use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard};
 use lockclock_sys::descendants::reap_orphans;
+use lockclock_sys::image::ImageFile;
 use lockclock_sys::process::Process;
 use lockclock_sys::spin::{Manner, Spinner};
 use mio::unix::SourceFd;
@@ -96,11 +97,12 @@ pub struct Workers {
 impl Workers {
     pub fn new(
         program: Program,
+        image: &ImageFile,
         room: CoreShare,
         registry: &Registry,
         waker: Arc<Waker>,
     ) -> io::Result<Self> {
-        let mut switchboard = Switchboard::new()?;
+        let mut switchboard = Switchboard::new(image)?;
         let has_wake_thread = room.fits(3);
         if has_wake_thread {
             switchboard.start_wake_thread()?;
@@ -240,7 +242,7 @@ impl Workers {
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
             self.awaited.extend((done.awaited && shares_core).then_some(worker.line));
         }
-        self.switchboard.send(worker.line, reply, reply.is_urgent());
+        self.switchboard.send(worker.line, reply);
     }
 
     /// Shows the queued replies to the workers that are awake.
@@ -366,7 +368,14 @@ mod tests {
         let (poll, worker) = (mio::Poll::new().unwrap(), WorkerId(1));
         let waker = Arc::new(Waker::new(poll.registry(), Source::Thread.into()).unwrap());
         let program = Program::new(&["sleep".into(), "300".into()], job.mode).unwrap();
-        let mut workers = Workers::new(program, CoreShare::default(), poll.registry(), waker).unwrap();
+        let mut workers = Workers::new(
+            program,
+            &ImageFile::create().unwrap(),
+            CoreShare::default(),
+            poll.registry(),
+            waker,
+        )
+        .unwrap();
         workers.start(&Welcome { worker, job, outlives_workers: false, start: Vec::new() }).unwrap();
         workers.stop(Stop::AfterFlush);
         await_some(|| workers.poll_started()).1.unwrap();

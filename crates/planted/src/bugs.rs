@@ -8,8 +8,8 @@ pub enum Bug {
     DiffWidenedToWords,
     /// A new copy counts as filled though it was sent nothing, and later serves what it does not have.
     EmptyNodeServes,
-    /// A page becomes exclusive at its first publication.
-    ExclusiveTooSoon,
+    /// In a job that outlives its workers, a node comes to own a page at its first publication.
+    OwnedTooSoon,
     /// Messages of earlier epochs are handled like any other.
     FenceRemoved,
     /// A barrier's round writes back only the locks that have nested releases.
@@ -30,16 +30,8 @@ pub enum Bug {
     DelegationEndsWithoutBytes,
     /// A round does not make delegated pages doubtful.
     DelegationNeverDoubted,
-    /// The registry takes each waiter's own word for a meeting that was cut short.
-    MeetingNotRuled,
-    /// A circle's node passes a meeting before the others have every arrival.
-    MeetingPassedAlone,
     /// A page's home acknowledges a write before the nodes that cache the page have had their notices.
     NoticeNotAwaited,
-    /// What a dead node brought to a circle is not taken home.
-    OrphansLeft,
-    /// A lock call does not wait for the circles to be wound up.
-    PledgeBroken,
     /// A refusal also counts for tries that began after it was asked for.
     RefusalReused,
     /// A dead node's lock is granted again before nested releases have been written back.
@@ -62,4 +54,26 @@ pub enum Bug {
     TryRefusedByAPlace,
     /// A probe waits for the token at a place that is not the first.
     TryWaitsForAHolder,
+    /// A worker takes a lock without publishing what a barrier on a seat has shown it.
+    DebtNotPaid,
+    /// It publishes its own writes, and not its team's.
+    DebtOnlyForOwnWrites,
+    /// A worker that has used a lock passes a barrier on a seat, without a round.
+    SeatTakenAfterLock,
+    /// A worker that passes a barrier on a seat keeps its stale pages.
+    SeatIgnoresInvalidations,
+    /// A worker waits on a seat for ever, while a stranger waits for it at the registry.
+    SeatWaitsForEver,
+    /// A merge copies the whole frame into the image, over the unlocked writes that have yet to be found.
+    MergeBuriesUnlockedWrite,
+    /// An eviction drops the twin of a page that a worker is writing.
+    EvictedUnderAWriter,
+    /// An owner gives up a page that has changed since its heir borrowed it.
+    YieldsAChangedPage,
+    /// A page's borrowers are not told that its owner has given it up.
+    BorrowersNotTold,
+    /// An owner does not list a reader that it has sent to another reader.
+    RelayedReaderUnlisted,
+    /// A reader keeps a page from another reader, though the owner's notice came first.
+    OvertakenLoanKept,
 }

@@ -21,4 +21,4 @@ pub use oracle::Oracle;
 pub use seed::{Scale, run};
 pub use tally::Tally;
 pub use trial::Trial;
-pub use world::{Main, Setup, Weather, World};
+pub use world::{Main, Setup, SharedImage, Weather, World};

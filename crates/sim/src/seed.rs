@@ -14,8 +14,6 @@ pub enum Scale {
     Usual,
     /// So small that a seed's few pages take the paths meant for large programs.
     Shrunk,
-    /// The same, and every changed page counts as bulk. Few teams then stay in step long enough to be circles.
-    AllBulk,
 }
 
 impl Scale {
@@ -23,7 +21,6 @@ impl Scale {
         match self {
             Self::Usual => Limits::USUAL,
             Self::Shrunk => Limits::SHRUNK,
-            Self::AllBulk => Limits { bulk_pages: 1, ..Limits::SHRUNK },
         }
     }
 }
@@ -40,9 +37,10 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
         return resume::run(scale.limits(), dice);
     }
     let workers = draw_workers(&mut dice);
-    let setup = draw_setup(workers, trial, scale.limits(), &mut dice);
-    tracing::info!("{setup:?}");
+    let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
     let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
+    setup.unshareable = program.draw_pages(&mut dice);
+    tracing::info!("{setup:?}");
     let main = program.clone();
     let mut world = World::new(setup, dice.fork(), Box::new(move |thread| Some(main.clone().task(thread))));
     play(&mut world, &program, trial, dice) + world.tally()

@@ -38,8 +38,10 @@ tally! {
     barriers,
     /// Times that a worker passed a barrier in a circle, on the nodes that were left at the end.
     meetings,
-    /// Pages that those nodes published for a store that changed nothing.
-    silent_pages,
+    /// Pages that passed from one owner to another.
+    pages_yielded,
+    /// Pages that were lent.
+    pages_lent,
     /// Bytes loaded for which just one value was right.
     bytes_checked,
     /// Times that a worker was asked for exclusive pages.

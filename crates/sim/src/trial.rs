@@ -99,7 +99,11 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut 
             Consistency::Auto,
             Consistency::Release,
         ]),
-        on_failure: if dice.chance(5) { OnFailure::Stop } else { OnFailure::Continue },
+        on_failure: if dice.chance(if trial == Trial::Noise { 60 } else { 20 }) {
+            OnFailure::Stop
+        } else {
+            OnFailure::Continue
+        },
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 36,
         cache: dice.pick(&[None, None, Some(2), Some(16)]).map(|pages| pages * PAGE_SIZE as u64),
@@ -110,6 +114,7 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut 
         weather: Weather::draw(dice),
         packet_limit: dice.pick(&[500, 1400, 1400, 60_000]),
         room: dice.pick(&[usize::MAX, usize::MAX, 3, 10]),
+        unshareable: Vec::new(),
         mortal: trial != Trial::Noise,
     }
 }

@@ -21,7 +21,7 @@ fn programs_are_right_under_noise() {
     assert_eq!((tally.finished, tally.views), (500, 0));
     assert!(tally.sections > 0 && tally.waits > 0 && tally.barriers > 0 && tally.recalls > 0, "{tally:?}");
     assert!(tally.blocks_forgotten > 0 && tally.locks_forgotten > 0, "{tally:?}");
-    assert!(tally.meetings > 0 && tally.silent_pages > 0, "{tally:?}");
+    assert!(tally.meetings > 0 && tally.pages_yielded > 0 && tally.pages_lent > 0, "{tally:?}");
 }
 
 #[test]
@@ -46,13 +46,6 @@ fn saved_writes_outlive_jobs_and_disks() {
 fn programs_are_right_with_shrunk_limits() {
     for trial in [Trial::Noise, Trial::Faults, Trial::Disks] {
         assert!(run_all_at(Scale::Shrunk, 100, trial).finished > 50);
-    }
-}
-
-#[test]
-fn programs_are_right_when_every_page_is_bulk() {
-    for trial in [Trial::Noise, Trial::Faults] {
-        assert!(run_all_at(Scale::AllBulk, 100, trial).finished > 50);
     }
 }
 

@@ -85,7 +85,12 @@ impl Event {
     }
 }
 
-impl Ticket<'_> {
+impl<'a> Ticket<'a> {
+    /// The right to sleep on any shared word, for as long as it holds what was `seen`.
+    pub fn on(word: &'a AtomicU32, seen: u32) -> Self {
+        Self { word, seen }
+    }
+
     /// Sleeps until a wake, a signal or the deadline, and does not tell which.
     pub fn wait(self, deadline: Option<Deadline>) {
         let (flags, moment) = match deadline {

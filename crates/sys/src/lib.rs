@@ -7,6 +7,7 @@ pub mod channel;
 pub mod descendants;
 pub mod descriptor;
 pub mod futex;
+pub mod image;
 pub mod pages;
 pub mod process;
 pub mod source;

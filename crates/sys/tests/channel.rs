@@ -7,9 +7,9 @@ use std::os::fd::IntoRawFd;
 
 fn connect(switchboard: &mut Switchboard) -> (LineId, Line) {
     let (id, plug) = switchboard.connect(&"welcome").unwrap();
-    let [a, b, c] = plug.descriptors().map(|file| file.try_clone_to_owned().unwrap().into_raw_fd());
+    let [a, b, c, d] = plug.descriptors().map(|file| file.try_clone_to_owned().unwrap().into_raw_fd());
     // SAFETY: the three copies belong to nobody else.
-    let mut line = unsafe { Line::inherit(&format!("{},{a},{b},{c}", id.0)) }.unwrap();
+    let (mut line, _) = unsafe { Line::inherit(&format!("{},{a},{b},{c},{d}", id.0)) }.unwrap();
     assert_eq!(line.receive::<String>(), Ok(Some("welcome".into())));
     (id, line)
 }
@@ -30,7 +30,7 @@ fn ask<M: Serialize + DeserializeOwned>(line: &mut Line, message: &M) -> M {
 fn messages_of_any_size_come_back_whole_and_in_order() {
     const WORKERS: usize = 5;
     const MESSAGES: usize = 2000;
-    let mut switchboard = Switchboard::new().unwrap();
+    let mut switchboard = Switchboard::new(&lockclock_sys::image::ImageFile::create().unwrap()).unwrap();
     std::thread::scope(|scope| {
         for worker in 0..WORKERS {
             let (_, mut line) = connect(&mut switchboard);
@@ -49,7 +49,7 @@ fn messages_of_any_size_come_back_whole_and_in_order() {
                 rustix::io::read(&switchboard, &mut [0; 8]).unwrap();
             }
             while let Some((id, message)) = switchboard.receive::<String>() {
-                switchboard.send(id, &message.unwrap(), false);
+                switchboard.send(id, &message.unwrap());
                 echoed += 1;
             }
             switchboard.flush();
@@ -59,7 +59,7 @@ fn messages_of_any_size_come_back_whole_and_in_order() {
 
 #[test]
 fn a_garbled_line_is_reported_once_and_harms_no_other() {
-    let mut switchboard = Switchboard::new().unwrap();
+    let mut switchboard = Switchboard::new(&lockclock_sys::image::ImageFile::create().unwrap()).unwrap();
     let [(bad, mut bad_line), (good, mut good_line)] = [(); 2].map(|()| connect(&mut switchboard));
     for _ in 0..2 {
         bad_line.send(&u8::MAX);
@@ -74,7 +74,7 @@ fn a_garbled_line_is_reported_once_and_harms_no_other() {
 
 #[test]
 fn a_dead_worker_leaves_only_whole_messages() {
-    let mut switchboard = Switchboard::new().unwrap();
+    let mut switchboard = Switchboard::new(&lockclock_sys::image::ImageFile::create().unwrap()).unwrap();
     let (id, mut line) = connect(&mut switchboard);
     line.send(&"whole");
     line.send(&"torn".repeat(1 << 20));
@@ -85,7 +85,7 @@ fn a_dead_worker_leaves_only_whole_messages() {
 #[test]
 fn marks_that_nobody_takes_leave_a_gap_and_hold_up_nothing() {
     const MANY: u64 = 1 << 20;
-    let mut switchboard = Switchboard::new().unwrap();
+    let mut switchboard = Switchboard::new(&lockclock_sys::image::ImageFile::create().unwrap()).unwrap();
     let (id, mut line) = connect(&mut switchboard);
     assert!(!line.wants_marks());
     switchboard.ask_for_marks();

@@ -72,7 +72,7 @@ fn processes() -> Finding {
 }
 
 fn detection() -> Finding {
-    match Pages::new(Mechanism::Userfaultfd) {
+    match Pages::new(Mechanism::Userfaultfd, false) {
         Ok(_) => Finding::fine("finding writes", "by userfaultfd"),
         Err(error) => Finding::poor(
             "finding writes",

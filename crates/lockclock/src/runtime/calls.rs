@@ -1,8 +1,8 @@
 //! Sees a call through, for the program or for one of the runtime's handlers.
 
 use super::driver::{Progress, Turn};
+use super::signals;
 use super::state::{on_private_stack, runtime, with_driver};
-use super::{service, signals};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -54,14 +54,7 @@ fn lock_soon(lock: LockId, deadline: Deadline) -> Outcome {
 
 fn see_through(mut turn: Turn) -> Outcome {
     loop {
-        let progress = with_driver(|driver| {
-            let progress = driver.advance(&mut turn);
-            if driver.take_need_of_service() {
-                service::start();
-            }
-            progress
-        });
-        match progress {
+        match with_driver(|driver| driver.advance(&mut turn)) {
             Progress::Done(outcome) => return outcome,
             Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
         }

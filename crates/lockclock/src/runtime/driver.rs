@@ -3,9 +3,6 @@
 //! A signal handler can interrupt a sleeping call and make one of its own, if only by faulting. It then
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up. A join is given up
 //! for that, and made again by its owner; any other wait must end by itself.
-//!
-//! So the program may be running though a call is in progress, and only its own thread can know that it is not.
-//! That thread alone handles the replies that compare, overwrite or discard its pages.
 
 use super::fatal::warn;
 use super::marks::Marks;
@@ -13,8 +10,7 @@ use super::memory::SharedMemory;
 use super::{inside, site};
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
-use lockclock_protocol::request::Reply;
-use lockclock_protocol::worker::Worker;
+use lockclock_protocol::worker::{Arrival, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Line, State};
 use lockclock_sys::futex::{Deadline, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
@@ -26,6 +22,8 @@ const SPIN: Duration = Duration::from_micros(200);
 const TURNS: Duration = Duration::from_millis(1);
 /// The same at a barrier, where it also waits for the slowest of its team, which would then have to wake it.
 const BARRIER_SPIN: Duration = Duration::from_millis(1);
+/// How long a worker waits on a seat before it takes its team to the registry, where the barrier may have other users.
+const SEAT_PATIENCE: Duration = Duration::from_millis(200);
 /// The least that a wait lasts before it is given up for a signal's handler.
 const LEAST_WAIT: Duration = Duration::from_millis(10);
 /// The same, as a multiple of the time that its lock took to get.
@@ -37,14 +35,11 @@ pub(super) struct Driver {
     worker: Worker,
     memory: SharedMemory,
     line: Line,
-    /// A reply that the service thread took from the line, and must leave to the program's.
-    unread: Option<Reply>,
     /// Calls begun so far.
     begun: u64,
     current: Option<Current>,
     /// Outcomes not yet picked up: at most one for each interrupted call.
     finished: Vec<(u64, Outcome)>,
-    has_service: bool,
     has_complained: bool,
     /// When the last lock was asked for with handlers held back.
     asked_for_lock: Option<Instant>,
@@ -60,6 +55,8 @@ struct Current {
     yields_from: Option<Deadline>,
     /// When to say that a handler is waiting for it.
     complaint: Option<Deadline>,
+    /// When to stop waiting on a seat.
+    impatience: Option<Deadline>,
 }
 
 impl Current {
@@ -93,11 +90,9 @@ impl Driver {
             worker,
             memory,
             line,
-            unread: None,
             begun: 0,
             current: None,
             finished: Vec::new(),
-            has_service: false,
             has_complained: false,
             asked_for_lock: None,
             spinner: Spinner::default(),
@@ -113,19 +108,8 @@ impl Driver {
         &mut self.memory
     }
 
-    pub fn line(&self) -> &Line {
-        &self.line
-    }
-
     pub fn is_in_call(&self) -> bool {
         self.current.is_some()
-    }
-
-    /// True once: when the worker first has pages that its node may ask for at any time.
-    pub fn take_need_of_service(&mut self) -> bool {
-        let is_needed = !self.has_service && self.worker.has_exclusive_pages();
-        self.has_service |= is_needed;
-        is_needed
     }
 
     /// Takes a call as far as it can go without sleeping.
@@ -148,8 +132,14 @@ impl Driver {
                 }
                 _ => {}
             }
+            if let Some(arrival) = self.worker.arrival() {
+                match self.wait_on_seat(arrival) {
+                    Some(sleep) => return sleep,
+                    None => continue,
+                }
+            }
             match ticket {
-                None if self.spin() => {}
+                None if self.spin(|driver| driver.line.has_news()) => {}
                 None => ticket = Some(self.line.news().ticket()),
                 Some(ticket) => {
                     return Progress::Sleep(
@@ -177,17 +167,37 @@ impl Driver {
         }
     }
 
-    /// Waits for the node without sleeping, if there is a core to spare or the answer is about to come.
-    fn spin(&mut self) -> bool {
-        let has_news = || self.line.has_news();
-        match self.line.manner() {
-            Manner::Spin if self.current.as_ref().is_some_and(|call| call.is_barrier) => {
-                self.spinner.spin(BARRIER_SPIN, has_news)
-            }
-            Manner::Spin => self.spinner.spin(SPIN, has_news),
-            Manner::Yield => self.spinner.take_turns(TURNS, has_news),
-            Manner::Sleep => self.worker.is_next() && self.spinner.spin(SPIN, has_news),
+    /// Waits for the rest of a team that is all on this node. Gives how to sleep, unless the wait is over.
+    fn wait_on_seat(&mut self, arrival: Arrival) -> Option<Progress> {
+        if self.spin(|driver| arrival.is_over(&driver.memory.image)) {
+            return None;
         }
+        let impatience =
+            *self.current.as_mut()?.impatience.get_or_insert_with(|| Deadline::after(SEAT_PATIENCE));
+        if impatience.has_passed() {
+            self.worker.handle_impatience(&mut self.memory);
+        }
+        let seen = arrival.prepare_sleep(&self.memory.image)?;
+        Some(Progress::Sleep(
+            Ticket::on(self.memory.image.lasting_word(arrival.seat.word()), seen),
+            Some(impatience),
+        ))
+    }
+
+    /// Waits without sleeping, if there is a core to spare or the answer is about to come.
+    fn spin(&mut self, is_over: impl Fn(&Self) -> bool) -> bool {
+        let mut spinner = std::mem::take(&mut self.spinner);
+        let is_over = || is_over(self);
+        let came = match self.line.manner() {
+            Manner::Spin if self.current.as_ref().is_some_and(|call| call.is_barrier) => {
+                spinner.spin(BARRIER_SPIN, is_over)
+            }
+            Manner::Spin => spinner.spin(SPIN, is_over),
+            Manner::Yield => spinner.take_turns(TURNS, is_over),
+            Manner::Sleep => self.worker.is_next() && spinner.spin(SPIN, is_over),
+        };
+        self.spinner = spinner;
+        came
     }
 
     fn begin(&mut self, turn: &mut Turn) {
@@ -204,6 +214,7 @@ impl Driver {
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
             yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,
+            impatience: None,
         });
         self.worker.begin(call, &mut self.memory);
     }
@@ -226,16 +237,13 @@ impl Driver {
         None
     }
 
-    /// For the service thread: answers the recalls that come before any other reply. False if some answers
-    /// must wait for room on the line.
-    pub fn serve_recalls(&mut self) -> bool {
-        or_abort(self.handle_replies(Reply::is_urgent).and_then(|()| self.line.flush()))
-    }
-
     /// Handles all that has come, and sends all that is due. False if some must wait for room on the line.
     fn exchange(&mut self) -> Result<bool, Garbled> {
         self.collect()?;
-        self.handle_replies(|_| true)?;
+        while let Some(reply) = self.line.receive()? {
+            self.worker.handle_reply(reply, &mut self.memory);
+            self.collect()?;
+        }
         if inside::holds_handlers() && inside::deferred().next().is_some() {
             self.current.iter_mut().for_each(Current::hasten);
         }
@@ -246,21 +254,6 @@ impl Driver {
             self.collect()?;
         }
         self.line.flush()
-    }
-
-    /// Handles replies in order, for as long as they are `allowed`.
-    fn handle_replies(&mut self, allowed: impl Fn(&Reply) -> bool) -> Result<(), Garbled> {
-        while let Some(reply) =
-            self.unread.take().map_or_else(|| self.line.receive(), |reply| Ok(Some(reply)))?
-        {
-            if !allowed(&reply) {
-                self.unread = Some(reply);
-                break;
-            }
-            self.worker.handle_reply(reply, &mut self.memory);
-            self.collect()?;
-        }
-        Ok(())
     }
 
     fn collect(&mut self) -> Result<(), Garbled> {

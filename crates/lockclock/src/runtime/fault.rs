@@ -2,34 +2,24 @@
 
 use super::fatal::fatal;
 use super::space::is_shared;
-use super::state::{may_fault, runtime};
+use super::state::may_fault;
 use super::{calls, signals};
-use libc::{SIGBUS, SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
+use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Access, Call};
-use lockclock_sys::pages::Mechanism;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 /// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
 const SEGV_MAPERR: c_int = 1;
 
 static ON_REAL_FAULT: OnceLock<fn(usize, &mut ucontext_t) -> bool> = OnceLock::new();
-static IS_PRECAUTION: AtomicBool = AtomicBool::new(false);
 static ON_TRAP: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
 
 /// Has `serve` shown each instruction that the processor refuses to run. If it gives true, the thread goes on with the
 /// registers as it left them.
 pub fn on_trap(serve: fn(&mut ucontext_t) -> bool) {
     ON_TRAP.get_or_init(|| serve);
-}
-
-/// Runs `stores` that only open pages. They must not pass for the program's, which can make a page die with its worker.
-pub fn as_precaution(stores: impl FnOnce()) {
-    let was = IS_PRECAUTION.swap(true, SeqCst);
-    stores();
-    IS_PRECAUTION.store(was, SeqCst);
 }
 
 /// Has `serve` shown the address of each real fault before the program is. It may end the job instead, or give
@@ -49,7 +39,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     // SAFETY: the kernel passes both, and an address with every fault.
     let (info, address, access) = unsafe { (&mut *info, (*info).si_addr(), access(&*context.cast())) };
     let was_sent = info.si_code <= 0;
-    let ours = !was_sent && is_shared(address.addr()) && signal == signal_of(runtime().mechanism);
+    let ours = !was_sent && is_shared(address.addr());
     let Some(access) = access.filter(|_| ours) else {
         // SAFETY: as above.
         let is_served = |serve: &fn(_, &mut _) -> _| serve(address.addr(), unsafe { &mut *context.cast() });
@@ -63,9 +53,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     let page = Address(address.addr() as u64).page();
     if calls::is_dealt(page.start()) {
-        let is_precaution = access == Access::Write && IS_PRECAUTION.load(SeqCst);
-        let call = if is_precaution { Call::Open(page) } else { Call::Touch { page, access } };
-        calls::make(call, None).expect("a touch is never refused");
+        calls::make(Call::Touch { page, access }, None).expect("a touch is never refused");
         return;
     }
     if !signals::is_handled(SIGSEGV) {
@@ -74,13 +62,6 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     (info.si_signo, info.si_code) = (SIGSEGV, SEGV_MAPERR);
     signals::pass_on_fault(SIGSEGV, info, context);
-}
-
-fn signal_of(mechanism: Mechanism) -> c_int {
-    match mechanism {
-        Mechanism::Userfaultfd => SIGBUS,
-        Mechanism::Mprotect => SIGSEGV,
-    }
 }
 
 /// What the faulting instruction needed. `None` if it was itself fetched from there, which is never allowed.

@@ -40,6 +40,11 @@ impl Holes {
         }
     }
 
+    /// The pages that have holes.
+    pub fn pages(&self) -> impl Iterator<Item = Page> {
+        self.0.keys().copied()
+    }
+
     /// A present page as the page logic is to see it.
     ///
     /// # Safety
@@ -65,7 +70,7 @@ impl Holes {
     /// Keeps the holes of pages that are about to be discarded.
     ///
     /// # Safety
-    /// The pages must be present, and closed.
+    /// The pages must be present.
     pub unsafe fn save(&mut self, pages: Range<Page>) {
         for (page, holed) in self.0.range_mut(pages) {
             // SAFETY: the caller's promise.

@@ -30,7 +30,7 @@ fn join() -> Runtime {
 
 fn set_up(description: &str) -> io::Result<Runtime> {
     // SAFETY: the node left those descriptors for this, and it happens once.
-    let mut line = unsafe { Line::inherit(description) }?;
+    let (mut line, image) = unsafe { Line::inherit(description) }?;
     // The node has asked the same for its own child, but that may be a script which started us.
     set_parent_process_death_signal(Some(Signal::KILL))?;
     let welcome: Welcome = loop {
@@ -40,14 +40,13 @@ fn set_up(description: &str) -> io::Result<Runtime> {
             None => ticket.wait(None),
         }
     };
-    let memory = SharedMemory::new(&welcome.job)?;
+    let memory = SharedMemory::new(&welcome.job, image)?;
     signals::take_over(fault::handle)?;
     exit::watch();
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(disown)) };
     Ok(Runtime {
         news: line.news(),
-        mechanism: memory.mechanism(),
         driver: Mutex::new(Driver::new(&welcome, line, memory)),
         welcome,
         stack: Stack::new()?,

@@ -3,20 +3,10 @@
 use crate::next;
 use libc::{SIGBUS, SIGSEGV, c_int, sigset_t};
 use std::mem::zeroed;
-use std::ptr::null_mut;
 
 /// One more than the highest signal.
 pub(super) const SIGNALS: usize = 65;
 pub(crate) const FAULTS: [c_int; 2] = [SIGSEGV, SIGBUS];
-
-/// Runs `work` with every signal blocked, as a thread that it starts will have them.
-pub(super) fn with_all_blocked<T>(work: impl FnOnce() -> T) -> T {
-    let before = change_mask(libc::SIG_BLOCK, 1..SIGNALS as c_int);
-    let result = work();
-    // SAFETY: `before` is a whole set.
-    unsafe { real_sigmask()(libc::SIG_SETMASK, &before, null_mut()) };
-    result
-}
 
 pub(super) fn change_mask(how: c_int, signals: impl IntoIterator<Item = c_int>) -> sigset_t {
     // SAFETY: all zeroes is an empty set, and both are whole sets.

@@ -2,50 +2,40 @@
 
 use super::holes::Holes;
 use super::space;
-use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes};
+use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff};
 use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::job::{Job, Mode, SHARED_BASE};
+use lockclock_sys::image::ImageFile;
 use lockclock_sys::pages::{Mechanism, Pages};
 use std::io;
 use std::ops::Range;
+use std::os::fd::AsFd;
 
 /// Names the mechanism to use, `userfaultfd` or `mprotect`. Without it, the first of them that works.
 const DETECTION_VARIABLE: &str = "LOCKCLOCK_DETECTION";
 
 pub(super) struct SharedMemory {
     pages: Pages,
+    pub image: ImageFile,
     pub holes: Holes,
-    /// Addresses that count as shared, but whose pages are still the process's own.
-    claimed: Range<usize>,
 }
 
 impl SharedMemory {
     /// Reserves the job's address space.
-    pub fn new(job: &Job) -> io::Result<Self> {
+    pub fn new(job: &Job, image: ImageFile) -> io::Result<Self> {
+        // A rank's child would read zeroes for absent pages, so it had better fault.
+        let with = |mechanism| Pages::new(mechanism, job.mode == Mode::Threads);
         let mut pages = match std::env::var(DETECTION_VARIABLE).as_deref() {
-            Ok("userfaultfd") => Pages::new(Mechanism::Userfaultfd),
-            Ok("mprotect") => Pages::new(Mechanism::Mprotect),
-            Ok("") | Err(_) => {
-                Pages::new(Mechanism::Userfaultfd).or_else(|_| Pages::new(Mechanism::Mprotect))
-            }
+            Ok("userfaultfd") => with(Mechanism::Userfaultfd),
+            Ok("mprotect") => with(Mechanism::Mprotect),
+            Ok("") | Err(_) => with(Mechanism::Userfaultfd).or_else(|_| with(Mechanism::Mprotect)),
             Ok(_) => Err(io::Error::other(format!("{DETECTION_VARIABLE} must be userfaultfd or mprotect"))),
         }?;
         let base = SHARED_BASE.0 as usize;
         let range = base..base + (job.memory as usize).next_multiple_of(PAGE_SIZE);
-        // A rank's child would read zeroes for absent pages, so it had better fault. A threaded program's
-        // child needs the heap until it calls exec.
-        pages.reserve(pages_of(&range), job.mode == Mode::Threads)?;
+        pages.reserve(pages_of(&range))?;
         space::add(&range);
-        Ok(Self { pages, holes: Holes::default(), claimed: 0..0 })
-    }
-
-    pub fn mechanism(&self) -> Mechanism {
-        self.pages.mechanism()
-    }
-
-    pub fn claim(&mut self, range: Range<usize>) {
-        space::add(&range);
-        self.claimed = range;
+        Ok(Self { pages, image, holes: Holes::default() })
     }
 
     /// # Safety
@@ -54,9 +44,6 @@ impl SharedMemory {
         // SAFETY: the caller's promise.
         unsafe { self.pages.replace(pages_of(range)) }?;
         space::add(range);
-        if *range == self.claimed {
-            self.claimed = 0..0;
-        }
         Ok(())
     }
 }
@@ -65,56 +52,59 @@ fn pages_of(range: &Range<usize>) -> Range<Page> {
     Address(range.start as u64).page()..Address(range.end as u64).page()
 }
 
+// SAFETY, for all of these: the page logic names only pages of the ranges, and copies only where it has made them.
+#[allow(clippy::undocumented_unsafe_blocks)]
 impl Memory for SharedMemory {
-    fn covers(&self, page: Page) -> bool {
-        let address = page.start().0 as usize;
-        space::is_shared(address) && !self.claimed.contains(&address)
+    fn image(&mut self) -> &mut dyn Image {
+        &mut self.image
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = Range<Page>> {
+        self.pages.ranges().iter().cloned()
+    }
+
+    fn unshareable(&self) -> impl Iterator<Item = Page> {
+        self.holes.pages()
+    }
+
+    fn map(&mut self, pages: Range<Page>, access: Access) {
+        unsafe { self.pages.map(pages, self.image.as_fd(), access == Access::Write) }
+    }
+
+    fn unmap(&mut self, pages: Range<Page>) {
+        unsafe { self.pages.hide(pages) }
+    }
+
+    fn install(&mut self, page: Page, bytes: &PageBytes) {
+        unsafe { self.pages.install(page, self.holes.fill(page, bytes)) }
     }
 
     fn bytes(&self, page: Page) -> &PageBytes {
-        assert!(self.covers(page));
-        // SAFETY: the page is mapped, and the page logic closes it before it reads what may be changing.
-        // It looks at one page at a time.
         unsafe { self.holes.hide(page, &*(page.start().0 as *const PageBytes)) }
     }
 
-    fn install(&mut self, page: Page, bytes: &PageBytes, access: Access) {
-        assert!(self.covers(page));
-        // SAFETY: shared pages are those of the ranges.
-        unsafe { self.pages.install(page, self.holes.fill(page, bytes), access == Access::Write) }
-    }
-
-    fn overwrite(&mut self, page: Page, bytes: &PageBytes) {
-        // SAFETY: the page is present and writable, and the program is waiting in a call.
-        unsafe {
-            self.holes.save(page..page.next());
-            (page.start().0 as *mut PageBytes).copy_from_nonoverlapping(self.holes.fill(page, bytes), 1);
-        }
-    }
-
-    fn protect(&mut self, pages: Range<Page>, access: Access) {
-        // SAFETY: the pages are present, so each has passed the check in `install`.
-        unsafe { self.pages.protect(pages, access == Access::Write) }
+    fn patch(&mut self, page: Page, diff: &PageDiff) {
+        diff.write_to(unsafe { &mut *(page.start().0 as *mut PageBytes) });
     }
 
     fn discard(&mut self, pages: Range<Page>) {
-        // SAFETY: as for `protect`.
         unsafe {
             self.holes.save(pages.clone());
             self.pages.discard(pages);
         }
     }
 
-    fn vacate(&mut self, pages: Range<Page>, table: Range<Page>) {
-        let is_ours = space::holds(table.start.start().0 as usize..table.end.start().0 as usize);
-        // SAFETY: either lies in one range. Linux frees a table only when all its pages are discarded at once.
-        unsafe {
-            self.holes.save(pages.clone());
-            self.pages.discard(if is_ours { table } else { pages });
+    fn vacate(&mut self, table: Range<Page>) {
+        if self.ranges().any(|range| range.start <= table.start && table.end <= range.end) {
+            unsafe { self.pages.vacate(table) }
         }
     }
 
     fn crowded(&self) -> bool {
         self.pages.is_crowded()
+    }
+
+    fn unmap_all(&mut self) {
+        unsafe { self.pages.clear() }
     }
 }

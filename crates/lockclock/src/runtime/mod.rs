@@ -2,8 +2,8 @@
 //!
 //! Programs do not need this module. It is what the rest of this crate and `liblockclock.so` are made of.
 //!
-//! Three things can enter the runtime: the program's calls, its faults, and a service thread that answers
-//! the node while the program computes. They take turns at one lock, and none holds it while asleep.
+//! The program's calls enter the runtime, and so do its faults and its signal handlers.
+//! They take turns at one lock, and none holds it while asleep.
 //! Whoever holds it is on a private stack and touches no absent page, and the program's signals wait.
 //!
 //! The first use of a function here `join`s the job, which installs the handlers of `fault`s and of `exit`. Those make
@@ -20,7 +20,6 @@ mod join;
 mod marks;
 pub(crate) mod mask;
 mod memory;
-mod service;
 pub(crate) mod signals;
 mod site;
 mod space;
@@ -28,7 +27,7 @@ mod state;
 
 pub use exit::at_exit;
 pub use fatal::{at_once, fatal, warn};
-pub use fault::{as_precaution, on_real_fault, on_trap};
+pub use fault::{on_real_fault, on_trap};
 pub use inside::{deferred, holding_handlers, inside, privately};
 pub use lockclock_sys::futex::Deadline;
 pub use signals::{action_of, adopt_thread, in_handler};
@@ -90,7 +89,7 @@ pub unsafe fn share(range: Range<usize>) {
 /// Counts a range as shared ahead of its [`share`]: locks there are the job's, and its pages stay as they are.
 pub fn claim(range: Range<usize>) {
     join::ensure();
-    with_driver(|driver| driver.memory().claim(range));
+    with_driver(|_| space::add(&range));
 }
 
 /// Has these bytes stay this worker's own, though the pages around them are about to be shared.

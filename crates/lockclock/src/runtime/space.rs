@@ -27,13 +27,6 @@ pub fn shared_ranges() -> impl Iterator<Item = Range<usize>> {
     RANGES[..COUNT.load(Acquire)].iter().map(|[low, high]| low.load(Acquire)..high.load(Acquire))
 }
 
-/// Whether one shared range has all of these addresses.
-pub(super) fn holds(range: Range<usize>) -> bool {
-    RANGES[..COUNT.load(Acquire)]
-        .iter()
-        .any(|[low, high]| low.load(Acquire) <= range.start && range.end <= high.load(Acquire))
-}
-
 /// Called by one thread at a time.
 pub(super) fn add(range: &Range<usize>) {
     let count = COUNT.load(Acquire);

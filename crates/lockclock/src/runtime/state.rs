@@ -6,7 +6,6 @@ use super::inside::privately;
 use super::space::{self, is_shared};
 use lockclock_protocol::job::Welcome;
 use lockclock_sys::futex::Event;
-use lockclock_sys::pages::Mechanism;
 use lockclock_sys::stack::{self, Stack};
 use rustix::process::Pid;
 use std::cell::Cell;
@@ -19,7 +18,6 @@ pub(super) struct Runtime {
     pub driver: Mutex<Driver>,
     /// What a call sleeps on.
     pub news: &'static Event,
-    pub mechanism: Mechanism,
     /// For calls made on a shared stack.
     pub stack: Stack,
     /// Tells the worker from a child of `vfork`, which has the same memory.

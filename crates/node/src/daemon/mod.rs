@@ -19,6 +19,7 @@ use lockclock_protocol::job::{Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::request::{Done, Reply};
 use lockclock_protocol::{Slot, Time, WorkerId};
+use lockclock_sys::image::ImageFile;
 use lockclock_sys::spin::Spinner;
 use mio::{Events, Poll};
 use std::io;
@@ -72,13 +73,15 @@ impl<'a> Daemon<'a> {
     pub fn new(
         slot: Slot,
         plan: Plan,
+        image: ImageFile,
         network: Network,
         workers: Workers,
         disk: Option<Disk>,
         launcher: &'a Launcher,
     ) -> Self {
         let boot = u64::from_le_bytes(random());
-        let mut node = Node::new(slot, plan.job.clone(), boot, network.packet_limit(), now());
+        let mut node =
+            Node::new(slot, plan.job.clone(), Box::new(image), boot, network.packet_limit(), now());
         if let Some(data) = &plan.data {
             node = node.with_disk(data.resume, boot);
         }

@@ -1,7 +1,7 @@
 //! Arrivals at barriers that the coordinator has taken in, and the registry has yet to answer.
 //!
-//! A barrier needs a round that began after its last arrival. The coordinator hears of an arrival two hops before
-//! the registry confirms it, so it starts the round then, and notes here which round will do.
+//! A worker that may know of saved writes needs a round that began after it came. The coordinator hears of the last
+//! arrival two hops before the registry confirms it, so it starts the round then, and notes here which round will do.
 
 use crate::WorkerId;
 use crate::types::call::Barrier;
@@ -13,29 +13,30 @@ pub(crate) type RoundNumber = u64;
 
 #[derive(Default)]
 pub(crate) struct Arrivals {
-    /// Where each worker waits, and the first round to begin after it came.
+    /// Where each worker waits, and the round that it needs, or zero.
     workers: FxHashMap<WorkerId, (Barrier, RoundNumber)>,
-    gathered: BTreeMap<Barrier, usize>,
+    /// How many wait at each barrier, and the latest round that any has needed.
+    gathered: BTreeMap<Barrier, (usize, RoundNumber)>,
 }
 
 impl Arrivals {
-    /// Gives the number of workers that are now at this barrier.
-    pub fn add(&mut self, worker: WorkerId, barrier: Barrier, next_round: RoundNumber) -> usize {
+    /// Gives the number of workers that are now at this barrier, and the round that they need.
+    pub fn add(&mut self, worker: WorkerId, barrier: Barrier, round: RoundNumber) -> (usize, RoundNumber) {
         self.remove(worker);
-        self.workers.insert(worker, (barrier, next_round));
+        self.workers.insert(worker, (barrier, round));
         let gathered = self.gathered.entry(barrier).or_default();
-        *gathered += 1;
+        *gathered = (gathered.0 + 1, gathered.1.max(round));
         *gathered
     }
 
-    /// Gives the first round to begin after the worker came, if it came in this epoch.
-    pub fn remove(&mut self, worker: WorkerId) -> Option<RoundNumber> {
+    /// Gives where a worker waited and the round that it needs, if it came in this epoch.
+    pub fn remove(&mut self, worker: WorkerId) -> Option<(Barrier, RoundNumber)> {
         let (barrier, round) = self.workers.remove(&worker)?;
-        let gathered = self.gathered.get_mut(&barrier).expect("its arrival was counted");
+        let (gathered, _) = self.gathered.get_mut(&barrier).expect("its arrival was counted");
         *gathered -= 1;
         if *gathered == 0 {
             self.gathered.remove(&barrier);
         }
-        Some(round)
+        Some((barrier, round))
     }
 }

@@ -1,12 +1,12 @@
-//! Barriers, and the rounds in which every node has its locks written back.
+//! Barriers.
 //!
-//! Every node is a `user`, which takes part in rounds. The coordinator keeps the `arrivals`, knows when there is a
-//! `lull`, and gives out `charters`. Whether a barrier is complete is for the registry to say.
+//! A team that is all on one node meets on a `seat` in that node's image. Any other team meets at the registry: each
+//! node, as a `user`, sends its members' arrivals together. The coordinator keeps the `arrivals`, and runs a round of
+//! write-backs first if a member has used locks.
 
 pub(crate) mod arrivals;
-pub(crate) mod charters;
-pub(crate) mod lull;
-mod pledge;
+pub(crate) mod seat;
+mod seating;
 mod user;
 
-pub(crate) use user::{BarrierUser, RoundReport};
+pub(crate) use user::BarrierUser;

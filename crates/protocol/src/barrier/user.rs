@@ -1,77 +1,111 @@
-//! A node's part in barriers and their rounds.
+//! A node's part in barriers: sending its workers' arrivals together, and seating the teams that are all here.
 
-use super::lull::Stir;
-use super::pledge::Pledge;
+use super::seat::Seat;
+use super::seating::Seating;
+use crate::WorkerId;
 use crate::context::Context;
-use crate::wire::ToCoordinator;
-use crate::{NodeId, WorkerId};
-use lockclock_memory::Stamp;
-use rustc_hash::FxHashMap;
+use crate::types::call::Barrier;
+use std::collections::BTreeMap;
 
-/// What a node's workers are doing when it has finished its part of a round.
-pub(crate) struct RoundReport {
-    /// No write of theirs that is not yet saved or published is earlier than this.
-    pub floor: Stamp,
-    /// One waits for its release to be saved.
-    pub is_saving: bool,
-    /// One has made a lock call that has yet to reach its lock.
-    pub is_calling: bool,
+/// Barriers whose last meetings are remembered. With more, all are forgotten and learned again.
+const REMEMBERED_BARRIERS: usize = 4096;
+/// The most meetings in a row that a team can be made to pass through the registry before it is seated.
+const MOST_DOUBT: u32 = 1 << 10;
+
+/// What a node has seen of one barrier.
+#[derive(Default)]
+struct History {
+    /// Its own workers at the last meeting.
+    members: usize,
+    /// Meetings in a row at which those were the whole team.
+    local_meetings: u32,
+    /// How many such meetings go by before a seat is given. A seat that proves wrong costs its members a long wait.
+    doubt: u32,
+    is_seated: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct BarrierUser {
-    /// How many barriers each worker has passed.
-    passed: FxHashMap<WorkerId, u64>,
-    stir: Stir,
-    /// The circles that the round in progress proposes.
-    proposed: Vec<Vec<NodeId>>,
-    pub pledge: Pledge,
+    seating: Seating,
+    histories: BTreeMap<Barrier, History>,
+    /// Arrivals that wait for the rest of this node's members, and whether a tick has passed since the first.
+    held: BTreeMap<Barrier, (Vec<WorkerId>, bool)>,
 }
 
 impl BarrierUser {
-    pub fn passed(&self, worker: WorkerId) -> u64 {
-        self.passed.get(&worker).copied().unwrap_or(0)
+    /// A worker has brought its arrival to the node, so its team must follow.
+    pub fn unseat(&mut self, worker: WorkerId, barrier: Barrier, cx: &Context) {
+        self.seating.close(worker, barrier, &*cx.image);
     }
 
-    pub fn pass(&mut self, worker: WorkerId) {
-        *self.passed.entry(worker).or_default() += 1;
+    /// A worker has published. Gives the workers whose arrivals should now go to the registry.
+    pub fn arrive(&mut self, worker: WorkerId, barrier: Barrier) -> Vec<WorkerId> {
+        let (held, _) = self.held.entry(barrier).or_default();
+        held.push(worker);
+        if held.len() < self.histories.get(&barrier).map_or(0, |history| history.members) {
+            return Vec::new();
+        }
+        self.held.remove(&barrier).map(|(held, _)| held).unwrap_or_default()
     }
 
-    pub fn forget_worker(&mut self, worker: WorkerId) {
-        self.passed.remove(&worker);
+    pub fn wants_tick(&self) -> bool {
+        !self.held.is_empty()
     }
 
-    /// Whether a lock call may go on. If not, the circles are asked to end.
-    pub fn allow_locks(&mut self, cx: &mut Context) -> bool {
-        planted::bug!(PledgeBroken => { self.pledge.is_redeemed(cx); return true });
-        self.pledge.is_redeemed(cx)
+    /// Gives the arrivals that have been held for a whole tick. The rest of their team may never come.
+    pub fn handle_tick(&mut self) -> Vec<WorkerId> {
+        let overdue: Vec<_> =
+            self.held.extract_if(.., |_, (_, has_waited)| std::mem::replace(has_waited, true)).collect();
+        overdue.into_iter().flat_map(|(_, (held, _))| held).collect()
     }
 
-    /// A release ends any lull.
-    pub fn note_release(&mut self, cx: &mut Context) {
-        if self.stir.release() {
-            cx.tell_coordinator(ToCoordinator::Stirring);
+    /// The registry has let these workers of this node through a barrier together, which `is_sound` unless a death broke it.
+    pub fn pass(&mut self, barrier: Barrier, members: &[WorkerId], is_sound: bool, cx: &Context) {
+        members.iter().for_each(|&worker| self.seating.leave_closed(worker, &*cx.image));
+        if self.histories.len() >= REMEMBERED_BARRIERS {
+            self.histories.clear();
+        }
+        let history = self.histories.entry(barrier).or_default();
+        let is_whole = matches!(barrier, Barrier::At { count, .. } if count as usize == members.len());
+        history.members = members.len();
+        history.local_meetings = if is_whole { history.local_meetings.saturating_add(1) } else { 0 };
+        if history.is_seated && !is_whole {
+            history.doubt = (4 * history.doubt + 4).min(MOST_DOUBT);
+        }
+        // With `--data`, what a barrier publishes must reach the disks before it returns.
+        history.is_seated = is_sound && history.local_meetings > history.doubt && cx.log_writer.is_none();
+        if history.is_seated {
+            self.seating.give(barrier, members, &*cx.image);
         }
     }
 
-    pub fn begin_round(&mut self, proposed: Vec<Vec<NodeId>>) {
-        self.proposed = proposed;
+    pub fn seats_of(&self, worker: WorkerId) -> &[(Barrier, Seat)] {
+        self.seating.of(worker)
     }
 
-    /// Tells the coordinator that this node's home has written back its locks.
-    pub fn finish_round(&mut self, report: RoundReport, cx: &mut Context) {
-        let proposed = std::mem::take(&mut self.proposed);
-        let quiet = self.stir.finish_round(report.is_saving)
-            && (proposed.is_empty() || (!report.is_calling && self.pledge.give(proposed)));
-        cx.tell_coordinator(ToCoordinator::RoundDone {
-            floor: report.floor.min(cx.time),
-            time: cx.time,
-            quiet,
-        });
+    /// The workers whose unlocked writes this one's publications must pass on.
+    pub fn team_of(&self, worker: WorkerId) -> Vec<WorkerId> {
+        self.seating.team_of(worker)
     }
 
-    pub fn enter(&mut self, has_joined: bool, cx: &mut Context) {
-        self.stir = Stir::Busy;
-        self.pledge.enter(has_joined, cx);
+    /// A worker has stale pages, which it must hear of when it next passes a barrier on a seat.
+    pub fn note_stale_pages(&self, worker: WorkerId, cx: &Context) {
+        self.seating.of(worker).iter().for_each(|(_, seat)| seat.count_invalidation(&*cx.image));
+    }
+
+    /// A worker's process has ended, so its teams must ask the registry what has become of their barriers.
+    pub fn handle_exit(&mut self, worker: WorkerId, cx: &Context) {
+        self.seating.of(worker).iter().for_each(|(_, seat)| seat.close(&*cx.image));
+        self.held.values_mut().for_each(|(held, _)| held.retain(|&other| other != worker));
+    }
+
+    /// So must every team, once any worker has died. That one may have used their barriers too.
+    pub fn handle_death(&self, cx: &Context) {
+        self.seating.close_all(&*cx.image);
+    }
+
+    /// Forgets a worker that has ended, and whose team's writes have been published.
+    pub fn forget_worker(&mut self, worker: WorkerId, cx: &Context) {
+        self.seating.leave_closed(worker, &*cx.image);
     }
 }

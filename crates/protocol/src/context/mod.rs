@@ -2,8 +2,6 @@
 
 mod pending_requests;
 
-pub(crate) use pending_requests::PendingRequest;
-
 use crate::disk::LogWriter;
 use crate::registry::Ask;
 use crate::store::BYGONE;
@@ -11,11 +9,9 @@ use crate::transport::piggybacks::Piggybacks;
 use crate::types::job::{Death, Ending, Job, OnFailure};
 use crate::types::view::View;
 use crate::wire::request::Reply;
-use crate::wire::{
-    Message, Owner, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit,
-};
+use crate::wire::{Message, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
-use lockclock_memory::{Block, Page, Stamp};
+use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -92,10 +88,14 @@ pub struct Counters {
     pub published_bytes: u64,
     /// Bytes that its locks wrote back into their pages.
     pub written_back_bytes: u64,
-    /// Pages that became exclusive to its workers.
+    /// Pages that it came to own.
     pub pages_claimed: u64,
-    /// Exclusive pages that they gave up.
+    /// Owned pages that it sent home.
     pub pages_surrendered: u64,
+    /// Owned pages that it gave up to other nodes.
+    pub pages_yielded: u64,
+    /// Pages that it sent to their readers, as their owner or as another reader.
+    pub pages_lent: u64,
     /// Blocks that it evicted to stay within `--cache`.
     pub blocks_evicted: u64,
     /// Blocks whose entries it then forgot.
@@ -104,16 +104,13 @@ pub struct Counters {
     pub locks_forgotten: u64,
     /// Barrier rounds that it took part in.
     pub rounds: u64,
-    /// Barriers that its workers passed in a circle, without the registry.
-    pub meetings: u64,
-    /// Pages published for a store that changed nothing.
-    pub silent_pages: u64,
 }
 
 pub(crate) struct Context {
     pub me: NodeId,
     pub job: Job,
     pub view: View,
+    pub image: Box<dyn Image>,
     /// Past every stamp that this node has shown to a worker.
     pub time: Stamp,
     /// Every write earlier than this is at its page's home, unless the page is delegated, and every cache of it has had a notice.
@@ -131,11 +128,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(me: NodeId, job: Job, view: View) -> Self {
+    pub fn new(me: NodeId, job: Job, view: View, image: Box<dyn Image>) -> Self {
         Self {
             me,
             job,
             view,
+            image,
             time: Stamp::ZERO,
             low_watermark: Stamp::ZERO,
             counters: Counters::default(),
@@ -151,6 +149,12 @@ impl Context {
     pub fn next_visit(&mut self) -> Visit {
         self.visit.0 = self.visit.0.wrapping_add(1);
         self.visit
+    }
+
+    /// A stamp for unlocked writes that have just been found. Nodes count their names down, and workers up.
+    pub fn next_stamp(&mut self) -> Stamp {
+        self.time = self.time.next(!self.me.0);
+        self.time
     }
 
     pub fn emit(&mut self, output: Output) {
@@ -204,21 +208,25 @@ impl Context {
     }
 
     /// Stops the job, which cannot do without a page that has died with its owner.
-    pub fn stop_for_loss(&mut self, page: Page, owner: Owner) {
-        let (fate, advice) = if owner.node == BYGONE {
-            (
-                "of an earlier job kept its only copy",
-                "is not saved, so take such memory from lockclock_scratch",
+    pub fn stop_for_loss(&mut self, page: Page, owner: NodeId) {
+        let fate = if owner == BYGONE {
+            "a node of an earlier job kept its only copy; a page that one node's workers rewrite barrier after \
+             barrier is not saved, so take such memory from lockclock_scratch"
+                .to_owned()
+        } else if self.outlives_workers() {
+            format!(
+                "node {} kept its only copy and has died; a page that one node's workers rewrite barrier after \
+                 barrier stays with that node, so use fresh memory after its death",
+                owner.0
             )
         } else {
-            ("kept its only copy and has died", "stays with that worker, so use fresh memory after its death")
+            format!(
+                "node {} kept its only copy and has died; what is written outside any lock has a second copy only \
+                 with --on-failure continue",
+                owner.0
+            )
         };
-        let reason = format!(
-            "data was lost: the page at {:#x} was used, but {} {fate}; a page that one worker rewrites barrier \
-             after barrier {advice}",
-            page.start().0,
-            self.job.name_of(owner.worker),
-        );
+        let reason = format!("data was lost: the page at {:#x} was used, but {fate}", page.start().0);
         self.tell_coordinator(ToCoordinator::Asks(vec![Ask::Stop(reason)]));
     }
 

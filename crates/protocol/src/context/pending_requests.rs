@@ -1,11 +1,10 @@
-//! Requests that a node has sent for its workers and that have not been answered.
+//! Requests about locks and condition variables that a node has sent for its workers, and that have not been answered.
 //!
 //! Each is safe to repeat, and a new epoch sends them all again, in their first order.
 
 use super::Context;
-use crate::wire::{Message, RequestId, ToPageHome, ToPageUser};
+use crate::wire::{Message, RequestId};
 use crate::{LockId, ShardId, WorkerId};
-use lockclock_memory::PageSet;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 
@@ -23,28 +22,12 @@ pub(crate) struct PendingRequests {
 }
 
 impl PendingRequests {
-    /// An id that no request has had.
-    pub fn new_id(&mut self) -> RequestId {
-        self.last.0 += 1;
-        self.last
-    }
-
     pub fn count(&self, worker: WorkerId) -> usize {
         self.counts.get(&worker).copied().unwrap_or(0)
     }
 
-    /// Whether this request is pending, and `answer` is of the kind that it waits for.
-    pub fn is_answered_by(&self, id: RequestId, answer: &Message) -> bool {
-        let Some(pending) = self.by_id.get(&id) else { return false };
-        match &pending.message {
-            Message::PageHome(block, ToPageHome::Publish(..) | ToPageHome::Silent(..)) => {
-                matches!(answer, Message::PageUser(answered, ToPageUser::Published { .. }) if answered == block)
-            }
-            Message::PageHome(block, ToPageHome::Claim(..)) => {
-                matches!(answer, Message::PageUser(answered, ToPageUser::Claimed(..)) if answered == block)
-            }
-            _ => matches!(answer, Message::Done(_)),
-        }
+    pub fn has(&self, id: RequestId) -> bool {
+        self.by_id.contains_key(&id)
     }
 
     /// Takes out a request that has been answered.
@@ -61,7 +44,8 @@ impl PendingRequests {
 impl Context {
     /// Sends a request to its home, and remembers it until it is answered.
     pub fn send_request(&mut self, worker: WorkerId, message: impl FnOnce(RequestId) -> Message) {
-        let id = self.pending.new_id();
+        self.pending.last.0 += 1;
+        let id = self.pending.last;
         let message = message(id);
         self.send_to_primary(self.shard_of_request(&message), message.clone());
         self.pending.by_id.insert(id, PendingRequest { worker, message });
@@ -69,12 +53,8 @@ impl Context {
     }
 
     pub fn resend_requests(&mut self) {
-        let mut requests = std::mem::take(&mut self.pending.by_id);
-        for PendingRequest { message, .. } in requests.values_mut() {
-            // If the first claim was granted, the pages come back unchanged when they are recalled.
-            if let Message::PageHome(_, ToPageHome::Claim(_, _, pages)) = message {
-                *pages = PageSet::NONE;
-            }
+        let requests = std::mem::take(&mut self.pending.by_id);
+        for PendingRequest { message, .. } in requests.values() {
             self.send_to_primary(self.shard_of_request(message), message.clone());
         }
         self.pending.by_id = requests;
@@ -83,7 +63,6 @@ impl Context {
     fn shard_of_request(&self, message: &Message) -> ShardId {
         let of_lock = |lock: &LockId| self.view.shard_of_lock(*lock);
         match message {
-            Message::PageHome(block, _) => self.view.shard_of_block(*block),
             Message::Cond(cond, ..) => self.view.shard_of_cond(*cond),
             Message::WriteBack(_, locks) => {
                 locks.first().map(of_lock).expect("a write-back names some locks, all of one shard")

@@ -25,8 +25,8 @@ const PREDICTED_PAGES: usize = 2;
 
 /// Bytes of a lock that this node has just made or learned of. They are lent to a callback, to spare a copy.
 pub(crate) enum NewBytes<'a> {
-    /// The bytes themselves. Their `writer`, if it is a local worker, has them already.
-    Present { lock: LockId, changes: &'a Changes, writer: Option<WorkerId> },
+    /// The bytes themselves.
+    Present { lock: LockId, changes: &'a Changes },
     /// Pages on which bytes have changed after `since`, and that a lazy grant only names.
     Omitted { lock: LockId, since: Clock, extent: &'a Extent },
 }
@@ -262,7 +262,7 @@ impl Token {
         }
         let (after, through) = (self.state.clock, self.state.clock.next());
         changes.set_clock(through);
-        merge(NewBytes::Present { lock, changes: &changes, writer: self.holder }, cx);
+        merge(NewBytes::Present { lock, changes: &changes }, cx);
         self.state.changes.merge(&changes);
         self.state.clock = through;
         self.state.nested |= nested;
@@ -359,7 +359,7 @@ impl Token {
         cx.counters.received_bytes += update.changes.len() as u64;
         cx.counters.lazy_grants += u64::from(!update.lazy.is_empty());
         if update.clock > self.state.clock {
-            merge(NewBytes::Present { lock, changes: &update.changes, writer: None }, cx);
+            merge(NewBytes::Present { lock, changes: &update.changes }, cx);
         }
         for extent in update.lazy.iter().filter(|extent| extent.through > self.state.clock) {
             merge(NewBytes::Omitted { lock, since: self.state.clock, extent }, cx);

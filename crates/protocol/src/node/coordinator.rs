@@ -1,18 +1,16 @@
 //! The coordinator: the registry's primary, which runs rounds and gives out facts and answers.
 //!
-//! Why it is safe. A barrier's waiters are answered only after a round that began after the last of them
-//! arrived, and in a round every lock writes back what it has saved, or has its delegated pages doubted; or else
-//! in a [`Lull`]. A death is logged only after a round too. The coordinator keeps nothing that
-//! matters: a new epoch has a new one, and agents ask again.
+//! Why it is safe. If a waiter at a barrier may know of saved writes that are not in their pages, all are answered only
+//! after a round that began after that one arrived. In a round every lock writes back what it has saved, or has its
+//! delegated pages doubted. A death is logged only after a round too. The coordinator keeps nothing that matters: a new
+//! epoch has a new one, and agents ask again.
 
 use crate::barrier::arrivals::{Arrivals, RoundNumber};
-use crate::barrier::charters::Wishes;
-use crate::barrier::lull::Lull;
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
 use crate::types::job::Exit;
-use crate::wire::{Charter, FromCoordinator, Message, ToCoordinator};
+use crate::wire::{Arrival, FromCoordinator, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::Stamp;
 use std::cmp::Ordering;
@@ -33,8 +31,6 @@ struct Waiting {
     deaths: Vec<Ask>,
     /// A barrier will be waiting too, once the registry has confirmed its last arrival.
     expected: bool,
-    /// Circles that are chartered if every node is quiet.
-    proposals: Vec<Charter>,
 }
 
 impl Waiting {
@@ -59,8 +55,8 @@ pub(crate) struct Coordinator {
     round: Option<Round>,
     next: Waiting,
     arrivals: Arrivals,
-    wishes: Wishes,
-    lull: Lull,
+    /// Barriers that have passed since the last round began. Now and then one is run, to move the low watermark on.
+    roundless: u32,
     /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
     /// home once one more round has passed; and then the floor becomes the low watermark.
     floor: Stamp,
@@ -84,6 +80,9 @@ impl Coordinator {
     pub fn expects(&self, message: &ToCoordinator, registry: &Registry) -> bool {
         match message {
             ToCoordinator::Asks(asks) => asks.iter().all(|ask| registry.knows_workers_of(ask)),
+            ToCoordinator::Arrivals(arrivals) => {
+                arrivals.iter().all(|arrival| registry.knows(&arrival.worker))
+            }
             ToCoordinator::RoundDone { .. } => self.round.is_some(),
             ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
             _ => true,
@@ -93,15 +92,13 @@ impl Coordinator {
     pub fn handle_message(&mut self, message: ToCoordinator, registry: &Registry, cx: &mut Context) {
         match message {
             ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
-            ToCoordinator::RoundDone { floor, time, quiet } => {
-                cx.time = cx.time.max(time);
-                if !quiet {
-                    self.lull.disturb();
-                }
-                self.handle_round_done(floor, registry, cx);
+            ToCoordinator::Arrivals(arrivals) => {
+                arrivals.into_iter().for_each(|arrival| self.arrive(arrival, registry))
             }
-            ToCoordinator::Stirring => self.lull.disturb(),
-            ToCoordinator::Wish(barrier, seat) => self.wishes.add(barrier, seat),
+            ToCoordinator::RoundDone { floor, time } => {
+                cx.time = cx.time.max(time);
+                self.handle_round_done(floor, cx);
+            }
             ToCoordinator::Heard => self.handle_heard(cx),
             ToCoordinator::Recovered => {
                 self.recovered += 1;
@@ -116,49 +113,40 @@ impl Coordinator {
     /// Gives out what a confirmed change to the registry has settled.
     pub fn handle_applied(&mut self, answered: Vec<WorkerId>, registry: &Registry, cx: &mut Context) {
         self.tell_facts(registry, cx);
-        let (mut now, mut passed, mut arrivals) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut now, mut teams, mut least) = (Vec::new(), BTreeMap::<_, (RoundNumber, Vec<_>)>::new(), 0);
         for worker in answered {
             let record = &registry.workers[worker.0 as usize];
             let Some(verdict) = record.verdict else { continue };
-            let arrival = self.arrivals.remove(worker);
-            self.wishes.remove(worker);
-            let replies = match verdict.outcome {
+            let (arrival, reply) =
+                (self.arrivals.remove(worker), (record.node, (worker, record.asked, verdict.outcome)));
+            match verdict.outcome {
                 Ok(Answer::Passed { .. }) => {
-                    arrivals.push(arrival);
-                    &mut passed
+                    // Of a worker that came in an earlier epoch, neither the barrier nor the need is known.
+                    least = if arrival.is_some() { least } else { self.begun + 1 };
+                    let (barrier, round) = arrival.unzip();
+                    let (needed, replies) = teams.entry(barrier).or_default();
+                    *needed = round.unwrap_or(0).max(*needed);
+                    replies.push(reply);
                 }
-                _ if verdict.after_round => &mut self.next.answers,
-                _ => &mut now,
-            };
-            replies.push((record.node, (worker, record.asked, verdict.outcome)));
+                _ if verdict.after_round => self.next.answers.push(reply),
+                _ => now.push(reply),
+            }
         }
-        if !passed.is_empty() {
-            self.round_for(&arrivals, registry).map_or(&mut now, |round| &mut round.answers).extend(passed);
+        for (needed, replies) in teams.into_values() {
+            self.roundless += 1;
+            self.waiting_for(needed.max(least)).map_or(&mut now, |round| &mut round.answers).extend(replies);
         }
         answer(now, cx);
         self.advance(registry, cx);
     }
 
-    /// The round that the waiters of complete barriers must still wait for, given the first round after each
-    /// one's arrival.
-    fn round_for(&mut self, arrivals: &[Option<RoundNumber>], registry: &Registry) -> Option<&mut Waiting> {
-        if self.is_lull_for(arrivals.iter().flatten().count(), registry) {
-            self.lull.count_barrier();
-            return None;
-        }
-        match arrivals.iter().map(|arrival| arrival.unwrap_or(self.begun + 1)).max()?.cmp(&self.begun) {
+    /// What waits for a round, unless that round is over.
+    fn waiting_for(&mut self, round: RoundNumber) -> Option<&mut Waiting> {
+        match round.cmp(&self.begun) {
             Ordering::Less => None,
             Ordering::Equal => self.round.as_mut().map(|round| &mut round.waiting),
             Ordering::Greater => Some(&mut self.next),
         }
-    }
-
-    fn is_lull_for(&self, waiters: usize, registry: &Registry) -> bool {
-        // A charter must come before its members' answers.
-        let mut rounds = self.round.iter().map(|round| &round.waiting).chain([&self.next]);
-        self.lull.holds()
-            && rounds.all(|waiting| waiting.proposals.is_empty())
-            && waiters + registry.joining.len() >= registry.living
     }
 
     pub fn wants_tick(&self) -> bool {
@@ -176,17 +164,18 @@ impl Coordinator {
         (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))
     }
 
+    fn arrive(&mut self, Arrival { worker, number, barrier, needs_round }: Arrival, registry: &Registry) {
+        let (gathered, round) =
+            self.arrivals.add(worker, barrier, if needs_round { self.begun + 1 } else { 0 });
+        let count = if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };
+        self.next.expected |= gathered >= count && round > self.begun;
+        self.asks.push(Ask::Question(worker, number, Question::Barrier(barrier)));
+    }
+
     fn admit(&mut self, ask: Ask, registry: &Registry, cx: &Context) {
         match ask {
-            Ask::Question(worker, _, Question::Barrier(barrier)) | Ask::Resume(worker, _, barrier, _) => {
-                let gathered = self.arrivals.add(worker, barrier, self.begun + 1);
-                let count =
-                    if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };
-                if gathered >= count && self.lull.holds() {
-                    self.next.proposals.extend(self.wishes.propose(barrier, count, cx));
-                }
-                self.next.expected |= gathered >= count && !self.is_lull_for(gathered, registry);
-                self.asks.push(ask);
+            Ask::Question(worker, number, Question::Barrier(barrier)) => {
+                self.arrive(Arrival { worker, number, barrier, needs_round: true }, registry)
             }
             Ask::Question(worker, number, Question::Spawn { start }) => {
                 self.spawned = registry.workers.len().max(self.spawned + 1);
@@ -242,33 +231,25 @@ impl Coordinator {
             self.farewells = Some(members);
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Farewell));
         }
-        let wanted = self.lull.wants_round(cx.job.limits.barriers_per_round) || !self.next.is_empty();
+        let wanted = self.roundless >= cx.job.limits.barriers_per_round || !self.next.is_empty();
         if wanted && self.round.is_none() && !registry.ended {
             let waiting = std::mem::take(&mut self.next);
             self.begun += 1;
-            self.lull.begin_round();
-            let circles = waiting.proposals.iter().map(|charter| charter.nodes.clone()).collect();
+            self.roundless = 0;
             self.round = Some(Round { waiting, outstanding: members, floor: Stamp(u64::MAX) });
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Round {
                 time: cx.time,
                 low_watermark: self.low_watermark,
-                circles,
             }));
         }
     }
 
-    fn handle_round_done(&mut self, floor: Stamp, registry: &Registry, cx: &mut Context) {
+    fn handle_round_done(&mut self, floor: Stamp, cx: &mut Context) {
         let round = self.round.as_mut().expect("only a round is answered");
         round.floor = round.floor.min(floor);
         round.outstanding -= 1;
         if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
             self.low_watermark = std::mem::replace(&mut self.floor, round.floor);
-            self.lull.end_round();
-            let is_granted = |charter: &&Charter| self.lull.holds() && registry.is_sound(charter.barrier);
-            for charter in round.waiting.proposals.iter().filter(is_granted) {
-                let bulletin = Message::FromCoordinator(FromCoordinator::Charter(charter.clone()));
-                charter.nodes.iter().for_each(|&node| cx.send(node, bulletin.clone()));
-            }
             answer(round.waiting.answers, cx);
             self.asks.extend(round.waiting.deaths);
         }

@@ -82,6 +82,9 @@ impl Home {
             Message::PageUser(_, ToPageUser::WrittenBack(delegated)) => {
                 self.write_backs.expects_answer(delegated)
             }
+            Message::PageHome(block, ToPageHome::Yielded { transfer, .. }) => {
+                self.pages.awaits(*block, transfer)
+            }
             Message::Copy(shard, message) => self.chains.expects(*shard, message),
             Message::Coordinator(message) => {
                 self.coordinator.expects(message, &self.chains.store(ShardId::REGISTRY).registry)
@@ -226,6 +229,9 @@ impl Home {
         if let (Op::Write(write), Effect::Changed(pages)) = (&op, &effect) {
             return self.pages.handle_written(write, *pages, then, &mut self.chains, cx);
         }
+        if let Op::Own(block, pages, owner) = op {
+            return self.pages.handle_owned((block, pages, owner), then, &mut self.chains, cx);
+        }
         match (then, self.stage) {
             (Some(Then::Send(node, message)), _) => cx.send(node, message),
             (Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(&[]),
@@ -237,7 +243,6 @@ impl Home {
                 delegations::announce(lock, &release_batch, self.chains.store(shard), cx);
                 self.locks.handle_saved(lock, &mut self.chains, cx);
             }
-            (Op::Own(block, pages, _), _) => self.pages.handle_owned(block, pages, &mut self.chains, cx),
             // What is inherited is not given out: its askers ask again, once the coordinator knows them all.
             (_, Effect::Answered(workers)) if self.is_serving() => {
                 self.coordinator.handle_applied(workers, &self.chains.store(shard).registry, cx);

@@ -27,6 +27,7 @@ use crate::wire::PeerError;
 use crate::wire::request::{Reply, Request};
 use crate::{Epoch, NodeId, Slot, Time, WorkerId};
 use engine::{Engine, Output};
+use lockclock_memory::Image;
 use service::{PacketError, Service};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -105,6 +106,8 @@ pub struct Node {
     now: Time,
     phase: Phase,
     membership: Membership,
+    /// The service takes it, once this node is a member.
+    image: Option<Box<dyn Image>>,
     service: Option<Service>,
     /// The members in the service's epoch.
     members: Vec<Member>,
@@ -119,12 +122,20 @@ pub struct Node {
 impl Node {
     /// A process that has just started in `slot`, to found the job or rejoin it. `boot` must differ for
     /// each start. Packets other than bulk will have at most `packet_limit` bytes, which is 64 or more.
-    pub fn new(slot: Slot, job: Job, boot: u64, packet_limit: usize, now: Time) -> Self {
+    pub fn new(
+        slot: Slot,
+        job: Job,
+        image: Box<dyn Image>,
+        boot: u64,
+        packet_limit: usize,
+        now: Time,
+    ) -> Self {
         Self {
             packet_limit,
             now,
             phase: Phase::Running,
             membership: Membership::new(slot, &job, boot, now),
+            image: Some(image),
             service: None,
             members: Vec::new(),
             from_workers: VecDeque::new(),
@@ -326,6 +337,7 @@ impl Node {
 
     /// A founder starts in the first epoch however late it is, since its workers and copies date from then.
     fn enter(&mut self, me: NodeId) {
+        let image = self.image.take().expect("a node enters the job once");
         let job = self.job();
         let view = if job.generation_of(me) == 0 {
             View::first(job)
@@ -333,7 +345,7 @@ impl Node {
             self.membership.configuration().view().clone()
         };
         let members = view.members.clone();
-        self.service = Some(Service::new(me, job, view, self.packet_limit, self.data));
+        self.service = Some(Service::new(me, job, view, image, self.packet_limit, self.data));
         self.members = members;
     }
 

@@ -7,6 +7,7 @@ use crate::transport::{Links, Refusal};
 use crate::types::job::Job;
 use crate::types::view::View;
 use crate::{Epoch, NodeId, Slot, Time};
+use lockclock_memory::Image;
 
 /// The encoding buffer is kept for the next message, unless it has grown beyond this.
 const KEPT_BUFFER: usize = 1 << 20;
@@ -32,13 +33,20 @@ pub struct Service {
 }
 
 impl Service {
-    pub fn new(me: NodeId, job: &Job, view: View, packet_limit: usize, data: Option<Data>) -> Self {
+    pub fn new(
+        me: NodeId,
+        job: &Job,
+        view: View,
+        image: Box<dyn Image>,
+        packet_limit: usize,
+        data: Option<Data>,
+    ) -> Self {
         let mut links = Links::new(me, job, packet_limit);
         links.set_members(view.nodes());
         let epoch = view.epoch;
         let engine = match data {
-            Some(Data { resume, boot }) => Engine::with_disk(me, job.clone(), view, resume, boot),
-            None => Engine::new(me, job.clone(), view),
+            Some(Data { resume, boot }) => Engine::with_disk(me, job.clone(), view, image, resume, boot),
+            None => Engine::new(me, job.clone(), view, image),
         };
         Self { me, epoch, engine, links, tick_at: None, buffer: Vec::new() }
     }

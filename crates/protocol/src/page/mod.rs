@@ -1,13 +1,12 @@
-//! Pages: a node's cache of them, their homes, and the write-back of what was written under locks.
+//! Pages: each node's image of them, their homes, and the write-back of what was written under locks.
 //!
-//! A block's `home` keeps its published bytes and knows who has copies. At every other node, the `user` keeps one
-//! `cache` for all its workers, and publishes their unlocked writes. It tells the node what follows as a [`PageEvent`].
+//! A page is in one of two regimes. An *owned* page is written by one node only, which keeps it, lends plain copies to
+//! readers, and needs no twin while it has none. Any other page is *homed*: its block's `home` keeps it, and merges the
+//! stamped diffs of any number of writers. Every node is a `user` of both kinds.
 
-pub(crate) mod cache;
 pub(crate) mod delegations;
 pub(crate) mod home;
-mod streaks;
 mod user;
 pub(crate) mod write_back;
 
-pub(crate) use user::{PageEvent, PageUser};
+pub(crate) use user::{ENTRIES_SHARE, Fault, Need, Occasion, PageEvent, PageUser};

@@ -112,13 +112,6 @@ impl Registry {
         (self.deaths > 0).then_some(&self.barriers.busy).into_iter().flatten().copied().filter(doomed)
     }
 
-    /// Whether no death has broken a barrier.
-    pub(crate) fn is_sound(&self, barrier: Barrier) -> bool {
-        let gathering =
-            if barrier == Barrier::All { Some(&self.barriers.all) } else { self.barriers.some.get(&barrier) };
-        gathering.is_some_and(|gathering| gathering.dead == 0)
-    }
-
     /// Stops waiting for survivors, now and for as long as the barrier is doomed.
     pub(super) fn give_up_on(&mut self, barrier: Barrier) {
         if self.doomed_barriers().any(|doomed| doomed == barrier) {

@@ -5,9 +5,6 @@
 //! kept, so a question that is put again after a failure gets the same answer and has no second effect.
 
 mod barriers;
-mod rulings;
-
-pub use rulings::{CircleId, Meeting};
 
 use crate::types::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::types::job::{Death, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
@@ -36,8 +33,6 @@ pub enum Ask {
     Stop(String),
     /// A barrier that a death has broken has waited long enough for the survivors.
     GiveUp(Barrier),
-    /// A worker's arrival, with its number, from a meeting that its circle did not finish.
-    Resume(WorkerId, u64, Barrier, Meeting),
 }
 
 /// Something that every node is told, once and in order, and at once if it concerns that node.
@@ -101,8 +96,6 @@ pub(crate) struct Record {
     /// The number of its last question, and the answer once there is one.
     pub(crate) asked: u64,
     pub(crate) verdict: Option<Verdict>,
-    /// The last of its circles' meetings that was ruled on, and whether it counts as passed.
-    ruling: Option<((CircleId, u32), bool)>,
 }
 
 /// Regions, workers, barriers and the job's end.
@@ -169,14 +162,11 @@ impl Registry {
     pub(crate) fn knows_workers_of(&self, ask: &Ask) -> bool {
         match ask {
             Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => self.knows(worker),
-            Ask::Resume(worker, .., meeting) => {
-                self.knows(worker) && meeting.members.iter().all(|it| self.knows(it))
-            }
             Ask::Stop(_) | Ask::GiveUp(_) => true,
         }
     }
 
-    fn knows(&self, worker: &WorkerId) -> bool {
+    pub(crate) fn knows(&self, worker: &WorkerId) -> bool {
         (worker.0 as usize) < self.workers.len()
     }
 
@@ -207,11 +197,6 @@ impl Registry {
                     self.answer(*worker, Ok(Answer::Spawned(thread)), false);
                 }
             }
-            Ask::Resume(worker, number, barrier, meeting) => {
-                if self.is_new(*worker, *number) {
-                    self.resume(*worker, *barrier, meeting);
-                }
-            }
             Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending { status: Ending::FAILED, reason: Some(reason.clone()) }),
@@ -223,14 +208,7 @@ impl Registry {
     }
 
     fn add_worker(&mut self, node: NodeId) -> WorkerId {
-        self.workers.push(Record {
-            node,
-            life: Life::Living,
-            children: Vec::new(),
-            asked: 0,
-            verdict: None,
-            ruling: None,
-        });
+        self.workers.push(Record { node, life: Life::Living, children: Vec::new(), asked: 0, verdict: None });
         self.living += 1;
         WorkerId(self.workers.len() as u32 - 1)
     }

@@ -1,11 +1,12 @@
-//! A block's stored state: its published bytes, and which of its pages are exclusive to a worker.
+//! A block's stored state: its published bytes, and which of its pages a node owns.
 
-use super::op::{Owner, PageWrite, Seq, Source};
+use super::op::{PageWrite, Seq, Source};
 use crate::{Limits, LockId, NodeId};
 use lockclock_memory::{
     Address, Block, Clock, EncodedDiff, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp,
 };
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -18,10 +19,10 @@ pub struct HomeBlock {
     /// Counts the changes at this copy. It means nothing at another.
     version: Clock,
     pages: BTreeMap<Page, PageDiff>,
-    /// Pages that hold a saved write or have been delegated, and so are never exclusive.
+    /// Pages that hold a saved write or have been delegated, and so are never owned.
     saved: PageSet,
-    /// Each page's last change of owner. While a page is exclusive, its bytes here are its twin.
-    owners: BTreeMap<Page, (Seq, Option<Owner>)>,
+    /// Each page's last change of owner. While a page is owned, its bytes here are its twin.
+    owners: BTreeMap<Page, (Seq, Option<NodeId>)>,
     owned: PageSet,
     /// Each page's last change of delegate. A delegated page lacks writes below the low watermark.
     delegates: BTreeMap<Page, (Seq, Option<LockId>)>,
@@ -40,8 +41,34 @@ impl HomeBlock {
         self.owned
     }
 
-    pub(crate) fn owner(&self, page: Page) -> Option<Owner> {
+    pub(crate) fn owner(&self, page: Page) -> Option<NodeId> {
         self.owners.get(&page)?.1
+    }
+
+    /// Each node that owns some of its pages, with those pages.
+    pub(crate) fn owners(&self) -> SmallVec<[(NodeId, PageSet); 2]> {
+        let mut owners = SmallVec::<[(NodeId, PageSet); 2]>::new();
+        for (page, owner) in self.owners.iter().filter_map(|(&page, &(_, owner))| Some((page, owner?))) {
+            match owners.iter_mut().find(|(node, _)| *node == owner) {
+                Some((_, pages)) => *pages |= PageSet::of(page),
+                None => owners.push((owner, PageSet::of(page))),
+            }
+        }
+        owners
+    }
+
+    pub(crate) fn owned_by(&self, node: NodeId) -> PageSet {
+        self.owners.iter().filter(|(_, (_, owner))| *owner == Some(node)).map(|(&page, _)| page).collect()
+    }
+
+    /// The pages that have never had a byte or an owner.
+    pub(crate) fn unwritten(&self) -> PageSet {
+        !self.pages.keys().chain(self.owners.keys()).copied().collect::<PageSet>()
+    }
+
+    /// A time as late as any stamp that [`Self::diff`] can give.
+    pub(crate) fn time(&self) -> Stamp {
+        self.pages.values().map(PageDiff::latest).fold(Stamp::ZERO, Stamp::max).next(0)
     }
 
     pub(crate) fn delegate(&self, page: Page) -> Option<LockId> {
@@ -65,14 +92,14 @@ impl HomeBlock {
         )
     }
 
-    /// What a page's owner wrote while it was exclusive.
-    pub(crate) fn diff(&self, page: Page, contents: &PageBytes, owner: Owner) -> PageDiff {
+    /// What a page's owner wrote while it had the page.
+    pub(crate) fn diff(&self, page: Page, contents: &PageBytes) -> PageDiff {
         let (mut twin, mut latest) = ([0; PAGE_SIZE], Stamp::ZERO);
         if let Some(diff) = self.pages.get(&page) {
             diff.write_to(&mut twin);
             latest = diff.latest();
         }
-        PageDiff::diff(&twin, contents, latest.next(owner.worker.0))
+        PageDiff::diff(&twin, contents, latest.next(0))
     }
 
     /// Applies a write, and gives the pages that it changed. Only a whole copy can rely on the low watermark.
@@ -108,7 +135,7 @@ impl HomeBlock {
         changed
     }
 
-    pub(super) fn set_owner(&mut self, seq: Seq, block: Block, pages: PageSet, owner: Option<Owner>) {
+    pub(super) fn set_owner(&mut self, seq: Seq, block: Block, pages: PageSet, owner: Option<NodeId>) {
         block.pages(pages).for_each(|page| self.note_owner(page, seq, owner));
     }
 
@@ -118,7 +145,7 @@ impl HomeBlock {
         }
     }
 
-    fn note_owner(&mut self, page: Page, seq: Seq, owner: Option<Owner>) {
+    fn note_owner(&mut self, page: Page, seq: Seq, owner: Option<NodeId>) {
         if self.owners.get(&page).is_none_or(|&(known, _)| known < seq) {
             self.owners.insert(page, (seq, owner));
             self.owned &= !PageSet::of(page);
@@ -126,9 +153,9 @@ impl HomeBlock {
         }
     }
 
-    /// The pages that went with a worker of a job that has been resumed.
+    /// The pages that went with a node of a job that has been resumed.
     pub(crate) fn bygone(&self) -> PageSet {
-        let is_bygone = |owner: &Option<Owner>| owner.is_some_and(|owner| owner.node == BYGONE);
+        let is_bygone = |owner: &Option<NodeId>| owner.is_some_and(|owner| owner == BYGONE);
         self.owners.iter().filter(|(_, (_, owner))| is_bygone(owner)).map(|(&page, _)| page).collect()
     }
 
@@ -140,7 +167,7 @@ impl HomeBlock {
         self.owners.retain(|&page, _| kept.contains(page));
         self.owned &= kept;
         self.delegates.clear();
-        self.owners.values_mut().flat_map(|(_, owner)| owner).for_each(|owner| owner.node = BYGONE);
+        self.owners.values_mut().flat_map(|(_, owner)| owner).for_each(|owner| *owner = BYGONE);
         !(self.pages.is_empty() && self.owners.is_empty())
     }
 

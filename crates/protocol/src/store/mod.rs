@@ -12,7 +12,7 @@ pub use extent::Extent;
 pub(crate) use home_block::{BYGONE, HomeBlock};
 pub(crate) use lock_state::LockState;
 pub use lock_update::{LockUpdate, ReleaseBatch};
-pub use op::{Op, Owner, PageWrite, Seq, Source};
+pub use op::{Op, PageWrite, Seq, Source};
 
 use crate::registry::Registry;
 use crate::types::job::Job;

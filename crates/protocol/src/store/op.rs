@@ -2,7 +2,7 @@
 
 use super::lock_update::ReleaseBatch;
 use crate::registry::Ask;
-use crate::{LockId, NodeId, WorkerId};
+use crate::{LockId, NodeId};
 use lockclock_memory::{Block, Clock, EncodedDiff, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -20,8 +20,8 @@ pub enum Op {
     Forget(Vec<(LockId, Clock)>),
     /// Bytes for pages.
     Write(PageWrite),
-    /// Pages become exclusive.
-    Own(Block, PageSet, Owner),
+    /// A node owns these pages from now on.
+    Own(Block, PageSet, NodeId),
     /// Changes to the registry.
     Register(Arc<Vec<Ask>>),
     /// Changes nothing. Once it is confirmed, so is all that came before.
@@ -50,17 +50,16 @@ pub enum Source {
     Publication(NodeId),
     /// From saved releases.
     WriteBack,
-    /// From a worker that gives up these exclusive pages.
+    /// From a node that gives up these pages, which it owned.
     Surrender(PageSet),
 }
 
-/// The worker that a page is exclusive to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Owner {
-    /// The worker.
-    pub worker: WorkerId,
-    /// Its node.
-    pub node: NodeId,
+impl PageWrite {
+    /// The pages that it has bytes for, or changes the owner or the delegate of.
+    pub(crate) fn pages(&self) -> PageSet {
+        let returned = if let Source::Surrender(pages) = self.source { pages } else { PageSet::NONE };
+        returned | self.changes.pages().chain(self.delegates.iter().map(|&(page, _)| page)).collect()
+    }
 }
 
 impl Op {

@@ -2,7 +2,7 @@
 
 use super::job::Place;
 use crate::{CondId, LockId, WorkerId};
-use lockclock_memory::{Address, Page, PageBytes, Stamp};
+use lockclock_memory::{Address, Image, Page, PageBytes, PageDiff, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -16,8 +16,6 @@ pub enum Call {
         /// What it needed. A fault on a page that is present counts as a write.
         access: Access,
     },
-    /// The same for a page that a system call might write, which is no proof of a store.
-    Open(Page),
     /// Takes a mutex. Gives up with [`Refusal::TimedOut`] once the worker is told of a deadline.
     Lock(LockId),
     /// Takes a mutex if it is free, else [`Refusal::Busy`].
@@ -47,7 +45,7 @@ pub enum Call {
     /// Saves the open sections so far, then passes on all that the worker wrote or was shown.
     Publish,
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
-    /// with [`Refusal::Lost`] at the first page that has died with a worker.
+    /// with [`Refusal::Lost`] at the first page that has died with a node.
     Rewrite {
         /// The bytes.
         range: Range<Address>,
@@ -93,8 +91,6 @@ pub enum Question {
     /// Waits until a worker has left or died. Answered by [`Answer::Joined`] or [`Refusal::OwnerDead`].
     Join(WorkerId),
     /// The worker's last call. Sections still open are discarded.
-    ///
-    /// A rank that has exclusive pages is answered only when the job ends, and serves them until then.
     Leave {
         /// A thread's result, or a rank's exit status.
         value: u64,
@@ -186,12 +182,12 @@ pub enum Refusal {
     #[error("there is no such worker")]
     NoSuchWorker,
     /// `ENOTRECOVERABLE`.
-    #[error("a dead worker kept the only copy of this page")]
+    #[error("a dead node kept the only copy of this page")]
     Lost(Page),
 }
 
 /// What a page allows, or an instruction needs.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Access {
     /// Loads only.
     Read,
@@ -199,31 +195,44 @@ pub enum Access {
     Write,
 }
 
-/// A worker's view of the shared address space. Every page starts absent, and faults when touched.
+/// A worker's view of the shared address space.
+///
+/// Every page starts absent, and faults when touched. It can be *mapped*, and is then the image's own page, or be a
+/// private *copy*, which always allows writes.
 pub trait Memory {
-    /// Whether the page is part of it. Reading ahead goes by blocks, which may reach beyond.
-    fn covers(&self, _: Page) -> bool {
-        true
-    }
+    /// The image of the worker's node.
+    fn image(&mut self) -> &mut dyn Image;
 
-    /// The contents of a page that is present.
+    /// The pages that are part of it. A grant may reach beyond them.
+    fn ranges(&self) -> impl Iterator<Item = Range<Page>>;
+
+    /// The few pages that can never be mapped, because some of their bytes are the worker's own.
+    fn unshareable(&self) -> impl Iterator<Item = Page>;
+
+    /// Maps pages that are absent, or changes what mapped ones allow.
+    fn map(&mut self, pages: Range<Page>, access: Access);
+
+    /// Makes mapped pages absent.
+    fn unmap(&mut self, pages: Range<Page>);
+
+    /// Makes an absent page a copy.
+    fn install(&mut self, page: Page, bytes: &PageBytes);
+
+    /// The contents of a copy.
     fn bytes(&self, page: Page) -> &PageBytes;
 
-    /// Makes an absent page present.
-    fn install(&mut self, page: Page, bytes: &PageBytes, access: Access);
+    /// Stores a diff's bytes in a copy, and touches no others.
+    fn patch(&mut self, page: Page, diff: &PageDiff);
 
-    /// Replaces the contents of a page that is present and allows writes.
-    fn overwrite(&mut self, page: Page, bytes: &PageBytes);
-
-    /// Changes what present pages allow.
-    fn protect(&mut self, pages: Range<Page>, access: Access);
-
-    /// Makes present pages absent.
+    /// Makes copies absent.
     fn discard(&mut self, pages: Range<Page>);
 
-    /// The same, for the last that are present of all those in one page `table`, which can go with them.
-    fn vacate(&mut self, pages: Range<Page>, table: Range<Page>);
+    /// Frees the page table of these pages, which are all absent.
+    fn vacate(&mut self, table: Range<Page>);
 
-    /// Whether so many scattered pages are present that all should be discarded before another comes.
+    /// Whether so many scattered pages are present that all should go before another comes.
     fn crowded(&self) -> bool;
+
+    /// Makes every page absent, once there are no copies.
+    fn unmap_all(&mut self);
 }

@@ -51,41 +51,30 @@ limits! {
     stamps_per_page: usize = 8, 1;
     /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
     least_blocks: usize = 4, 1;
-    /// Blocks with stale pages that take about as long to discard as a worker takes to wake.
-    blocks_worth_waking: usize = 3, 1;
-    /// Times that a halo is fetched or shown unasked, before faults must prove again that it is read.
-    halo_credit: u8 = 200, 3;
-    /// Pages that one worker may have on their way to their homes. Beyond it the worker waits.
-    publishing_pages: usize = 1024, 3;
-    /// Pages in one part of a publication: few enough to stay in the processor's cache while they are handled.
-    part_pages: usize = 64, 2;
-    /// So many pages of one block are worth a message of their own, which can leave before the rest.
-    bulk_pages: usize = 40, 40;
-    /// Pages of one publication that can leave in such messages. The rest go in parts that wait for room.
-    ahead_pages: usize = 2048, 6;
+    /// The most pages that are fetched ahead of one fault.
+    read_ahead_pages: u64 = 1024, 3;
+    /// So many pages are worth asking another reader to pass on, which takes one hop more.
+    relayed_pages: usize = 8, 1;
+    /// The most changes of a page that are sent to a subscriber before faults must prove again that it is read.
+    trusted_changes: u16 = 256, 2;
+    /// Pages that a node may have on their way to their homes. Beyond it, publications wait.
+    publishing_pages: usize = 2048, 3;
+    /// Publications for which a page may be written without a change. By then, comparing has cost as much as a fault.
+    idle_publications: u8 = 16, 2;
 
     // Workers.
 
-    /// Barriers that a page stays open without a change. By then, comparing it has cost as much as a fault.
-    idle_barriers: u8 = 16, 2;
-    /// Unchanged pages in one block that are worth watching for silent stores. Fewer cost little to compare.
-    pages_worth_watching: usize = 8, 1;
-    /// Pages that may stand open between sections, or be counted towards that. Others are not considered.
-    standing_pages: usize = 16, 3;
-    /// Sections that change a page before it stands open.
-    changes_to_stand: u8 = 4, 2;
+    /// Private copies that a worker keeps from one section to the next.
+    kept_copies: usize = 16, 3;
+    /// With so many private copies, a section maps the pages that it reads.
+    copies_for_loads: usize = 64, 2;
     /// Places for threads' stacks, after which they are dealt again. The address space holds no more than the usual.
     thread_plots: usize = 34_800, 200;
 
     // Barriers.
 
-    /// Barriers that pass in a lull before a round is run beside them, so that the low watermark moves on.
-    barriers_per_round: u32 = 8, 2;
-    /// Meetings in a circle's term. With the ordinary barrier between two terms that makes an odd number, so
-    /// that each of two buffers has its turn to claim pages there.
-    circle_meetings: u32 = 64, 3;
-    /// Layers that a page may have before a circle's are united.
-    circle_layers: usize = 3, 1;
+    /// Barriers that pass without a round before one is run beside them, so that the low watermark moves on.
+    barriers_per_round: u32 = 32, 2;
 
     // Shards.
 

@@ -1,15 +1,13 @@
 //! Whether a message makes sense in itself: no sum with its numbers overflows, and its parts agree.
 
 use super::{
-    FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCircle, ToCoordinator, ToCopy,
+    Fetched, FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCoordinator, ToCopy,
     ToLockHome, ToLockUser, ToPageHome, ToPageUser,
 };
 use crate::registry::Ask;
 use crate::types::call::Question;
-use lockclock_memory::{Block, Changes, Clock, EncodedDiff, PAGE_SIZE, Page, Stamp};
+use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, Stamp};
 
-/// The page of the last address.
-const LAST_PAGE: Page = Page(u64::MAX / PAGE_SIZE as u64);
 /// No clock, stamp or log gets this far. It is well above the stamps that a node takes from its own workers.
 const LAST_COUNT: u64 = u64::MAX / 4 * 3;
 
@@ -27,14 +25,9 @@ impl WellFormed for Message {
             Self::PageUser(block, message) => block.is_well_formed() && message.stays_in(*block),
             Self::Copy(_, message) => message.is_well_formed(),
             Self::Coordinator(ToCoordinator::RoundDone { time, .. })
-            | Self::FromCoordinator(FromCoordinator::Facts { time, .. }) => time.is_well_formed(),
-            Self::FromCoordinator(FromCoordinator::Round { time, circles, .. }) => {
-                time.is_well_formed() && circles.iter().all(|nodes| !nodes.is_empty())
-            }
-            Self::FromCoordinator(FromCoordinator::Charter(charter)) => {
-                !charter.seats.is_empty() && charter.seats.is_sorted_by(|a, b| a.worker < b.worker)
-            }
-            Self::Circle(_, ToCircle::Arrived(changes)) => changes.is_well_formed(),
+            | Self::FromCoordinator(
+                FromCoordinator::Facts { time, .. } | FromCoordinator::Round { time, .. },
+            ) => time.is_well_formed(),
             _ => true,
         }
     }
@@ -72,7 +65,8 @@ impl ToPageHome {
                 is_of(block, changes) && wishes.iter().all(|(page, ..)| page.block() == block)
             }
             Self::Written { page, .. } => page.block() == block,
-            Self::Surrender(.., surrender) => surrender.block == block,
+            Self::Surrender(_, surrender) => surrender.contents.is_sound(),
+            Self::Yielded { transfer, given, .. } => (*given & !transfer.pages).is_empty(),
             _ => true,
         }
     }
@@ -81,7 +75,10 @@ impl ToPageHome {
 impl ToPageUser {
     fn stays_in(&self, block: Block) -> bool {
         match self {
-            Self::Fetched { changes, delegates, .. } => {
+            Self::Lent(lent) => lent.contents.is_sound() && lent.time.is_well_formed(),
+            Self::Update(update) => update.contents.is_sound(),
+            Self::Claimed(claimed) => claimed.time.is_well_formed(),
+            Self::Fetched(Fetched { changes, delegates, .. }) => {
                 is_of(block, changes) && delegates.iter().all(|(page, _)| page.block() == block)
             }
             Self::WrittenBack(delegates) => delegates.iter().all(|(page, _)| page.block() == block),
@@ -160,13 +157,13 @@ impl WellFormed for Changes {
 
 impl WellFormed for Page {
     fn is_well_formed(&self) -> bool {
-        *self <= LAST_PAGE
+        *self < Page::END
     }
 }
 
 impl WellFormed for Block {
     fn is_well_formed(&self) -> bool {
-        *self <= LAST_PAGE.block()
+        *self < Page::END.block()
     }
 }
 

@@ -3,7 +3,6 @@
 //! A message belongs to the epoch that its sender last announced with [`Message::Entered`]. One from an
 //! earlier epoch than the receiver's is dropped, and whoever still wants its effect sends it again.
 
-mod circle;
 mod copy;
 mod disk;
 mod error;
@@ -14,24 +13,25 @@ mod purpose;
 pub mod request;
 mod route;
 
-pub use crate::store::{Extent, LockUpdate, Op, Owner, PageWrite, Piece, ReleaseBatch, Seq, Source};
-pub use circle::{Charter, Seat, ToCircle};
+pub use crate::store::{Extent, LockUpdate, Op, PageWrite, Piece, ReleaseBatch, Seq, Source};
 pub use copy::ToCopy;
 pub use disk::DiskMessage;
 pub use error::{Inconsistency, PeerError};
 pub(crate) use form::WellFormed;
 pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
-pub use page::{ToPageHome, ToPageUser};
+pub use page::{
+    Borrowing, Claim, Claimed, Fetched, Lent, Surrender, ToPageHome, ToPageUser, Transfer, Update,
+};
 pub use purpose::Purpose;
 
-use crate::registry::{Ask, CircleId, Fact};
+use crate::registry::{Ask, Fact};
 use crate::types::call::{Barrier, Outcome};
-use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
+use crate::{CondId, Epoch, LockId, ShardId, WorkerId};
 use lockclock_memory::{Block, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// The protocol's version, which the handshake compares. It grows with each release that changes any message.
-pub const VERSION: u16 = 1;
+pub const VERSION: u16 = 2;
 
 /// Pairs an agent's pending request with its answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,12 +71,6 @@ pub enum Message {
     FromCoordinator(FromCoordinator),
     /// About the data folders.
     Disk(DiskMessage),
-    /// To another node of a circle.
-    Circle(CircleId, ToCircle),
-    /// The sender has a lock call to make: end your circles.
-    Recess,
-    /// They are wound up.
-    Recessed,
 }
 
 /// To a condition variable's home. Each is answered by [`Message::Done`].
@@ -96,25 +90,34 @@ pub enum ToCondHome {
 /// To the registry's primary.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCoordinator {
-    /// Questions of the sender's workers, and news of their deaths.
+    /// Questions of the sender's workers, and word of their deaths.
     Asks(Vec<Ask>),
+    /// Workers of the sender have come to barriers.
+    Arrivals(Vec<Arrival>),
     /// The sender has done its part of the round.
     RoundDone {
         /// No write that it has yet to save or publish is earlier than this.
         floor: Stamp,
         /// Its time.
         time: Stamp,
-        /// Its unlocks are all written back, and it will say so when it makes another.
-        quiet: bool,
     },
-    /// The sender is no longer quiet.
-    Stirring,
     /// What dead nodes left unfinished at the sender's shards is now saved and written back, or gone for good.
     Recovered,
     /// The sender knows that the job has ended.
     Heard,
-    /// The arrival that follows is of a worker that would like to be in a circle.
-    Wish(Barrier, Seat),
+}
+
+/// A worker's arrival at a barrier.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// Who.
+    pub worker: WorkerId,
+    /// The number of its question.
+    pub number: u64,
+    /// Where.
+    pub barrier: Barrier,
+    /// It may know of saved writes that are not yet in their pages.
+    pub needs_round: bool,
 }
 
 /// From the registry's primary.
@@ -135,11 +138,7 @@ pub enum FromCoordinator {
         time: Stamp,
         /// Every write earlier than this is at its page's home, unless the page is delegated.
         low_watermark: Stamp,
-        /// The nodes of each circle that is proposed. A node is quiet only if it pledges to end them.
-        circles: Vec<Vec<NodeId>>,
     },
-    /// The receiver is a node of this circle.
-    Charter(Charter),
     /// Every node has recovered, so locks that dead nodes held may be granted again.
     Settled,
     /// Answer with [`ToCoordinator::Heard`].

@@ -1,9 +1,8 @@
 //! The messages of a block of pages.
 
-use super::request::Surrender;
-use super::{Owner, RequestId};
-use crate::{LockId, WorkerId};
-use lockclock_memory::{Clock, EncodedDiff, Page, PageSet};
+use super::RequestId;
+use crate::{LockId, NodeId};
+use lockclock_memory::{Clock, EncodedDiff, Excerpts, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -12,17 +11,17 @@ use std::sync::Arc;
 pub enum ToPageHome {
     /// Send me these pages, and tell me when they next change.
     Fetch {
-        /// The pages that a worker waits for. They are recalled if they are exclusive.
+        /// The pages that a worker waits for. Owned ones are recalled, unless they can be borrowed.
         need: PageSet,
-        /// Pages read ahead. Exclusive ones are left out, unless they are recalled with a needed one.
+        /// Pages read ahead. Owned ones that cannot be borrowed are left out, unless a needed one is recalled too.
         ahead: PageSet,
         /// The versions that I have of some of them.
         have: Vec<(Page, Clock)>,
+        /// Those that I will take from their owners.
+        borrowing: Option<Borrowing>,
     },
-    /// Keep these unlocked writes. Answered by [`ToPageUser::Published`].
+    /// Keep these unlocked writes. The acknowledgement offers pages that may now be claimed.
     Publish(RequestId, Arc<EncodedDiff>),
-    /// Take these pages as published, though the stores to them changed nothing. Answered alike.
-    Silent(RequestId, PageSet),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
     /// Each lock named wants the page beside it delegated to it, or does not.
     WriteBack(Arc<EncodedDiff>, Vec<(Page, LockId, bool)>),
@@ -35,17 +34,24 @@ pub enum ToPageHome {
         /// Whether it asks.
         asks: bool,
     },
-    /// Make these pages exclusive to a worker. Answered by [`ToPageUser::Claimed`].
-    Claim(RequestId, WorkerId, PageSet),
-    /// Take them back. Answered by [`super::Message::Done`].
-    Surrender(RequestId, WorkerId, Arc<Surrender>),
-    /// The worker whose pages were recalled is dead.
-    Lost(WorkerId, PageSet),
+    /// Make me the owner of these pages. Answered by [`ToPageUser::Claimed`], and then acknowledged.
+    Claim(RequestId, Claim),
+    /// The answer to [`ToPageUser::Yield`].
+    Yielded {
+        /// What was asked.
+        transfer: Transfer,
+        /// The pages given up.
+        given: PageSet,
+        /// Who had borrowed them.
+        borrowers: Vec<(NodeId, PageSet)>,
+    },
+    /// Take these pages back.
+    Surrender(RequestId, Arc<Surrender>),
     /// These are all the pages that my workers may still read or write without asking you, or have unsent
     /// bytes on. It answers [`ToPageUser::Inquiry`], and goes unasked to a new primary.
     Using(PageSet),
-    /// The same from a node that keeps nothing more of the block, and wants no notices.
-    Forgotten(PageSet),
+    /// I keep nothing more of the block, and want no notices.
+    Forgotten,
     /// I have had a notice.
     Noticed {
         /// Which.
@@ -53,22 +59,11 @@ pub enum ToPageHome {
     },
 }
 
-/// To a node that uses a block.
+/// To a node that uses a block. It is from the block's home, unless it says otherwise.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToPageUser {
-    /// The answer to [`ToPageHome::Fetch`].
-    Fetched {
-        /// The pages asked for.
-        asked: PageSet,
-        /// Those of them that this brings up to date.
-        given: PageSet,
-        /// The block's version.
-        version: Clock,
-        /// What the asker lacked.
-        changes: EncodedDiff,
-        /// Those that are delegated to a lock, which may have newer bytes.
-        delegates: Vec<(Page, LockId)>,
-    },
+    /// The answer to [`ToPageHome::Fetch`], for the pages that were not passed on to their owners.
+    Fetched(Fetched),
     /// The other answer to it: a page that was needed has died with its owner.
     Lost {
         /// The pages asked for. None is given.
@@ -76,7 +71,7 @@ pub enum ToPageUser {
         /// The page.
         page: Page,
         /// Who kept it.
-        owner: Owner,
+        owner: NodeId,
     },
     /// These pages have changed. There will be no more word of them until they are fetched again.
     WriteNotice {
@@ -85,23 +80,125 @@ pub enum ToPageUser {
         /// The pages.
         pages: PageSet,
     },
-    /// The writes are on all copies, and every other node that caches them has had a notice.
-    Published {
-        /// The pending request.
-        request_id: RequestId,
-        /// Pages that only this node has used for a while, which it may claim.
-        offer: PageSet,
-        /// Pages that another node had.
-        shared: PageSet,
-    },
+    /// From the home: the request is on all copies, and every other node that had its pages has had a notice.
+    /// From a borrower: it has the update, and wants only notices of these pages from now on.
+    Acknowledged(RequestId, PageSet),
     /// The same for a write-back, with the delegations granted.
     WrittenBack(Vec<(Page, LockId)>),
     /// This lock may have its page delegated to it, or keep it.
     Delegable(LockId),
-    /// Pages that you once fetched could become exclusive. Answered by [`ToPageHome::Using`].
+    /// Pages that you once fetched could become another node's. Answered by [`ToPageHome::Using`].
     Inquiry,
-    /// The pages granted to a claim.
-    Claimed(RequestId, PageSet),
-    /// Have this worker surrender these pages.
-    Recall(WorkerId, PageSet),
+    /// The answer to [`ToPageHome::Claim`].
+    Claimed(Claimed),
+    /// Surrender these pages.
+    Recall(PageSet),
+    /// Give pages up to a node that has borrowed them.
+    Yield(Transfer),
+    /// Lend pages to this node.
+    Lend(NodeId, Borrowing),
+    /// From their owner: pass these pages on to this node.
+    Relay(NodeId, PageSet),
+    /// From their owner, or from another borrower.
+    Lent(Lent),
+    /// From their owner: borrowed pages have changed.
+    Update(Update),
+}
+
+/// Homed pages, for a node that has fetched them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fetched {
+    /// The pages that this answers for.
+    pub asked: PageSet,
+    /// Those of them that it brings up to date.
+    pub given: PageSet,
+    /// The block's version.
+    pub version: Clock,
+    /// What the asker lacked.
+    pub changes: EncodedDiff,
+    /// Those that are delegated to a lock, which may have newer bytes.
+    pub delegates: Vec<(Page, LockId)>,
+}
+
+/// A wish to read pages that another node owns.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Borrowing {
+    /// The pages.
+    pub pages: PageSet,
+    /// Those whose changes are to be sent, and not only told of.
+    pub subscribed: PageSet,
+    /// The owner must send them itself.
+    pub is_direct: bool,
+}
+
+/// Owned pages, for a node that has fetched them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lent {
+    /// The pages that this answers for.
+    pub asked: PageSet,
+    /// Those of them that it brings. The others must be asked for again.
+    pub given: PageSet,
+    /// Who will tell of their changes.
+    pub owner: NodeId,
+    /// Their bytes, but for zeroes.
+    pub contents: Excerpts,
+    /// Later than the stamps that those bytes will get if they go home.
+    pub time: Stamp,
+}
+
+/// An owner's changes to pages that it has lent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Update {
+    /// For the acknowledgement.
+    pub id: RequestId,
+    /// The new bytes of the pages that the borrower subscribes to.
+    pub contents: Excerpts,
+    /// The others that have changed, whose loan ends.
+    pub stale: PageSet,
+}
+
+/// A wish to own pages.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    /// The pages.
+    pub pages: PageSet,
+    /// The node that they are borrowed from, unless they are homed.
+    pub from: Option<NodeId>,
+}
+
+/// What a claim has been granted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claimed {
+    /// The claim.
+    pub id: RequestId,
+    /// The pages.
+    pub pages: PageSet,
+    /// Those that no other node has ever had.
+    pub private: PageSet,
+    /// As in [`Lent`].
+    pub time: Stamp,
+}
+
+/// A claim on borrowed pages, on its way through their owner.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Transfer {
+    /// Who claims them.
+    pub heir: NodeId,
+    /// Its request.
+    pub id: RequestId,
+    /// The pages.
+    pub pages: PageSet,
+}
+
+/// Owned pages on their way back to their home.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Surrender {
+    /// The pages given up.
+    pub pages: PageSet,
+    /// Those that may have changed. The node never took the others up.
+    pub changed: PageSet,
+    /// The bytes of the changed ones, but for zeroes.
+    pub contents: Excerpts,
+    /// Who has borrowed some.
+    pub borrowers: Vec<(NodeId, PageSet)>,
 }

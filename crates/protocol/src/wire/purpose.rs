@@ -1,6 +1,6 @@
 //! What traffic is for, in the words that users see.
 
-use super::{Message, ToCircle, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser};
+use super::{Message, ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser};
 
 /// What a message is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,7 +62,12 @@ impl Message {
             | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
             | Self::PageUser(
                 _,
-                ToPageUser::Fetched { .. } | ToPageUser::Lost { .. } | ToPageUser::Recall(..),
+                ToPageUser::Fetched(_)
+                | ToPageUser::Lost { .. }
+                | ToPageUser::Recall(_)
+                | ToPageUser::Lend(..)
+                | ToPageUser::Relay(..)
+                | ToPageUser::Lent(_),
             ) => Purpose::Fetches,
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,
             Self::PageHome(..) | Self::PageUser(..) | Self::WriteBack(..) | Self::Done(_) => {
@@ -72,12 +77,7 @@ impl Message {
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
                 Purpose::Replication
             }
-            Self::Circle(_, ToCircle::Arrived(_)) => Purpose::Publications,
-            Self::Coordinator(_)
-            | Self::FromCoordinator(_)
-            | Self::Circle(..)
-            | Self::Recess
-            | Self::Recessed => Purpose::Barriers,
+            Self::Coordinator(_) | Self::FromCoordinator(_) => Purpose::Barriers,
             Self::Copy(..) | Self::Entered(_) | Self::Reported { .. } | Self::Disk(_) => Purpose::Repair,
         }
     }

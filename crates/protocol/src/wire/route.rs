@@ -13,6 +13,13 @@ impl Message {
             Self::LockHome(lock, _) | Self::PageUser(_, ToPageUser::Delegable(lock)) => is_home(lock),
             Self::WriteBack(_, locks) => locks.iter().all(is_home),
             Self::PageHome(block, _) => view.primary(view.shard_of_block(*block)) == to,
+            Self::PageUser(
+                _,
+                ToPageUser::Relay(..)
+                | ToPageUser::Lent(_)
+                | ToPageUser::Update(_)
+                | ToPageUser::Acknowledged(..),
+            ) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
             Self::Cond(cond, ..) => view.primary(view.shard_of_cond(*cond)) == to,
             Self::Coordinator(_) => view.primary(ShardId::REGISTRY) == to,

@@ -1,36 +1,35 @@
-//! The worker's page logic: finds what the program writes, and keeps what it reads fresh enough.
+//! The worker's page logic: finds what a section writes, and keeps what the program reads fresh enough.
 //!
-//! Why it is safe. Open pages are compared whenever the set of locks held changes, so each changed byte is
-//! bound to exactly the locks under which it was written. A page is only ever filled from the node's
-//! copy, merged by stamp with the worker's own unsent bytes, so it can be discarded at any moment. And
-//! each answer moves the worker's time past all that the node has seen, so a write is stamped later than
-//! whatever it overwrites.
+//! Outside sections the program loads and stores in its node's image (`mappings`), and the node finds what it wrote.
+//! Inside one it stores only to private `copies`.
+//!
+//! Why it is safe. An acquire closes every page of the image, and the copies are compared whenever the set of locks
+//! held changes. So each changed byte is bound to exactly the locks under which it was written. A copy is the image's
+//! page with the worker's unreleased bytes on top, so it can be dropped and made again at any moment. And each answer
+//! moves the worker's time past all that the node has seen, so a write is stamped later than whatever it overwrites.
 //!
 //! The program does not stand still during a call: between two replies, a signal handler may write to any open page.
 
-mod ahead;
-mod frames;
+mod copies;
+mod mappings;
+mod meetings;
+mod pages;
 mod plan;
-mod show;
-mod silent;
-mod standing;
 mod writes;
 
-use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
-use crate::types::job::{Consistency, Job, Mode};
-use crate::wire::request::{Done, Part, Reply, Request};
-use crate::{Limits, LockId, WorkerId};
-use ahead::{Ahead, EVERYWHERE};
-use frames::{Closing, Frames};
-use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
-use plan::Step;
-use silent::Silent;
-use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
-use writes::Writes;
+pub use crate::barrier::seat::Arrival;
 
-/// A worker that is crowded again after fewer faults than this gives up its exclusive pages too.
-const FAULTS_PER_SHEDDING: u32 = 64;
+use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question};
+use crate::types::job::{Consistency, Job};
+use crate::wire::request::{Done, Reply, Request, WriteBack};
+use crate::{Limits, LockId, WorkerId};
+use copies::Copies;
+use lockclock_memory::{Block, PageSet, Stamp};
+use mappings::Mappings;
+use meetings::Meetings;
+use plan::Step;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use writes::Writes;
 
 /// The locks whose bytes a worker has met since its last publication.
 #[derive(Clone, Copy, PartialEq)]
@@ -43,17 +42,21 @@ enum Used {
 /// One worker's side of the protocol.
 pub struct Worker {
     id: WorkerId,
-    mode: Mode,
     consistency: Consistency,
     limits: Limits,
+    has_cache_limit: bool,
     /// Whether a section must stay whole even when an inner publishing mutex is unlocked.
     sections_stay_whole: bool,
     has_held_back: bool,
     time: Stamp,
-    frames: Frames,
+    mappings: Mappings,
+    copies: Copies,
     writes: Writes,
-    ahead: Ahead,
-    silent: Silent,
+    meetings: Meetings,
+    /// The closed pages of the image that it may have written since its last acquire or publication.
+    written: BTreeMap<Block, PageSet>,
+    /// Whether it may have written outside a section since its last publication.
+    has_written: bool,
     used: Used,
     /// The mutexes that it has found to publish, under `auto`.
     publishing: BTreeSet<LockId>,
@@ -64,10 +67,6 @@ pub struct Worker {
     outcome: Option<Outcome>,
     /// The step whose request is outstanding.
     awaited: Option<Step>,
-    /// Stale pages that a signal handler has written during the wait at a barrier. They go with its answer.
-    overdue: Vec<(Block, PageSet)>,
-    /// Faults for which the last shedding should still have made room.
-    faults_due: u32,
     deadline_passed: bool,
     next: bool,
     requests: VecDeque<Request>,
@@ -78,24 +77,24 @@ impl Worker {
     pub fn new(id: WorkerId, job: &Job, outlives_workers: bool) -> Self {
         Self {
             id,
-            mode: job.mode,
             consistency: job.consistency,
             limits: job.limits,
+            has_cache_limit: job.cache.is_some(),
             sections_stay_whole: outlives_workers,
             has_held_back: false,
             time: Stamp::ZERO,
-            frames: Frames::new(&job.limits),
+            mappings: Mappings::default(),
+            copies: Copies::default(),
             writes: Writes::default(),
-            ahead: Ahead::default(),
-            silent: Silent::default(),
+            meetings: Meetings::default(),
+            written: BTreeMap::new(),
+            has_written: false,
             used: Used::None,
             publishing: BTreeSet::new(),
             just_unlocked: None,
             steps: VecDeque::new(),
             outcome: None,
             awaited: None,
-            overdue: Vec::new(),
-            faults_due: 0,
             deadline_passed: false,
             next: false,
             requests: VecDeque::new(),
@@ -113,14 +112,11 @@ impl Worker {
     /// Takes the node's next reply.
     pub fn handle_reply(&mut self, reply: Reply, memory: &mut impl Memory) {
         match reply {
-            Reply::Recall { block, pages } => self.surrender(block, pages, memory),
-            Reply::Halo { block, shown } => self.show_halo(block, shown, memory),
-            Reply::Stale(stale) => self.show(&stale, Vec::new(), |_| Access::Read, memory),
             Reply::Next => self.next = true,
             Reply::Done(done) => {
                 self.next = false;
                 let step = self.awaited.take().expect("the node answers only what was asked");
-                self.finish(step, done, memory);
+                self.finish(&step, done, memory);
                 self.advance(memory);
             }
         }
@@ -133,25 +129,33 @@ impl Worker {
         }
     }
 
-    /// The next request for the node. Send each before asking for another: what can be done while the node
-    /// works on one is left until then.
+    /// The worker's arrival at a seat, while it waits there and not for its node. Poll again once that is over.
+    pub fn arrival(&self) -> Option<Arrival> {
+        self.meetings.waiting.map(|(arrival, _)| arrival)
+    }
+
+    /// Stops waiting on a seat, and has the whole team go to the registry. The barrier may have other users.
+    pub fn handle_impatience(&mut self, memory: &mut impl Memory) {
+        planted::bug!(SeatWaitsForEver => return);
+        self.arrival().inspect(|arrival| arrival.seat.close(memory.image()));
+    }
+
+    /// The next request for the node.
     pub fn poll_request(&mut self, memory: &mut impl Memory) -> Option<Request> {
-        match self.awaited {
-            _ if !self.requests.is_empty() => {}
-            Some(Step::Acquire { .. }) => self.frames.close_exclusive(memory),
-            Some(_) => {}
-            None => self.advance(memory),
+        if self.awaited.is_none() {
+            self.look_at_seat(memory);
+            self.advance(memory);
         }
         self.requests.pop_front()
     }
 
     /// How the call ended, once it has.
     pub fn poll_outcome(&mut self) -> Option<Outcome> {
-        self.outcome.take_if(|_| self.awaited.is_none() && self.steps.is_empty())
+        self.outcome
+            .take_if(|_| self.awaited.is_none() && self.meetings.waiting.is_none() && self.steps.is_empty())
     }
 
-    /// A time later than every write that the worker has seen or made, those on open pages included
-    /// once a lock call or a publication has closed them.
+    /// A time later than every write that the worker had seen or made at its last lock call or publication.
     pub fn time(&self) -> Stamp {
         self.time
     }
@@ -171,14 +175,10 @@ impl Worker {
         self.writes.sections.iter().map(|section| section.lock)
     }
 
-    /// Whether a recall may come while the program computes.
-    pub fn has_exclusive_pages(&self) -> bool {
-        self.frames.has_exclusive()
-    }
-
-    /// Takes steps until one has something for the node.
+    /// Takes steps until one has something for the node, or waits on a seat.
     fn advance(&mut self, memory: &mut impl Memory) {
         while self.requests.is_empty()
+            && self.meetings.waiting.is_none()
             && let Some(step) = self.steps.pop_front()
         {
             if let Some(request) = self.start(&step, memory) {
@@ -190,145 +190,87 @@ impl Worker {
     }
 
     fn cancel_if_late(&mut self) {
-        if self.deadline_passed
-            && matches!(
-                self.awaited,
-                Some(Step::Sleep | Step::Acquire { timed: true, .. } | Step::Ask(Question::Join(_)))
-            )
-        {
+        let may_end = |step: &Step| {
+            matches!(step, Step::Sleep | Step::Acquire { timed: true, .. } | Step::Ask(Question::Join(_)))
+        };
+        if self.deadline_passed && self.awaited.as_ref().is_some_and(may_end) {
             self.requests.push_back(Request::Cancel);
         }
     }
 
     fn start(&mut self, step: &Step, memory: &mut impl Memory) -> Option<Request> {
         match *step {
-            Step::Touch { page, access, optional } => return self.touch(page, access, optional, memory),
-            Step::Rewrite(ref range) => self.rewrite(range.clone(), memory),
-            Step::Acquire { lock, wait, .. } => {
-                self.just_unlocked = None;
-                self.close(Closing::NotStanding, memory);
-                let standing = self.frames.standing().map(|page| (page, self.writes.on(page))).collect();
-                return Some(Request::Acquire { lock, wait, standing });
-            }
+            Step::Touch { page, access } => return self.touch(page, access, memory),
+            Step::Compare => self.compare(self.copies.pages(), memory),
+            Step::AgeCopies => self.age_copies(memory),
+            Step::StoreUnlocked => return self.store_unlocked(memory),
+            Step::Acquire { lock, wait, .. } => return Some(self.acquire(lock, wait, memory)),
             Step::Release { lock, keep } => return Some(self.release(lock, keep)),
             Step::SaveOuter(inner) => self.save_outer(inner),
-            Step::Publish(except) => return self.publish(except),
+            Step::PayDebt if self.meetings.is_in_debt => return self.publish(WriteBack::Nothing),
+            Step::PayDebt => {}
+            Step::Publish(except) => return self.publish(WriteBack::Used { except }),
+            Step::Meet(barrier) => self.meet(barrier, memory),
+            Step::LeaveSeat(barrier) => return self.leave_seat(barrier, memory),
             Step::Arrive(barrier) => {
-                self.silent.forget_stores();
-                return Some(self.publish_all(step, |changes, oldest| Request::Arrive {
-                    changes,
-                    barrier,
-                    oldest,
-                }));
+                self.note_publication(Used::None);
+                let needs_round =
+                    !std::mem::replace(&mut self.meetings.has_only_stepped, !self.writes.in_section());
+                let passed = std::mem::take(&mut self.meetings.passed);
+                return Some(Request::Arrive { barrier, needs_round, passed, oldest: self.writes.oldest() });
             }
             Step::Spawn(ref start) => {
-                let start = start.clone();
-                return Some(self.publish_all(step, |changes, oldest| Request::Spawn {
-                    changes,
-                    start,
-                    oldest,
-                }));
+                self.note_publication(Used::None);
+                return Some(Request::Spawn { start: start.clone(), oldest: self.writes.oldest() });
             }
             Step::Sleep => return Some(Request::Sleep),
             Step::Ask(ref question) => {
                 return Some(Request::Ask { question: question.clone(), oldest: self.writes.oldest() });
             }
-            Step::Close(which) => self.close(which, memory),
-            Step::CloseBulkFirst => {
-                self.report_silent_stores(memory);
-                self.close_bulk_first(memory);
-            }
-            Step::Forward { block, early } => self.forward(block, early, memory),
-            Step::CloseIdle(ref blocks) => self.close_within(blocks.clone(), Closing::Idle, memory),
-            Step::Abandon => self.writes.sections.clear(),
-            Step::SurrenderAll => self.surrender_all(memory),
+            Step::Abandon => self.writes.abandon(),
             Step::Send(ref request) => return Some(request.clone()),
         }
         None
     }
 
-    fn finish(&mut self, step: Step, done: Done, memory: &mut impl Memory) {
+    fn finish(&mut self, step: &Step, done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
-        self.discard_overdue(memory);
-        for (block, pages) in done.exclusive {
-            self.own(block, pages, memory);
-        }
-        // Pages are read ahead only for a program that goes through them in order, so it will write those too.
-        let writes_on = matches!(step, Step::Touch { access: Access::Write, .. });
-        let access =
-            |page| if writes_on || done.predicted.contains(&page) { Access::Write } else { Access::Read };
-        self.show(&done.stale, done.shown, access, memory);
-        for page in done.predicted {
-            self.frames.open(page.block(), PageSet::of(page), memory);
-        }
-        if let (Step::Acquire { lock, .. }, Ok(_)) = (&step, done.outcome) {
-            self.frames.close_exclusive(memory);
-            self.writes.enter(*lock, done.publishing);
+        if let (&Step::Acquire { lock, .. }, Ok(_)) = (step, done.outcome) {
+            self.writes.enter(lock, done.publishing);
             self.publishing
-                .extend((done.publishing && self.consistency == Consistency::Auto).then_some(*lock));
-            self.note_use(*lock);
+                .extend((done.publishing && self.consistency == Consistency::Auto).then_some(lock));
+            self.note_use(lock);
         }
-        if let Err(Refusal::Lost(_)) = done.outcome {
-            self.steps.clear();
+        if let Step::Arrive(_) = step {
+            self.meetings.set_seats(&done.seats);
+        }
+        self.take_grants(&done, memory);
+        if step.shows_writes() {
+            self.refresh_copies(memory);
+        }
+        if !memory.crowded() {
+            done.predicted.iter().for_each(|&page| self.copy(page, Access::Write, memory));
         }
         if done.outcome != Ok(Answer::Done) {
             self.outcome = Some(done.outcome);
         }
     }
 
-    fn touch(
-        &mut self,
-        page: Page,
-        access: Access,
-        optional: bool,
-        memory: &mut impl Memory,
-    ) -> Option<Request> {
-        if self.frames.exclusive(page.block()).contains(page) {
-            if self.writes.sections.is_empty() {
-                self.frames.open_exclusive(page, memory);
-                self.leave_behind(page.block());
-                return None;
-            }
-            // A saved write needs the bytes around it to be as safe as itself.
-            self.surrender(page.block(), PageSet::of(page), memory);
-        }
-        if access == Access::Write && !self.writes.sections.is_empty() {
-            self.frames.note_store(page);
-        }
-        self.shed_if_crowded(memory);
-        if !self.frames.is_present(page) {
-            return Some(Request::Fetch { page, own: self.writes.on(page), optional });
-        }
-        if access == Access::Write {
-            self.frames.open(page.block(), self.pages_to_open(page), memory);
-        }
-        None
-    }
-
-    fn rewrite(&mut self, range: Range<Address>, memory: &mut impl Memory) {
-        if range.is_empty() {
-            return;
-        }
-        let page = range.start.page();
-        if self.frames.is_open(page) {
-            let end = range.end.min(page.next().start());
-            self.frames.rewrite(page, range.start.offset()..(end.0 - page.start().0) as usize);
-            self.steps.push_front(Step::Rewrite(end..range.end));
-        } else {
-            self.surrender_exclusive(page.block(), PageSet::of(page), memory);
-            self.steps.push_front(Step::Rewrite(range));
-            self.steps.push_front(Step::Touch { page, access: Access::Write, optional: true });
-        }
+    fn acquire(&mut self, lock: LockId, wait: bool, memory: &mut impl Memory) -> Request {
+        self.just_unlocked = None;
+        self.meetings.has_only_stepped = false;
+        self.close(memory);
+        Request::Acquire { lock, wait, written: std::mem::take(&mut self.written).into_iter().collect() }
     }
 
     fn release(&mut self, lock: LockId, keep: bool) -> Request {
-        let changes = self.writes.take_section(lock);
+        let (changes, opened) = self.writes.take_section(lock);
         if !keep {
             self.writes.leave(lock);
         }
         self.note_use(lock);
-        let withheld = self.consistency == Consistency::Auto && self.writes.has_unpublished();
-        Request::Release { lock, changes, keep, withheld }
+        let withheld = self.consistency == Consistency::Auto && self.has_written;
+        Request::Release { lock, changes, opened, keep, withheld }
     }
 
     /// POSIX hands on all of a thread's writes with any unlock. Here that would save part of a section, which is
@@ -342,90 +284,26 @@ impl Worker {
         }
     }
 
-    fn publish(&mut self, except: Option<LockId>) -> Option<Request> {
-        let changes = self.writes.take_unpublished(self.limits.part_pages);
-        if self.writes.has_unpublished() {
-            return Some(self.publish_more(changes, Step::Publish(except)));
-        }
-        let left = except.map_or(Used::None, Used::One);
-        let used = std::mem::replace(&mut self.used, left);
-        let write_backs = used != Used::None && used != left;
-        let begun = self.ahead.finish();
-        (write_backs || begun || !changes.is_empty())
-            .then_some(Request::Publish { changes, part: Part::Last { except } })
+    /// Asks for a publication, unless there is nothing to pass on.
+    fn publish(&mut self, write_back: WriteBack) -> Option<Request> {
+        let left = match write_back {
+            WriteBack::Nothing => self.used,
+            WriteBack::Used { except } => except.map_or(Used::None, Used::One),
+        };
+        let writes_back = self.used != Used::None && self.used != left;
+        let is_needed = writes_back || self.has_written || self.meetings.is_in_debt;
+        self.note_publication(left);
+        is_needed.then_some(Request::Publish(write_back))
     }
 
-    /// A publication whose `last` part also asks the registry something, so that the worker need not wake between.
-    fn publish_all(&mut self, step: &Step, last: impl FnOnce(Changes, Option<Stamp>) -> Request) -> Request {
-        let changes = self.writes.take_unpublished(self.limits.part_pages);
-        if self.writes.has_unpublished() {
-            return self.publish_more(changes, step.clone());
-        }
-        self.used = Used::None;
-        self.ahead.finish();
-        last(changes, self.writes.oldest())
-    }
-
-    fn publish_more(&mut self, changes: Changes, again: Step) -> Request {
-        self.steps.push_front(again);
-        Request::Publish { changes, part: Part::More }
+    /// The node is about to publish for this worker and its teams, and to write back all locks but those `left`.
+    fn note_publication(&mut self, left: Used) {
+        self.written.clear();
+        (self.used, self.has_written, self.meetings.is_in_debt) = (left, self.mappings.has_open(), false);
     }
 
     fn note_use(&mut self, lock: LockId) {
         self.used =
             if [Used::None, Used::One(lock)].contains(&self.used) { Used::One(lock) } else { Used::Many };
-    }
-
-    fn close(&mut self, which: Closing, memory: &mut impl Memory) {
-        self.close_within(EVERYWHERE, which, memory);
-    }
-
-    fn close_within(&mut self, blocks: Range<Block>, which: Closing, memory: &mut impl Memory) {
-        self.time = self.time.next(self.id.0);
-        let compared = self.frames.close(blocks.start.start()..blocks.end.start(), self.time, which, memory);
-        self.note_compared(&compared, which);
-        compared.into_iter().for_each(|(page, diff)| self.writes.bind(page, diff));
-    }
-
-    fn shed_if_crowded(&mut self, memory: &mut impl Memory) {
-        self.faults_due = self.faults_due.saturating_sub(1);
-        if memory.crowded() {
-            self.close(Closing::All, memory);
-            for block in self.frames.blocks() {
-                self.frames.discard(block, PageSet::ALL, memory);
-            }
-            // Exclusive pages can leave so little room that an instruction never has all its pages at once.
-            if std::mem::replace(&mut self.faults_due, FAULTS_PER_SHEDDING) > 0 {
-                self.surrender_all(memory);
-            }
-            self.requests.push_back(Request::Shed);
-        }
-    }
-
-    /// A page that was overdue is gone, though its node granted it in the belief that the worker has it.
-    fn own(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
-        self.frames.own(block, pages, memory);
-        let absent = pages & !self.frames.exclusive(block);
-        if !absent.is_empty() {
-            self.surrender(block, absent, memory);
-        }
-    }
-
-    fn surrender_all(&mut self, memory: &mut impl Memory) {
-        for block in self.frames.blocks() {
-            self.surrender_exclusive(block, PageSet::ALL, memory);
-        }
-    }
-
-    fn surrender_exclusive(&mut self, block: Block, among: PageSet, memory: &mut impl Memory) {
-        let pages = among & self.frames.exclusive(block);
-        if !pages.is_empty() {
-            self.surrender(block, pages, memory);
-        }
-    }
-
-    fn surrender(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
-        let surrender = self.frames.surrender(block, pages, memory);
-        self.requests.push_back(Request::Surrender(surrender));
     }
 }

@@ -1,13 +1,11 @@
 //! Each call as a list of steps. This is where the memory model's rules on publication are kept.
 
-use super::Worker;
-use super::frames::Closing;
+use super::{Used, Worker};
 use crate::types::call::{Access, Barrier, Call, Question, Refusal, Start};
-use crate::types::job::{Consistency, Mode};
+use crate::types::job::Consistency;
 use crate::wire::request::Request;
 use crate::{CondId, LockId};
-use lockclock_memory::{Address, Block, Page};
-use std::ops::Range;
+use lockclock_memory::Page;
 
 /// One step of a call, which needs at most one request.
 #[derive(Clone, Debug)]
@@ -15,10 +13,13 @@ pub(super) enum Step {
     Touch {
         page: Page,
         access: Access,
-        /// As in [`Request::Fetch`].
-        optional: bool,
     },
-    Rewrite(Range<Address>),
+    /// Binds what has been written in private copies to the locks now held, or to none.
+    Compare,
+    /// Takes what is bound to none to the image.
+    StoreUnlocked,
+    /// Must follow a comparison at once: during any wait, a signal handler may write to a copy.
+    AgeCopies,
     Acquire {
         lock: LockId,
         wait: bool,
@@ -30,47 +31,55 @@ pub(super) enum Step {
     },
     /// Saves what was written under other locks and not under this publishing mutex, if the job allows that.
     SaveOuter(LockId),
+    /// Publishes what barriers on seats have shown only to this node.
+    PayDebt,
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
+    /// Turns into one of the next two.
+    Meet(Barrier),
+    LeaveSeat(Barrier),
     Arrive(Barrier),
     Spawn(Start),
     Sleep,
     Ask(Question),
-    /// Binds what has been written so far to the locks now held.
-    Close(Closing),
-    /// The same at a barrier with no lock held. It turns into the next two.
-    CloseBulkFirst,
-    /// `early` if no publication has begun.
-    Forward {
-        block: Block,
-        early: bool,
-    },
-    CloseIdle(Range<Block>),
     /// Forgets the open sections, with their writes.
     Abandon,
-    SurrenderAll,
     Send(Request),
+}
+
+impl Step {
+    /// Whether the program may rely on seeing other workers' writes once this is answered.
+    pub fn shows_writes(&self) -> bool {
+        matches!(
+            self,
+            Self::Acquire { .. }
+                | Self::LeaveSeat(_)
+                | Self::Arrive(_)
+                | Self::Spawn(_)
+                | Self::Ask(_)
+                | Self::Send(Request::Alive(_) | Request::Rewrite { .. })
+        )
+    }
 }
 
 impl Worker {
     pub(super) fn plan(&mut self, call: Call) -> Result<(), Refusal> {
         match call {
             Call::Touch { page, access } => {
-                if access == Access::Write && self.writes.sections.is_empty() {
-                    self.silent.note_store(page);
-                }
-                let access = if self.frames.is_present(page) { Access::Write } else { access };
-                self.then(Step::Touch { page, access, optional: false });
+                let access = if self.mappings.is_mapped(page) { Access::Write } else { access };
+                self.then(Step::Touch { page, access });
             }
-            Call::Open(page) => self.then(Step::Touch { page, access: Access::Write, optional: false }),
             Call::Rewrite { range, after } => {
-                self.time = self.time.max(after);
-                self.then(Step::Rewrite(range));
+                self.has_written = true;
+                self.then(Step::Send(Request::Rewrite { range, after }));
             }
             Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
             Call::Lock(lock) => self.plan_lock(lock),
-            Call::TryLock(lock) => self.then(Step::Acquire { lock, wait: false, timed: true }),
+            Call::TryLock(lock) => {
+                self.plan_comparison();
+                self.steps.extend([Step::PayDebt, Step::Acquire { lock, wait: false, timed: true }]);
+            }
             Call::Unlock(lock) | Call::UnlockOwn(lock) => {
                 let publishing = self.writes.section(lock).ok_or(Refusal::NotHeld)?.publishing;
                 self.just_unlocked = (!publishing && call == Call::Unlock(lock)).then_some(lock);
@@ -89,19 +98,24 @@ impl Worker {
         self.steps.push_back(step);
     }
 
+    fn plan_comparison(&mut self) {
+        self.steps.extend([Step::Compare, Step::StoreUnlocked]);
+    }
+
     /// What the unlock of a publishing mutex will pass on can go now, while others still have their turns.
     fn plan_lock(&mut self, lock: LockId) {
         let publishes = self.consistency == Consistency::Release || self.publishing.contains(&lock);
-        if publishes && self.writes.sections.is_empty() {
-            self.then(Step::Close(Closing::NotStanding));
+        self.plan_comparison();
+        if publishes && !self.writes.in_section() {
             self.then(Step::Publish(Some(lock)));
         }
-        self.then(Step::Acquire { lock, wait: true, timed: true });
+        planted::bug!(DebtNotPaid => self.meetings.is_in_debt = false);
+        self.steps.extend([Step::PayDebt, Step::Acquire { lock, wait: true, timed: true }]);
     }
 
     /// The runtime's own locks hand over nothing of the program's, so they leave its sections alone.
     fn plan_unlock(&mut self, lock: LockId, publishing: bool, is_programs: bool) {
-        self.then(Step::Close(Closing::AfterSection));
+        self.steps.extend([Step::Compare, Step::AgeCopies]);
         if publishing && is_programs {
             self.then(Step::SaveOuter(lock));
         }
@@ -122,6 +136,7 @@ impl Worker {
         self.then(Step::Send(Request::Enqueue(cond)));
         self.plan_unlock(lock, publishing, publishes);
         self.then(Step::Sleep);
+        self.plan_comparison();
         self.then(Step::Acquire { lock, wait: true, timed: false });
         Ok(())
     }
@@ -134,18 +149,16 @@ impl Worker {
             }
             if let Some(lock) = self.just_unlocked.take() {
                 self.then(Step::Ask(Question::Publishing(lock)));
-                self.then(Step::Close(Closing::NotStanding));
-                self.then(Step::SaveOuter(lock));
-                self.then(Step::Publish(Some(lock)));
+                self.plan_comparison();
+                self.steps.extend([Step::SaveOuter(lock), Step::Publish(Some(lock))]);
             }
         }
-        self.then(Step::Send(Request::Signal { cond, all }));
+        self.steps.extend([Step::PayDebt, Step::Send(Request::Signal { cond, all })]);
     }
 
     fn plan_publication(&mut self, last: Step) {
         self.just_unlocked = None;
-        let stepping = matches!(last, Step::Arrive(_)) && self.writes.sections.is_empty();
-        self.then(if stepping { Step::CloseBulkFirst } else { Step::Close(Closing::All) });
+        self.steps.extend([Step::Compare, Step::AgeCopies, Step::StoreUnlocked]);
         // The oldest section has the writes of all, so it goes first and they are saved as one.
         let held = self.writes.sections.iter();
         self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));
@@ -154,14 +167,15 @@ impl Worker {
 
     fn plan_question(&mut self, question: Question) {
         match question {
-            Question::Barrier(barrier) => return self.plan_publication(Step::Arrive(barrier)),
+            Question::Barrier(barrier) => return self.plan_publication(Step::Meet(barrier)),
             Question::Spawn { start } => return self.plan_publication(Step::Spawn(start)),
             Question::Leave { .. } => {
-                self.steps.extend([Step::Close(Closing::All), Step::Abandon]);
-                if self.mode == Mode::Threads {
-                    self.then(Step::SurrenderAll);
-                }
-                self.then(Step::Publish(None));
+                self.steps.extend([Step::Compare, Step::Abandon, Step::StoreUnlocked]);
+            }
+            Question::Join(_) | Question::TryJoin(_) => {
+                self.meetings.has_only_stepped = false;
+                // The barriers of the other workers will show this one's saved writes, though it is not at them.
+                self.then(if self.used == Used::None { Step::PayDebt } else { Step::Publish(None) });
             }
             _ => {}
         }

@@ -13,7 +13,7 @@ pub struct Barriers(BTreeMap<Barrier, Vec<Round>>);
 
 #[derive(Default)]
 struct Round {
-    /// What each arrival knew, with all that was saved by then.
+    /// What each arrival knew, with all that was published by then, and the saved writes that it must pass on.
     brought: BTreeMap<WorkerId, Knowledge>,
     /// Whether those who passed heard of a death.
     broken: Option<bool>,
@@ -25,7 +25,13 @@ impl Oracle {
     pub(super) fn enter(&mut self, id: WorkerId, barrier: Barrier) {
         self.save_so_far(id);
         let mut brought = self.worker(id).known.clone();
-        brought.learn(&self.saved);
+        brought.learn(&self.published);
+        // Whatever saved writes happened before a member came, it can know of them only through a lock or a join.
+        let worker = self.worker_mut(id);
+        if !std::mem::replace(&mut worker.has_only_stepped, worker.held.is_empty()) || barrier == Barrier::All
+        {
+            brought.learn(&self.saved);
+        }
         let rounds = self.barriers.0.entry(barrier).or_default();
         if rounds.last().is_none_or(|round| round.brought.contains_key(&id)) {
             rounds.push(Round::default());
@@ -69,8 +75,15 @@ impl Oracle {
         let mut learnt = Knowledge::default();
         round.brought.iter().filter(|&(&other, _)| met(other)).for_each(|(_, brought)| learnt.learn(brought));
         self.worker_mut(id).known.learn(&learnt);
+        let is_here = |&other: &WorkerId| self.worker(other).node == self.worker(id).node;
+        if !broken && barrier != Barrier::All && round.brought.keys().all(is_here) {
+            self.confirm(id);
+            let owed = self.offer_private(id);
+            self.worker_mut(id).owed.learn(&owed);
+        } else {
+            self.publish(id);
+        }
         self.barriers.0.insert(barrier, rounds);
-        self.publish(id);
         self.tally.barriers += u64::from(serial);
     }
 }

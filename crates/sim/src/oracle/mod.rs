@@ -19,7 +19,7 @@ use history::{BatchId, Fate, History, Knowledge};
 use lockclock_memory::{Address, Page};
 use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::{Consistency, Job, Mode};
-use lockclock_protocol::{CondId, LockId, WorkerId};
+use lockclock_protocol::{CondId, LockId, NodeId, WorkerId};
 use sections::{Lock, Release, ReleaseId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -55,7 +55,8 @@ pub struct Oracle {
 
 #[derive(Default)]
 struct Worker {
-    started: bool,
+    /// Where it runs, once it has started.
+    node: Option<NodeId>,
     life: Life,
     known: Knowledge,
     /// The batch that stores go to.
@@ -65,7 +66,11 @@ struct Worker {
     open: Vec<BatchId>,
     /// The bytes whose value each open batch changed.
     changed: Vec<(BatchId, Address)>,
-    /// The pages that it has stored to unlocked since its last barrier.
+    /// What barriers within its node have published to its team alone. Its next acquire publishes that to all.
+    owed: Knowledge,
+    /// Since its last barrier it has met other workers in no other way.
+    has_only_stepped: bool,
+    /// The pages that its node's workers have stored to unlocked since its last barrier.
     rewritten: BTreeSet<Page>,
     /// The locks that it holds, and whether each is sure to publish.
     held: BTreeMap<LockId, bool>,
@@ -143,7 +148,13 @@ impl Oracle {
     /// Whether it is dead, or is a thread that has not started and may have been dealt to a node that failed.
     pub fn may_be_dead(&self, id: WorkerId) -> bool {
         self.is_dead(id)
-            || (self.lost_a_node && self.workers.get(id.0 as usize).is_some_and(|worker| !worker.started))
+            || (self.lost_a_node
+                && self.workers.get(id.0 as usize).is_some_and(|worker| worker.node.is_none()))
+    }
+
+    /// Whether any worker or machine has failed.
+    pub fn is_troubled(&self) -> bool {
+        self.troubled
     }
 
     /// Every worker that the job has had, or been asked for.
@@ -285,6 +296,7 @@ impl Oracle {
                 *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
             }
             Call::Publish => self.save_so_far(id),
+            Call::Ask(Question::Join(_)) => self.worker_mut(id).has_only_stepped = false,
             &Call::Ask(Question::Barrier(barrier)) => self.enter(id, barrier),
             Call::Ask(Question::Spawn { .. }) => {
                 self.save_so_far(id);
@@ -392,8 +404,8 @@ impl Oracle {
     }
 
     /// A worker's process is started.
-    pub fn start(&mut self, id: WorkerId) {
-        assert!(!std::mem::replace(&mut self.worker_mut(id).started, true), "{id:?} was started twice");
+    pub fn start(&mut self, id: WorkerId, node: NodeId) {
+        assert!(self.worker_mut(id).node.replace(node).is_none(), "{id:?} was started twice");
     }
 
     /// A machine failed, whether or not it had workers.

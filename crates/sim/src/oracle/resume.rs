@@ -12,7 +12,7 @@ impl Oracle {
         (0..self.workers.len() as u32).for_each(|id| self.die(WorkerId(id)));
         self.releases.iter_mut().for_each(|release| release.maker = BYGONE);
         self.history.batches.iter_mut().for_each(|batch| batch.writer = BYGONE);
-        self.tenures.pass_to(BYGONE);
+        self.tenures.resume();
         self.locks.values_mut().for_each(|lock| lock.publishing = false);
         self.published.learn(&self.saved);
         self.workers.fill_with(|| Worker { known: self.published.clone(), ..Worker::default() });

@@ -112,6 +112,9 @@ impl Oracle {
         worker.held.insert(lock, pending.publishes);
         worker.batch = None;
         worker.known.learn(&pending.published);
+        worker.has_only_stepped = false;
+        let owed = std::mem::take(&mut worker.owed);
+        self.published.learn(&owed);
         if !self.in_doubt(lock) {
             self.show(id, lock);
         }

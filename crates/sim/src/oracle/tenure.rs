@@ -1,22 +1,26 @@
-//! Which pages may die with a worker: those that it rewrites barrier after barrier, and nobody else uses.
+//! Which pages may die with a node: those that its workers rewrite barrier after barrier, and nobody else uses.
+//!
+//! In a job that does not outlive its workers, unlocked bytes need no second copy at all.
 
 use super::{Oracle, addresses};
 use lockclock_memory::Page;
-use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Access, Call, Question};
-use std::collections::BTreeMap;
+use lockclock_protocol::{NodeId, WorkerId};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// "Barrier after barrier" is so many rewrites, each at most [`LONGEST_GAP`] barriers after the one before.
 const STEADY_REWRITES: u32 = 3;
 const LONGEST_GAP: u64 = 4;
 
-/// What the last worker to use a page has done there since any other did.
+/// Stands for any node of an earlier job.
+const BYGONE: NodeId = NodeId(u32::MAX);
+
+/// What the last node to use a page has done there since any other did.
 struct Tenure {
-    worker: WorkerId,
-    /// The last of its barriers to which it brought unlocked writes there.
-    rewritten: Option<u64>,
-    /// The rewrites up to that one, with no long gap between them.
-    streak: u32,
+    node: NodeId,
+    /// For each of its workers: the last of its barriers by which the page had been rewritten, and the rewrites up to
+    /// that one with no long gap between them.
+    streaks: BTreeMap<WorkerId, (u64, u32)>,
     is_steady: bool,
 }
 
@@ -24,28 +28,30 @@ struct Tenure {
 pub struct Tenures {
     pages: BTreeMap<Page, Tenure>,
     barriers: BTreeMap<WorkerId, u64>,
+    /// The nodes whose workers have stored outside any lock, and those that have been dropped.
+    writers: BTreeSet<NodeId>,
+    lost: BTreeSet<NodeId>,
 }
 
 impl Tenures {
-    pub fn pass_to(&mut self, heir: WorkerId) {
-        self.pages.values_mut().for_each(|tenure| tenure.worker = heir);
+    /// Every node is gone, and the next job's have the same names.
+    pub fn resume(&mut self) {
+        self.pages.values_mut().for_each(|tenure| tenure.node = BYGONE);
+        self.lost = BTreeSet::from([BYGONE]);
     }
 }
 
 impl Oracle {
     /// A worker has reached a page, to load or to store.
     pub fn touch(&mut self, id: WorkerId, page: Page, access: Access) {
-        if self.is_dead(id) {
-            return;
+        let Some(node) = self.worker(id).node.filter(|_| !self.is_dead(id)) else { return };
+        if self.tenures.pages.get(&page).is_none_or(|tenure| tenure.node != node) {
+            self.tenures.pages.insert(page, Tenure { node, streaks: BTreeMap::new(), is_steady: false });
         }
-        if self.tenures.pages.get(&page).is_none_or(|tenure| tenure.worker != id) {
-            self.tenures
-                .pages
-                .insert(page, Tenure { worker: id, rewritten: None, streak: 0, is_steady: false });
-        }
-        let worker = self.worker_mut(id);
-        if access == Access::Write && worker.held.is_empty() {
-            worker.rewritten.insert(page);
+        if access == Access::Write && self.worker(id).held.is_empty() {
+            self.tenures.writers.insert(node);
+            let neighbours = self.workers.iter_mut().filter(|worker| worker.node == Some(node));
+            neighbours.for_each(|worker| _ = worker.rewritten.insert(page));
         }
     }
 
@@ -57,19 +63,29 @@ impl Oracle {
         let barrier = *self.tenures.barriers.entry(id).and_modify(|count| *count += 1).or_default();
         for page in std::mem::take(&mut self.worker_mut(id).rewritten) {
             let tenure = self.tenures.pages.get_mut(&page).expect("it was touched");
-            if tenure.worker == id {
-                let last = tenure.rewritten.replace(barrier);
-                let goes_on = last.is_some_and(|last| barrier - last <= LONGEST_GAP);
-                tenure.streak = if goes_on { tenure.streak + 1 } else { 1 };
-                tenure.is_steady |= tenure.streak >= STEADY_REWRITES;
+            if Some(tenure.node) == self.workers[id.0 as usize].node {
+                let (last, streak) = tenure.streaks.entry(id).or_insert((barrier, 0));
+                *streak =
+                    if barrier - std::mem::replace(last, barrier) <= LONGEST_GAP { *streak + 1 } else { 1 };
+                tenure.is_steady |= *streak >= STEADY_REWRITES;
             }
         }
     }
 
-    /// Whether `page` could have been kept by a dead worker alone.
+    /// A view has dropped a node.
+    pub fn lose_node(&mut self, node: NodeId) {
+        self.tenures.lost.insert(node);
+        self.trouble();
+    }
+
+    /// Whether `page` could have been kept by a dead node alone.
     pub fn may_be_lost(&self, page: Page) -> bool {
+        let Tenures { pages, writers, lost, .. } = &self.tenures;
+        if !self.outlives_workers {
+            return !writers.is_disjoint(lost);
+        }
         let is_saved = |at| self.history.writes(at).any(|write| self.saved.has(write.batch));
-        self.tenures.pages.get(&page).is_some_and(|tenure| tenure.is_steady && self.is_dead(tenure.worker))
+        pages.get(&page).is_some_and(|tenure| tenure.is_steady && lost.contains(&tenure.node))
             && !addresses(page.start()..page.next().start()).any(is_saved)
     }
 }

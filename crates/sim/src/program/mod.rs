@@ -1,6 +1,7 @@
 //! Programs for simulated workers.
 
 mod arena;
+mod grid;
 mod mix;
 mod pot;
 mod random;

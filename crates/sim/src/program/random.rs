@@ -1,6 +1,7 @@
 //! A random program: stages that all workers go through in the same order, so that it cannot deadlock.
 
 use super::arena::Arena;
+use super::grid::Grid;
 use super::mix::{Habits, Mix};
 use super::pot::Pot;
 use super::scramble::Scramble;
@@ -8,7 +9,7 @@ use super::steps::Steps;
 use super::team::Team;
 use super::{Patience, Task, Thread};
 use crate::Dice;
-use lockclock_memory::Address;
+use lockclock_memory::{Address, Page};
 use lockclock_protocol::call::{Barrier, Call, Question, Start};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::{CondId, LockId, WorkerId};
@@ -48,6 +49,7 @@ enum Stage {
     /// These teams step at the same time, and all other workers watch the first.
     Steps(Vec<Steps>),
     Scramble(Scramble),
+    Grid(Grid),
 }
 
 impl Stage {
@@ -110,8 +112,18 @@ impl RandomProgram {
         if dice.chance(15) {
             add(Stage::Calm((0..dice.roll(4..=16)).map(|_| dice.chance(20)).collect()), dice);
         }
+        if dice.chance(40) {
+            add(Stage::Grid(Grid::draw(workers, &mut arena, dice)), dice);
+        }
         tracing::info!("{workers} workers, {stages:?}, {habits:?}, {teams:?}");
         Self { seed, mode, workers, arena, habits, stages, everyone, teams }
+    }
+
+    /// None of its pages, or one or two.
+    pub fn draw_pages(&self, dice: &mut Dice) -> Vec<Page> {
+        let ranges: Vec<_> =
+            self.arena.fields.iter().map(|field| &field.bytes).chain(&self.arena.slabs).collect();
+        (0..dice.pick(&[0, 0, 1, 2])).map(|_| dice.pick(&ranges).start.page()).collect()
     }
 
     /// Whether it can end if a worker dies now. A barrier of some workers only notices the deaths of its users.
@@ -175,6 +187,7 @@ impl RandomProgram {
                 Stage::Steps(teams) => {
                     teams.iter().find(|steps| steps.has(mix.thread.id)).unwrap_or(&teams[0]).run(mix).await
                 }
+                Stage::Grid(grid) => grid.run(mix, self.everyone).await,
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {
@@ -228,7 +241,7 @@ impl RandomProgram {
         }
     }
 
-    /// Opens the slab, and leaves it unchanged for long enough that its pages are watched.
+    /// Opens the slab, and leaves it unchanged for long enough that its pages are closed.
     async fn calm(&self, mix: &mut Mix<'_>, rounds: &[bool]) {
         let (thread, own) = (mix.thread, &self.arena.slabs[mix.thread.id.0 as usize]);
         for start in (own.start.0..own.end.0).step_by(2048).map(Address) {
@@ -268,7 +281,7 @@ impl RandomProgram {
         }
     }
 
-    /// Uses part of any slab, which may be exclusive to its owner and may be being rewritten.
+    /// Uses part of any slab, which its writer's node may own, and may be being rewritten.
     async fn visit(&self, mix: &mut Mix<'_>) {
         let (thread, slabs) = (mix.thread, self.slabs_to_use(mix));
         let Some(slab) = mix.dice.any(slabs) else { return };

@@ -1,4 +1,4 @@
-//! A team that steps a few cells from barrier to barrier, and seldom does anything else, so that it becomes a circle.
+//! A team that steps a few cells from barrier to barrier, and seldom does anything else, so that it may keep a seat.
 
 use super::arena::Arena;
 use super::mix::Mix;
@@ -116,7 +116,7 @@ impl Steps {
         }
     }
 
-    /// The cell of a dead worker that stepped alone may have been exclusive to it.
+    /// The cell of a dead worker that stepped alone may have stayed with its node.
     async fn read(&self, step: u64, mix: &mut Mix<'_>) {
         for (member, &worker) in self.members.iter().enumerate() {
             if self.members.len() > 1 || !mix.thread.oracle.borrow().is_dead(worker) || mix.dice.chance(5) {

@@ -1,5 +1,6 @@
 //! The daemon's part: drives a node with packets, rings and a clock of its own.
 
+use super::memory::SharedImage;
 use super::{Event, Setup, World};
 use crate::{Dice, trace};
 use lockclock_protocol::job::{Ending, Job};
@@ -13,6 +14,7 @@ const MILLION: u64 = 1_000_000;
 /// A slot, and the node in it.
 pub struct Host {
     pub node: Option<Node>,
+    pub image: SharedImage,
     pub paused_until: Duration,
     clock: Clock,
     /// When the node asked to be woken.
@@ -46,8 +48,14 @@ impl Host {
             start: dice.roll(0..=100 * MILLION),
             micros_per_second: dice.pick(&[MILLION - drift, MILLION, MILLION + drift]),
         });
-        let host =
-            |clock| Self { node: None, paused_until: Duration::ZERO, clock, alarm: None, draining: false };
+        let host = |clock| Self {
+            node: None,
+            image: SharedImage::default(),
+            paused_until: Duration::ZERO,
+            clock,
+            alarm: None,
+            draining: false,
+        };
         clocks.flat_map(|clock| (0..setup.job.nodes_per_host).map(move |_| host(clock))).collect()
     }
 }
@@ -59,7 +67,9 @@ impl World {
         // Every machine would choose otherwise, and slot 0's choice must prevail.
         let workers_per_node = self.job().workers_per_node.saturating_add(slot.0);
         let job = Job { workers_per_node, ..self.job().clone() };
-        let mut node = Node::new(slot, job, boot, self.setup.packet_limit, now);
+        let image = SharedImage::default();
+        self.host_mut(slot).image = image.clone();
+        let mut node = Node::new(slot, job, Box::new(image), boot, self.setup.packet_limit, now);
         if let Some(disks) = &self.disks {
             node = node.with_disk(disks.resume, boot);
         }
@@ -101,6 +111,7 @@ impl World {
         }
         transmits.into_iter().for_each(|transmit| self.transmit(slot, transmit));
         events.into_iter().for_each(|event| self.act_on(slot, event));
+        self.wake_seats(slot);
         self.begin_disk_task(slot);
     }
 
@@ -146,7 +157,7 @@ impl World {
         let started = self.processes.iter().filter(|(_, process)| process.node == node).map(|(&id, _)| id);
         let dealt = self.job().first_workers().filter(|&(_, founder)| founder == node).map(|(id, _)| id);
         let mut oracle = self.oracle.borrow_mut();
-        oracle.trouble();
+        oracle.lose_node(node);
         started.chain(dealt).for_each(|id| oracle.die(id));
     }
 
@@ -154,8 +165,9 @@ impl World {
     fn ended(&mut self, slot: Slot, ending: Ending) {
         let engine = self.host(slot).node.as_ref().and_then(Node::engine);
         let counters = engine.map(|engine| engine.counters().clone()).unwrap_or_default();
-        self.tally.meetings += counters.meetings;
-        self.tally.silent_pages += counters.silent_pages;
+        self.tally.recalls += counters.pages_surrendered;
+        self.tally.pages_yielded += counters.pages_yielded;
+        self.tally.pages_lent += counters.pages_lent;
         let member = self.host(slot).node.as_ref().is_some_and(|node| node.status().id.is_some());
         if self.ending.is_none() && (member || self.suspects.is_empty()) {
             self.wanted_at_end = self.processes.values().flat_map(|process| process.wanted_pages()).collect();

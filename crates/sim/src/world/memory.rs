@@ -1,20 +1,99 @@
-//! A worker's address space, with protection checked by hand.
+//! A node's image and a worker's address space, with protection checked by hand.
 
-use lockclock_memory::{Page, PageBytes};
+use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
 use lockclock_protocol::call::{Access, Memory};
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::rc::Rc;
+use std::sync::atomic::AtomicU32;
+
+/// Words that are made together, when the first of them is used.
+const WORDS_AT_ONCE: usize = 256;
+
+/// One process's handle on a node's image.
+#[derive(Clone, Default)]
+pub struct SharedImage(Rc<Shared>);
+
+struct Shared {
+    pages: RefCell<BTreeMap<Page, Box<PageBytes>>>,
+    words: Vec<OnceCell<Box<[AtomicU32]>>>,
+    woken: RefCell<Vec<Word>>,
+}
+
+impl Default for Shared {
+    fn default() -> Self {
+        let words = (0..WORDS as usize / WORDS_AT_ONCE).map(|_| OnceCell::new()).collect();
+        Self { pages: RefCell::default(), words, woken: RefCell::default() }
+    }
+}
+
+impl SharedImage {
+    /// The words that have been woken since this was last asked.
+    pub fn take_woken(&self) -> Vec<Word> {
+        self.0.woken.take()
+    }
+
+    fn change(&self, page: Page, change: impl FnOnce(&mut PageBytes)) {
+        change(self.0.pages.borrow_mut().entry(page).or_insert_with(|| Box::new([0; PAGE_SIZE])));
+    }
+}
+
+impl Image for SharedImage {
+    fn read(&mut self, first: Page, pages: &mut [PageBytes]) {
+        let stored = self.0.pages.borrow();
+        for (bytes, page) in pages.iter_mut().zip((first.0..).map(Page)) {
+            *bytes = stored.get(&page).map_or([0; PAGE_SIZE], |bytes| **bytes);
+        }
+    }
+
+    fn write(&mut self, mut at: Address, mut bytes: &[u8]) {
+        while let Some(part) =
+            bytes.split_off(..bytes.len().min(PAGE_SIZE - at.offset())).filter(|part| !part.is_empty())
+        {
+            self.change(at.page(), |page| page[at.offset()..][..part.len()].copy_from_slice(part));
+            at.0 += part.len() as u64;
+        }
+    }
+
+    fn store(&mut self, page: Page, diff: &PageDiff) {
+        self.change(page, |page| {
+            diff.runs().for_each(|(at, bytes)| page[at..][..bytes.len()].copy_from_slice(bytes))
+        });
+    }
+
+    fn free(&mut self, pages: Range<Page>) {
+        self.0.pages.borrow_mut().retain(|page, _| !pages.contains(page));
+    }
+
+    fn word(&self, Word(word): Word) -> &AtomicU32 {
+        let make = || (0..WORDS_AT_ONCE).map(|_| AtomicU32::new(0)).collect();
+        &self.0.words[word as usize / WORDS_AT_ONCE].get_or_init(make)[word as usize % WORDS_AT_ONCE]
+    }
+
+    fn wake(&self, word: Word) {
+        self.0.woken.borrow_mut().push(word);
+    }
+}
+
+enum Present {
+    Mapped(Access),
+    Copy(Box<PageBytes>),
+}
 
 /// The pages that are present. It refuses what real memory would not stand for.
 pub struct Pages {
-    present: BTreeMap<Page, (Box<PageBytes>, Access)>,
+    image: SharedImage,
+    present: BTreeMap<Page, Present>,
     room: usize,
+    /// Pages that are never mapped, as if they had private bytes.
+    unshareable: Vec<Page>,
 }
 
 impl Pages {
     /// Memory that is crowded once `room` pages are present.
-    pub fn new(room: usize) -> Self {
-        Self { present: BTreeMap::new(), room }
+    pub fn new(image: SharedImage, room: usize, unshareable: Vec<Page>) -> Self {
+        Self { image, present: BTreeMap::new(), room, unshareable }
     }
 
     pub fn has(&self, page: Page) -> bool {
@@ -22,11 +101,27 @@ impl Pages {
     }
 
     /// The page's bytes if it allows `access`. If not, what the fault looks like to its handler.
-    pub fn reach(&mut self, page: Page, access: Access) -> Result<&mut PageBytes, Access> {
-        match self.present.get_mut(&page) {
-            Some((_, Access::Read)) if access == Access::Write => Err(Access::Write),
-            Some((bytes, _)) => Ok(bytes),
+    pub fn reach(&mut self, page: Page, access: Access) -> Result<PageBytes, Access> {
+        match self.present.get(&page) {
+            Some(Present::Mapped(Access::Read)) if access == Access::Write => Err(Access::Write),
+            Some(Present::Mapped(_)) => Ok(self.image.page(page)),
+            Some(Present::Copy(bytes)) => Ok(**bytes),
             None => Err(access),
+        }
+    }
+
+    /// Completes a store to a page that has just been reached.
+    pub fn put_back(&mut self, page: Page, bytes: &PageBytes) {
+        match self.present.get_mut(&page) {
+            Some(Present::Copy(copy)) => **copy = *bytes,
+            _ => self.image.write(page.start(), bytes),
+        }
+    }
+
+    fn remove(&mut self, pages: Range<Page>, is_copy: bool) {
+        for page in each(pages) {
+            let old = self.present.remove(&page).expect("the page removed is present");
+            assert_eq!(matches!(old, Present::Copy(_)), is_copy, "{page:?} was taken for what it is not");
         }
     }
 }
@@ -36,34 +131,64 @@ fn each(pages: Range<Page>) -> impl Iterator<Item = Page> {
 }
 
 impl Memory for Pages {
-    fn bytes(&self, page: Page) -> &PageBytes {
-        &self.present.get(&page).expect("the page read is present").0
+    fn image(&mut self) -> &mut dyn Image {
+        &mut self.image
     }
 
-    fn install(&mut self, page: Page, bytes: &PageBytes, access: Access) {
-        let old = self.present.insert(page, (Box::new(*bytes), access));
+    fn ranges(&self) -> impl Iterator<Item = Range<Page>> {
+        std::iter::once(Page(0)..Page::END)
+    }
+
+    fn unshareable(&self) -> impl Iterator<Item = Page> {
+        self.unshareable.iter().copied()
+    }
+
+    fn map(&mut self, pages: Range<Page>, access: Access) {
+        for page in each(pages) {
+            let old = self.present.insert(page, Present::Mapped(access));
+            assert!(
+                !matches!(old, Some(Present::Copy(_))) && !self.unshareable.contains(&page),
+                "{page:?} was mapped"
+            );
+        }
+    }
+
+    fn unmap(&mut self, pages: Range<Page>) {
+        self.remove(pages, false);
+    }
+
+    fn install(&mut self, page: Page, bytes: &PageBytes) {
+        let old = self.present.insert(page, Present::Copy(Box::new(*bytes)));
         assert!(old.is_none(), "{page:?} was installed while present");
     }
 
-    fn overwrite(&mut self, page: Page, bytes: &PageBytes) {
-        *self.reach(page, Access::Write).expect("the page overwritten is writable") = *bytes;
+    fn bytes(&self, page: Page) -> &PageBytes {
+        let Some(Present::Copy(bytes)) = self.present.get(&page) else { panic!("{page:?} is no copy") };
+        bytes
     }
 
-    fn protect(&mut self, pages: Range<Page>, access: Access) {
-        each(pages)
-            .for_each(|page| self.present.get_mut(&page).expect("the page protected is present").1 = access);
+    fn patch(&mut self, page: Page, diff: &PageDiff) {
+        let Some(Present::Copy(bytes)) = self.present.get_mut(&page) else { panic!("{page:?} is no copy") };
+        diff.write_to(bytes);
     }
 
     fn discard(&mut self, pages: Range<Page>) {
-        each(pages).for_each(|page| _ = self.present.remove(&page).expect("the page discarded is present"));
+        self.remove(pages, true);
     }
 
-    fn vacate(&mut self, pages: Range<Page>, table: Range<Page>) {
-        self.discard(pages);
+    fn vacate(&mut self, table: Range<Page>) {
         assert!(self.present.range(table).next().is_none(), "a page table in use was freed");
     }
 
     fn crowded(&self) -> bool {
         self.present.len() >= self.room
+    }
+
+    fn unmap_all(&mut self) {
+        assert!(
+            self.present.values().all(|page| matches!(page, Present::Mapped(_))),
+            "a copy was thrown away"
+        );
+        self.present.clear();
     }
 }

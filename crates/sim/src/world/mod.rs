@@ -9,6 +9,7 @@ mod network;
 mod process;
 
 pub(crate) use disks::Data;
+pub use memory::SharedImage;
 pub use network::Weather;
 
 use crate::program::{Task, Thread};
@@ -42,6 +43,8 @@ pub struct Setup {
     pub packet_limit: usize,
     /// Pages present at which a worker's memory is crowded.
     pub room: usize,
+    /// Pages that no worker can map, as if each had private bytes there.
+    pub unshareable: Vec<Page>,
     /// Whether workers may die, so that releases must leave marks for the oracle.
     pub mortal: bool,
 }
@@ -95,6 +98,9 @@ enum Event {
     Resume(WorkerId),
     /// The deadline of a worker's n-th call.
     Deadline(WorkerId, u64),
+    /// A worker that waits on a seat is woken, or has waited there long enough in its n-th call.
+    SeatWoken(WorkerId),
+    Impatience(WorkerId, u64),
 }
 
 impl World {
@@ -157,9 +163,11 @@ impl World {
             | Event::DiskTask(slot) => self.host(slot).paused_until,
             Event::Blackout => Duration::ZERO,
             Event::ToNode(id) => self.host(self.processes[&id].slot).paused_until,
-            Event::ToWorker(id) | Event::Resume(id) | Event::Deadline(id, _) => {
-                self.processes[&id].paused_until
-            }
+            Event::ToWorker(id)
+            | Event::Resume(id)
+            | Event::Deadline(id, _)
+            | Event::SeatWoken(id)
+            | Event::Impatience(id, _) => self.processes[&id].paused_until,
         };
         if paused_until > self.now() {
             let waking = self.dice.up_to(self.setup.weather.batch);
@@ -176,6 +184,8 @@ impl World {
             Event::ToNode(id) => self.ring_to_node(id),
             Event::ToWorker(id) => self.ring_to_worker(id),
             Event::Resume(id) => self.resume(id),
+            Event::SeatWoken(id) => self.look_at_seat(id),
+            Event::Impatience(id, call) => self.lose_patience(id, call),
             Event::Deadline(id, call) => self.deadline(id, call),
         }
     }

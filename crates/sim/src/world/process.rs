@@ -5,7 +5,7 @@ use super::{Event, World};
 use crate::program::{Patience, Step, Task, Thread};
 use crate::trace;
 use lockclock_memory::{Address, Page};
-use lockclock_protocol::call::{Access, Call, Outcome};
+use lockclock_protocol::call::{Access, Answer, Call, Memory, Outcome};
 use lockclock_protocol::job::Exit;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::worker::Worker;
@@ -22,6 +22,9 @@ const MOST_FAULTS: u32 = 50;
 /// How often a waiter looks whether those it waits for are still alive.
 const VIGIL: Duration = Duration::from_millis(50);
 
+/// How long a worker waits on a seat before it goes to the registry.
+const SEAT_PATIENCE: Duration = Duration::from_millis(200);
+
 /// A worker's process.
 pub struct Process {
     pub slot: Slot,
@@ -35,6 +38,9 @@ pub struct Process {
     is_main: bool,
     state: State,
     calls: u64,
+    /// The last call in which it waited on a seat, and in which it asked its node for a barrier.
+    sat_in: u64,
+    arrived_in: u64,
     to_node: VecDeque<Result<Request, Exit>>,
     to_worker: VecDeque<Reply>,
 }
@@ -138,16 +144,22 @@ impl World {
                 .expect("only members start workers"),
             paused_until: Duration::ZERO,
             worker: Worker::new(id, self.job(), self.job().outlives_workers(self.disks.is_some())),
-            memory: Pages::new(self.setup.room),
+            memory: Pages::new(
+                self.host(slot).image.clone(),
+                self.setup.room,
+                self.setup.unshareable.clone(),
+            ),
             is_main: task.is_some(),
             thread,
             task,
             state: State::Running,
             calls: 0,
+            sat_in: 0,
+            arrived_in: 0,
             to_node: VecDeque::new(),
             to_worker: VecDeque::new(),
         };
-        self.oracle.borrow_mut().start(id);
+        self.oracle.borrow_mut().start(id, process.node);
         if process.is_main {
             self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::Resume(id));
         }
@@ -199,11 +211,9 @@ impl World {
         let process = self.process(id);
         let reply = process.to_worker.pop_front().expect("each reply has its event");
         if !matches!(process.state, State::Gone(_)) {
-            let recall = reply.is_urgent();
             trace::set_actor(trace::Actor::Worker(id));
             tracing::debug!("from its node: {reply:?}");
             process.worker.handle_reply(reply, &mut process.memory);
-            self.tally.recalls += u64::from(recall);
             self.follow_up(id);
         }
     }
@@ -221,13 +231,56 @@ impl World {
         self.follow_up(id);
     }
 
+    fn sleep_on_seat(&mut self, id: WorkerId) {
+        let process = self.process(id);
+        let (slot, call) = (process.slot, process.calls);
+        if let Some(arrival) = process.worker.arrival() {
+            arrival.prepare_sleep(process.memory.image()).expect("it has just looked at its seat");
+            if std::mem::replace(&mut process.sat_in, call) != call {
+                self.agenda.after(SEAT_PATIENCE, Event::Impatience(id, call));
+            }
+        }
+        self.wake_seats(slot);
+    }
+
+    /// Wakes the workers of a node that sleep on words which have been woken.
+    pub(super) fn wake_seats(&mut self, slot: Slot) {
+        for word in self.host(slot).image.take_woken() {
+            let sleeps = |process: &Process| {
+                process.slot == slot && process.worker.arrival().is_some_and(|it| it.seat.word() == word)
+            };
+            for (&id, _) in self.processes.iter().filter(|(_, process)| sleeps(process)) {
+                self.agenda.after(self.setup.weather.ring_delay(&mut self.dice), Event::SeatWoken(id));
+            }
+        }
+    }
+
+    pub(super) fn look_at_seat(&mut self, id: WorkerId) {
+        if matches!(self.processes[&id].state, State::Calling(..)) {
+            trace::set_actor(trace::Actor::Worker(id));
+            self.follow_up(id);
+        }
+    }
+
+    pub(super) fn lose_patience(&mut self, id: WorkerId, call: u64) {
+        let process = self.process(id);
+        if process.calls == call && matches!(process.state, State::Calling(..)) {
+            process.worker.handle_impatience(&mut process.memory);
+            self.look_at_seat(id);
+        }
+    }
+
     /// Passes on what the page logic has to say: requests to the node, and an outcome to the program.
     fn follow_up(&mut self, id: WorkerId) {
         while let Process { worker, memory, .. } = self.process(id)
             && let Some(request) = worker.poll_request(memory)
         {
+            if let Request::Arrive { .. } = request {
+                self.process(id).arrived_in = self.process(id).calls;
+            }
             self.send(id, Ok(through_ring(&request)));
         }
+        self.sleep_on_seat(id);
         if let Some(outcome) = self.process(id).worker.poll_outcome() {
             self.last_outcome = self.now();
             self.finish(id, outcome);
@@ -242,6 +295,8 @@ impl World {
             }
             State::Calling(call, _) => {
                 tracing::info!("{call:?} returns {outcome:?}");
+                let is_local = self.process(id).arrived_in != self.process(id).calls;
+                self.tally.meetings += u64::from(is_local && outcome == Ok(Answer::Passed { serial: true }));
                 self.oracle.borrow_mut().end(id, outcome);
                 self.process(id).thread.mailbox.outcome.set(Some(outcome));
                 self.agenda.after(Duration::ZERO, Event::Resume(id));
@@ -310,8 +365,8 @@ impl World {
             _ => unreachable!("{step:?} is no access"),
         };
         let process = self.processes.get_mut(&id).expect("the worker was started");
-        let bytes = match process.memory.reach(at.page(), needed) {
-            Ok(page) => &mut page[at.offset()..],
+        let mut page = match process.memory.reach(at.page(), needed) {
+            Ok(page) => page,
             Err(access) => {
                 return self.begin(
                     id,
@@ -320,6 +375,7 @@ impl World {
                 );
             }
         };
+        let bytes = &mut page[at.offset()..];
         let mut oracle = self.oracle.borrow_mut();
         oracle.touch(id, at.page(), needed);
         match step {
@@ -334,6 +390,7 @@ impl World {
                     .filter(|&((_, at), value)| oracle.store(id, at, value))
                     .for_each(|((byte, _), value)| *byte = value);
                 tracing::info!("stores {}", trace::Bytes(at, &bytes[..values.len()]));
+                process.memory.put_back(at.page(), &page);
             }
             _ => {}
         }

@@ -1,6 +1,5 @@
 //! Worlds driven by hand: stories of failures, and golden traces of the common paths.
 
-mod circles;
 mod delegations;
 mod detours;
 mod exclusive;
@@ -10,7 +9,6 @@ mod golden;
 mod halos;
 mod nested;
 mod races;
-mod silent;
 mod story;
 mod tries;
 mod turns;

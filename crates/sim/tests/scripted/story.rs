@@ -46,8 +46,14 @@ impl Story {
             cache: None,
             limits: Default::default(),
         };
-        let mut setup =
-            Setup { job, weather: Weather::STILL, packet_limit: 1400, room: usize::MAX, mortal: true };
+        let mut setup = Setup {
+            job,
+            weather: Weather::STILL,
+            packet_limit: 1400,
+            room: usize::MAX,
+            unshareable: Vec::new(),
+            mortal: true,
+        };
         adjust(&mut setup);
         let mut story = Self { world: World::new(setup, Dice::new(0), Box::new(|_| None)) };
         story.until("the job forms", |world| world.is_healthy() && world.workers().count() == ranks as usize);

@@ -6,6 +6,7 @@ use super::marks::Marker;
 use super::{Garbled, Hints, State};
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
+use crate::image::ImageFile;
 use crate::spin::Manner;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -13,7 +14,7 @@ use std::io;
 use std::os::fd::{FromRawFd, OwnedFd};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-/// The worker's end of its line. Its methods never block: sleep on [`Line::news`] or [`Line::alarm`].
+/// The worker's end of its line. Its methods never block: sleep on [`Line::news`].
 pub struct Line {
     index: usize,
     wires: &'static Wires,
@@ -25,21 +26,21 @@ pub struct Line {
 }
 
 impl Line {
-    /// Takes up the line that `description`, the value of [`super::LINE_VARIABLE`], names.
+    /// Takes up the line that `description`, the value of [`super::LINE_VARIABLE`], names, and gives the node's image too.
     ///
     /// # Safety
     /// The descriptors that it names become the line's own, so nothing else may own them.
-    pub unsafe fn inherit(description: &str) -> io::Result<Self> {
+    pub unsafe fn inherit(description: &str) -> io::Result<(Self, ImageFile)> {
         let numbers: Option<Vec<u32>> = description.split(',').map(|number| number.parse().ok()).collect();
-        let Some(&[index, wires, board, bell]) = numbers.as_deref() else {
+        let Some(&[index, wires, board, bell, image]) = numbers.as_deref() else {
             return Err(io::ErrorKind::InvalidInput.into());
         };
         // SAFETY: the caller's promise. They are closed only once they have proved to be ours.
-        let [wires, board, bell] = [wires, board, bell]
+        let [wires, board, bell, image] = [wires, board, bell, image]
             .map(|number| std::mem::ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number as i32) }));
         let mapped = (Mapped::<Wires>::open(&*wires)?, Mapped::open(&*board)?);
-        let [_, _, bell] = [wires, board, bell].map(std::mem::ManuallyDrop::into_inner);
-        Ok(Self {
+        let [_, _, bell, image] = [wires, board, bell, image].map(std::mem::ManuallyDrop::into_inner);
+        let line = Self {
             index: index as usize % MAX_LINES,
             wires: Box::leak(Box::new(mapped.0)),
             board: mapped.1,
@@ -47,17 +48,13 @@ impl Line {
             inbox: Inbox::default(),
             outbox: Outbox::default(),
             marker: Marker::default(),
-        })
+        };
+        Ok((line, ImageFile::inherit(image)?))
     }
 
     /// Woken when a message comes, and when there is room for more of what was sent.
     pub fn news(&self) -> &'static Event {
         &self.wires.news
-    }
-
-    /// Woken when an urgent message comes.
-    pub fn alarm(&self) -> &'static Event {
-        &self.wires.alarm
     }
 
     /// Whether there is something to receive.

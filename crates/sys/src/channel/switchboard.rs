@@ -4,6 +4,7 @@ use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::wake_thread::WakeThread;
 use super::{Garbled, Hints, LINE_VARIABLE, Mark};
+use crate::image::ImageFile;
 use crate::spin::Manner;
 use rustix::event::{EventfdFlags, eventfd};
 use serde::Serialize;
@@ -43,6 +44,7 @@ pub struct Switchboard {
 struct Inherited {
     board: OwnedFd,
     bell: OwnedFd,
+    image: OwnedFd,
 }
 
 /// What a process must inherit to find its line.
@@ -54,14 +56,14 @@ pub struct Plug {
 
 impl Plug {
     /// The descriptors, which it must get under the same numbers.
-    pub fn descriptors(&self) -> [BorrowedFd<'_>; 3] {
-        [&self.wires, &self.inherited.board, &self.inherited.bell].map(AsFd::as_fd)
+    pub fn descriptors(&self) -> [BorrowedFd<'_>; 4] {
+        [&self.wires, &self.inherited.board, &self.inherited.bell, &self.inherited.image].map(AsFd::as_fd)
     }
 
     /// The entry for its environment. It has one length in every worker, so their stacks are laid out alike.
     pub fn variable(&self) -> String {
-        let [a, b, c] = self.descriptors().map(|file| file.as_raw_fd());
-        format!("{LINE_VARIABLE}={:07},{a:07},{b:07},{c:07}", self.index)
+        let [a, b, c, d] = self.descriptors().map(|file| file.as_raw_fd());
+        format!("{LINE_VARIABLE}={:07},{a:07},{b:07},{c:07},{d:07}", self.index)
     }
 }
 
@@ -70,19 +72,17 @@ struct End {
     inbox: Inbox,
     outbox: Outbox,
     marks: Inbox,
-    /// Whether the outbox holds something urgent.
-    urgent: bool,
     garbled: bool,
 }
 
 impl Switchboard {
-    /// A switchboard with no lines.
-    pub fn new() -> io::Result<Self> {
+    /// A switchboard with no lines, whose workers will all have this image.
+    pub fn new(image: &ImageFile) -> io::Result<Self> {
         let (board, file) = Mapped::create()?;
         let bell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
         Ok(Self {
             board,
-            inherited: Arc::new(Inherited { board: file, bell }),
+            inherited: Arc::new(Inherited { board: file, bell, image: image.as_fd().try_clone_to_owned()? }),
             lines: Vec::new(),
             calling: VecDeque::new(),
             scanned: false,
@@ -109,9 +109,8 @@ impl Switchboard {
         let (wires, file) = Mapped::create()?;
         self.lines.resize_with(self.lines.len().max(index + 1), || None);
         let (inbox, outbox, marks) = Default::default();
-        self.lines[index] =
-            Some(End { wires: Arc::new(wires), inbox, outbox, marks, urgent: false, garbled: false });
-        self.send(LineId(index), welcome, false);
+        self.lines[index] = Some(End { wires: Arc::new(wires), inbox, outbox, marks, garbled: false });
+        self.send(LineId(index), welcome);
         self.flush();
         Ok((LineId(index), Plug { index, wires: file, inherited: Arc::clone(&self.inherited) }))
     }
@@ -184,15 +183,13 @@ impl Switchboard {
         }
     }
 
-    /// Queues a message until the next [`flush`](Self::flush). An `urgent` one reaches a worker that is
-    /// not in a call too. A closed line takes nothing.
-    pub fn send(&mut self, line: LineId, message: &impl Serialize, urgent: bool) {
+    /// Queues a message until the next [`flush`](Self::flush).
+    pub fn send(&mut self, line: LineId, message: &impl Serialize) {
         let Some(end) = &mut self.lines[line.0] else { return };
-        if end.outbox.is_empty() || urgent {
+        if end.outbox.is_empty() {
             self.unflushed.push(line);
         }
         end.outbox.push(message);
-        end.urgent |= urgent;
     }
 
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.
@@ -226,10 +223,6 @@ impl Switchboard {
                     end.garbled = true;
                     self.calling.push_back(line);
                 }
-            }
-            if end.urgent {
-                end.wires.alarm.wake();
-                end.urgent = !end.outbox.is_empty();
             }
         }
     }

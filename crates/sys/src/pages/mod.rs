@@ -1,69 +1,67 @@
-//! Pages that fault when they are absent, or written while closed: by `userfaultfd`, or else by `mprotect`.
+//! A worker's shared pages: absent, mapped from its node's image, or private copies.
+//!
+//! The ranges are anonymous memory in which a touch faults, by `userfaultfd` or else by `mprotect`. A copy is such a
+//! page, filled. Runs of the image are mapped over it, and are guarded by `mprotect` in either case: that needs no recent
+//! kernel, and a run that it opens again does not fault page by page.
 
-mod huge;
-mod mprotect;
+mod runs;
 mod userfault;
 
-use huge::HugePages;
-use lockclock_memory::{PAGE_SIZE, Page, PageBytes};
-use mprotect::Mprotect;
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes};
+use runs::{Kind, Runs};
+use rustix::mm::{Advice, MapFlags, MprotectFlags, ProtFlags, madvise, mmap, mmap_anonymous, mprotect};
 use std::ffi::c_void;
 use std::io;
 use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use userfault::Userfault;
 
-/// How faults are provoked.
+/// The kernel's limit on a process's mappings, where `/proc` does not tell.
+const USUAL_MAPPING_LIMIT: usize = 65_530;
+
+const READ_WRITE: ProtFlags = ProtFlags::READ.union(ProtFlags::WRITE);
+
+/// How faults on absent pages are provoked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mechanism {
-    /// Bits in the page tables, which raise `SIGBUS`. Needs Linux 5.11, and no privilege.
+    /// Empty entries in the page tables, which raise `SIGBUS`. Needs Linux 5.11, and no privilege.
     Userfaultfd,
-    /// A mapping for each run of like pages, which raises `SIGSEGV`. Works everywhere.
+    /// A mapping for each run of copies, and `SIGSEGV`. Works everywhere.
     Mprotect,
 }
 
-/// The ranges of this process in which pages can be absent or closed to writes.
+/// The ranges of this process that are shared.
 ///
 /// Its methods take pages of those ranges only. They panic when the kernel refuses, which leaves no way on.
 pub struct Pages {
-    trap: Trap,
-    huge: HugePages,
-}
-
-enum Trap {
-    Userfault(Userfault),
-    Mprotect(Mprotect),
+    userfault: Option<Userfault>,
+    /// Whether a child made by `fork` has the ranges. It never has the image.
+    is_inherited: bool,
+    ranges: Vec<Range<Page>>,
+    runs: Runs,
+    /// Half the kernel's limit on mappings. The rest is for the program, and for splits made between two checks.
+    most_runs: usize,
 }
 
 impl Pages {
     /// No ranges yet. Fails if this kernel or container does not allow the mechanism.
-    pub fn new(mechanism: Mechanism) -> io::Result<Self> {
-        let trap = match mechanism {
-            Mechanism::Userfaultfd => Trap::Userfault(Userfault::new()?),
-            Mechanism::Mprotect => Trap::Mprotect(Mprotect::new()),
-        };
-        Ok(Self { trap, huge: HugePages::default() })
+    pub fn new(mechanism: Mechanism, is_inherited: bool) -> io::Result<Self> {
+        let userfault = (mechanism == Mechanism::Userfaultfd).then(Userfault::new).transpose()?;
+        let limit = std::fs::read_to_string("/proc/sys/vm/max_map_count").ok();
+        let limit = limit.and_then(|text| text.trim().parse().ok()).unwrap_or(USUAL_MAPPING_LIMIT);
+        Ok(Self { userfault, is_inherited, ranges: Vec::new(), runs: Runs::default(), most_runs: limit / 2 })
     }
 
-    /// The mechanism in use.
-    pub fn mechanism(&self) -> Mechanism {
-        match self.trap {
-            Trap::Userfault(_) => Mechanism::Userfaultfd,
-            Trap::Mprotect(_) => Mechanism::Mprotect,
-        }
+    /// The ranges.
+    pub fn ranges(&self) -> &[Range<Page>] {
+        &self.ranges
     }
 
-    /// Adds a range of absent pages where nothing is mapped yet. It costs no memory, and no room in a
-    /// core dump. A child made by `fork` gets it only if it is `inherited`.
-    pub fn reserve(&mut self, pages: Range<Page>, inherited: bool) -> io::Result<()> {
+    /// Adds a range of absent pages where nothing is mapped yet. It costs no memory, and no room in a core dump.
+    pub fn reserve(&mut self, pages: Range<Page>) -> io::Result<()> {
         // SAFETY: with this flag the kernel replaces nothing.
-        unsafe { self.map(&pages, MapFlags::FIXED_NOREPLACE) }?;
-        let (start, length) = span(&pages);
-        // SAFETY: neither advice changes what the mapping holds.
-        unsafe {
-            madvise(start, length, Advice::LinuxDontDump)?;
-            madvise(start, length, if inherited { Advice::LinuxDoFork } else { Advice::LinuxDontFork })?;
-        }
+        unsafe { self.make_absent(&pages, MapFlags::FIXED_NOREPLACE) }?;
+        self.ranges.push(pages);
         Ok(())
     }
 
@@ -73,70 +71,140 @@ impl Pages {
     /// Nothing may rely on what the range held.
     pub unsafe fn replace(&mut self, pages: Range<Page>) -> io::Result<()> {
         // SAFETY: the caller's promise.
-        unsafe { self.map(&pages, MapFlags::FIXED) }
+        unsafe { self.make_absent(&pages, MapFlags::FIXED) }?;
+        self.ranges.push(pages);
+        Ok(())
     }
 
-    unsafe fn map(&mut self, pages: &Range<Page>, placement: MapFlags) -> io::Result<()> {
+    unsafe fn make_absent(&self, pages: &Range<Page>, placement: MapFlags) -> io::Result<()> {
         let (start, length) = span(pages);
-        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | placement;
-        // SAFETY: the caller answers for `placement`.
-        if unsafe { mmap_anonymous(start, length, ProtFlags::READ | ProtFlags::WRITE, flags) }? != start {
-            return Err(io::ErrorKind::AddrInUse.into());
+        // SAFETY: the caller answers for `placement`. The rest touches only what has just been mapped.
+        unsafe {
+            if mmap_anonymous(start, length, READ_WRITE, MapFlags::PRIVATE | MapFlags::NORESERVE | placement)?
+                != start
+            {
+                return Err(io::ErrorKind::AddrInUse.into());
+            }
+            madvise(start, length, Advice::LinuxDontDump)?;
+            if !self.is_inherited {
+                madvise(start, length, Advice::LinuxDontFork)?;
+            }
+            if let Some(userfault) = &self.userfault {
+                return userfault.arm(pages);
+            }
+            // Pieces of a mapping merge again only if it was written before it was first split.
+            start.cast::<u8>().write_volatile(0);
+            madvise(start, length, Advice::LinuxDontNeed)?;
+            Ok(mprotect(start, length, MprotectFlags::empty())?)
         }
-        match &mut self.trap {
-            Trap::Userfault(trap) => trap.arm(pages),
-            // SAFETY: just mapped, and writable.
-            Trap::Mprotect(trap) => unsafe { trap.arm(pages) },
+    }
+
+    /// Maps the image's pages at these, which are no copies, or changes what they allow.
+    ///
+    /// # Safety
+    /// As for every method below, the pages must lie in the ranges.
+    pub unsafe fn map(&mut self, pages: Range<Page>, image: BorrowedFd, writable: bool) {
+        let access = if writable { READ_WRITE } else { ProtFlags::READ };
+        let fresh = Block::covering(pages.clone())
+            .flat_map(|(block, among)| block.pages(among & !self.runs.of_image(block)));
+        let mut is_all_fresh = false;
+        for run in lockclock_memory::runs(fresh) {
+            let (start, length) = span(&run);
+            let flags = MapFlags::SHARED | MapFlags::FIXED | MapFlags::POPULATE;
+            // SAFETY: the caller's promise.
+            let mapped = unsafe {
+                mmap(start, length, access, flags, image, start as u64)
+                    .and_then(|_| madvise(start, length, Advice::LinuxDontFork))
+            };
+            mapped.expect("cannot map shared pages; is memory exhausted?");
+            is_all_fresh = run == pages;
         }
-    }
-
-    /// Makes an absent page present.
-    ///
-    /// # Safety
-    /// The page must lie in one of the ranges.
-    pub unsafe fn install(&mut self, page: Page, bytes: &PageBytes, writable: bool) {
-        let done = match &mut self.trap {
-            Trap::Userfault(trap) => trap.install(page, bytes, writable),
+        if !is_all_fresh {
             // SAFETY: the caller's promise.
-            Trap::Mprotect(trap) => unsafe { trap.install(page, bytes, writable) },
-        };
-        done.expect("cannot fill a shared page; is memory exhausted?");
+            unsafe { protect(&pages, MprotectFlags::from_bits_retain(access.bits())) };
+        }
+        self.runs.set(pages, if writable { Kind::Writable } else { Kind::Readable });
     }
 
-    /// Opens present pages to writes, or closes them. A long run that is opened moves into huge pages.
+    /// Makes mapped pages absent.
     ///
     /// # Safety
-    /// The pages must lie in the ranges.
-    pub unsafe fn protect(&mut self, pages: Range<Page>, writable: bool) {
-        let done = match &mut self.trap {
-            Trap::Userfault(trap) => trap.protect(&pages, writable),
-            // SAFETY: the caller's promise.
-            Trap::Mprotect(trap) => unsafe { trap.protect(&pages, writable) },
-        };
-        done.expect("cannot change the protection of shared pages");
-        self.huge.protected(&pages, writable);
+    /// See [`Self::map`].
+    pub unsafe fn hide(&mut self, pages: Range<Page>) {
+        // SAFETY: the caller's promise.
+        unsafe { protect(&pages, MprotectFlags::empty()) };
+        self.runs.set(pages, Kind::Hidden);
     }
 
-    /// Makes pages absent, and frees their memory.
+    /// Makes an absent page a private copy.
     ///
     /// # Safety
-    /// The pages must lie in the ranges.
+    /// See [`Self::map`].
+    pub unsafe fn install(&mut self, page: Page, bytes: &PageBytes) {
+        let pages = page..page.next();
+        if self.runs.of_image(page.block()).contains(page) {
+            // SAFETY: the caller's promise, and the page is absent.
+            unsafe { self.make_absent(&pages, MapFlags::FIXED) }.expect("cannot replace a shared page");
+            self.runs.set(pages.clone(), Kind::Replaced);
+        }
+        if let Some(userfault) = &self.userfault {
+            return userfault.install(page, bytes).expect("cannot copy a shared page; is memory exhausted?");
+        }
+        // SAFETY: the caller's promise, and the page is writable when it is written.
+        unsafe {
+            protect(&pages, MprotectFlags::READ | MprotectFlags::WRITE);
+            span(&pages).0.cast::<PageBytes>().copy_from_nonoverlapping(bytes, 1);
+        }
+        self.runs.set(pages, Kind::Copy);
+    }
+
+    /// Makes copies absent, and frees their memory.
+    ///
+    /// # Safety
+    /// See [`Self::map`].
     pub unsafe fn discard(&mut self, pages: Range<Page>) {
-        self.huge.discarded(&pages);
-        let (start, length) = span(&pages);
         // SAFETY: the caller's promise.
         unsafe {
-            if let Trap::Mprotect(trap) = &mut self.trap {
-                trap.hide(&pages).expect("cannot change the protection of shared pages");
+            if self.userfault.is_none() {
+                protect(&pages, MprotectFlags::empty());
+                self.runs.set(pages.clone(), Kind::Absent);
             }
-            madvise(start, length, Advice::LinuxDontNeed).expect("cannot drop shared pages");
+            self.vacate(pages);
         }
+    }
+
+    /// Frees what the process keeps for pages that are absent. Linux frees a page table when given all its pages at once.
+    ///
+    /// # Safety
+    /// See [`Self::map`].
+    pub unsafe fn vacate(&mut self, pages: Range<Page>) {
+        let (start, length) = span(&pages);
+        // SAFETY: the caller's promise.
+        unsafe { madvise(start, length, Advice::LinuxDontNeed) }.expect("cannot drop shared pages");
     }
 
     /// Whether the kernel's limit on mappings is near.
     pub fn is_crowded(&self) -> bool {
-        matches!(&self.trap, Trap::Mprotect(trap) if trap.is_crowded())
+        self.runs.edges() > self.most_runs
     }
+
+    /// Makes every page absent, and each range one mapping again.
+    ///
+    /// # Safety
+    /// Nothing may rely on what the copies held.
+    pub unsafe fn clear(&mut self) {
+        for range in &self.ranges {
+            // SAFETY: the caller's promise.
+            unsafe { self.make_absent(range, MapFlags::FIXED) }.expect("cannot drop shared pages");
+        }
+        self.runs = Runs::default();
+    }
+}
+
+unsafe fn protect(pages: &Range<Page>, flags: MprotectFlags) {
+    let (start, length) = span(pages);
+    // SAFETY: the caller's promise.
+    unsafe { mprotect(start, length, flags) }.expect("cannot change the protection of shared pages");
 }
 
 fn span(pages: &Range<Page>) -> (*mut c_void, usize) {

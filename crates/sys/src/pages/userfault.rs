@@ -6,20 +6,15 @@ use crate::descriptor::out_of_the_way;
 use linux_raw_sys::general as kernel;
 use linux_raw_sys::ioctl::{UFFDIO_API, UFFDIO_COPY, UFFDIO_REGISTER};
 use lockclock_memory::{PAGE_SIZE, Page, PageBytes};
-use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
+use rustix::ioctl::{Opcode, Updater, ioctl};
 use rustix::mm::{MapFlags, ProtFlags, UserfaultfdFlags, mmap_anonymous, munmap, userfaultfd};
 use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 
 const API: u64 = 0xAA;
-const UFFDIO_WRITEPROTECT: Opcode = opcode::read_write::<kernel::uffdio_writeprotect>(API as u8, 0x06);
 const REGISTER_MISSING: u64 = 1 << 0;
-const REGISTER_PROTECTED: u64 = 1 << 1;
 const COPY_DONT_WAKE: u64 = 1 << 0;
-const COPY_PROTECTED: u64 = 1 << 1;
-const PROTECT: u64 = 1 << 0;
-const UNPROTECT_DONT_WAKE: u64 = 1 << 1;
 
 pub(super) struct Userfault(OwnedFd);
 
@@ -29,29 +24,27 @@ impl Userfault {
             UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::from_bits_retain(kernel::UFFD_USER_MODE_ONLY);
         // SAFETY: it has no effect until a range is registered.
         let this = Self(out_of_the_way(unsafe { userfaultfd(flags) }?));
-        let features = u64::from(kernel::UFFD_FEATURE_SIGBUS | kernel::UFFD_FEATURE_PAGEFAULT_FLAG_WP);
+        let features = u64::from(kernel::UFFD_FEATURE_SIGBUS);
         // SAFETY: the argument is this request's.
         unsafe { this.request::<UFFDIO_API, _>(kernel::uffdio_api { api: API, features, ioctls: 0 }) }?;
         this.rehearse()?;
         Ok(this)
     }
 
-    /// Some kernels and sandboxes accept the handshake, and yet cannot protect a page.
+    /// Some kernels and sandboxes accept the handshake, and yet cannot fill a page.
     fn rehearse(&self) -> io::Result<()> {
         let access = ProtFlags::READ | ProtFlags::WRITE;
         // SAFETY: the kernel picks a free address.
         let start = unsafe { mmap_anonymous(std::ptr::null_mut(), PAGE_SIZE, access, MapFlags::PRIVATE) }?;
         let page = Page(start as u64 / PAGE_SIZE as u64);
-        let done = (self.arm(&(page..page.next())))
-            .and_then(|()| self.install(page, &[0; PAGE_SIZE], false))
-            .and_then(|()| self.protect(&(page..page.next()), true));
+        let done = self.arm(&(page..page.next())).and_then(|()| self.install(page, &[0; PAGE_SIZE]));
         // SAFETY: mapped above, and known to nobody else.
         unsafe { munmap(start, PAGE_SIZE) }?;
         done
     }
 
     pub fn arm(&self, pages: &Range<Page>) -> io::Result<()> {
-        let mode = REGISTER_MISSING | REGISTER_PROTECTED;
+        let mode = REGISTER_MISSING;
         // SAFETY: the argument is this request's.
         unsafe {
             self.request::<UFFDIO_REGISTER, _>(kernel::uffdio_register {
@@ -62,24 +55,16 @@ impl Userfault {
         }
     }
 
-    pub fn install(&self, page: Page, bytes: &PageBytes, writable: bool) -> io::Result<()> {
+    pub fn install(&self, page: Page, bytes: &PageBytes) -> io::Result<()> {
         let copy = kernel::uffdio_copy {
             dst: page.start().0,
             src: bytes.as_ptr() as u64,
             len: PAGE_SIZE as u64,
-            mode: if writable { COPY_DONT_WAKE } else { COPY_DONT_WAKE | COPY_PROTECTED },
+            mode: COPY_DONT_WAKE,
             copy: 0,
         };
         // SAFETY: the argument is this request's, and the kernel fills only an absent page of an armed range.
         unsafe { self.request::<UFFDIO_COPY, _>(copy) }
-    }
-
-    pub fn protect(&self, pages: &Range<Page>, writable: bool) -> io::Result<()> {
-        let mode = if writable { UNPROTECT_DONT_WAKE } else { PROTECT };
-        // SAFETY: the argument is this request's.
-        unsafe {
-            self.request::<UFFDIO_WRITEPROTECT, _>(kernel::uffdio_writeprotect { range: range(pages), mode })
-        }
     }
 
     /// # Safety

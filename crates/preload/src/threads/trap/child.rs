@@ -12,7 +12,7 @@ use lockclock::interpose::Use;
 use lockclock::runtime;
 use lockclock_memory::{PAGE_SIZE, PageBytes};
 use rustix::io::retry_on_intr;
-use rustix::mm::{MprotectFlags, mprotect};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use rustix::net::{SendFlags, send};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -47,7 +47,10 @@ pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
     change_action(libc::SIGSEGV, |action| action.handler = (on_fault as *const ()).addr());
     for range in &child.shared {
         // SAFETY: the child is on a private stack, and its handler brings back what it touches.
-        let _ = unsafe { mprotect(range.start as *mut c_void, range.len(), MprotectFlags::empty()) };
+        let _ = unsafe {
+            let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED;
+            mmap_anonymous(range.start as *mut c_void, range.len(), ProtFlags::empty(), flags)
+        };
     }
     super::start().expect("it worked in the parent");
 }

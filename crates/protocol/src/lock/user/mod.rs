@@ -34,8 +34,6 @@ pub(crate) enum LockEvent {
     Progressed,
     /// The lock is new to this node, and its sections have been writing these pages.
     Expected(Vec<Page>),
-    /// The token is only a few machines away, so its waiters should get ready.
-    Approaching,
     /// These workers' tries have failed.
     Refused(Vec<WorkerId>),
     /// All the lock's bytes on a page that is delegated to it, good for so many rounds.
@@ -110,10 +108,6 @@ impl LockUser {
         self.held_by(worker).next().is_some()
     }
 
-    pub fn waiters(&self, lock: LockId) -> impl Iterator<Item = WorkerId> {
-        self.tokens[&lock].waiters.iter().copied()
-    }
-
     /// The waiters that the latest turn has brought near to theirs.
     pub fn coming_up(&self, lock: LockId) -> impl Iterator<Item = WorkerId> {
         self.tokens[&lock].coming_up()
@@ -156,10 +150,7 @@ impl LockUser {
             ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, &mut merge, cx),
             ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
             ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
-            ToLockUser::Follow(visit, successor) => {
-                token.handle_follow(visit, successor);
-                return LockEvent::Approaching;
-            }
+            ToLockUser::Follow(visit, successor) => token.handle_follow(visit, successor),
             ToLockUser::Busy(visit) => return LockEvent::Refused(token.handle_busy(visit)),
             ToLockUser::Expect(pages) => return LockEvent::Expected(pages),
             ToLockUser::Checked(page, round, changes) => return LockEvent::Checked { page, round, changes },

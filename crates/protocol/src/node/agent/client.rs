@@ -1,12 +1,12 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
-use crate::page::cache::Fault;
-use crate::registry::{Ask, CircleId, Meeting};
-use crate::types::call::{Barrier, Question};
+use crate::LockId;
+use crate::page::Fault;
+use crate::types::call::Question;
 use crate::types::job::Exit;
-use crate::wire::request::Part;
-use crate::{LockId, WorkerId};
-use lockclock_memory::{Changes, Clock, Stamp};
+use crate::wire::RequestId;
+use lockclock_memory::{Address, Changes, Clock, Page, Stamp};
+use std::ops::Range;
 
 /// What a worker is waiting for.
 #[derive(Default)]
@@ -14,56 +14,62 @@ pub(super) enum Task {
     #[default]
     Idle,
     Fault(Fault),
-    /// For all circles to be wound up, before it asks for a lock.
-    Recess {
-        lock: LockId,
-        wait: bool,
+    /// For the page at the start of the bytes that are left.
+    Rewrite {
+        range: Range<Address>,
+        after: Stamp,
+        /// The rounds that had begun when it was asked for.
+        round: u64,
     },
     Acquire(LockId),
-    /// For what it was shown under its other locks to be saved, before its release may be made.
-    Release {
-        lock: LockId,
-        changes: Changes,
-        keep: bool,
-    },
+    Release(Release),
     Save(LockId, Clock),
-    /// For the same, before its unlocked writes may be sent.
-    Publish(Changes, Part),
-    /// The same for the last of them before a barrier, whose round writes back its locks.
-    Arrive(Changes),
-    /// For the rest of its circle.
-    Meet,
-    /// For room to send more of them.
-    Room,
-    /// For them to be acknowledged, before it claims pages.
-    Claim,
-    /// For its pending requests, after which it is answered, or goes on to the registry.
+    /// For what it was shown under the locks that it holds to be saved, before its publication may begin.
+    Publish(Publication),
+    /// For that publication, and its write-backs.
+    Publishing(Sequel),
+    /// For its pending requests, after which it is answered.
     PendingRequests,
     Sleep,
     /// For its pending requests, one of which takes it out of a condition variable's queue.
     Dequeue,
     /// For its pending requests, before this goes to the registry.
     Question(Question),
-    /// For the registry. `sent` is false while the question waits for the node's other ranks.
+    /// For the registry. `sent` is false while an arrival waits for the node's other members.
     Answer {
         question: Question,
         sent: bool,
     },
-    /// A rank that has finished waits for the job's end, since it has exclusive pages.
-    Linger,
 }
 
-/// One worker's way into a circle.
-#[derive(Default)]
-pub(super) struct Habit {
-    /// The barrier that it has been stepping at, and how many times.
-    pub steps: Option<(Barrier, u8)>,
-    /// The question with which it wished for a circle, unless a recess was called since.
-    pub wished: Option<u64>,
-    /// Its circle, which counts as one of its pending requests.
-    pub circle: Option<CircleId>,
-    /// The meeting that its arrival comes from, if its circle left one unfinished.
-    pub meeting: Option<Meeting>,
+/// A release that waits for all that it depends on to be saved.
+pub(super) struct Release {
+    pub lock: LockId,
+    pub changes: Changes,
+    pub opened: Vec<Page>,
+    pub keep: bool,
+    /// The last of the node's requests about pages that it waits for.
+    pub after: RequestId,
+}
+
+pub(super) struct Publication {
+    pub occasion: crate::page::Occasion,
+    pub write_back: crate::wire::request::WriteBack,
+    pub sequel: Sequel,
+}
+
+/// What follows a publication.
+pub(super) enum Sequel {
+    Answer,
+    Acquire {
+        lock: LockId,
+        wait: bool,
+    },
+    /// That acquire has been given up.
+    TimeOut,
+    Ask(Question),
+    /// The worker has ended, and the registry is to be told.
+    Burial,
 }
 
 #[derive(Default)]
@@ -72,9 +78,8 @@ pub(super) struct Client {
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
-    /// What it will ask the registry once its publication is complete.
-    pub bound_for: Option<Question>,
-    pub habit: Habit,
+    /// The barrier that it is arriving at must show it saved writes.
+    pub needs_round: bool,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
     /// The registry knows that it has finished or died.
@@ -88,25 +93,5 @@ impl Client {
     /// The entry of a worker that [has departed](super::Agent::forget_departed). How it ended no longer matters.
     pub fn departed() -> Self {
         Self { retired: true, exit: Some(Exit::Status(0)), exit_sent: true, ..Self::default() }
-    }
-
-    /// Its latest question, as the registry takes it.
-    pub fn ask(&self, worker: WorkerId, question: &Question) -> Ask {
-        match (question, &self.habit.meeting) {
-            (&Question::Barrier(barrier), Some(meeting)) => {
-                Ask::Resume(worker, self.asked, barrier, meeting.clone())
-            }
-            _ => Ask::Question(worker, self.asked, question.clone()),
-        }
-    }
-
-    /// Whether it waits at a barrier, having handed over all its writes.
-    pub fn is_at_barrier(&self) -> bool {
-        self.exit.is_none()
-            && match self.task {
-                Task::Claim | Task::PendingRequests => matches!(self.bound_for, Some(Question::Barrier(_))),
-                Task::Answer { question: Question::Barrier(_), .. } => true,
-                _ => false,
-            }
     }
 }

@@ -1,47 +1,43 @@
-//! Where locks meet pages: a lock's bytes go into the cache, and a grant goes to its worker with the pages that it needs.
+//! Where locks meet pages: a lock's bytes go into the image, and a grant goes to its worker with the pages that it needs.
 
 use super::Agent;
-use super::client::Task;
+use super::client::{Release, Task};
 use crate::context::{Context, Output};
 use crate::lock::{Grant, LockEvent, NewBytes};
-use crate::page::cache::Cache;
-use crate::types::call::Refusal;
+use crate::page::PageUser;
+use crate::types::call::{Answer, Refusal};
 use crate::wire::ToLockUser;
 use crate::wire::request::{Done, Reply};
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Changes, Clock};
+use lockclock_memory::Clock;
 
 /// Merges a lock's bytes into the node's pages as they appear.
-fn merge_into(cache: &mut Cache) -> impl FnMut(NewBytes, &mut Context) {
+fn merge_into(pages: &mut PageUser) -> impl FnMut(NewBytes, &mut Context) {
     |bytes, cx| match bytes {
-        NewBytes::Present { lock, changes, writer } => cache.merge(changes, Some(lock), writer, cx),
-        NewBytes::Omitted { lock, since, extent } => cache.add_gaps(lock, since, extent),
+        NewBytes::Present { lock, changes } => pages.merge(changes, lock, cx),
+        NewBytes::Omitted { lock, since, extent } => pages.add_gaps(lock, since, extent, cx),
     }
 }
 
 impl Agent {
     pub fn handle_lock(&mut self, lock: LockId, message: ToLockUser, cx: &mut Context) {
-        let cache = &mut self.pages.cache;
-        let event = self.locks.handle_message(lock, message, merge_into(cache), cx);
+        let event = self.locks.handle_message(lock, message, merge_into(&mut self.pages), cx);
         match event {
             LockEvent::Progressed => {}
             LockEvent::Expected(pages) => {
-                pages.into_iter().chain([lock.0.page()]).for_each(|page| cache.prefetch(page, cx));
-            }
-            LockEvent::Approaching => {
-                self.locks.waiters(lock).for_each(|waiter| cache.settle_pending_invalidations(waiter, cx));
+                pages.into_iter().chain([lock.0.page()]).for_each(|page| self.pages.prefetch(page, cx));
             }
             LockEvent::Refused(workers) => self.refuse(workers, cx),
             LockEvent::Checked { page, round, changes } => {
                 cx.counters.received_bytes += changes.len() as u64;
-                cache.merge(&changes, Some(lock), None, cx);
-                cache.handle_checked(page, lock, round, cx);
+                self.pages.merge(&changes, lock, cx);
+                self.pages.handle_checked(page, lock, round, cx);
                 return self.retry_faults(page.block(), cx);
             }
             LockEvent::Read { block, pages, changes, others, covers } => {
                 cx.counters.received_bytes += changes.len() as u64;
-                cache.merge(&changes, Some(lock), None, cx);
-                cache.narrow_gap(lock, block, pages, others, covers);
+                self.pages.merge(&changes, lock, cx);
+                self.pages.narrow_gap(lock, block, pages, others, covers);
                 return self.retry_faults(block, cx);
             }
         }
@@ -55,14 +51,14 @@ impl Agent {
         let Some(predicted) = self.locks.acquire(worker, lock, wait) else {
             return self.refuse([worker], cx);
         };
-        predicted.iter().for_each(|&page| self.pages.cache.prefetch(page, cx));
+        predicted.iter().for_each(|&page| self.pages.prefetch(page, cx));
         self.client(worker).task = Task::Acquire(lock);
         self.advance_lock(lock, cx);
     }
 
     fn refuse(&mut self, triers: impl IntoIterator<Item = WorkerId>, cx: &mut Context) {
         for worker in triers {
-            self.reply(worker, Err(Refusal::Busy).into(), cx);
+            self.reply(worker, Err(Refusal::Busy), Done::default(), cx);
         }
     }
 
@@ -73,7 +69,7 @@ impl Agent {
             return;
         };
         let pages = self.pages.begin_section(holder, lock, &predicted, cx);
-        self.reply(holder, Done { predicted, awaited, publishing, ..pages }, cx);
+        self.reply(holder, Ok(Answer::Done), Done { predicted, awaited, publishing, ..pages }, cx);
         for worker in self.locks.coming_up(lock) {
             cx.emit(Output::Reply { worker, reply: Reply::Next });
         }
@@ -81,31 +77,32 @@ impl Agent {
     }
 
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
-    pub(super) fn release(
-        &mut self,
-        worker: WorkerId,
-        lock: LockId,
-        changes: Changes,
-        keep: bool,
-        cx: &mut Context,
-    ) {
-        self.locks.note_release(lock, &changes, keep, cx);
-        let lies_beneath = |other| changes.pages().any(|page| self.pages.cache.has_bytes_of(page, other));
-        self.locks.write_back_handovers(worker, lock, lies_beneath, cx);
-        self.client(worker).task = Task::Release { lock, changes, keep };
+    pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
+        let Release { lock, changes, opened, keep, after } = &mut release;
+        *after = self.pages.prepare_release(*lock, changes, opened, cx);
+        self.locks.note_release(*lock, changes, *keep, cx);
+        let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
+        self.locks.write_back_handovers(worker, *lock, lies_beneath, cx);
+        self.client(worker).task = Task::Release(release);
+    }
+
+    /// Whether all that a release depends on is safe. If not, the worker is advanced again when that may have changed.
+    pub(super) fn may_commit(&mut self, worker: WorkerId, release: &mut Release, cx: &mut Context) -> bool {
+        while self.pages.await_requests(worker, release.after) {
+            if self.pages.are_safe(&release.opened, cx) {
+                return cx.pending.count(worker) == 0
+                    && self.locks.await_shown_saved(worker, Some(release.lock), cx);
+            }
+            release.after =
+                self.pages.prepare_release(release.lock, &mut release.changes, &release.opened, cx);
+        }
+        false
     }
 
     /// Makes a worker's release, lets the next worker in, and gives the clock that must be saved.
-    pub(super) fn commit(
-        &mut self,
-        worker: WorkerId,
-        lock: LockId,
-        changes: Changes,
-        keep: bool,
-        cx: &mut Context,
-    ) -> Clock {
-        self.barriers.note_release(cx);
-        let clock = self.locks.commit(worker, (lock, changes, keep), merge_into(&mut self.pages.cache), cx);
+    pub(super) fn commit(&mut self, worker: WorkerId, release: Release, cx: &mut Context) -> Clock {
+        let Release { lock, changes, keep, .. } = release;
+        let clock = self.locks.commit(worker, (lock, changes, keep), merge_into(&mut self.pages), cx);
         if !keep {
             self.advance_lock(lock, cx);
         }
@@ -114,7 +111,7 @@ impl Agent {
 
     /// Frees the locks of a worker that will never unlock them.
     pub(super) fn abandon(&mut self, worker: WorkerId, cx: &mut Context) {
-        while let Some(lock) = self.locks.abandon(worker, merge_into(&mut self.pages.cache), cx) {
+        while let Some(lock) = self.locks.abandon(worker, merge_into(&mut self.pages), cx) {
             self.advance_lock(lock, cx);
         }
     }

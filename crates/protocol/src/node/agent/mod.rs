@@ -3,7 +3,6 @@
 //! Locks, pages and barriers each keep their own state, and know nothing of each other. The agent connects them:
 //! it turns each of a worker's `requests` into a [`Task`], and [`Agent::advance`] takes that as far as it can go.
 
-mod circles;
 mod client;
 mod expects;
 mod locks;
@@ -16,15 +15,14 @@ mod warnings;
 use crate::barrier::BarrierUser;
 use crate::context::{Context, Output};
 use crate::lock::{CondWaiters, LockStatus, LockUser};
-use crate::page::PageUser;
+use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
-use crate::types::call::Question;
+use crate::types::call::{Answer, Outcome, Refusal};
 use crate::types::job::Exit;
-use crate::wire::request::{Done, Part, Reply};
+use crate::wire::request::{Done, Reply, WriteBack};
 use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
 use crate::{Epoch, WorkerId};
-use circles::Circles;
-use client::{Client, Task};
+use client::{Client, Publication, Sequel, Task};
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 use warnings::Warnings;
@@ -36,7 +34,6 @@ pub(crate) struct Agent {
     condvars: CondWaiters,
     pages: PageUser,
     barriers: BarrierUser,
-    circles: Circles,
     sweep: sweep::Sweep,
     /// How many of the registry's facts have come, and what they said.
     facts: u32,
@@ -72,14 +69,11 @@ impl Agent {
     /// A worker has departed when its process has ended, the registry knows that, and nothing is left to do for it.
     fn forget_departed(&mut self, cx: &Context) {
         let has_departed = |&worker: &WorkerId, client: &mut Client| {
-            let is_answered = cx.pending.count(worker) == 0 && client.habit.circle.is_none();
-            client.retired && client.exit_sent && is_answered && !self.pages.owns_pages(worker)
+            client.retired && client.exit_sent && cx.pending.count(worker) == 0
         };
         for (worker, _) in self.clients.extract_if(has_departed).collect::<Vec<_>>() {
             self.locks.forget_worker(worker);
             self.condvars.forget_worker(worker);
-            self.pages.forget_worker(worker);
-            self.barriers.forget_worker(worker);
         }
     }
 
@@ -97,32 +91,32 @@ impl Agent {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.locks.wants_tick()
+        self.locks.wants_tick() || self.barriers.wants_tick()
     }
 
-    pub fn submit_held_back(&mut self, cx: &mut Context) {
+    pub fn handle_tick(&mut self, cx: &mut Context) {
         self.locks.submit_held_back(cx);
+        let overdue = self.barriers.handle_tick();
+        self.send_arrivals(overdue, cx);
     }
 
     /// What a dead worker had begun to save or publish is finished. All else that it wanted is dropped.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit, cx: &mut Context) {
         let Some(client) = self.living_client(worker) else { return };
         client.exit = Some(exit);
-        self.pages.lose_recalled(worker, cx);
-        let client = self.client(worker);
         match std::mem::take(&mut client.task) {
             Task::Acquire(lock) => self.locks.withdraw(worker, lock),
-            task @ (Task::Release { .. } | Task::Save(..) | Task::Publish(..) | Task::Arrive(_)) => {
-                client.task = task
-            }
+            task @ (Task::Release(_) | Task::Save(..)) => client.task = task,
             _ => {}
         }
         self.condvars.dequeue(worker, cx);
-        self.break_step(worker, cx);
-        self.pages.cache.remove_worker(worker);
+        self.barriers.handle_exit(worker, cx);
         self.warnings.forget(worker);
+        // If the job ends with this worker, it must not wait for a page that may never come.
+        if exit != Exit::Status(0) && cx.job.death_ends_job(worker) {
+            cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Exit(worker, exit)]));
+        }
         self.advance(worker, cx);
-        self.send_arrivals(cx);
         self.forget_departed(cx);
     }
 
@@ -141,13 +135,11 @@ impl Agent {
 
     /// Reports what this node holds, and asks again for all that it was waiting for.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
-        self.pages.cache.enter(previous, cx);
+        self.pages.enter(previous, cx);
         cx.resend_requests();
         self.ask_again(cx);
         self.locks.enter(cx);
         self.condvars.enter();
-        self.barriers.enter(previous < Epoch::FIRST, cx);
-        self.orphan_circles(cx);
         self.advance_all(cx);
     }
 
@@ -157,14 +149,8 @@ impl Agent {
         }
     }
 
-    /// How many of a worker's requests are unanswered. A circle that it is in counts as one.
-    fn unanswered(&self, worker: WorkerId, cx: &Context) -> usize {
-        let is_in_circle = self.clients.get(&worker).is_some_and(|client| client.habit.circle.is_some());
-        cx.pending.count(worker) + usize::from(is_in_circle)
-    }
-
     fn handle_answered(&mut self, worker: WorkerId, cx: &mut Context) {
-        if self.unanswered(worker, cx) == 0 {
+        if cx.pending.count(worker) == 0 {
             self.locks.finish_write_backs(worker);
             self.finish_sweep(worker, cx);
         }
@@ -173,109 +159,110 @@ impl Agent {
 
     /// Takes a worker's task as far as it can go.
     fn advance(&mut self, worker: WorkerId, cx: &mut Context) {
-        if let Task::Recess { lock, wait } = self.client(worker).task
-            && self.barriers.allow_locks(cx)
-        {
-            return self.acquire(worker, lock, wait, cx);
-        }
         let mut task = std::mem::take(&mut self.client(worker).task);
-        let waiting = loop {
+        loop {
             match self.step(worker, task, cx) {
                 Continue(next) => task = next,
-                Break(waiting) => break waiting,
+                Break(Some(waiting)) => return self.client(worker).task = waiting,
+                Break(None) => return,
             }
-        };
-        self.client(worker).task = waiting;
-        if matches!(self.client(worker).task, Task::Answer { .. }) {
-            self.send_arrivals(cx);
         }
     }
 
-    fn step(&mut self, worker: WorkerId, task: Task, cx: &mut Context) -> ControlFlow<Task, Task> {
+    /// Gives the next task, or the one to wait with. It gives none if the worker has been handed to another part.
+    fn step(
+        &mut self,
+        worker: WorkerId,
+        mut task: Task,
+        cx: &mut Context,
+    ) -> ControlFlow<Option<Task>, Task> {
         let Client { exit, exit_sent, .. } = *self.client(worker);
-        let unanswered = self.unanswered(worker, cx);
-        let done = match task {
+        let is_answered = cx.pending.count(worker) == 0;
+        if let Task::Release(release) = &mut task
+            && !self.may_commit(worker, release, cx)
+        {
+            return Break(Some(task));
+        }
+        if let Task::Rewrite { range, after, round } = &mut task {
+            self.pages.rewrite(worker, range, *after, *round, cx);
+        }
+        let (outcome, done) = match task {
             Task::Fault(ref fault) => match self.pages.fault(worker, fault, self.locks.held_by(worker), cx) {
-                Some(done) => done,
-                None => return Break(task),
+                Some(done) => (Ok(Answer::Done), done),
+                None => return Break(Some(task)),
             },
-            Task::Release { .. } if !self.barriers.allow_locks(cx) => return Break(task),
-            // A release does not wait for unlocked writes that are in flight: it takes along what it needs of them.
-            Task::Release { lock, changes, keep }
-                if unanswered == self.pages.requests_in_flight(worker)
-                    && self.locks.await_shown_saved(worker, Some(lock), cx) =>
-            {
-                return Continue(Task::Save(lock, self.commit(worker, lock, changes, keep, cx)));
+            Task::Rewrite { range, .. } if range.is_empty() => {
+                (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
-            Task::Save(lock, clock) if self.locks.await_saved(worker, lock, clock, cx) => Done::default(),
-            Task::Publish(changes, part) if self.locks.await_shown_saved(worker, None, cx) => {
-                self.pages.publish(worker, changes, cx);
-                let Part::Last { except } = part else { return Continue(Task::Room) };
-                self.locks.write_back_used(worker, except, cx);
-                return Continue(Task::PendingRequests);
+            Task::Release(release) => {
+                return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
-            Task::Arrive(changes) if self.locks.await_shown_saved(worker, None, cx) => {
-                self.pages.publish(worker, changes, cx);
-                if exit.is_none() {
-                    self.pages.feed_halos(worker, cx);
-                }
-                return Continue(Task::Claim);
+            // The release may have made a page stale, which then lacks the worker's own bytes.
+            Task::Save(lock, clock) if self.locks.await_saved(worker, lock, clock, cx) => {
+                (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
-            Task::Room if self.pages.pages_in_flight(worker) < cx.job.limits.publishing_pages => {
-                Done::default()
+            Task::Publish(publication) if self.locks.await_shown_saved(worker, None, cx) => {
+                return Continue(Task::Publishing(self.begin_publication(worker, publication, cx)));
             }
-            Task::Claim if unanswered == 0 && exit.is_none() => {
-                self.pages.claim(worker, cx);
-                return Continue(Task::PendingRequests);
+            Task::Publishing(sequel) if self.pages.advance_publication(worker, cx) && is_answered => {
+                return self.follow_publication(worker, sequel, cx);
             }
-            Task::Claim if unanswered == 0 => return Continue(Task::PendingRequests),
-            Task::PendingRequests if unanswered == 0 => {
-                self.pages.drop_offers(worker);
-                match self.client(worker).bound_for.take().filter(|_| exit.is_none()) {
-                    Some(question) => return Continue(Task::Question(question)),
-                    None => Done::default(),
-                }
+            Task::PendingRequests if is_answered => {
+                (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
             Task::Sleep if self.condvars.should_wake(worker) => {
                 self.condvars.dequeue(worker, cx);
                 return Continue(Task::Dequeue);
             }
-            Task::Dequeue if unanswered == 0 => self.condvars.end_wait(worker).into(),
-            Task::Question(question) if unanswered == 0 => {
-                if matches!(question, Question::Leave { .. }) {
-                    self.abandon(worker, cx);
-                }
-                return Break(self.ask(worker, question, cx));
+            Task::Dequeue if is_answered => (self.condvars.end_wait(worker), Done::default()),
+            Task::Question(question) if is_answered => {
+                self.ask(worker, question, cx);
+                return Break(None);
             }
             Task::Idle if exit.is_some() && !exit_sent => {
-                self.bury(worker, cx);
-                return Break(task);
+                self.abandon(worker, cx);
+                let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
+                return Continue(Task::Publish(Publication { occasion, write_back, sequel: Sequel::Burial }));
             }
-            _ => return Break(task),
+            _ => return Break(Some(task)),
         };
-        self.reply(worker, done, cx);
+        self.reply(worker, outcome, done, cx);
         Continue(Task::Idle)
     }
 
-    /// Frees a dead worker's locks, and tells the registry once its pending requests are done.
+    fn follow_publication(
+        &mut self,
+        worker: WorkerId,
+        sequel: Sequel,
+        cx: &mut Context,
+    ) -> ControlFlow<Option<Task>, Task> {
+        match sequel {
+            Sequel::Answer => return Continue(Task::PendingRequests),
+            Sequel::Ask(question) => return Continue(Task::Question(question)),
+            Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
+            Sequel::TimeOut => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
+            Sequel::Burial => self.bury(worker, cx),
+        }
+        Break(None)
+    }
+
+    /// Tells the registry of a worker's end, now that what it and its teams had written is published.
     fn bury(&mut self, worker: WorkerId, cx: &mut Context) {
-        self.abandon(worker, cx);
-        let unanswered = self.unanswered(worker, cx);
+        self.pages.forget_worker(worker, cx);
+        self.barriers.forget_worker(worker, cx);
         let client = self.client(worker);
-        if let (Some(exit), 0) = (client.exit, unanswered) {
-            client.exit_sent = true;
-            if !client.retired {
-                cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Exit(worker, exit)]));
-            }
+        client.exit_sent = true;
+        if let Some(exit) = client.exit.filter(|_| !client.retired) {
+            cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Exit(worker, exit)]));
         }
     }
 
-    fn reply(&mut self, worker: WorkerId, done: Done, cx: &mut Context) {
+    fn reply(&mut self, worker: WorkerId, outcome: Outcome, done: Done, cx: &mut Context) {
         let client = self.client(worker);
         client.task = Task::Idle;
         if client.exit.is_none() {
-            cx.emit(Output::Reply { worker, reply: Reply::Done(Done { time: cx.time, ..done }) });
+            cx.emit(Output::Reply { worker, reply: Reply::Done(Done { outcome, time: cx.time, ..done }) });
         }
-        self.pages.cache.trim(cx);
+        self.pages.trim(cx);
     }
 }

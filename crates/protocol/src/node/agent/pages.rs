@@ -1,56 +1,61 @@
 //! Where pages meet the workers that wait for them.
 
 use super::Agent;
-use super::client::Task;
-use crate::NodeId;
+use super::client::{Publication, Sequel, Task};
 use crate::context::Context;
 use crate::page::PageEvent;
 use crate::types::call::Refusal;
-use crate::wire::{Owner, ToPageUser};
+use crate::wire::ToPageUser;
+use crate::wire::request::WriteBack;
+use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, Page};
 
 impl Agent {
     pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
-        if let ToPageUser::Published { request_id, .. } = message
-            && let Some(circle) = self.circles.awaiting(request_id)
-        {
-            return self.handle_homed(circle, request_id, cx);
-        }
         match self.pages.handle_message(from, block, message, cx) {
-            None => {}
-            Some(PageEvent::Fetched) => {
-                self.retry_faults(block, cx);
-                for worker in self.pages.cache.hungry_workers(block, cx) {
-                    if self.client(worker).is_at_barrier() {
-                        self.pages.cache.feed(worker, block, cx);
-                    }
-                }
-            }
-            Some(PageEvent::Lost(page, owner)) => self.handle_lost(page, owner, cx),
-            Some(PageEvent::Answered(worker)) => self.handle_answered(worker, cx),
-            Some(PageEvent::Recalled(worker, pages)) => {
-                let is_dead = self.client(worker).exit.is_some();
-                self.pages.recall(worker, is_dead, block, pages, cx);
-            }
+            PageEvent::Progressed => self.retry_faults(block, cx),
+            PageEvent::Lost(page, owner) => self.handle_lost(page, owner, cx),
+        }
+        for worker in self.pages.take_watchers() {
+            self.advance(worker, cx);
         }
     }
 
     pub(super) fn retry_faults(&mut self, block: Block, cx: &mut Context) {
-        for worker in self.pages.cache.take_waiters(block) {
+        for worker in self.pages.take_waiters(block) {
             self.advance(worker, cx);
         }
     }
 
     /// Ends the faults on a lost page, and has the block's other faults ask again.
-    fn handle_lost(&mut self, page: Page, owner: Owner, cx: &mut Context) {
-        for worker in self.pages.cache.take_waiters(page.block()) {
+    fn handle_lost(&mut self, page: Page, owner: NodeId, cx: &mut Context) {
+        for worker in self.pages.take_waiters(page.block()) {
             match &self.client(worker).task {
-                Task::Fault(fault) if fault.page == page && fault.optional => {
-                    self.reply(worker, Err(Refusal::Lost(page)).into(), cx)
+                Task::Rewrite { range, .. } if range.start.page() == page => {
+                    let pages = self.pages.take_back(worker, false, cx);
+                    self.reply(worker, Err(Refusal::Lost(page)), pages, cx)
                 }
                 Task::Fault(fault) if fault.page == page => cx.stop_for_loss(page, owner),
                 _ => self.advance(worker, cx),
             }
         }
+    }
+
+    pub(super) fn begin_publication(
+        &mut self,
+        worker: WorkerId,
+        publication: Publication,
+        cx: &mut Context,
+    ) -> Sequel {
+        self.pages.begin_publication(worker, self.barriers.team_of(worker), publication.occasion);
+        if let WriteBack::Used { except } = publication.write_back {
+            self.locks.write_back_used(worker, except, cx);
+        }
+        publication.sequel
+    }
+
+    /// Tells the workers that have seats of their stale pages, before anything that follows from those leaves the node.
+    pub fn announce_stale_pages(&mut self, cx: &Context) {
+        self.pages.take_outdated().into_iter().for_each(|worker| self.barriers.note_stale_pages(worker, cx));
     }
 }

@@ -2,35 +2,29 @@
 
 use super::Agent;
 use super::client::{Client, Task};
-use crate::barrier::RoundReport;
+use crate::WorkerId;
+use crate::barrier::seat::Seat;
 use crate::context::{Context, Output};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
 use crate::types::job::Ending;
-use crate::wire::ToCoordinator;
 use crate::wire::request::Done;
-use crate::{NodeId, WorkerId};
+use crate::wire::{Arrival, ToCoordinator};
 use lockclock_memory::Stamp;
+use std::collections::BTreeMap;
 
 impl Agent {
     pub fn facts(&self) -> u32 {
         self.facts
     }
 
-    pub fn begin_round(&mut self, proposed: Vec<Vec<NodeId>>) {
-        self.barriers.begin_round(proposed);
-        self.pages.cache.doubt_delegations();
+    pub fn begin_round(&mut self) {
+        self.pages.doubt_delegations();
     }
 
     /// Tells the coordinator that this node's home has written back its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
-        let tasks = || self.clients.values().map(|client| &client.task);
-        let report = RoundReport {
-            floor: self.floor(),
-            is_saving: tasks().any(|task| matches!(task, Task::Save(..))),
-            is_calling: tasks().any(|task| matches!(task, Task::Recess { .. } | Task::Release { .. })),
-        };
-        self.barriers.finish_round(report, cx);
+        cx.tell_coordinator(ToCoordinator::RoundDone { floor: self.floor().min(cx.time), time: cx.time });
     }
 
     /// No write of this node's workers that is not yet saved or published is earlier than this.
@@ -41,48 +35,52 @@ impl Agent {
             Task::Answer { .. } => client.oldest,
             _ => Some(client.floor),
         };
-        self.clients.values().filter_map(floor).chain(self.circles.oldest()).min().unwrap_or(Stamp(u64::MAX))
+        self.clients.values().filter_map(floor).chain(self.pages.oldest()).min().unwrap_or(Stamp(u64::MAX))
     }
 
-    pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) -> Task {
-        self.client(worker).asked += 1;
-        if let Question::Barrier(barrier) = question {
-            self.wish(worker, barrier, cx);
+    pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) {
+        if let Question::Leave { .. } = question {
+            self.abandon(worker, cx);
+        }
+        if !self.locks.holds_any(worker) {
+            self.pages.note_sleep(worker);
         }
         let client = self.client(worker);
-        let sent = question != Question::Barrier(Barrier::All) || client.habit.meeting.is_some();
-        if sent {
-            cx.tell_coordinator(ToCoordinator::Asks(vec![client.ask(worker, &question)]));
+        client.asked += 1;
+        if let Question::Barrier(barrier) = question {
+            client.task = Task::Answer { question, sent: false };
+            let gathered = self.barriers.arrive(worker, barrier);
+            return self.send_arrivals(gathered, cx);
         }
-        Task::Answer { question, sent }
+        cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Question(worker, client.asked, question.clone())]));
+        client.task = Task::Answer { question, sent: true };
     }
 
-    /// The barrier of all cannot complete without this node's ranks, so they go in one message.
-    pub(super) fn send_arrivals(&mut self, cx: &mut Context) {
-        let arrived = |client: &Client| {
-            matches!(client.task, Task::Answer { question: Question::Barrier(_) | Question::Join(_), .. })
-        };
-        if !self.clients.values().all(|client| client.retired || client.exit.is_some() || arrived(client)) {
-            return;
-        }
-        let mut asks = Vec::new();
-        for (&worker, client) in &mut self.clients {
-            if let Task::Answer { question, sent: sent @ false } = &mut client.task {
-                asks.push(Ask::Question(worker, client.asked, question.clone()));
+    pub(super) fn send_arrivals(&mut self, workers: Vec<WorkerId>, cx: &mut Context) {
+        let mut arrivals = Vec::new();
+        for worker in workers {
+            let Client { task, asked, needs_round, .. } = self.client(worker);
+            if let Task::Answer { question: Question::Barrier(barrier), sent } = task {
+                arrivals.push(Arrival {
+                    worker,
+                    number: *asked,
+                    barrier: *barrier,
+                    needs_round: *needs_round,
+                });
                 *sent = true;
             }
         }
-        if !asks.is_empty() {
-            cx.tell_coordinator(ToCoordinator::Asks(asks));
+        if !arrivals.is_empty() {
+            cx.tell_coordinator(ToCoordinator::Arrivals(arrivals));
         }
     }
 
-    /// In a new epoch, sends again all that the registry has not answered.
+    /// In a new epoch, sends again all that the registry has not answered. A barrier then has a round in any case.
     pub(super) fn ask_again(&mut self, cx: &mut Context) {
         let mut asks = Vec::new();
         for (&worker, client) in &self.clients {
             if let Task::Answer { question, sent: true } = &client.task {
-                asks.push(client.ask(worker, question));
+                asks.push(Ask::Question(worker, client.asked, question.clone()));
             }
             asks.extend(
                 client
@@ -97,37 +95,34 @@ impl Agent {
     }
 
     pub fn handle_answers(&mut self, answers: Vec<(WorkerId, u64, Outcome)>, cx: &mut Context) {
+        let mut teams = BTreeMap::<Barrier, Vec<_>>::new();
         for (worker, number, outcome) in answers {
-            let has_exclusive_pages = self.pages.has_exclusive_pages(worker);
-            let client = self.client(worker);
-            let Task::Answer { question, .. } = &client.task else { continue };
-            if number != client.asked {
-                continue;
+            match *self.client(worker) {
+                Client { asked, .. } if asked != number => {}
+                Client { task: Task::Answer { question: Question::Barrier(barrier), .. }, .. } => {
+                    self.client(worker).task = Task::Idle;
+                    teams.entry(barrier).or_default().push((worker, outcome));
+                }
+                Client { task: Task::Answer { .. }, .. } => self.resume(worker, outcome, Vec::new(), cx),
+                _ => {}
             }
-            if matches!(question, Question::Leave { .. }) && has_exclusive_pages {
-                client.task = Task::Linger;
-                continue;
-            }
-            let at_barrier = matches!(question, Question::Barrier(_));
-            if at_barrier {
-                client.habit.meeting = None;
+        }
+        for (barrier, answers) in teams {
+            let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
+            self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
+            for (worker, outcome) in answers {
                 self.locks.pass_barrier(worker);
+                self.resume(worker, outcome, self.barriers.seats_of(worker).to_vec(), cx);
             }
-            self.resume(worker, outcome, at_barrier, cx);
         }
     }
 
-    /// Answers a worker that has waited for the registry, or for its circle.
-    pub(super) fn resume(&mut self, worker: WorkerId, outcome: Outcome, at_barrier: bool, cx: &mut Context) {
-        if at_barrier {
-            self.barriers.pass(worker);
-        }
+    /// Answers a worker that has waited for the registry.
+    fn resume(&mut self, worker: WorkerId, outcome: Outcome, seats: Vec<(Barrier, Seat)>, cx: &mut Context) {
         let client = self.client(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
-        let all_is_home = at_barrier && !matches!(client.task, Task::Meet);
-        let Done { exclusive, stale, shown, .. } =
-            self.pages.synchronise(worker, at_barrier, all_is_home, cx);
-        self.reply(worker, Done { exclusive, stale, shown, ..outcome.into() }, cx);
+        let pages = self.pages.take_back(worker, true, cx);
+        self.reply(worker, outcome, Done { seats, ..pages }, cx);
     }
 
     pub fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
@@ -140,7 +135,7 @@ impl Agent {
                 cx.emit(Output::Died(death));
                 self.retire(death.worker, cx);
                 self.condvars.handle_death();
-                self.adjourn_all(cx);
+                self.barriers.handle_death(cx);
                 self.advance_all(cx);
             }
             Fact::Publishing(lock) => {
@@ -158,7 +153,6 @@ impl Agent {
         self.retired.insert(worker);
         if let Some(client) = self.clients.get_mut(&worker) {
             client.retired = true;
-            self.send_arrivals(cx);
             self.forget_departed(cx);
         }
     }
@@ -173,13 +167,11 @@ impl Agent {
         if std::mem::replace(&mut self.ended, true) {
             return;
         }
-        let leaving = |task: &Task| {
-            matches!(task, Task::Linger | Task::Answer { question: Question::Leave { .. }, .. })
-        };
+        let leaving = |task: &Task| matches!(task, Task::Answer { question: Question::Leave { .. }, .. });
         let leavers: Vec<WorkerId> =
             self.clients.iter().filter(|(_, c)| leaving(&c.task)).map(|(&w, _)| w).collect();
         for worker in leavers {
-            self.reply(worker, Ok(Answer::Done).into(), cx);
+            self.reply(worker, Ok(Answer::Done), Done::default(), cx);
         }
         cx.emit(Output::Ended(ending));
     }

@@ -1,14 +1,14 @@
 //! A worker's requests, and the tasks that they begin.
 
 use super::Agent;
-use super::client::Task;
+use super::client::{Publication, Release, Sequel, Task};
+use crate::WorkerId;
 use crate::context::{Context, Output};
-use crate::page::cache::Fault;
+use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
-use crate::wire::request::{Done, Part, Request};
+use crate::wire::request::{Done, Request, WriteBack};
 use crate::wire::{Message, ToCondHome};
-use crate::{Limits, WorkerId};
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
 const SIGSYS: i32 = 31;
@@ -18,33 +18,48 @@ impl Agent {
         if self.living_client(worker).is_none() {
             return;
         }
-        if !self.may_send(worker, &request, &cx.job.limits) {
+        if !self.may_send(worker, &request) {
             cx.emit(Output::Warning(format!(
                 "{} broke the protocol, and counts as dead",
                 cx.job.name_of(worker)
             )));
             return self.handle_exit(worker, Exit::Signal(SIGSYS), cx);
         }
-        if request.breaks_step() {
-            self.break_step(worker, cx);
+        if request.is_answered() {
+            self.pages.note_request(worker, self.locks.holds_any(worker), cx);
         }
         if request.ends_publication() {
             self.warnings.forget(worker);
         }
+        self.begin_task(worker, request, cx);
+        self.advance(worker, cx);
+    }
+
+    fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let client = self.clients.get_mut(&worker).expect("the worker is this node's");
+        let publish =
+            |occasion, write_back, sequel| Task::Publish(Publication { occasion, write_back, sequel });
+        let round = cx.counters.rounds;
         match request {
-            Request::Fetch { page, own, optional } => {
+            Request::Fetch { page, access } => {
                 cx.counters.faults += 1;
-                let barriers = (!self.locks.holds_any(worker)).then(|| self.barriers.passed(worker));
-                client.task = Task::Fault(Fault { page, own, optional, round: cx.counters.rounds, barriers });
+                let need = if self.locks.holds_any(worker) {
+                    Need::InSection(access)
+                } else {
+                    Need::Unlocked(access)
+                };
+                client.task = Task::Fault(Fault { page, need, round });
                 self.sweep_if_due(worker, cx);
             }
-            Request::Acquire { lock, wait, standing } => {
-                self.pages.set_standing(worker, standing);
-                client.task = Task::Recess { lock, wait };
-                self.sweep_if_due(worker, cx);
+            Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after, round },
+            Request::Acquire { lock, wait, written } if !self.pages.stamp_writes(&written, cx) => {
+                client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
-            Request::Release { lock, changes, keep, withheld } => {
+            Request::Acquire { lock, wait, .. } => {
+                self.sweep_if_due(worker, cx);
+                self.acquire(worker, lock, wait, cx);
+            }
+            Request::Release { lock, changes, opened, keep, withheld } => {
                 if withheld && !keep {
                     self.warnings.note_withheld(worker, lock);
                     // A signal made just after an unlock can find the next section begun.
@@ -52,7 +67,7 @@ impl Agent {
                         self.warnings.handle_publishing(lock, cx);
                     }
                 }
-                self.release(worker, lock, changes, keep, cx);
+                self.release(worker, Release { lock, changes, opened, keep, after: Default::default() }, cx);
             }
             Request::Enqueue(cond) => {
                 client.task = Task::PendingRequests;
@@ -63,39 +78,50 @@ impl Agent {
                 client.task = Task::PendingRequests;
                 cx.send_request(worker, |id| Message::Cond(cond, id, ToCondHome::Signal { all }));
             }
-            Request::Publish { changes, part } => client.task = Task::Publish(changes, part),
-            Request::Arrive { changes, barrier, oldest } => {
-                client.oldest = oldest;
-                self.arrive(worker, barrier, changes, cx);
+            Request::Publish(write_back) => {
+                client.task = publish(Occasion::Other, write_back, Sequel::Answer)
             }
-            Request::Spawn { changes, start, oldest } => {
-                (client.oldest, client.bound_for) = (oldest, Some(Question::Spawn { start }));
-                client.task = Task::Publish(changes, Part::Last { except: None });
+            Request::Arrive { barrier, needs_round, passed, oldest } => {
+                self.barriers.unseat(worker, barrier, cx);
+                (client.oldest, client.needs_round) = (oldest, needs_round);
+                // If there are locks to write back, the barrier's round does that.
+                let sequel = Sequel::Ask(Question::Barrier(barrier));
+                client.task = publish(Occasion::Barrier { passed }, WriteBack::Nothing, sequel);
+            }
+            Request::Spawn { start, oldest } => {
+                client.oldest = oldest;
+                let sequel = Sequel::Ask(Question::Spawn { start });
+                client.task = publish(Occasion::Spawn, WriteBack::Used { except: None }, sequel);
+            }
+            Request::Ask { question: question @ Question::Leave { .. }, .. } => {
+                client.oldest = None;
+                client.task =
+                    publish(Occasion::Exit, WriteBack::Used { except: None }, Sequel::Ask(question));
             }
             Request::Ask { question, oldest } => {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
             }
             Request::Alive(other) => {
-                let outcome = Ok(Answer::Alive(!self.retired.contains(&other)));
-                let stale = self.pages.cache.take_pending_invalidations(worker, true);
-                self.reply(worker, Done { stale, ..outcome.into() }, cx);
+                let pages = self.pages.take_back(worker, true, cx);
+                self.reply(worker, Ok(Answer::Alive(!self.retired.contains(&other))), pages, cx);
             }
-            Request::Ahead(block, diff) => return self.pages.publish_block(worker, block, diff, cx),
-            Request::Silent(block, pages) => return self.pages.publish_silent(worker, block, pages, cx),
+            Request::Refresh => {
+                let pages = self.pages.take_back(worker, true, cx);
+                self.reply(worker, Ok(Answer::Done), pages, cx);
+            }
             Request::Cancel => self.cancel(worker, cx),
-            Request::Surrender(surrender) => return self.pages.surrender(worker, surrender, cx),
-            Request::Shed => return self.pages.cache.handle_shed(worker),
-            Request::HeldBack { outer, inner } => return self.warnings.handle_held_back(outer, inner, cx),
+            Request::HeldBack { outer, inner } => self.warnings.handle_held_back(outer, inner, cx),
         }
-        self.advance(worker, cx);
     }
 
     fn cancel(&mut self, worker: WorkerId, cx: &mut Context) {
         match self.client(worker).task {
-            Task::Recess { lock, .. } | Task::Acquire(lock) => {
+            Task::Acquire(lock) => {
                 self.locks.withdraw(worker, lock);
-                self.reply(worker, Err(Refusal::TimedOut).into(), cx);
+                self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx);
             }
+            Task::Publish(Publication { sequel: ref mut sequel @ Sequel::Acquire { .. }, .. })
+            | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => *sequel = Sequel::TimeOut,
             Task::Sleep => {
                 self.condvars.dequeue(worker, cx);
                 self.client(worker).task = Task::Dequeue;
@@ -109,22 +135,14 @@ impl Agent {
     }
 
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
-    fn may_send(&self, worker: WorkerId, request: &Request, limits: &Limits) -> bool {
+    fn may_send(&self, worker: WorkerId, request: &Request) -> bool {
         let holds = |lock| self.locks.held_by(worker).any(|held| held == lock);
         match request {
             _ if !request.is_in_range() => false,
-            Request::Cancel | Request::Shed => true,
-            Request::Surrender(surrender) => {
-                surrender.contents.iter().all(|(page, _)| page.block() == surrender.block)
-            }
+            Request::Cancel => true,
             _ if !matches!(self.clients[&worker].task, Task::Idle) => false,
             Request::Acquire { lock, .. } => !holds(*lock),
             Request::Release { lock, .. } => holds(*lock),
-            Request::Ahead(_, diff) => {
-                !self.locks.holds_any(worker)
-                    && self.pages.pages_in_flight(worker) + diff.page_count() <= limits.ahead_pages
-            }
-            Request::Silent(..) => !self.locks.holds_any(worker),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),
             Request::Sleep => self.condvars.is_waiting(worker),
             _ => true,

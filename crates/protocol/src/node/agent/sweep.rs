@@ -8,7 +8,7 @@
 use super::Agent;
 use crate::WorkerId;
 use crate::context::Context;
-use crate::page::cache::ENTRIES_SHARE;
+use crate::page::ENTRIES_SHARE;
 
 /// What a new entry is taken to cost until it has been measured.
 const ENTRY_BYTES: u64 = 1024;
@@ -24,14 +24,14 @@ pub(super) struct Sweep {
 impl Agent {
     /// Grows at least as fast as the entries do, and costs nothing to find.
     fn intake(&self, cx: &Context) -> u64 {
-        let entries = (self.locks.entries() + self.pages.cache.entries()) as u64 + cx.counters.lazy_grants;
+        let entries = (self.locks.entries() + self.pages.entries()) as u64 + cx.counters.lazy_grants;
         entries * ENTRY_BYTES + cx.counters.changed_bytes + cx.counters.received_bytes
     }
 
     /// Gives the bytes that the entries take, and settles when to look again. Those that are in use cannot be
     /// forgotten, so the more there are, the later.
     fn measure(&mut self, half_share: u64, cx: &Context) -> u64 {
-        let bytes = (self.locks.entries_cost() + self.pages.cache.entries_cost()) as u64;
+        let bytes = (self.locks.entries_cost() + self.pages.entries_cost()) as u64;
         self.sweep.due = self.intake(cx) + half_share.max(bytes / 2);
         bytes
     }
@@ -45,18 +45,18 @@ impl Agent {
         {
             return;
         }
-        self.locks.write_back_all(worker, self.pages.cache.gaps(), cx);
+        self.locks.write_back_all(worker, self.pages.gaps(), cx);
         self.sweep.sweeper = Some(worker);
         self.finish_sweep(worker, cx);
     }
 
     /// Forgets what has been written back, if this worker began a sweep and has no pending requests left.
     pub(super) fn finish_sweep(&mut self, worker: WorkerId, cx: &mut Context) {
-        if self.sweep.sweeper != Some(worker) || self.unanswered(worker, cx) > 0 {
+        if self.sweep.sweeper != Some(worker) || cx.pending.count(worker) > 0 {
             return;
         }
         self.sweep.sweeper = None;
-        self.pages.cache.forget(|lock| self.locks.written_back(lock), cx);
+        self.pages.forget(|lock| self.locks.written_back(lock), cx);
         self.locks.forget_spent(cx);
         self.measure(half_share(cx).expect("only a job with --cache sweeps"), cx);
     }

@@ -10,8 +10,15 @@ use crate::{Epoch, NodeId};
 
 impl Engine {
     /// As [`Self::new`], for a job with `--data`. `nonce` must differ for each start.
-    pub fn with_disk(me: NodeId, job: Job, view: View, resume: bool, nonce: u64) -> Self {
-        let mut engine = Self::idle(me, job, view);
+    pub fn with_disk(
+        me: NodeId,
+        job: Job,
+        view: View,
+        image: Box<dyn lockclock_memory::Image>,
+        resume: bool,
+        nonce: u64,
+    ) -> Self {
+        let mut engine = Self::idle(me, job, view, image);
         engine.cx.log_writer = Some(Box::default());
         engine.startup = Some(Box::new(Startup::new(resume, nonce)));
         engine

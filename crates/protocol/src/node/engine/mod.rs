@@ -20,6 +20,7 @@ use crate::wire::{
     FromCoordinator, Inconsistency, Message, PeerError, ToCoordinator, ToPageUser, WellFormed,
 };
 use crate::{Epoch, NodeId, ShardId, WorkerId};
+use lockclock_memory::Image;
 use rustc_hash::FxHashMap;
 use tracing::{debug, info, trace, warn};
 
@@ -42,8 +43,8 @@ pub struct Engine {
 
 impl Engine {
     /// A node that founds the job, if the view is the first, or else joins it with nothing.
-    pub fn new(me: NodeId, job: Job, view: View) -> Self {
-        let mut engine = Self::idle(me, job, view.clone());
+    pub fn new(me: NodeId, job: Job, view: View, image: Box<dyn Image>) -> Self {
+        let mut engine = Self::idle(me, job, view.clone(), image);
         engine.agent.start_first_workers(&mut engine.cx);
         if view.epoch != Epoch::FIRST {
             engine.enter(view, Epoch(0));
@@ -51,8 +52,8 @@ impl Engine {
         engine
     }
 
-    fn idle(me: NodeId, job: Job, view: View) -> Self {
-        let cx = Context::new(me, job, view);
+    fn idle(me: NodeId, job: Job, view: View, image: Box<dyn Image>) -> Self {
+        let cx = Context::new(me, job, view, image);
         let (agent, peers, early, parked) = Default::default();
         Self { home: Home::new(&cx), cx, agent, peers, early, parked, halted: false, startup: None }
     }
@@ -100,16 +101,14 @@ impl Engine {
             && (self.agent.wants_tick()
                 || self.home.wants_tick()
                 || !self.cx.piggybacks.is_empty()
-                || self.agent.has_open_circles()
                 || self.cx.log_writer.as_ref().is_some_and(|it| it.wants_tick()))
     }
 
     /// Sends what was held back in the hope of company.
     pub fn handle_tick(&mut self) {
         if !self.halted {
-            self.agent.submit_held_back(&mut self.cx);
+            self.agent.handle_tick(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
-            self.agent.adjourn_idle_circles(&mut self.cx);
             self.cx.tell_witnesses();
             self.cx.send_stranded_piggybacks();
             self.run();
@@ -203,13 +202,14 @@ impl Engine {
                     self.home.advance(&mut self.cx);
                 }
             }
-            if !self.agent.has_orphans(&self.cx) && self.home.take_recovery() {
+            if self.home.take_recovery() {
                 info!(epoch = self.cx.view.epoch.0, "this node has recovered");
                 self.cx.tell_coordinator(ToCoordinator::Recovered);
             }
             if self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
             }
+            self.agent.announce_stale_pages(&self.cx);
             let Some(message) = self.cx.loopback.pop_front() else { return };
             self.dispatch(self.cx.me, message);
         }
@@ -219,7 +219,7 @@ impl Engine {
     fn check(&self, from: NodeId, message: &Message) -> Result<(), Inconsistency> {
         if !message.may_pass(from, self.cx.me, &self.cx.view) {
             Err(Inconsistency::Misrouted)
-        } else if self.agent.expects(from, message, &self.cx) && self.home.expects(from, message) {
+        } else if self.agent.expects(message, &self.cx) && self.home.expects(from, message) {
             Ok(())
         } else {
             Err(Inconsistency::Unexpected)
@@ -258,9 +258,6 @@ impl Engine {
             Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
             Message::Wake(worker) => agent.handle_wake(worker, cx),
             Message::Done(request_id) => agent.handle_done(request_id, cx),
-            Message::Circle(id, message) => agent.handle_circle(from, id, message, cx),
-            Message::Recess => agent.handle_recess(from, cx),
-            Message::Recessed => agent.handle_recessed(cx),
             Message::FromCoordinator(message) => self.handle_from_coordinator(message),
         }
     }
@@ -273,16 +270,14 @@ impl Engine {
                 facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));
             }
             FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
-            FromCoordinator::Round { time, low_watermark, circles } => {
+            FromCoordinator::Round { time, low_watermark } => {
                 cx.time = cx.time.max(time);
                 cx.low_watermark = cx.low_watermark.max(low_watermark);
                 cx.counters.rounds += 1;
-                agent.begin_round(circles);
+                agent.begin_round();
                 home.begin_round();
             }
-            FromCoordinator::Charter(charter) => agent.handle_charter(charter, cx),
             FromCoordinator::Settled => {
-                agent.handle_settled(cx);
                 home.handle_settled(cx);
                 // With `--data` they have waited until now, when all that was restored is in its pages.
                 agent.start_first_workers(cx);

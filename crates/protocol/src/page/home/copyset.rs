@@ -1,10 +1,20 @@
-//! Which nodes have a block's pages, and so which pages one of them may claim.
+//! Which nodes have a block's homed pages, and so which pages one of them may claim.
+//!
+//! A node may claim a page that it has published three times with no other node writing it. In a job that outlives its
+//! workers the page could then be lost, so no other node may be using it at all.
 
 use crate::NodeId;
 use crate::context::Context;
 use crate::wire::ToPageUser;
 use lockclock_memory::{Block, PageSet};
 use smallvec::SmallVec;
+
+/// The pages that a node has published once, and twice, with no other node's use between.
+struct Streak {
+    writer: NodeId,
+    once: PageSet,
+    twice: PageSet,
+}
 
 #[derive(Default)]
 pub(super) struct Copyset {
@@ -13,21 +23,17 @@ pub(super) struct Copyset {
     /// The pages that each node has fetched and not yet said that it has done with. A notice does not end
     /// that: a worker keeps its old copy until it synchronises, and may write it.
     users: SmallVec<[(NodeId, PageSet); 1]>,
-    /// Pages published once, and twice, since any node last fetched them or had them.
-    once: PageSet,
-    twice: PageSet,
+    streaks: Vec<Streak>,
 }
 
 impl Copyset {
     pub fn enter(&mut self, cx: &Context) {
         self.cachers.retain(|(node, _)| cx.view.has(*node));
         self.users.retain(|(node, _)| cx.view.has(*node));
-        (self.once, self.twice) = Default::default();
+        self.streaks.clear();
     }
 
     pub fn list(&mut self, node: NodeId, pages: PageSet) {
-        self.once &= !pages;
-        self.twice &= !pages;
         for list in [&mut self.cachers, &mut self.users] {
             match list.iter_mut().find(|(listed, _)| *listed == node) {
                 Some((_, had)) => *had |= pages,
@@ -36,9 +42,30 @@ impl Copyset {
         }
     }
 
-    /// These pages are exclusive, so no node has them up to date.
+    /// Lists the nodes that have borrowed some of these pages, so that they hear of the change of owner.
+    pub fn list_borrowers(&mut self, borrowers: &[(NodeId, PageSet)], pages: PageSet, cx: &Context) {
+        planted::bug!(BorrowersNotTold => return);
+        let members = borrowers.iter().filter(|&&(node, _)| cx.view.has(node));
+        members.for_each(|&(node, borrowed)| self.list(node, borrowed & pages));
+    }
+
+    /// These pages are owned, so no node has them up to date from here.
     pub fn unlist(&mut self, pages: PageSet) {
         self.cachers.iter_mut().for_each(|(_, cached)| *cached &= !pages);
+        self.break_streaks(pages, None);
+    }
+
+    fn break_streaks(&mut self, pages: PageSet, except: Option<NodeId>) {
+        for streak in self.streaks.iter_mut().filter(|streak| Some(streak.writer) != except) {
+            (streak.once, streak.twice) = (streak.once & !pages, streak.twice & !pages);
+        }
+        self.streaks.retain(|streak| !streak.once.is_empty());
+    }
+
+    pub fn note_read(&mut self, reader: NodeId, pages: PageSet, cx: &Context) {
+        if cx.outlives_workers() {
+            self.break_streaks(pages, Some(reader));
+        }
     }
 
     /// Tells every cacher but the writer, and gives those told and the pages that they had.
@@ -64,12 +91,29 @@ impl Copyset {
         (told, shared)
     }
 
-    /// Gives the pages that have now been published twice running with no other node using them.
-    pub fn count_publication(&mut self, changed: PageSet, shared: PageSet) -> PageSet {
-        planted::bug!(ExclusiveTooSoon => self.once |= changed);
-        self.twice = (self.twice | (self.once & changed)) & !shared;
-        self.once = (self.once | changed) & !shared;
-        self.twice & changed
+    /// Counts a publication, of whose pages other nodes had those that are `shared`. Gives those that its writer may claim.
+    pub fn count_publication(
+        &mut self,
+        block: Block,
+        writer: NodeId,
+        changed: PageSet,
+        shared: PageSet,
+        cx: &mut Context,
+    ) -> PageSet {
+        let shared = if cx.outlives_workers() { shared } else { PageSet::NONE };
+        self.break_streaks(changed, Some(writer));
+        self.break_streaks(shared, None);
+        let index = self.streaks.iter().position(|streak| streak.writer == writer).unwrap_or_else(|| {
+            self.streaks.push(Streak { writer, once: PageSet::NONE, twice: PageSet::NONE });
+            self.streaks.len() - 1
+        });
+        let (streak, changed) = (&mut self.streaks[index], changed & !shared);
+        planted::bug!(OwnedTooSoon => (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed));
+        let thrice = streak.twice & changed;
+        streak.twice |= streak.once & changed;
+        streak.once |= changed;
+        let twice = streak.twice & changed;
+        thrice & self.inquire(block, twice, writer, cx)
     }
 
     pub fn handle_using(&mut self, node: NodeId, pages: PageSet) {
@@ -77,29 +121,27 @@ impl Copyset {
         self.users.extend((!pages.is_empty()).then_some((node, pages)));
     }
 
-    pub fn handle_forgotten(&mut self, node: NodeId, using: PageSet) {
+    pub fn handle_forgotten(&mut self, node: NodeId) {
         self.cachers.retain(|(cacher, _)| *cacher != node);
-        self.handle_using(node, using);
+        self.handle_using(node, PageSet::NONE);
     }
 
     pub fn is_empty(&self) -> bool {
         self.cachers.is_empty() && self.users.is_empty()
     }
 
-    /// The nodes besides `node` that may yet write some pages. That matters only if those could be lost.
-    fn other_users(&self, node: NodeId, cx: &Context) -> impl Iterator<Item = (NodeId, PageSet)> + use<'_> {
-        let matters = cx.outlives_workers();
-        self.users.iter().copied().filter(move |&(user, _)| matters && user != node)
-    }
-
-    /// Gives those of these pages that only `node` uses, and asks the users of the rest whether they still do.
-    pub fn inquire(&self, block: Block, pages: PageSet, node: NodeId, cx: &mut Context) -> PageSet {
-        let mut free = pages;
-        for (user, used) in self.other_users(node, cx).filter(|&(_, used)| !(used & pages).is_empty()) {
-            cx.tell_page_user(user, block, ToPageUser::Inquiry);
-            free &= !used;
+    /// Gives those of these pages that could not be lost to another node's cost, and asks the users of the rest
+    /// whether they still use them.
+    fn inquire(&self, block: Block, pages: PageSet, writer: NodeId, cx: &mut Context) -> PageSet {
+        if !cx.outlives_workers() {
+            return pages;
         }
-        free
+        for &(user, _) in
+            self.users.iter().filter(|&&(user, used)| user != writer && !(used & pages).is_empty())
+        {
+            cx.tell_page_user(user, block, ToPageUser::Inquiry);
+        }
+        pages & !self.used_by_others(writer)
     }
 
     /// The pages that any of some nodes has up to date.
@@ -108,10 +150,16 @@ impl Copyset {
         cachers.fold(PageSet::NONE, |all, &(_, pages)| all | pages)
     }
 
-    /// The pages that `node` alone has, and has up to date.
+    /// The pages that any node but this one has, however old.
+    pub fn used_by_others(&self, node: NodeId) -> PageSet {
+        let others = self.users.iter().filter(|&&(user, _)| user != node);
+        others.fold(self.cached_by(|cacher| cacher != node), |all, &(_, pages)| all | pages)
+    }
+
+    /// The written pages that a node may claim.
     pub fn claimable(&self, node: NodeId, cx: &Context) -> PageSet {
-        let cached = self.cached_by(|cacher| cacher != node);
-        let used = self.other_users(node, cx).fold(cached, |all, (_, pages)| all | pages);
-        self.twice & self.cached_by(|cacher| cacher == node) & !used
+        let streak = self.streaks.iter().find(|streak| streak.writer == node);
+        let used = if cx.outlives_workers() { self.used_by_others(node) } else { PageSet::NONE };
+        streak.map_or(PageSet::NONE, |streak| streak.twice & !used)
     }
 }

@@ -1,26 +1,28 @@
-//! A block's home: serves its pages, and takes in publications, write-backs and exclusive pages.
+//! A block's home: serves its homed pages, takes in publications and write-backs, and knows who owns the others.
 //!
 //! Why it is safe. A page is served only from confirmed bytes, and whoever is served is listed. A write is
 //! acknowledged only when every node listed has had a notice, of it and of every write before it. The list
 //! is not replicated: when a shard changes primary, every node takes all its pages as noticed, and says which it
-//! still uses. A page is exclusive only once that is confirmed, and nothing reads or writes it until it has been
-//! surrendered.
+//! still uses. A page is owned only once that is confirmed, and its home then neither serves nor changes it until it
+//! has been surrendered. A change of owner counts as a write.
 
 mod copyset;
-mod exclusive;
 mod notice_batches;
+mod owners;
 
 use super::delegations::Writers;
 use crate::NodeId;
 use crate::context::Context;
-
 use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
-use crate::wire::{Message, Op, Owner, PageWrite, Source, ToPageHome, ToPageUser};
+use crate::wire::{
+    Borrowing, Claim, Claimed, Fetched, Message, Op, PageWrite, RequestId, Source, ToPageHome, ToPageUser,
+    Transfer,
+};
 use copyset::Copyset;
-use exclusive::{Recalls, wants};
 use lockclock_memory::{Block, Clock, Page, PageSet};
 use notice_batches::NoticeBatches;
+use owners::{Handovers, Moves, wants};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -29,7 +31,8 @@ use std::sync::Arc;
 #[derive(Default)]
 struct DirectoryEntry {
     copyset: Copyset,
-    recalls: Recalls,
+    handovers: Handovers,
+    moves: Moves,
     /// The publications that are logged and not yet confirmed, oldest first.
     coming: VecDeque<Coming>,
 }
@@ -49,18 +52,29 @@ pub(crate) struct Pages {
     writers: Writers,
 }
 
+fn acknowledgement(block: Block, id: RequestId, offer: PageSet) -> Message {
+    Message::PageUser(block, ToPageUser::Acknowledged(id, offer))
+}
+
 impl Pages {
     pub fn enter(&mut self, cx: &Context) {
-        self.directory.retain(|&block, directory_entry| {
-            directory_entry.copyset.enter(cx);
-            (directory_entry.recalls, directory_entry.coming) = Default::default();
+        self.directory.retain(|&block, entry| {
+            entry.copyset.enter(cx);
+            (entry.handovers, entry.coming) = Default::default();
             cx.is_primary(cx.view.shard_of_block(block))
         });
         self.notice_batches.enter(cx);
     }
 
-    fn directory_entry(&mut self, block: Block) -> &mut DirectoryEntry {
+    fn entry(&mut self, block: Block) -> &mut DirectoryEntry {
         self.directory.entry(block).or_default()
+    }
+
+    /// Whether the owner of these pages has been asked to yield them.
+    pub fn awaits(&self, block: Block, transfer: &Transfer) -> bool {
+        self.directory
+            .get(&block)
+            .is_some_and(|entry| (transfer.pages & !entry.handovers.reserved).is_empty())
     }
 
     pub fn handle(
@@ -71,28 +85,41 @@ impl Pages {
         chains: &mut Chains,
         cx: &mut Context,
     ) {
+        let shard = cx.view.shard_of_block(block);
         match message {
             ToPageHome::Noticed { notice_batch } => {
-                self.notice_batches.handle_noticed(cx.view.shard_of_block(block), notice_batch, from, cx)
+                self.notice_batches.handle_noticed(shard, notice_batch, from, cx)
             }
-            ToPageHome::Using(pages) => self.directory_entry(block).copyset.handle_using(from, pages),
-            ToPageHome::Forgotten(using) => self.handle_forgotten(from, block, using),
+            ToPageHome::Using(pages) => self.entry(block).copyset.handle_using(from, pages),
+            ToPageHome::Forgotten => self.handle_forgotten(from, block),
+            ToPageHome::Claim(id, claim) => self.handle_claim(from, block, id, claim, chains, cx),
+            ToPageHome::Yielded { transfer, given, borrowers } => {
+                let entry = self.entry(block);
+                entry.handle_yielded(from, transfer.pages, given);
+                entry.copyset.list_borrowers(&borrowers, given, cx);
+                let then = Then::Claimed { id: transfer.id, private: PageSet::NONE };
+                chains.append(shard, Op::Own(block, given, transfer.heir), Some(then), cx);
+            }
             ToPageHome::Fetch { need, ahead, .. }
                 if let Some(coming) = self.last_coming(block, need | ahead) =>
             {
                 coming.fetches.push((from, message))
             }
+            ToPageHome::Fetch { need, ahead, have, borrowing: Some(borrowing) } => {
+                let stored = chains.store(shard).home_block(block);
+                let rest = !self.entry(block).forward(block, from, borrowing, stored, cx);
+                let borrowing = Some(Borrowing { pages: borrowing.pages & rest, ..borrowing });
+                let fetch = ToPageHome::Fetch { need: need & rest, ahead: ahead & rest, have, borrowing };
+                self.serve(block, (from, fetch), chains, cx);
+            }
             _ => self.serve(block, (from, message), chains, cx),
         }
     }
 
-    fn handle_forgotten(&mut self, from: NodeId, block: Block, using: PageSet) {
-        let directory_entry = self.directory_entry(block);
-        directory_entry.copyset.handle_forgotten(from, using);
-        if directory_entry.copyset.is_empty()
-            && directory_entry.recalls.is_empty()
-            && directory_entry.coming.is_empty()
-        {
+    fn handle_forgotten(&mut self, from: NodeId, block: Block) {
+        let entry = self.entry(block);
+        entry.copyset.handle_forgotten(from);
+        if entry.copyset.is_empty() && entry.handovers.is_empty() && entry.coming.is_empty() {
             self.directory.remove(&block);
         }
     }
@@ -101,7 +128,42 @@ impl Pages {
         self.directory.get_mut(&block)?.coming.iter_mut().rfind(|coming| !(coming.shared & pages).is_empty())
     }
 
-    /// Answers a request or logs it, unless it must wait for exclusive pages.
+    fn handle_claim(
+        &mut self,
+        heir: NodeId,
+        block: Block,
+        id: RequestId,
+        claim: Claim,
+        chains: &mut Chains,
+        cx: &mut Context,
+    ) {
+        let shard = cx.view.shard_of_block(block);
+        let (entry, stored) = (self.entry(block), chains.store(shard).home_block(block));
+        let (pages, private) = match claim.from {
+            Some(owner)
+                if entry.begin_transfer(
+                    block,
+                    owner,
+                    Transfer { heir, id, pages: claim.pages },
+                    stored,
+                    cx,
+                ) =>
+            {
+                return;
+            }
+            Some(_) => Default::default(),
+            None => {
+                let changing = chains.unconfirmed(shard).fold(PageSet::NONE, |all, op| match op {
+                    Op::Write(write) if write.block == block => all | write.pages(),
+                    _ => all,
+                });
+                entry.reserve(heir, claim.pages & !changing, stored, cx)
+            }
+        };
+        chains.append(shard, Op::Own(block, pages, heir), Some(Then::Claimed { id, private }), cx);
+    }
+
+    /// Answers a request or logs it, unless it must wait for owned pages.
     fn serve(
         &mut self,
         block: Block,
@@ -110,81 +172,49 @@ impl Pages {
         cx: &mut Context,
     ) {
         let shard = cx.view.shard_of_block(block);
-        let (directory_entry, home_block) =
+        let (entry, stored) =
             (self.directory.entry(block).or_default(), chains.store(shard).home_block(block));
-        let (need, ahead) = wants(&message, home_block);
-        if !(need & directory_entry.away(home_block)).is_empty() {
-            directory_entry.recalls.parked.push((from, message));
-            return directory_entry.recalls.recall(block, need, ahead, home_block, cx);
+        let (need, ahead) = wants(&message, stored);
+        if !(need & entry.away(stored)).is_empty() {
+            entry.handovers.parked.push((from, message));
+            return entry.handovers.recall(block, need, ahead, stored, cx);
         }
         let low_watermark = cx.low_watermark;
         let write = |changes, source, delegates| {
             Op::Write(PageWrite { block, changes, source, delegates, low_watermark })
         };
-        let answer = |answer| Then::Send(from, Message::PageUser(block, answer));
         let (op, then) = match message {
             ToPageHome::Fetch { have, .. } => {
-                return cx.tell_page_user(
-                    from,
-                    block,
-                    directory_entry.fetch(from, block, need | ahead, &have, home_block),
-                );
+                return entry.fetch(from, block, need | ahead, &have, stored, cx);
             }
-            ToPageHome::Publish(request_id, changes) => {
+            ToPageHome::Publish(id, changes) => {
                 let shared = self.begin_notice_batch(block, need, Some(from), cx);
-                self.directory_entry(block).coming.push_back(Coming { shared, fetches: Vec::new() });
+                self.entry(block).coming.push_back(Coming { shared, fetches: Vec::new() });
                 self.notice_batches.advance(shard, cx);
-                (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, request_id))
-            }
-            ToPageHome::Silent(request_id, pages) => {
-                let shared = pages & directory_entry.copyset.cached_by(|node| node != from);
-                let offer = directory_entry.offer(from, block, (pages, shared), home_block, cx);
-                return cx.tell_page_user(from, block, ToPageUser::Published { request_id, offer, shared });
+                (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, id))
             }
             ToPageHome::WriteBack(changes, wishes) => {
-                let delegates = self.writers.decide(
-                    &wishes,
-                    home_block,
-                    directory_entry.away(home_block),
-                    chains.unconfirmed(shard),
-                );
+                let delegates =
+                    self.writers.decide(&wishes, stored, entry.away(stored), chains.unconfirmed(shard));
                 let delegated =
                     delegates.iter().filter_map(|&(page, delegate)| Some((page, delegate?))).collect();
-                (write(changes, Source::WriteBack, delegates), answer(ToPageUser::WrittenBack(delegated)))
+                let answer = Message::PageUser(block, ToPageUser::WrittenBack(delegated));
+                (write(changes, Source::WriteBack, delegates), Then::Send(from, answer))
             }
             ToPageHome::Written { page, lock, asks } => {
-                let is_free = home_block.delegate(page).is_none_or(|delegate| delegate == lock);
+                let is_free = stored.delegate(page).is_none_or(|delegate| delegate == lock);
                 if self.writers.is_alone(page, lock) && asks && is_free {
                     cx.tell_page_user(from, block, ToPageUser::Delegable(lock));
                 }
                 return;
             }
-            ToPageHome::Claim(request_id, worker, pages) => {
-                let pages = directory_entry.reserve(from, block, pages, chains, cx);
-                (
-                    Op::Own(block, pages, Owner { worker, node: from }),
-                    answer(ToPageUser::Claimed(request_id, pages)),
-                )
-            }
-            ToPageHome::Surrender(request_id, worker, surrender) => {
-                let (pages, changes) = directory_entry.recalls.handle_surrender(
-                    &surrender,
-                    Owner { worker, node: from },
-                    home_block,
-                );
+            ToPageHome::Surrender(id, surrender) => {
+                let (pages, changes) = entry.handovers.handle_surrender(block, &surrender, from, stored);
+                entry.copyset.list_borrowers(&surrender.borrowers, pages, cx);
                 let op = write(Arc::new((&changes).into()), Source::Surrender(pages), Vec::new());
-                (op, Then::Send(from, Message::Done(request_id)))
+                (op, Then::Send(from, acknowledgement(block, id, PageSet::NONE)))
             }
-            ToPageHome::Lost(worker, pages) => {
-                return directory_entry.recalls.handle_lost(
-                    block,
-                    pages,
-                    Owner { worker, node: from },
-                    home_block,
-                    cx,
-                );
-            }
-            ToPageHome::Noticed { .. } | ToPageHome::Using(_) | ToPageHome::Forgotten(_) => return,
+            _ => unreachable!("nothing else waits for a page"),
         };
         chains.append(shard, op, Some(then), cx);
     }
@@ -200,28 +230,25 @@ impl Pages {
     ) {
         let (block, shard) = (write.block, cx.view.shard_of_block(write.block));
         let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
-        let shared = self.begin_notice_batch(block, changed, writer, cx);
-        let acknowledgement = match then {
-            Some(Then::Published(node, request_id)) => {
-                let directory_entry = self.directory_entry(block);
-                let came = directory_entry.coming.pop_front().expect("it was logged in this epoch");
-                let shared = shared | came.shared;
-                let offer = directory_entry.offer(
-                    node,
-                    block,
-                    (changed, shared),
-                    chains.store(shard).home_block(block),
-                    cx,
-                );
-                came.fetches.into_iter().for_each(|fetch| self.serve(block, fetch, chains, cx));
-                Some((node, Message::PageUser(block, ToPageUser::Published { request_id, offer, shared })))
+        let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
+        let shared = self.begin_notice_batch(block, changed | returned, writer, cx);
+        let answer = match then {
+            Some(Then::Published(node, id)) => {
+                let entry = self.entry(block);
+                let came = entry.coming.pop_front().expect("it was logged in this epoch");
+                let saved = chains.store(shard).home_block(block).saved();
+                let offer =
+                    entry.copyset.count_publication(block, node, changed & !saved, shared | came.shared, cx);
+                Some((node, acknowledgement(block, id, offer), came.fetches))
             }
-            Some(Then::Send(node, message)) => Some((node, message)),
+            Some(Then::Send(node, message)) => Some((node, message, Vec::new())),
             _ => None,
         };
-        self.notice_batches.then_send(shard, acknowledgement);
-        if let Source::Surrender(pages) = write.source {
-            self.directory_entry(block).recalls.handle_returned(pages);
+        let (answer, fetches) = answer.map(|(node, message, fetches)| ((node, message), fetches)).unzip();
+        self.notice_batches.then_send(shard, answer);
+        fetches.into_iter().flatten().for_each(|(from, fetch)| self.handle(from, block, fetch, chains, cx));
+        if !returned.is_empty() {
+            self.entry(block).handovers.handle_returned(returned);
             self.retry(block, chains, cx);
         }
         self.notice_batches.advance(shard, cx);
@@ -236,78 +263,62 @@ impl Pages {
         cx: &mut Context,
     ) -> PageSet {
         let number = self.notice_batches.last() + 1;
-        let (unheard, shared) =
-            self.directory_entry(block).copyset.send_notices(block, pages, writer, number, cx);
+        let (unheard, shared) = self.entry(block).copyset.send_notices(block, pages, writer, number, cx);
         self.notice_batches.begin(cx.view.shard_of_block(block), unheard);
         shared
     }
 
-    /// It is confirmed that these pages are exclusive.
-    pub fn handle_owned(&mut self, block: Block, pages: PageSet, chains: &mut Chains, cx: &mut Context) {
-        let directory_entry = self.directory_entry(block);
-        directory_entry.recalls.reserved &= !pages;
-        directory_entry.copyset.unlist(pages);
+    /// It is confirmed that a node owns these pages. It hears so before any reader is sent to it.
+    pub fn handle_owned(
+        &mut self,
+        (block, pages, owner): (Block, PageSet, NodeId),
+        then: Option<Then>,
+        chains: &mut Chains,
+        cx: &mut Context,
+    ) {
+        let shard = cx.view.shard_of_block(block);
+        self.begin_notice_batch(block, pages, Some(owner), cx);
+        if let Some(Then::Claimed { id, private }) = then {
+            let time = chains.store(shard).home_block(block).time();
+            cx.tell_page_user(owner, block, ToPageUser::Claimed(Claimed { id, pages, private, time }));
+            self.notice_batches.then_send(shard, Some((owner, acknowledgement(block, id, PageSet::NONE))));
+        }
+        let entry = self.entry(block);
+        entry.handovers.reserved &= !pages;
+        entry.copyset.unlist(pages);
         self.retry(block, chains, cx);
+        self.notice_batches.advance(shard, cx);
     }
 
     fn retry(&mut self, block: Block, chains: &mut Chains, cx: &mut Context) {
-        for (from, message) in std::mem::take(&mut self.directory_entry(block).recalls.parked) {
+        for (from, message) in std::mem::take(&mut self.entry(block).handovers.parked) {
             self.handle(from, block, message, chains, cx);
         }
     }
 }
 
 impl DirectoryEntry {
-    /// The pages that are exclusive, or about to be.
-    fn away(&self, home_block: &HomeBlock) -> PageSet {
-        home_block.owned() | self.recalls.reserved
-    }
-
     fn fetch(
         &mut self,
         from: NodeId,
         block: Block,
         asked: PageSet,
         have: &[(Page, Clock)],
-        home_block: &HomeBlock,
-    ) -> ToPageUser {
-        let given = asked & !self.away(home_block);
-        self.copyset.list(from, given);
-        let (version, changes) = (home_block.version(), home_block.read(block, given, have));
-        let delegates =
-            block.pages(given).filter_map(|page| Some((page, home_block.delegate(page)?))).collect();
-        ToPageUser::Fetched { asked, given, version, changes, delegates }
-    }
-
-    /// Counts a publication, of whose pages other nodes had some, and gives those that its writer may claim.
-    fn offer(
-        &mut self,
-        writer: NodeId,
-        block: Block,
-        (pages, shared): (PageSet, PageSet),
-        home_block: &HomeBlock,
+        stored: &HomeBlock,
         cx: &mut Context,
-    ) -> PageSet {
-        let unshared = self.copyset.count_publication(pages, shared);
-        self.copyset.inquire(block, unshared & !home_block.saved(), writer, cx)
-    }
-
-    /// Grants what it can of a claim.
-    fn reserve(
-        &mut self,
-        from: NodeId,
-        block: Block,
-        pages: PageSet,
-        chains: &Chains,
-        cx: &Context,
-    ) -> PageSet {
-        let shard = cx.view.shard_of_block(block);
-        if chains.unconfirmed(shard).any(|op| matches!(op, Op::Write(write) if write.block == block)) {
-            return PageSet::NONE;
+    ) {
+        if asked.is_empty() {
+            return;
         }
-        let home_block = chains.store(shard).home_block(block);
-        let pages = pages & self.copyset.claimable(from, cx) & !home_block.saved() & !self.away(home_block);
-        self.recalls.reserved |= pages;
-        pages
+        let given = asked & !self.away(stored);
+        self.copyset.list(from, given);
+        self.copyset.note_read(from, given, cx);
+        let (version, changes) = (stored.version(), stored.read(block, given, have));
+        let delegates = block.pages(given).filter_map(|page| Some((page, stored.delegate(page)?))).collect();
+        cx.tell_page_user(
+            from,
+            block,
+            ToPageUser::Fetched(Fetched { asked, given, version, changes, delegates }),
+        );
     }
 }

@@ -1,75 +1,81 @@
-//! A node as the user of pages: its cache, and its workers' publications.
+//! A node as the user of pages: what its image holds, and what its workers may do with that.
 //!
-//! Why it is safe. A publication returns only when the worker's unlocked writes, and the bytes of every lock
-//! that it has used, are confirmed at their pages' homes and every node that caches those pages has had a
-//! write notice. Whoever synchronises with the worker afterwards discards its stale pages first. So nothing has
-//! to be carried from one worker to the next, however long the chain of them.
+//! Why it is safe. A page is granted only while it is *ready*: owned here; or borrowed, with no notice since; or
+//! fetched from its home with no notice since, no *gap* that a lazy grant or an eviction left, and no doubt about a lock
+//! that it is delegated to. Whatever ends that marks the page in the account of every worker that has it, and a worker
+//! gives up such pages before any acquire or barrier returns. A publication ends only when every node that has the
+//! pages has had their new bytes or a notice. So nothing has to be carried from one worker to the next, however long
+//! the chain of them.
 
-mod exclusive;
+mod accounts;
+mod block;
+mod borrow;
+mod claim;
+mod delegations;
+mod evict;
+mod fault;
+mod forget;
+mod in_flight;
+mod lend;
+mod merge;
+mod publish;
+mod read_ahead;
+mod streaks;
+mod subscription;
+mod unpublished;
 
-use super::cache::{Cache, Fault};
-use super::streaks::Streaks;
-use crate::context::{Context, PendingRequest};
-use crate::wire::request::Done;
-use crate::wire::{Message, Owner, RequestId, ToPageHome, ToPageUser};
-use crate::{LockId, NodeId, WorkerId};
-use lockclock_memory::{Block, Changes, EncodedDiff, Page, PageDiff, PageSet};
+pub(crate) use fault::{Fault, Need};
+pub(crate) use forget::ENTRIES_SHARE;
+pub(crate) use publish::Occasion;
+
+use crate::context::Context;
+use crate::wire::{Message, RequestId, ToPageHome, ToPageUser};
+use crate::{Epoch, NodeId, WorkerId};
+use accounts::Accounts;
+use block::CachedBlock;
+use in_flight::{InFlight, Sent};
+use lockclock_memory::{Block, Clock, Page, PageBytes, PageSet};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeSet, VecDeque};
+use unpublished::Unpublished;
 
-/// What a message from a block's home means for the rest of the node.
+/// What a message about a block means for the rest of the node.
 pub(crate) enum PageEvent {
-    /// Pages have come, so the faults on this block may be answered.
-    Fetched,
+    /// Something has come that the faults on this block may have waited for.
+    Progressed,
     /// A page that was asked for has died with its owner.
-    Lost(Page, Owner),
-    /// One of this worker's requests has been answered.
-    Answered(WorkerId),
-    /// The home wants back these pages, which are exclusive to this worker.
-    Recalled(WorkerId, PageSet),
-}
-
-/// One worker, as a writer of pages.
-#[derive(Default)]
-struct Writer {
-    /// The pages that it keeps open from section to section, as its last acquire gave them.
-    standing: Vec<(Page, Option<PageDiff>)>,
-    /// Pages that are on their way to their homes, and the requests that carry them.
-    pages_in_flight: usize,
-    requests_in_flight: usize,
-    /// Pages of this publication that it may claim, and pages granted that it has yet to be told of.
-    offers: BTreeMap<Block, PageSet>,
-    claimed: Vec<(Block, PageSet)>,
-    streaks: Streaks,
-    exclusive_pages: usize,
-    /// Exclusive pages that it has been asked for.
-    recalled: BTreeMap<Block, PageSet>,
+    Lost(Page, NodeId),
 }
 
 #[derive(Default)]
 pub(crate) struct PageUser {
-    pub cache: Cache,
-    writers: FxHashMap<WorkerId, Writer>,
+    blocks: FxHashMap<Block, CachedBlock>,
+    accounts: Accounts,
+    unpublished: Unpublished,
+    in_flight: InFlight,
+    /// The blocks with lent pages that a worker has stopped writing since they were last compared.
+    loose: BTreeSet<Block>,
+    /// The blocks that count against `--cache`, in the order that eviction visits them.
+    charged: VecDeque<Block>,
+    charge: usize,
+    /// The blocks with delegated pages that the next round will make doubtful.
+    vouched: Vec<Block>,
+    /// For pages that are copied out of the image.
+    buffer: Vec<PageBytes>,
 }
 
 impl PageUser {
-    fn writer(&mut self, worker: WorkerId) -> &mut Writer {
-        self.writers.entry(worker).or_default()
+    fn block(&mut self, block: Block) -> &mut CachedBlock {
+        self.blocks.entry(block).or_default()
     }
 
-    /// A worker's pages that are on their way to their homes.
-    pub fn pages_in_flight(&self, worker: WorkerId) -> usize {
-        self.writers.get(&worker).map_or(0, |writer| writer.pages_in_flight)
-    }
-
-    /// The requests that carry them.
-    pub fn requests_in_flight(&self, worker: WorkerId) -> usize {
-        self.writers.get(&worker).map_or(0, |writer| writer.requests_in_flight)
-    }
-
-    pub fn forget_worker(&mut self, worker: WorkerId) {
-        self.writers.remove(&worker);
+    /// Whether a sound peer could send this now: only what was asked is answered.
+    pub fn expects(&self, block: Block, message: &ToPageUser) -> bool {
+        match message {
+            ToPageUser::Acknowledged(id, _) => self.in_flight.has(*id, block),
+            ToPageUser::Claimed(claimed) => self.in_flight.claim(claimed.id, block).is_some(),
+            _ => true,
+        }
     }
 
     pub fn handle_message(
@@ -78,169 +84,120 @@ impl PageUser {
         block: Block,
         message: ToPageUser,
         cx: &mut Context,
-    ) -> Option<PageEvent> {
+    ) -> PageEvent {
         match message {
-            ToPageUser::Fetched { asked, given, version, changes, delegates } => {
-                self.cache.handle_fetched(block, (asked, given), version, &changes, &delegates, cx);
-                Some(PageEvent::Fetched)
-            }
+            ToPageUser::Fetched(fetched) => self.handle_fetched(block, &fetched, cx),
             ToPageUser::Lost { asked, page, owner } => {
-                self.cache.handle_unfetched(block, asked);
-                Some(PageEvent::Lost(page, owner))
+                self.end_fetch(block, asked, cx);
+                return PageEvent::Lost(page, owner);
             }
             ToPageUser::WriteNotice { notice_batch, pages } => {
-                self.cache.handle_notice(block, pages, cx);
+                self.handle_notice(block, pages, cx);
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { notice_batch }));
-                None
             }
-            ToPageUser::Published { request_id, offer, shared } => {
-                Some(PageEvent::Answered(self.handle_published(request_id, block, offer, shared, cx)))
-            }
-            ToPageUser::Inquiry => {
-                cx.tell_page_home(block, ToPageHome::Using(self.cache.in_use(block)));
-                None
-            }
-            ToPageUser::Claimed(request_id, pages) => {
-                let worker = cx.pending.finish(request_id).worker;
-                self.writer(worker).claimed.push((block, pages));
-                Some(PageEvent::Answered(worker))
-            }
-            ToPageUser::Recall(worker, pages) => Some(PageEvent::Recalled(worker, pages)),
+            ToPageUser::Acknowledged(id, pages) => self.handle_acknowledged(from, block, id, pages, cx),
+            ToPageUser::Inquiry => cx.tell_page_home(block, ToPageHome::Using(self.in_use(block))),
+            ToPageUser::Claimed(claimed) => self.handle_claimed(block, &claimed, cx),
+            ToPageUser::Recall(pages) => self.surrender(block, pages, cx),
+            ToPageUser::Yield(transfer) => self.handle_yield(block, transfer, cx),
+            ToPageUser::Lend(reader, borrowing) => self.handle_lend(block, reader, borrowing, cx),
+            ToPageUser::Relay(reader, pages) => self.handle_relay(block, from, reader, pages, cx),
+            ToPageUser::Lent(lent) => self.handle_lent(from, block, &lent, cx),
+            ToPageUser::Update(update) => self.handle_update(from, block, &update, cx),
             ToPageUser::WrittenBack(_) | ToPageUser::Delegable(_) => {
                 unreachable!("write-backs are the home's")
             }
         }
+        PageEvent::Progressed
     }
 
-    fn handle_published(
+    fn handle_acknowledged(
         &mut self,
-        request_id: RequestId,
+        from: NodeId,
         block: Block,
-        offer: PageSet,
-        shared: PageSet,
+        id: RequestId,
+        pages: PageSet,
         cx: &mut Context,
-    ) -> WorkerId {
-        let PendingRequest { worker, message } = cx.pending.finish(request_id);
-        let writer = self.writer(worker);
-        let pages = match message {
-            Message::PageHome(_, ToPageHome::Publish(_, changes)) => {
-                writer.pages_in_flight -= changes.page_count();
-                changes.pages().collect()
+    ) {
+        let sent = self.in_flight.finish(id);
+        let cached = self.block(block);
+        cached.requests -= 1;
+        match sent {
+            Sent::Publish { claimable, .. } => self.claim_homed(block, pages & claimable, cx),
+            Sent::Surrender(surrender) => cached.ownership.surrendering &= !surrender.pages,
+            Sent::Update => cached.loans.unsubscribe(from, pages),
+            Sent::Claim(_) => {}
+        }
+        self.tidy(block, cx);
+    }
+
+    /// These pages have changed at their home, or are no longer homed.
+    fn handle_notice(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        let Some(cached) = self.blocks.get_mut(&block) else { return };
+        cached.ownership.yielded &= !pages;
+        cached.borrowed.spoil(pages & cached.fetching);
+        self.expire(block, pages, cx);
+    }
+
+    /// Another node has changed these pages. Those that are still being read are fetched again at once.
+    fn expire(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        self.invalidate(block, pages);
+        let cached = self.block(block);
+        let wanted = cached.subscription.note_change(pages & !cached.ownership.owned);
+        self.request(block, PageSet::NONE, wanted, true, cx);
+    }
+
+    /// Makes pages unfit to grant, unless they are owned here.
+    fn invalidate(&mut self, block: Block, pages: PageSet) {
+        let cached = self.blocks.entry(block).or_default();
+        cached.valid &= !pages;
+        cached.borrowed.remove(pages);
+        self.accounts.outdate(block, cached, pages & !cached.ownership.owned);
+    }
+
+    /// Requests of the last epoch are void, and so are loans. A new primary does not know who uses its pages.
+    pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
+        let mut blocks: Vec<Block> = self.blocks.keys().copied().collect();
+        blocks.sort_unstable();
+        for block in blocks {
+            let has_moved = cx.view.has_new_primary(cx.view.shard_of_block(block), previous);
+            let cached = self.block(block);
+            let borrowed = cached.borrowed.pages();
+            cached.enter();
+            if has_moved {
+                cached.frames.values_mut().for_each(|frame| frame.version = Clock::ZERO);
             }
-            Message::PageHome(_, ToPageHome::Silent(_, pages)) => pages,
-            _ => unreachable!("only a publication is answered so"),
-        };
-        writer.requests_in_flight -= 1;
-        if cx.outlives_workers() {
-            writer.streaks.note(block, pages);
+            self.invalidate(block, if has_moved { PageSet::ALL } else { borrowed });
+            let used = self.in_use(block);
+            if has_moved && !used.is_empty() {
+                cx.tell_page_home(block, ToPageHome::Using(used));
+            }
         }
-        *writer.offers.entry(block).or_default() |= offer;
-        self.cache.end_publishing(block);
-        self.cache.withdraw_offer(worker, block, pages & !offer);
-        self.cache.note_sharing(worker, block, pages, shared);
-        worker
-    }
-
-    /// The answer to a fault, unless it must wait. If memory is short it may only make the worker free some,
-    /// and fault again. `held` are the locks that the worker holds.
-    pub fn fault(
-        &mut self,
-        worker: WorkerId,
-        fault: &Fault,
-        held: impl Iterator<Item = LockId>,
-        cx: &mut Context,
-    ) -> Option<Done> {
-        held.for_each(|lock| self.cache.vouch(fault.page, lock));
-        let stale = self.cache.take_pending_invalidations(worker, false);
-        let shown = self.cache.fault(worker, fault, cx);
-        (shown.is_some() || !stale.is_empty()).then(|| Done {
-            stale,
-            shown: shown.unwrap_or_default(),
-            ..Done::default()
-        })
-    }
-
-    /// A worker asks for a lock, and keeps these pages open.
-    pub fn set_standing(&mut self, worker: WorkerId, standing: Vec<(Page, Option<PageDiff>)>) {
-        self.writer(worker).standing = standing;
-    }
-
-    /// The pages' part of the answer to an acquire: what the worker must discard, and fresh copies of what it
-    /// keeps open or is `predicted` to write.
-    pub fn begin_section(
-        &mut self,
-        worker: WorkerId,
-        lock: LockId,
-        predicted: &[Page],
-        cx: &mut Context,
-    ) -> Done {
-        let standing = std::mem::take(&mut self.writer(worker).standing);
-        let mut done = Done { stale: self.cache.take_pending_invalidations(worker, true), ..Done::default() };
-        for (page, own) in &standing {
-            done.shown.extend(self.cache.offer(worker, *page, own.as_ref(), cx));
-        }
-        for &page in predicted {
-            self.cache.prefetch(page, cx);
-            self.cache.vouch(page, lock);
-            done.shown.extend(self.cache.offer(worker, page, None, cx));
-        }
-        done
-    }
-
-    /// Sends a worker's unlocked writes to their homes.
-    pub fn publish(&mut self, worker: WorkerId, changes: Changes, cx: &mut Context) {
-        let mut blocks = BTreeMap::<Block, Changes>::new();
-        for (page, diff) in changes {
-            blocks.entry(page.block()).or_default().absorb(page, diff);
-        }
-        for (block, changes) in blocks {
-            self.publish_block(worker, block, EncodedDiff::from(&changes), cx);
+        for block in self.in_flight.enter(cx) {
+            self.block(block).requests -= 1;
         }
     }
 
-    pub fn publish_block(&mut self, worker: WorkerId, block: Block, diff: EncodedDiff, cx: &mut Context) {
-        cx.counters.published_bytes += diff.len() as u64;
-        self.cache.begin_publishing(block);
-        self.cache.merge_encoded_diff(&diff, Some(worker), cx);
-        let writer = self.writer(worker);
-        writer.pages_in_flight += diff.page_count();
-        writer.requests_in_flight += 1;
-        cx.send_request(worker, |id| Message::PageHome(block, ToPageHome::Publish(id, Arc::new(diff))));
+    /// The pages that this node's workers could write, or may have written, without their home hearing first.
+    fn in_use(&self, block: Block) -> PageSet {
+        let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
+        let awake = cached.readers.iter().filter(|reader| !self.accounts.is_asleep(reader.worker));
+        let held = awake.fold(cached.writers(), |all, reader| all | reader.granted | reader.lingering);
+        held | cached.valid | cached.fetching | cached.locked() | self.unpublished.pages(block)
     }
 
-    /// Pages that were stored to and have not changed count as published all the same, so that they can be claimed.
-    pub fn publish_silent(&mut self, worker: WorkerId, block: Block, pages: PageSet, cx: &mut Context) {
-        cx.counters.silent_pages += pages.len() as u64;
-        self.cache.begin_publishing(block);
-        self.writer(worker).requests_in_flight += 1;
-        cx.send_request(worker, |id| Message::PageHome(block, ToPageHome::Silent(id, pages)));
+    /// The workers whose faults wait on a block, and should look again.
+    pub fn take_waiters(&mut self, block: Block) -> Vec<WorkerId> {
+        self.blocks.get_mut(&block).map(|cached| std::mem::take(&mut cached.waiters)).unwrap_or_default()
     }
 
-    /// A worker has come to a barrier. It can take in the halos that are at hand while it waits.
-    pub fn feed_halos(&mut self, worker: WorkerId, cx: &mut Context) {
-        for block in self.cache.lacking_blocks(worker, cx) {
-            self.cache.feed(worker, block, cx);
-        }
+    /// The workers that wait for requests to be acknowledged, if some have been.
+    pub fn take_watchers(&mut self) -> Vec<WorkerId> {
+        self.in_flight.take_watchers()
     }
 
-    /// The pages' part of the answer to a barrier, or to any other question. After a barrier that went through
-    /// the registry, `all_is_home`.
-    pub fn synchronise(
-        &mut self,
-        worker: WorkerId,
-        at_barrier: bool,
-        all_is_home: bool,
-        cx: &mut Context,
-    ) -> Done {
-        if at_barrier {
-            self.writer(worker).streaks.pass_barrier();
-        }
-        let exclusive = self.take_claimed(worker, cx);
-        let stale = self.cache.take_pending_invalidations(worker, true);
-        if all_is_home {
-            self.cache.pass_barrier(worker);
-        }
-        let shown = if at_barrier { self.cache.show_halos(worker, &stale, cx) } else { Vec::new() };
-        Done { exclusive, stale, shown, ..Done::default() }
+    /// The workers that have come to have stale pages.
+    pub fn take_outdated(&mut self) -> Vec<WorkerId> {
+        self.accounts.take_outdated()
     }
 }

@@ -22,6 +22,7 @@ use tracing::debug;
 pub(crate) enum Then {
     Send(NodeId, Message),
     Published(NodeId, RequestId),
+    Claimed { id: RequestId, private: lockclock_memory::PageSet },
     WriteBack,
     Recover,
 }

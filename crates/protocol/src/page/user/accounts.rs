@@ -1,0 +1,197 @@
+//! What each worker has been granted, and what it must give up.
+//!
+//! A worker gives pages up only when it is answered, and a signal handler may store to them until then. So a grant that
+//! is taken back still counts until the worker's next request.
+
+use super::PageUser;
+use super::block::CachedBlock;
+use super::publish::Publication;
+use super::streaks::Streaks;
+use crate::WorkerId;
+use crate::context::Context;
+use crate::types::call::Access;
+use crate::wire::request::Done;
+use lockclock_memory::{Block, PageSet};
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeSet;
+
+/// One worker, as a user of pages.
+#[derive(Default)]
+pub(super) struct Account {
+    /// The blocks of which it has had pages, and those of which it may write some.
+    pub blocks: FxHashSet<Block>,
+    pub writing: BTreeSet<Block>,
+    /// The blocks that its next publication must look at.
+    pub watched: BTreeSet<Block>,
+    /// The blocks in which it may have stale pages, so that an acquire need not visit the others.
+    outdated: Vec<Block>,
+    /// Some were evicted, so they should go without waiting for an acquire.
+    is_pressed: bool,
+    /// Pages that its next answer is to close, and the blocks of which earlier answers took pages back.
+    pub closing: Vec<(Block, PageSet)>,
+    revoked: Vec<Block>,
+    /// It waits for the registry and holds no lock, so it will give up its stale pages before it uses them.
+    is_asleep: bool,
+    pub publication: Option<Publication>,
+    pub streaks: Streaks,
+}
+
+#[derive(Default)]
+pub(super) struct Accounts {
+    accounts: FxHashMap<WorkerId, Account>,
+    /// Workers whose lists of outdated blocks have stopped being empty.
+    newly_outdated: Vec<WorkerId>,
+}
+
+impl Accounts {
+    pub fn of(&mut self, worker: WorkerId) -> &mut Account {
+        self.accounts.entry(worker).or_default()
+    }
+
+    pub fn is_asleep(&self, worker: WorkerId) -> bool {
+        self.accounts.get(&worker).is_some_and(|account| account.is_asleep)
+    }
+
+    /// Has every worker that has some of these pages look at their block when it next synchronises.
+    pub fn outdate(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
+        for reader in cached.readers.iter_mut().filter(|reader| !(reader.granted & pages).is_empty()) {
+            if !std::mem::replace(&mut reader.is_outdated, true) {
+                let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
+                self.newly_outdated.extend(outdated.is_empty().then_some(reader.worker));
+                outdated.push(block);
+            }
+        }
+    }
+
+    /// Has every worker that could be storing to these pages look at them when it next publishes.
+    pub fn expose(&mut self, block: Block, cached: &CachedBlock, pages: PageSet) {
+        for reader in
+            cached.readers.iter().filter(|reader| !((reader.writable | reader.retiring) & pages).is_empty())
+        {
+            self.of(reader.worker).watched.insert(block);
+        }
+    }
+
+    pub fn retain_blocks(&mut self, is_known: impl Fn(&Block) -> bool) {
+        self.accounts.values_mut().for_each(|account| account.blocks.retain(&is_known));
+    }
+
+    pub fn press(&mut self, worker: WorkerId) {
+        self.of(worker).is_pressed = true;
+    }
+
+    pub fn take_outdated(&mut self) -> Vec<WorkerId> {
+        std::mem::take(&mut self.newly_outdated)
+    }
+}
+
+impl PageUser {
+    /// Lets a worker use pages that are ready, and adds them to its answer.
+    pub(super) fn grant(
+        &mut self,
+        worker: WorkerId,
+        (block, pages, access): (Block, PageSet, Access),
+        done: &mut Done,
+        cx: &mut Context,
+    ) {
+        if pages.is_empty() {
+            return;
+        }
+        self.fill_image(block, pages, cx);
+        let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
+        (cached.used, cached.resident) = (true, cached.resident | pages);
+        account.blocks.insert(block);
+        let reader = cached.reader(worker);
+        let had = if access == Access::Write { reader.writable } else { reader.granted };
+        reader.granted |= pages;
+        if access == Access::Write {
+            (reader.writable, reader.ever_writable) = (had | pages, reader.ever_writable | pages);
+            reader.changed |= pages & !had;
+            account.writing.insert(block);
+            account.watched.insert(block);
+            cached.loans.make_twins(block, pages, cx);
+        }
+        done.granted.extend((!(pages & !had).is_empty()).then_some((block, pages, access)));
+        self.accounts.outdate(block, cached, pages & !cached.ready());
+        self.recharge(block, cx);
+    }
+
+    /// The part of an answer that takes pages back. Unless the worker is `synchronising`, it keeps its stale pages
+    /// for as long as memory is not short.
+    pub fn take_back(&mut self, worker: WorkerId, synchronising: bool, cx: &mut Context) -> Done {
+        let account = self.accounts.of(worker);
+        account.is_asleep = false;
+        let mut done = Done { closed: std::mem::take(&mut account.closing), ..Done::default() };
+        if std::mem::take(&mut account.is_pressed) || synchronising {
+            for block in std::mem::take(&mut account.outdated) {
+                let stale = self.take_stale(worker, block, cx);
+                done.stale.extend((!stale.is_empty()).then_some((block, stale)));
+            }
+        }
+        for &(block, pages) in done.closed.iter().chain(&done.stale) {
+            let reader = self.blocks.entry(block).or_default().reader(worker);
+            reader.retiring |= reader.writable & pages;
+            reader.writable &= !pages;
+            let account = self.accounts.of(worker);
+            account.revoked.push(block);
+            if reader.writable.is_empty() {
+                account.writing.remove(&block);
+            }
+        }
+        done
+    }
+
+    /// Pages that have become ready again stay with the worker, which finds their new bytes in the image.
+    fn take_stale(&mut self, worker: WorkerId, block: Block, cx: &mut Context) -> PageSet {
+        let Some(cached) = self.blocks.get_mut(&block) else { return PageSet::NONE };
+        let kept = cached.ready() & !cached.subscription.unproven();
+        let reader = cached.reader(worker);
+        let stale = reader.granted & !kept;
+        (reader.granted, reader.lingering) = (reader.granted & kept, reader.lingering | stale);
+        reader.is_outdated = false;
+        let granted = reader.granted;
+        self.fill_image(block, granted, cx);
+        stale
+    }
+
+    /// A worker has made a request, so it has acted on its last answer. While it is `in_section`, it may still have
+    /// bytes of its own on the pages that it gave up.
+    pub fn note_request(&mut self, worker: WorkerId, in_section: bool, cx: &mut Context) {
+        let account = self.accounts.of(worker);
+        for block in std::mem::take(&mut account.revoked) {
+            let reader = self.block(block).reader(worker);
+            if !in_section {
+                reader.lingering = PageSet::NONE;
+            } else if !reader.lingering.is_empty() {
+                self.accounts.of(worker).revoked.push(block);
+            }
+            self.retire(worker, block, cx);
+        }
+    }
+
+    /// Looks a last time at the pages of a block that a worker has stopped writing.
+    fn retire(&mut self, worker: WorkerId, block: Block, cx: &mut Context) {
+        let retiring = self.block(block).reader(worker).retiring;
+        self.capture(block, retiring, cx);
+        let cached = self.blocks.entry(block).or_default();
+        cached.reader(worker).retiring = PageSet::NONE;
+        self.loose.extend(cached.loans.has_twins(retiring).then_some(block));
+        self.tidy(block, cx);
+    }
+
+    /// A worker that holds no lock has begun to wait for the registry.
+    pub fn note_sleep(&mut self, worker: WorkerId) {
+        self.accounts.of(worker).is_asleep = true;
+    }
+
+    /// Forgets a worker whose process has ended, and whose writes have been published.
+    pub fn forget_worker(&mut self, worker: WorkerId, cx: &mut Context) {
+        let Some(account) = self.accounts.accounts.remove(&worker) else { return };
+        let mut blocks: Vec<Block> = account.blocks.into_iter().collect();
+        blocks.sort_unstable();
+        for block in blocks {
+            self.block(block).readers.retain(|reader| reader.worker != worker);
+            self.tidy(block, cx);
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! One block at a node: where each of its pages stands, and the workers that have them.
+
+use super::borrow::Borrowed;
+use super::claim::Ownership;
+use super::delegations::Delegations;
+use super::lend::Loans;
+use super::subscription::Subscription;
+use crate::{LockId, WorkerId};
+use lockclock_memory::{Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet};
+use smallvec::SmallVec;
+use std::collections::BTreeMap;
+
+/// Bytes that the heap takes for each in use. A page's buffers grow with every merge, and leave holes behind.
+const HEAP_FACTOR: usize = 2;
+
+/// A homed page's bytes with their stamps. It is also the twin of that page in the image.
+#[derive(Default)]
+pub(super) struct Frame {
+    pub bytes: PageDiff,
+    /// The block's version at its home when this page was last fetched.
+    pub version: Clock,
+    /// The locks whose bytes are merged in, in order, each with the last such clock.
+    pub locks: SmallVec<[(LockId, Clock); 1]>,
+    /// The bytes that it counts as, since it last grew.
+    cost: usize,
+}
+
+impl Frame {
+    pub fn weigh(&mut self) {
+        let locks = self.locks.capacity() * size_of::<(LockId, Clock)>();
+        self.cost = HEAP_FACTOR * (size_of::<Self>() + self.bytes.footprint() + locks);
+    }
+}
+
+/// Pages that lack what changed under a lock between two clocks.
+pub(super) struct Gap {
+    pub lock: LockId,
+    pub since: Clock,
+    pub through: Clock,
+    pub pages: PageSet,
+    pub reading: PageSet,
+}
+
+/// What one worker has of one block.
+pub(super) struct Reader {
+    pub worker: WorkerId,
+    /// The pages that it may read, and those that it may write outside sections.
+    pub granted: PageSet,
+    pub writable: PageSet,
+    /// Pages that it has been told to give up, and may have yet; and those among them that it may be writing yet.
+    pub lingering: PageSet,
+    pub retiring: PageSet,
+    /// Its account lists this block as having stale pages.
+    pub is_outdated: bool,
+    /// The pages that it could ever write, and those of them that it could before its last publication.
+    pub ever_writable: PageSet,
+    pub long_writable: PageSet,
+    /// The pages found changed in its last so many publications.
+    pub changed: PageSet,
+    pub publications: u8,
+}
+
+impl Reader {
+    fn new(worker: WorkerId) -> Self {
+        let none = PageSet::NONE;
+        Self {
+            worker,
+            granted: none,
+            writable: none,
+            lingering: none,
+            retiring: none,
+            is_outdated: false,
+            ever_writable: none,
+            long_writable: none,
+            changed: none,
+            publications: 0,
+        }
+    }
+
+    pub fn has_any(&self) -> bool {
+        !(self.granted | self.lingering | self.retiring).is_empty()
+    }
+}
+
+/// One block. A homed page with no frame is all zeroes.
+#[derive(Default)]
+pub(super) struct CachedBlock {
+    pub frames: BTreeMap<Page, Box<Frame>>,
+    /// Homed pages that were fetched, with no notice since.
+    pub valid: PageSet,
+    /// Homed pages whose bytes in the image are those of their frame, but for unlocked writes made since.
+    pub imaged: PageSet,
+    /// Pages that may have memory in the image.
+    pub resident: PageSet,
+    pub fetching: PageSet,
+    pub gaps: SmallVec<[Gap; 1]>,
+    pub delegations: Delegations,
+    pub ownership: Ownership,
+    pub loans: Loans,
+    pub borrowed: Borrowed,
+    pub subscription: Subscription,
+    pub readers: Vec<Reader>,
+    /// Workers whose faults wait here.
+    pub waiters: Vec<WorkerId>,
+    /// Requests that are on their way. A home sends a writer no notice of its own bytes, so the frames must stay.
+    pub requests: u32,
+    /// Bytes that count against `--cache`, and whether it was used since eviction last passed.
+    pub charge: usize,
+    pub used: bool,
+    /// It was evicted, and has had no charge since.
+    pub evicted: bool,
+    /// Its home may list this node.
+    pub listed: bool,
+}
+
+impl CachedBlock {
+    pub fn reader(&mut self, worker: WorkerId) -> &mut Reader {
+        let index = self.readers.iter().position(|reader| reader.worker == worker).unwrap_or_else(|| {
+            self.readers.push(Reader::new(worker));
+            self.readers.len() - 1
+        });
+        &mut self.readers[index]
+    }
+
+    pub fn find_reader(&self, worker: WorkerId) -> Option<&Reader> {
+        self.readers.iter().find(|reader| reader.worker == worker)
+    }
+
+    /// The pages that some worker could be storing to.
+    pub fn writers(&self) -> PageSet {
+        self.readers.iter().fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring)
+    }
+
+    /// The pages whose changes some other node must hear of.
+    pub fn exposed(&self) -> PageSet {
+        self.imaged | self.loans.lent()
+    }
+
+    /// The pages that have bytes of a lock, or lack some.
+    pub fn locked(&self) -> PageSet {
+        let merged = self.frames.iter().filter(|(_, frame)| !frame.locks.is_empty()).map(|(&page, _)| page);
+        self.gaps.iter().fold(merged.collect(), |all, gap| all | gap.pages)
+    }
+
+    /// The homed pages that are valid and have no gaps.
+    pub fn whole(&self) -> PageSet {
+        self.gaps.iter().fold(self.valid, |whole, gap| whole & !gap.pages)
+    }
+
+    /// The pages that have no frame, because only one node writes them.
+    pub fn plain(&self) -> PageSet {
+        self.ownership.owned | self.borrowed.pages()
+    }
+
+    pub fn ready(&self) -> PageSet {
+        self.plain() | (self.whole() & !self.delegations.doubtful())
+    }
+
+    /// The values of a homed page, as the node last knew them.
+    pub fn twin(&self, page: Page) -> PageBytes {
+        self.frames.get(&page).map_or([0; PAGE_SIZE], |frame| frame.bytes.page())
+    }
+
+    /// Forgets the frames of these pages.
+    pub fn drop_frames(&mut self, pages: PageSet) {
+        self.frames.retain(|&page, _| !pages.contains(page));
+        (self.valid, self.imaged) = (self.valid & !pages, self.imaged & !pages);
+    }
+
+    pub fn widen_gap(&mut self, lock: LockId, pages: PageSet, since: Clock, through: Clock) {
+        match self.gaps.iter_mut().find(|gap| gap.lock == lock) {
+            Some(gap) => {
+                (gap.since, gap.through, gap.pages) =
+                    (gap.since.min(since), gap.through.max(through), gap.pages | pages)
+            }
+            None => self.gaps.push(Gap { lock, since, through, pages, reading: PageSet::NONE }),
+        }
+    }
+
+    /// The bytes that it counts as: what it has of pages stored elsewhere, a page table for each worker, and itself.
+    pub fn cost(&self) -> usize {
+        let frames: usize = self.frames.values().map(|frame| frame.cost).sum();
+        let tables = self.readers.iter().filter(|reader| !reader.granted.is_empty()).count();
+        frames + ((self.resident & !self.ownership.owned).len() + tables + 1) * PAGE_SIZE
+    }
+
+    /// Whether something that is on its way counts on the pages staying.
+    pub fn is_busy(&self) -> bool {
+        let is_reading = self.gaps.iter().any(|gap| !gap.reading.is_empty());
+        self.requests > 0 || !self.waiters.is_empty() || !self.fetching.is_empty() || is_reading
+    }
+
+    /// Whether a new one would do as well.
+    pub fn is_bare(&self) -> bool {
+        self.charge == 0
+            && self.gaps.is_empty()
+            && self.frames.is_empty()
+            && (self.resident | self.ownership.owned | self.ownership.in_doubt()).is_empty()
+            && !self.is_busy()
+            && !self.readers.iter().any(Reader::has_any)
+    }
+
+    /// Forgets what was asked in the last epoch, and who had borrowed pages.
+    pub fn enter(&mut self) {
+        self.fetching = PageSet::NONE;
+        self.waiters.clear();
+        self.delegations.forget_checks();
+        self.gaps.iter_mut().for_each(|gap| gap.reading = PageSet::NONE);
+        self.ownership.enter();
+        (self.loans, self.borrowed) = Default::default();
+    }
+}

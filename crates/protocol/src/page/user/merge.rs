@@ -1,0 +1,259 @@
+//! Homed pages: how stamped bytes get into their frames and the image, and how unlocked writes get out.
+//!
+//! Why it is safe. Workers store to the image without a latch. So the node stores there only the bytes whose *value* a
+//! merge has changed in the frame, and a late copy of an old byte never buries a newer unlocked write. And it compares
+//! a snapshot of the image, whose bytes it then takes into the frame, so a store that it misses is found the next time.
+//! Only bytes that will be kept are merged: a release that this node has is saved as long as this node lives.
+
+use super::PageUser;
+use super::block::CachedBlock;
+use crate::LockId;
+use crate::context::Context;
+use crate::wire::{Borrowing, Extent, Fetched, ToLockHome, ToPageHome};
+use lockclock_memory::{
+    Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp, changed_span,
+};
+
+/// The stamp of the bytes that a page had when it stopped being owned here. They stand in until its home is heard.
+const PROVISIONAL: Stamp = Stamp(1);
+
+impl CachedBlock {
+    /// Changes a page's frame, and keeps the image in step.
+    fn change_frame(&mut self, page: Page, change: impl FnOnce(&mut PageDiff), cx: &mut Context) {
+        let before = self.imaged.contains(page).then(|| self.twin(page));
+        self.change_twin(page, change, cx);
+        let Some(before) = before else { return };
+        let after = self.twin(page);
+        planted::bug!(MergeBuriesUnlockedWrite => return cx.image.write(page.start(), &after));
+        let span = changed_span(&before, &after);
+        if !span.is_empty() && self.writers().contains(page) {
+            cx.image.store(page, &PageDiff::diff(&before, &after, Stamp::ZERO));
+        } else if !span.is_empty() {
+            cx.image.write(Address(page.start().0 + span.start as u64), &after[span]);
+        }
+    }
+
+    /// Changes a page's frame alone.
+    pub(super) fn change_twin(&mut self, page: Page, change: impl FnOnce(&mut PageDiff), cx: &mut Context) {
+        let is_settled = (self.valid & !self.delegations.delegated).contains(page);
+        let frame = self.frames.entry(page).or_default();
+        if is_settled && frame.bytes.layers() > cx.job.limits.stamps_per_page {
+            frame.bytes.collapse(cx.low_watermark);
+        }
+        change(&mut frame.bytes);
+        cx.time = cx.time.max(frame.bytes.latest());
+        if cx.job.cache.is_some() {
+            frame.weigh();
+        }
+        self.ownership.disturb(PageSet::of(page));
+    }
+
+    /// A page that was owned here is homed from now on, and `twin` is what others have or will have of it.
+    pub(super) fn make_provisional(&mut self, page: Page, twin: &PageBytes, cx: &mut Context) {
+        self.change_twin(page, |bytes| *bytes = PageDiff::diff(&[0; PAGE_SIZE], twin, PROVISIONAL), cx);
+        self.imaged |= PageSet::of(page);
+    }
+}
+
+impl PageUser {
+    /// Merges bytes of a lock.
+    pub fn merge(&mut self, changes: &Changes, lock: LockId, cx: &mut Context) {
+        for (page, diff) in changes.iter() {
+            self.make_homed(page.block(), PageSet::of(page), cx);
+            let cached = self.blocks.entry(page.block()).or_default();
+            let locks = &mut cached.frames.entry(page).or_default().locks;
+            match locks.binary_search_by_key(&lock, |&(merged, _)| merged) {
+                Ok(index) => locks[index].1 = diff.clock().max(locks[index].1),
+                Err(index) => locks.insert(index, (lock, diff.clock())),
+            }
+            cached.change_frame(page, |bytes| _ = bytes.merge_at(diff, Clock::ZERO), cx);
+            self.recharge(page.block(), cx);
+        }
+    }
+
+    /// Stamped bytes cannot go into a plain page. An owned one is sent home, and a borrowed one is given up.
+    pub(super) fn make_homed(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        let cached = self.block(block);
+        let (owned, borrowed) = (pages & cached.ownership.owned, pages & cached.borrowed.pages());
+        if !owned.is_empty() {
+            self.surrender(block, owned, cx);
+        }
+        if !borrowed.is_empty() {
+            self.invalidate(block, borrowed);
+        }
+    }
+
+    /// Notes pages whose changes under a lock, after `since`, this node has not been sent.
+    pub fn add_gaps(&mut self, lock: LockId, since: Clock, extent: &Extent, cx: &mut Context) {
+        for (block, pages) in extent.blocks().filter(|(_, pages)| !pages.is_empty()) {
+            self.make_homed(block, pages, cx);
+            let cached = self.blocks.entry(block).or_default();
+            cached.widen_gap(lock, pages, since, extent.through);
+            cached.ownership.disturb(pages);
+            self.accounts.outdate(block, cached, pages);
+        }
+    }
+
+    /// An answer about `asked` shows that, within `covers`, only `others` now lack anything of the lock.
+    pub fn narrow_gap(
+        &mut self,
+        lock: LockId,
+        block: Block,
+        asked: PageSet,
+        others: PageSet,
+        covers: (Clock, Clock),
+    ) {
+        let Some(cached) = self.blocks.get_mut(&block) else { return };
+        cached.gaps.retain(|gap| {
+            if gap.lock == lock {
+                gap.reading &= !asked;
+                if covers.0 <= gap.since && gap.through <= covers.1 {
+                    gap.pages &= others;
+                }
+            }
+            !gap.pages.is_empty()
+        });
+    }
+
+    /// Asks for whatever these pages lack and nobody has asked for yet. Owned ones are recalled to their home if they
+    /// are needed, unless this node `may_borrow` them.
+    pub(super) fn request(
+        &mut self,
+        block: Block,
+        need: PageSet,
+        ahead: PageSet,
+        may_borrow: bool,
+        cx: &mut Context,
+    ) {
+        if (need | ahead).is_empty() {
+            return;
+        }
+        let cached = self.blocks.entry(block).or_default();
+        let missing = !(cached.valid | cached.plain() | cached.fetching | cached.ownership.claiming);
+        let (needed, asked) = (need & missing, (need | ahead) & missing);
+        // A few pages at the far end of a window can wait until more are wanted, but not if one is needed anyway.
+        if !needed.is_empty() || (need.is_empty() && !asked.is_empty()) {
+            let versions =
+                block.pages(asked).filter_map(|page| Some((page, cached.frames.get(&page)?.version)));
+            let have = versions.filter(|&(_, version)| version > Clock::ZERO).collect();
+            let pages = if may_borrow && !cx.outlives_workers() {
+                asked & self.can_borrow(block)
+            } else {
+                PageSet::NONE
+            };
+            let cached = self.block(block);
+            let (subscribed, is_direct) =
+                (pages & cached.subscription.pages(), cached.borrowed.begin_fetch(asked));
+            (cached.fetching, cached.listed) = (cached.fetching | asked, true);
+            let borrowing = (!pages.is_empty()).then_some(Borrowing { pages, subscribed, is_direct });
+            cx.tell_page_home(
+                block,
+                ToPageHome::Fetch { need: needed, ahead: asked & !needed, have, borrowing },
+            );
+        }
+        let cached = self.block(block);
+        cached.delegations.check(need & cached.valid, cx);
+        for gap in cached.gaps.iter_mut().filter(|gap| !(need & gap.pages & !gap.reading).is_empty()) {
+            let pages = (need | ahead) & gap.pages & !gap.reading;
+            cx.tell_lock_home(
+                gap.lock,
+                ToLockHome::Read { block, pages, since: gap.since, through: gap.through },
+            );
+            gap.reading |= pages;
+        }
+    }
+
+    pub(super) fn handle_fetched(&mut self, block: Block, fetched: &Fetched, cx: &mut Context) {
+        let cached = self.blocks.entry(block).or_default();
+        let given = fetched.given & cached.fetching;
+        let is_provisional = |bytes: &PageDiff| bytes.oldest() == Some(PROVISIONAL);
+        let mut unmentioned = given;
+        fetched.changes.for_each(|page, diff| {
+            if page.block() == block && given.contains(page) {
+                unmentioned &= !PageSet::of(page);
+                let merge = |bytes: &mut PageDiff| {
+                    if is_provisional(bytes) {
+                        *bytes = bytes.stamped_after(PROVISIONAL);
+                    }
+                    bytes.merge_at(diff, Clock::ZERO);
+                };
+                cached.change_frame(page, merge, cx);
+            }
+        });
+        for page in block.pages(unmentioned) {
+            if cached.frames.get(&page).is_some_and(|frame| is_provisional(&frame.bytes)) {
+                cached.change_frame(page, |bytes| *bytes = bytes.stamped_after(PROVISIONAL), cx);
+            }
+        }
+        cached
+            .frames
+            .iter_mut()
+            .filter(|(page, _)| given.contains(**page))
+            .for_each(|(_, frame)| frame.version = fetched.version);
+        cached.valid |= given;
+        cached.ownership.settle(given);
+        cached.delegations.handle_fetched(given, &fetched.delegates);
+        cx.counters.pages_fetched += given.len() as u64;
+        self.end_fetch(block, fetched.asked, cx);
+    }
+
+    /// Puts into the image those of these ready pages that are homed and not yet there.
+    pub(super) fn fill_image(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        let cached = self.block(block);
+        let absent = pages & !cached.plain() & !cached.imaged;
+        for page in block.pages(absent) {
+            if cached.resident.contains(page) || cached.frames.contains_key(&page) {
+                cx.image.write(page.start(), &cached.twin(page));
+            }
+        }
+        (cached.imaged, cached.resident) = (cached.imaged | absent, cached.resident | absent);
+    }
+
+    /// Finds and stamps the unlocked writes on those of these pages that are homed. Gives the pages that had any.
+    pub(super) fn capture(&mut self, block: Block, pages: PageSet, cx: &mut Context) -> PageSet {
+        let cached = self.blocks.entry(block).or_default();
+        let (pages, stamp) = (pages & cached.imaged, cx.next_stamp());
+        let mut changed = PageSet::NONE;
+        for (page, now) in block.pages(pages).zip(cx.image.gather(block, pages, &mut self.buffer)) {
+            let diff = PageDiff::diff(&cached.twin(page), now, stamp);
+            if !diff.is_empty() {
+                cached.change_twin(page, |bytes| _ = bytes.merge(&diff), cx);
+                self.unpublished.add(page, diff);
+                changed |= PageSet::of(page);
+            }
+        }
+        cached.readers.iter_mut().for_each(|reader| reader.changed |= changed);
+        changed
+    }
+
+    /// Whether a page has bytes of a lock.
+    pub fn has_bytes_of(&self, page: Page, lock: LockId) -> bool {
+        let frame = self.blocks.get(&page.block()).and_then(|cached| cached.frames.get(&page));
+        frame.is_some_and(|frame| frame.locks.binary_search_by_key(&lock, |&(merged, _)| merged).is_ok())
+    }
+
+    /// This node has all that `lock` had saved when the last round began.
+    pub(super) fn vouch(&mut self, page: Page, lock: LockId) {
+        let Some(cached) = self.blocks.get_mut(&page.block()) else { return };
+        let was_listed = cached.delegations.is_sure_of_any();
+        cached.delegations.vouch(page, lock);
+        self.vouched.extend((!was_listed && cached.delegations.is_sure_of_any()).then_some(page.block()));
+    }
+
+    /// A page's delegate has answered what was asked of it after `round` began.
+    pub fn handle_checked(&mut self, page: Page, lock: LockId, round: u64, cx: &Context) {
+        self.block(page.block()).delegations.handle_checked(page, lock, round);
+        if round == cx.counters.rounds {
+            self.vouch(page, lock);
+        }
+    }
+
+    /// A round has begun.
+    pub fn doubt_delegations(&mut self) {
+        for block in self.vouched.drain(..) {
+            let cached = self.blocks.entry(block).or_default();
+            let pages = cached.delegations.doubt();
+            self.accounts.outdate(block, cached, pages);
+        }
+    }
+}

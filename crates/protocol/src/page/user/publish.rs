@@ -1,0 +1,245 @@
+//! Publications: finding what workers have written in the image, and passing it on.
+//!
+//! The node looks only at the pages that those workers may write and that are *exposed*: homed, or lent to another
+//! node. So the cost follows a machine's surface, and what nobody else reads is never sent.
+
+use super::PageUser;
+use super::in_flight::Sent;
+use crate::context::Context;
+use crate::types::job::Mode;
+use crate::wire::RequestId;
+use crate::{LockId, WorkerId};
+use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+/// What a worker publishes for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Occasion {
+    /// To arrive at a barrier, having passed so many on seats since the last time.
+    Barrier {
+        passed: u32,
+    },
+    /// To start a thread, which will probably take over what the worker has written.
+    Spawn,
+    /// To end. In a job that outlives its workers, a thread's results must not stay with its node.
+    Exit,
+    Other,
+}
+
+impl Occasion {
+    fn sends_pages_home(self, cx: &Context) -> bool {
+        self == Self::Exit && cx.job.mode == Mode::Threads && cx.outlives_workers()
+    }
+}
+
+/// A publication that is under way.
+pub(super) struct Publication {
+    /// The workers whose writes it must find.
+    team: Vec<WorkerId>,
+    occasion: Occasion,
+    stage: Stage,
+}
+
+enum Stage {
+    /// For the claims through this one, which will spare it their pages.
+    AwaitingClaims(RequestId),
+    /// These blocks are left, the next one last.
+    Comparing(Vec<Block>),
+    AwaitingAcknowledgements(RequestId),
+}
+
+impl PageUser {
+    pub fn begin_publication(&mut self, worker: WorkerId, team: Vec<WorkerId>, occasion: Occasion) {
+        let account = self.accounts.of(worker);
+        if let Occasion::Barrier { passed } = occasion {
+            account.streaks.pass_barriers(passed.saturating_add(1));
+        }
+        account.publication =
+            Some(Publication { team, occasion, stage: Stage::AwaitingClaims(self.in_flight.last()) });
+    }
+
+    /// Takes a worker's publication as far as it can go, and tells whether it is complete. If not, the worker becomes
+    /// one of the [watchers](Self::take_watchers).
+    pub fn advance_publication(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
+        let Some(mut publication) = self.accounts.of(worker).publication.take() else { return true };
+        loop {
+            let Publication { team, occasion, stage } = &mut publication;
+            match stage {
+                Stage::AwaitingClaims(last) if self.in_flight.claims_are_done(*last) => {
+                    *stage = Stage::Comparing(self.blocks_to_compare(worker, team, *occasion, cx));
+                }
+                Stage::Comparing(blocks) if self.in_flight.pages() < cx.job.limits.publishing_pages => {
+                    match blocks.pop() {
+                        Some(block) => self.publish_block(worker, team, *occasion, block, cx),
+                        None => *stage = Stage::AwaitingAcknowledgements(self.in_flight.last()),
+                    }
+                }
+                Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
+                _ => break,
+            }
+        }
+        self.accounts.of(worker).publication = Some(publication);
+        self.in_flight.watch(worker);
+        false
+    }
+
+    fn blocks_to_compare(
+        &mut self,
+        worker: WorkerId,
+        team: &[WorkerId],
+        occasion: Occasion,
+        cx: &Context,
+    ) -> Vec<Block> {
+        let mut blocks: BTreeSet<Block> =
+            self.unpublished.blocks().chain(self.loose.iter().copied()).collect();
+        team.iter().for_each(|&member| blocks.extend(&self.accounts.of(member).watched));
+        match occasion {
+            Occasion::Spawn => blocks.extend(&self.accounts.of(worker).writing),
+            _ if occasion.sends_pages_home(cx) => blocks.extend(&self.accounts.of(worker).blocks),
+            _ => {}
+        }
+        blocks.into_iter().rev().collect()
+    }
+
+    fn publish_block(
+        &mut self,
+        worker: WorkerId,
+        team: &[WorkerId],
+        occasion: Occasion,
+        block: Block,
+        cx: &mut Context,
+    ) {
+        let is_loose = self.loose.remove(&block);
+        let cached = self.block(block);
+        let members = cached.readers.iter().filter(|reader| team.contains(&reader.worker));
+        let pages = members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring);
+        let abandoned = if is_loose { !cached.writers() } else { PageSet::NONE };
+        self.update_borrowers(block, pages | abandoned, cx);
+        self.capture(block, pages, cx);
+        let claimable = self.claimable(worker, occasion, block, cx);
+        self.send_unpublished(block, claimable, cx);
+        if occasion.sends_pages_home(cx) {
+            let cached = self.block(block);
+            let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.ever_writable);
+            let owned = written & cached.ownership.owned;
+            self.make_homed(block, owned, cx);
+        }
+        self.close_idle(worker, occasion, block, cx);
+    }
+
+    /// Where a death ends the job anyway, a claim risks nothing. Elsewhere a page must have been rewritten barrier
+    /// after barrier.
+    fn claimable(&mut self, worker: WorkerId, occasion: Occasion, block: Block, cx: &Context) -> PageSet {
+        if !cx.outlives_workers() {
+            return PageSet::ALL;
+        }
+        let Occasion::Barrier { .. } = occasion else { return PageSet::NONE };
+        let writable =
+            self.blocks[&block].find_reader(worker).map_or(PageSet::NONE, |reader| reader.writable);
+        let steady = self.accounts.of(worker).streaks.note(block, self.unpublished.pages(block) & writable);
+        planted::bug!(OwnedTooSoon => return PageSet::ALL);
+        steady
+    }
+
+    pub(super) fn send_unpublished(&mut self, block: Block, claimable: PageSet, cx: &mut Context) {
+        if let Some((diff, oldest)) = self.unpublished.take(block) {
+            cx.counters.published_bytes += diff.len() as u64;
+            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest, claimable }, cx);
+        }
+    }
+
+    pub(super) fn send(&mut self, block: Block, sent: Sent, cx: &mut Context) -> RequestId {
+        self.block(block).requests += 1;
+        self.in_flight.begin(block, sent, cx)
+    }
+
+    /// Takes back the right to write the pages that a worker seems to have done with.
+    ///
+    /// An exposed page is compared at every publication for as long as it can be written. An owned page is free until
+    /// it is lent, when it needs a twin. So it is closed once, at its first publication, in case it was only being filled.
+    fn close_idle(&mut self, worker: WorkerId, occasion: Occasion, block: Block, cx: &Context) {
+        let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
+        let exposed = cached.exposed();
+        let Some(reader) = cached.readers.iter_mut().find(|reader| reader.worker == worker) else {
+            account.watched.remove(&block);
+            return;
+        };
+        let mut closing =
+            if occasion == Occasion::Spawn { PageSet::ALL } else { !exposed & !reader.long_writable };
+        reader.long_writable |= reader.writable;
+        reader.publications += 1;
+        if reader.publications >= cx.job.limits.idle_publications {
+            closing |= exposed & !std::mem::take(&mut reader.changed);
+            reader.publications = 0;
+        }
+        closing &= reader.writable;
+        account.closing.extend((!closing.is_empty()).then_some((block, closing)));
+        if ((reader.writable | reader.retiring) & exposed).is_empty() {
+            account.watched.remove(&block);
+        }
+    }
+
+    /// A worker is about to take a lock, and may have `written` these pages. Stamps its writes, so that they lose to
+    /// all that follows its section. False if they are too many to keep, and must be published first.
+    pub fn stamp_writes(&mut self, written: &[(Block, PageSet)], cx: &mut Context) -> bool {
+        let homed = |&(block, pages): &(Block, PageSet)| {
+            self.blocks.get(&block).map_or(0, |cached| (pages & cached.imaged).len())
+        };
+        let are_few = written.iter().map(homed).sum::<usize>() <= cx.job.limits.publishing_pages;
+        if are_few {
+            written.iter().for_each(|&(block, pages)| _ = self.capture(block, pages, cx));
+        }
+        are_few
+    }
+
+    /// Adds to a release the unpublished bytes of the pages that its section could have stored to, and gives the last
+    /// request that must be acknowledged before the release is made.
+    ///
+    /// A twin cannot see a store of the value that was already there. If a worker here put that value there, unlocked,
+    /// nobody else has it. And a saved write needs the bytes around it to be as safe as itself.
+    pub fn prepare_release(
+        &mut self,
+        lock: LockId,
+        changes: &mut Changes,
+        opened: &[Page],
+        cx: &mut Context,
+    ) -> RequestId {
+        let mut must_wait = false;
+        for &page in opened {
+            let (block, pages) = (page.block(), PageSet::of(page));
+            self.unpublished.carry(page, lock, changes);
+            if cx.outlives_workers() || changes.get(page).is_some() {
+                self.make_homed(block, pages, cx);
+            }
+            self.update_borrowers(block, pages, cx);
+            must_wait |= self.block(block).requests > 0;
+        }
+        if must_wait { self.in_flight.last() } else { RequestId::default() }
+    }
+
+    /// Whether a saved write to these pages could not be lost with this node. A claim may have been granted meanwhile.
+    pub fn are_safe(&self, pages: &[Page], cx: &Context) -> bool {
+        let is_safe = |page: &Page| {
+            self.blocks.get(&page.block()).is_none_or(|cached| {
+                let ownership = &cached.ownership;
+                !(ownership.owned | ownership.claiming | ownership.surrendering).contains(*page)
+            })
+        };
+        !cx.outlives_workers() || pages.iter().all(is_safe)
+    }
+
+    /// Whether every request through this one is acknowledged. If not, the worker becomes a watcher.
+    pub fn await_requests(&mut self, worker: WorkerId, through: RequestId) -> bool {
+        let are_done = self.in_flight.are_done(through);
+        if !are_done {
+            self.in_flight.watch(worker);
+        }
+        are_done
+    }
+
+    /// The earliest stamp among the unlocked writes that are not yet at their homes.
+    pub fn oldest(&self) -> Option<Stamp> {
+        self.unpublished.oldest().into_iter().chain(self.in_flight.oldest()).min()
+    }
+}

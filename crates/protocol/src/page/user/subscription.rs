@@ -1,0 +1,64 @@
+//! Which of a block's pages are worth having again as soon as another node changes them.
+//!
+//! A node subscribes to a page that its workers fault on after it has changed, as they do on a stencil's halo. Reads
+//! of a page that is mapped cannot be seen. So now and then the page is taken from the workers, though its bytes keep
+//! coming. A fault before its next change proves that it is still read, and the next such test comes later. If none
+//! comes, the subscription ends. No barrier is counted, since a program may pass any number between two reads.
+
+use crate::Limits;
+use lockclock_memory::PageSet;
+
+/// Each proof lets so many times more changes pass before the next test.
+const TRUST_FACTOR: u16 = 4;
+
+#[derive(Default)]
+pub(super) struct Subscription {
+    /// The pages that have ever changed while this node had them.
+    pub expired: PageSet,
+    pages: PageSet,
+    /// The pages under test.
+    unproven: PageSet,
+    /// Changes that may still pass before the next test, and how many could after the last.
+    credit: u16,
+    trust: u16,
+}
+
+impl Subscription {
+    pub fn pages(&self) -> PageSet {
+        self.pages
+    }
+
+    pub fn unproven(&self) -> PageSet {
+        self.unproven
+    }
+
+    /// A worker has faulted on these pages, or is about to.
+    pub fn note_use(&mut self, pages: PageSet, limits: &Limits) {
+        if !(self.unproven & pages).is_empty() && self.credit == 0 {
+            self.trust = (self.trust.max(1) * TRUST_FACTOR).min(limits.trusted_changes);
+            self.credit = self.trust;
+        }
+        self.unproven &= !pages;
+        self.pages |= pages & self.expired;
+    }
+
+    /// Another node has changed these pages. Gives those that are still wanted.
+    pub fn note_change(&mut self, pages: PageSet) -> PageSet {
+        self.expired |= pages;
+        self.end(pages & self.unproven);
+        let wanted = pages & self.pages;
+        match self.credit.checked_sub(1) {
+            _ if wanted.is_empty() => {}
+            Some(credit) => self.credit = credit,
+            None => self.unproven |= wanted,
+        }
+        wanted
+    }
+
+    pub fn end(&mut self, pages: PageSet) {
+        (self.pages, self.unproven) = (self.pages & !pages, self.unproven & !pages);
+        if self.pages.is_empty() {
+            (self.credit, self.trust) = (0, 0);
+        }
+    }
+}

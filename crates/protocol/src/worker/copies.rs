@@ -1,0 +1,120 @@
+//! A worker's private copies of pages, each with a twin.
+//!
+//! A section writes only such copies, so that its writes can be bound to its locks, and are never seen if it dies.
+//! Comparing a copy with its twin costs a fraction of making it again. So a few copies stay from one section to the
+//! next, and are brought up to date from the image at each synchronisation.
+
+use crate::Limits;
+use crate::types::call::Memory;
+use lockclock_memory::{BLOCK_PAGES, Block, Page, PageBytes, PageDiff, PageSet, Stamp};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+/// Twins that are kept for reuse. More are freed.
+const SPARE_TWINS: usize = 64;
+/// The most unlocks and publications that a copy outlasts without a change. It earns one with each change.
+const MOST_PATIENCE: u8 = 8;
+
+struct Copy {
+    twin: Box<PageBytes>,
+    /// Sections that have changed it.
+    changes: u8,
+    patience: u8,
+    /// It was made for a load.
+    is_for_load: bool,
+}
+
+/// A copy that is no longer worth keeping.
+pub(super) struct Idle {
+    pub page: Page,
+    /// It was made for a load, and no section changed it.
+    pub was_only_read: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Copies {
+    copies: BTreeMap<Page, Copy>,
+    spare: Vec<Box<PageBytes>>,
+}
+
+impl Copies {
+    pub fn len(&self) -> usize {
+        self.copies.len()
+    }
+
+    pub fn has(&self, page: Page) -> bool {
+        self.copies.contains_key(&page)
+    }
+
+    pub fn pages(&self) -> Vec<Page> {
+        self.copies.keys().copied().collect()
+    }
+
+    pub fn within(&self, pages: Range<Page>) -> impl Iterator<Item = Page> {
+        self.copies.range(pages).map(|(&page, _)| page)
+    }
+
+    pub fn in_block(&self, block: Block) -> PageSet {
+        self.within(block.start()..block.next().start()).collect()
+    }
+
+    /// How many pages to copy for a store to `page`: twice as many as lie just below it, since a twin that is not
+    /// needed costs less than a fault.
+    pub fn write_ahead(&self, page: Page) -> u32 {
+        let below = self.copies.range(..page).rev().zip(1..=BLOCK_PAGES);
+        let run =
+            below.take_while(|&((other, copy), distance)| other.0 + distance == page.0 && copy.changes == 0);
+        (2 * run.count() as u32).max(1)
+    }
+
+    /// Makes an absent page a copy.
+    pub fn make(&mut self, page: Page, bytes: &PageBytes, is_for_load: bool, memory: &mut impl Memory) {
+        let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; _]));
+        twin.copy_from_slice(bytes);
+        memory.install(page, bytes);
+        self.copies.insert(page, Copy { twin, changes: 0, patience: 0, is_for_load });
+    }
+
+    /// Gives what the program has changed in a copy since the last comparison.
+    pub fn compare(&mut self, page: Page, stamp: Stamp, in_section: bool, memory: &impl Memory) -> PageDiff {
+        let copy = self.copies.get_mut(&page).expect("the page is a copy");
+        let diff = PageDiff::diff(&copy.twin, memory.bytes(page), stamp);
+        diff.write_to(&mut copy.twin);
+        if in_section && !diff.is_empty() {
+            copy.changes = copy.changes.saturating_add(1);
+            copy.patience = copy.changes.min(MOST_PATIENCE);
+        }
+        diff
+    }
+
+    /// Takes into a copy the bytes in which `fresh` differs from its twin. What the program has stored since the last
+    /// comparison stays.
+    pub fn refresh(&mut self, page: Page, fresh: &PageBytes, memory: &mut impl Memory) {
+        let twin = &mut self.copies.get_mut(&page).expect("the page is a copy").twin;
+        if **twin != *fresh {
+            memory.patch(page, &PageDiff::diff(twin, fresh, Stamp::ZERO));
+            twin.copy_from_slice(fresh);
+        }
+    }
+
+    /// Ages the copies by one unlock or publication, and gives those that should go. They have just been compared.
+    pub fn age(&mut self, limits: &Limits, can_go: impl Fn(Page) -> bool) -> Vec<Idle> {
+        let (mut idle, mut kept) = (Vec::new(), 0);
+        for (&page, copy) in self.copies.iter_mut().filter(|&(&page, _)| can_go(page)) {
+            if copy.patience > 0 && kept < limits.kept_copies {
+                (copy.patience, kept) = (copy.patience - 1, kept + 1);
+            } else {
+                idle.push(Idle { page, was_only_read: copy.is_for_load && copy.changes == 0 });
+            }
+        }
+        idle
+    }
+
+    /// Drops a copy that has just been compared. Its memory is the caller's to discard.
+    pub fn remove(&mut self, page: Page) {
+        let copy = self.copies.remove(&page).expect("the page is a copy");
+        if self.spare.len() < SPARE_TWINS {
+            self.spare.push(copy.twin);
+        }
+    }
+}

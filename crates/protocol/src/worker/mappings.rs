@@ -1,0 +1,152 @@
+//! Which pages of its node's image a worker may use, and which of those it has mapped.
+//!
+//! The node grants pages for reading or for writing. Within its grants the worker maps, opens and closes pages by
+//! itself. A page is *open* while the program can store to it without a fault, and none is open in a section.
+
+use crate::types::call::{Access, Memory};
+use lockclock_memory::{Block, Page, PageSet, runs};
+use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+/// The most pages that one fault maps or opens on either side of it.
+const REACH: u64 = 4096;
+
+#[derive(Clone, Copy, Default)]
+struct Sets {
+    readable: PageSet,
+    writable: PageSet,
+    mapped: PageSet,
+    open: PageSet,
+    /// Pages that a section has read and left unchanged.
+    only_read: PageSet,
+}
+
+#[derive(Default)]
+pub(super) struct Mappings {
+    blocks: FxHashMap<Block, Sets>,
+    /// The blocks that have open pages, so that closing does not visit the others.
+    open_blocks: BTreeSet<Block>,
+    /// Faults that have opened pages since all were closed.
+    openings: u32,
+}
+
+impl Mappings {
+    fn sets(&self, block: Block) -> Sets {
+        self.blocks.get(&block).copied().unwrap_or_default()
+    }
+
+    fn change(&mut self, pages: Range<Page>, change: impl Fn(&mut Sets, PageSet)) {
+        Block::covering(pages)
+            .for_each(|(block, pages)| change(self.blocks.entry(block).or_default(), pages));
+    }
+
+    pub fn allows(&self, page: Page, access: Access) -> bool {
+        let sets = self.sets(page.block());
+        if access == Access::Write { sets.writable } else { sets.readable }.contains(page)
+    }
+
+    pub fn is_mapped(&self, page: Page) -> bool {
+        self.sets(page.block()).mapped.contains(page)
+    }
+
+    pub fn has_open(&self) -> bool {
+        !self.open_blocks.is_empty()
+    }
+
+    pub fn has_mapped(&self, pages: Range<Page>) -> bool {
+        Block::covering(pages).any(|(block, pages)| !(self.sets(block).mapped & pages).is_empty())
+    }
+
+    pub fn is_only_read(&self, page: Page) -> bool {
+        self.sets(page.block()).only_read.contains(page)
+    }
+
+    pub fn set_only_read(&mut self, page: Page, is_only_read: bool) {
+        if let Some(sets) = self.blocks.get_mut(&page.block()) {
+            sets.only_read &= !PageSet::of(page);
+            sets.only_read |= if is_only_read { PageSet::of(page) } else { PageSet::NONE };
+        }
+    }
+
+    pub fn grant(&mut self, block: Block, pages: PageSet, access: Access) {
+        let sets = self.blocks.entry(block).or_default();
+        sets.readable |= pages;
+        sets.writable |= if access == Access::Write { pages } else { PageSet::NONE };
+    }
+
+    /// Maps the readable pages around `page`, as far as they are `eligible`.
+    pub fn map(&mut self, page: Page, eligible: impl Fn(Block) -> PageSet, memory: &mut impl Memory) {
+        let absent = |block| self.sets(block).readable & !self.sets(block).mapped & eligible(block);
+        let run = page.run_around(REACH, absent);
+        memory.map(run.clone(), Access::Read);
+        self.change(run, |sets, pages| sets.mapped |= pages);
+    }
+
+    /// Opens `page`, and more of its writable neighbours with each fault. A program that writes one page between two
+    /// sections then has only that one to close, and one that writes a whole array soon has all of it open.
+    pub fn open(&mut self, page: Page, eligible: impl Fn(Block) -> PageSet, memory: &mut impl Memory) {
+        let size = 1_u64.checked_shl(2 * self.openings).map_or(REACH, |size| size.min(REACH));
+        self.openings = self.openings.saturating_add(1).min(u64::BITS);
+        let closed = |block| self.sets(block).writable & !self.sets(block).open & eligible(block);
+        let (run, first) = (page.run_around(size, closed), page.0 / size * size);
+        let run = run.start.max(Page(first))..run.end.min(Page(first + size));
+        memory.map(run.clone(), Access::Write);
+        self.open_blocks.extend(Block::covering(run.clone()).map(|(block, _)| block));
+        self.change(run, |sets, pages| (sets.mapped, sets.open) = (sets.mapped | pages, sets.open | pages));
+    }
+
+    /// Closes every open page, and gives those pages.
+    pub fn close_all(&mut self, memory: &mut impl Memory) -> Vec<(Block, PageSet)> {
+        self.openings = 0;
+        let blocks = std::mem::take(&mut self.open_blocks).into_iter();
+        let open: Vec<_> = blocks.map(|block| (block, self.sets(block).open)).collect();
+        self.close(&open, memory);
+        open
+    }
+
+    /// The node has taken back the right to write these pages.
+    pub fn revoke_writes(&mut self, pages: &[(Block, PageSet)], memory: &mut impl Memory) {
+        self.close(pages, memory);
+        for (block, pages) in pages {
+            self.blocks.get_mut(block).into_iter().for_each(|sets| sets.writable &= !*pages);
+        }
+    }
+
+    fn close(&mut self, pages: &[(Block, PageSet)], memory: &mut impl Memory) {
+        let open = pages.iter().flat_map(|&(block, pages)| block.pages(self.shut(block, pages).open));
+        runs(open).for_each(|run| memory.map(run, Access::Read));
+    }
+
+    /// Notes that these pages are no longer open, and gives what they were.
+    fn shut(&mut self, block: Block, pages: PageSet) -> Sets {
+        let Some(sets) = self.blocks.get_mut(&block) else { return Sets::default() };
+        let were = Sets { mapped: sets.mapped & pages, open: sets.open & pages, ..*sets };
+        sets.open &= !pages;
+        if sets.open.is_empty() && !were.open.is_empty() {
+            self.open_blocks.remove(&block);
+        }
+        were
+    }
+
+    /// Unmaps those of these pages that are mapped. The grants stay.
+    pub fn unmap(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
+        runs(block.pages(self.shut(block, pages).mapped)).for_each(|run| memory.unmap(run));
+        self.blocks.get_mut(&block).into_iter().for_each(|sets| sets.mapped &= !pages);
+    }
+
+    /// The node has taken back these pages altogether.
+    pub fn revoke(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) {
+        self.unmap(block, pages, memory);
+        let Some(sets) = self.blocks.get_mut(&block) else { return };
+        (sets.readable, sets.writable) = (sets.readable & !pages, sets.writable & !pages);
+        if sets.readable.is_empty() {
+            self.blocks.remove(&block);
+        }
+    }
+
+    /// Notes that nothing is mapped any more, once nothing is open.
+    pub fn forget_mapped(&mut self) {
+        self.blocks.values_mut().for_each(|sets| sets.mapped = PageSet::NONE);
+    }
+}

@@ -1,0 +1,79 @@
+//! Barriers whose team is all on this node, and which the worker passes on a [seat](crate::barrier::seat).
+//!
+//! Why it is safe. The team shares the image, so each member sees the others' unlocked writes at once. Other nodes do
+//! not, so the worker is then *in debt*: it has the node publish for its team before it synchronises in any other way.
+//! A member that has so synchronised may know of saved writes that only a round can bring, so it goes to the registry.
+
+use super::Worker;
+use super::plan::Step;
+use crate::barrier::seat::{Arrival, Fate, Seat};
+use crate::types::call::{Answer, Barrier, Memory};
+use crate::wire::request::Request;
+
+#[derive(Default)]
+pub(super) struct Meetings {
+    /// Each with the count of invalidations that the worker has acted on.
+    seats: Vec<(Barrier, Seat, u32)>,
+    /// Where it waits, and for which barrier.
+    pub waiting: Option<(Arrival, Barrier)>,
+    /// The barriers that it has passed on seats since it last told its node.
+    pub passed: u32,
+    pub is_in_debt: bool,
+    /// Since its last barrier it has held no lock and joined no thread.
+    pub has_only_stepped: bool,
+}
+
+impl Meetings {
+    /// Takes the node's word on which seats the worker has.
+    pub fn set_seats(&mut self, seats: &[(Barrier, Seat)]) {
+        let seen =
+            |barrier, seat| self.seats.iter().find(|old| (old.0, old.1) == (barrier, seat)).map(|old| old.2);
+        self.seats =
+            seats.iter().map(|&(barrier, seat)| (barrier, seat, seen(barrier, seat).unwrap_or(0))).collect();
+    }
+}
+
+impl Worker {
+    /// Arrives at a barrier, on its seat if that can be.
+    pub(super) fn meet(&mut self, barrier: Barrier, memory: &mut impl Memory) {
+        let may_sit = self.meetings.has_only_stepped && !self.writes.in_section();
+        planted::bug!(SeatTakenAfterLock => let may_sit = !self.writes.in_section());
+        let fate = match (barrier, self.meetings.seats.iter().find(|seat| seat.0 == barrier)) {
+            (Barrier::At { count, .. }, Some((_, seat, _))) if may_sit => seat.arrive(count, memory.image()),
+            _ => Fate::Closed,
+        };
+        self.follow(fate, barrier);
+    }
+
+    /// Looks at the seat that the worker waits on, if any.
+    pub(super) fn look_at_seat(&mut self, memory: &mut impl Memory) {
+        if let Some((arrival, barrier)) = self.meetings.waiting.take() {
+            self.follow(arrival.fate(memory.image()), barrier);
+        }
+    }
+
+    fn follow(&mut self, fate: Fate, barrier: Barrier) {
+        match fate {
+            Fate::Waiting(arrival) => self.meetings.waiting = Some((arrival, barrier)),
+            Fate::Closed => self.steps.push_front(Step::Arrive(barrier)),
+            Fate::Passed { serial } => {
+                self.outcome = Some(Ok(Answer::Passed { serial }));
+                self.meetings.passed = self.meetings.passed.saturating_add(1);
+                self.meetings.is_in_debt = true;
+                self.steps.push_front(Step::LeaveSeat(barrier));
+            }
+        }
+    }
+
+    /// After a meeting, gives up the pages that the node has learned to be stale, if there are any.
+    pub(super) fn leave_seat(&mut self, barrier: Barrier, memory: &mut impl Memory) -> Option<Request> {
+        let (_, seat, seen) = self.meetings.seats.iter_mut().find(|seat| seat.0 == barrier)?;
+        let invalidations = seat.invalidations(memory.image());
+        planted::bug!(SeatIgnoresInvalidations => let invalidations = *seen);
+        if std::mem::replace(seen, invalidations) != invalidations {
+            return Some(Request::Refresh);
+        }
+        self.refresh_copies(memory);
+        None
+    }
+}

@@ -1,0 +1,157 @@
+//! What faults and answers do to a worker's pages: which are the image's own, and which are private copies.
+
+use super::Worker;
+use super::plan::Step;
+use crate::types::call::{Access, Memory};
+use crate::wire::request::{Done, Request};
+use lockclock_memory::{Block, Page, PageSet, runs};
+
+/// Pages that one page table maps.
+const TABLE_PAGES: u64 = 512;
+
+impl Worker {
+    /// Makes a page fit for an access, or asks the node for it.
+    pub(super) fn touch(&mut self, page: Page, access: Access, memory: &mut impl Memory) -> Option<Request> {
+        if self.copies.has(page) {
+            return None;
+        }
+        let needs_copy = self.needs_copy(page, access, memory);
+        if !self.mappings.allows(page, if needs_copy { Access::Read } else { access }) {
+            self.steps.push_front(Step::Touch { page, access });
+            return Some(Request::Fetch { page, access });
+        }
+        self.shed_if_crowded(memory);
+        if needs_copy {
+            let count = if access == Access::Write { self.copies.write_ahead(page) } else { 1 };
+            page.block().pages(PageSet::run(page, count)).for_each(|page| self.copy(page, access, memory));
+            return None;
+        }
+        let own: Vec<Page> = self.writes.pages().chain(memory.unshareable()).collect();
+        let covered: Vec<_> = memory.ranges().collect();
+        let eligible = |block: Block| {
+            let clip = |range: &std::ops::Range<Page>| {
+                range.start.max(block.start())..range.end.min(block.next().start())
+            };
+            let inside = covered.iter().filter_map(|range| Block::covering(clip(range)).next());
+            let inside = inside.fold(PageSet::NONE, |all, (_, pages)| all | pages);
+            let own: PageSet = own.iter().copied().filter(|page| page.block() == block).collect();
+            inside & !own & !self.copies.in_block(block)
+        };
+        match access {
+            Access::Read => self.mappings.map(page, eligible, memory),
+            Access::Write => self.mappings.open(page, eligible, memory),
+        }
+        self.has_written |= access == Access::Write;
+        None
+    }
+
+    /// A section usually goes on to write what it reads, and a copy is quicker to make of a page that is not mapped.
+    fn needs_copy(&self, page: Page, access: Access, memory: &impl Memory) -> bool {
+        let may_write =
+            || !self.mappings.is_only_read(page) && self.copies.len() < self.limits.copies_for_loads;
+        self.writes.lies_on(page)
+            || memory.unshareable().any(|unshareable| unshareable == page)
+            || self.writes.in_section() && (access == Access::Write || may_write())
+    }
+
+    /// Makes a page a private copy, if the worker may read it.
+    pub(super) fn copy(&mut self, page: Page, access: Access, memory: &mut impl Memory) {
+        let is_covered = memory.ranges().any(|range| range.contains(&page));
+        if is_covered && !self.copies.has(page) && self.mappings.allows(page, Access::Read) {
+            self.mappings.unmap(page.block(), PageSet::of(page), memory);
+            let mut bytes = memory.image().page(page);
+            self.writes.overlay(page, &mut bytes);
+            self.copies.make(page, &bytes, access == Access::Read, memory);
+        }
+    }
+
+    /// Binds what has been written in these copies to the locks now held.
+    pub(super) fn compare(&mut self, pages: impl IntoIterator<Item = Page>, memory: &impl Memory) {
+        self.time = self.time.next(self.id.0);
+        for page in pages {
+            let diff = self.copies.compare(page, self.time, self.writes.in_section(), memory);
+            self.writes.bind(page, diff);
+        }
+    }
+
+    /// Takes the unlocked writes that were made in copies to the image, or asks for the right to.
+    pub(super) fn store_unlocked(&mut self, memory: &mut impl Memory) -> Option<Request> {
+        loop {
+            let page = self.writes.unlocked.pages().next()?;
+            if !self.mappings.allows(page, Access::Write) {
+                self.steps.push_front(Step::StoreUnlocked);
+                return Some(Request::Fetch { page, access: Access::Write });
+            }
+            let diff = self.writes.unlocked.remove(page).expect("the page was listed");
+            memory.image().store(page, &diff);
+            *self.written.entry(page.block()).or_default() |= PageSet::of(page);
+            self.has_written = true;
+        }
+    }
+
+    /// Closes every open page, and remembers that it may have been written.
+    pub(super) fn close(&mut self, memory: &mut impl Memory) {
+        for (block, pages) in self.mappings.close_all(memory) {
+            *self.written.entry(block).or_default() |= pages;
+        }
+    }
+
+    /// Drops the copies that have not changed for a while. All have just been compared.
+    pub(super) fn age_copies(&mut self, memory: &mut impl Memory) {
+        let idle = self.copies.age(&self.limits, |page| memory.unshareable().all(|other| other != page));
+        idle.iter().for_each(|idle| self.mappings.set_only_read(idle.page, idle.was_only_read));
+        self.drop_copies(idle.iter().map(|idle| idle.page).collect(), memory);
+    }
+
+    fn drop_copies(&mut self, pages: Vec<Page>, memory: &mut impl Memory) {
+        pages.iter().for_each(|&page| self.copies.remove(page));
+        runs(pages).for_each(|run| memory.discard(run));
+    }
+
+    /// Brings every copy up to date with the image.
+    pub(super) fn refresh_copies(&mut self, memory: &mut impl Memory) {
+        for page in self.copies.pages() {
+            let mut fresh = memory.image().page(page);
+            self.writes.overlay(page, &mut fresh);
+            self.copies.refresh(page, &fresh, memory);
+        }
+    }
+
+    /// Gives up the pages that an answer takes back, and notes those that it grants.
+    pub(super) fn take_grants(&mut self, done: &Done, memory: &mut impl Memory) {
+        for &(block, pages) in &done.stale {
+            let copies: Vec<Page> = block.pages(pages & self.copies.in_block(block)).collect();
+            if !copies.is_empty() {
+                self.compare(copies.iter().copied(), memory);
+                self.drop_copies(copies, memory);
+            }
+            self.mappings.revoke(block, pages, memory);
+            self.vacate(block, memory);
+        }
+        self.mappings.revoke_writes(&done.closed, memory);
+        for &(block, pages, access) in &done.granted {
+            self.mappings.grant(block, pages, access);
+        }
+    }
+
+    /// With `--cache`, frees a block's page table if nothing needs it any more.
+    fn vacate(&mut self, block: Block, memory: &mut impl Memory) {
+        let first = block.start().0 / TABLE_PAGES * TABLE_PAGES;
+        let table = Page(first)..Page(first + TABLE_PAGES);
+        let is_used =
+            || self.mappings.has_mapped(table.clone()) || self.copies.within(table.clone()).next().is_some();
+        if self.has_cache_limit && !is_used() {
+            memory.vacate(table);
+        }
+    }
+
+    fn shed_if_crowded(&mut self, memory: &mut impl Memory) {
+        if memory.crowded() {
+            self.close(memory);
+            self.compare(self.copies.pages(), memory);
+            self.drop_copies(self.copies.pages(), memory);
+            self.mappings.forget_mapped();
+            memory.unmap_all();
+        }
+    }
+}

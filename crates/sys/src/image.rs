@@ -1,0 +1,155 @@
+//! A node's image as a sparse memory file, in which each byte lies at its own address.
+//!
+//! Workers map its pages where the program expects them (`pages`). The runtime and the node mostly copy in and out
+//! with system calls, which cost them no page tables and allocate nothing for a page that is only read.
+
+use crate::descriptor::out_of_the_way;
+use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
+use rustc_hash::FxHashMap;
+use rustix::fs::{
+    FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create,
+};
+use rustix::io::{pread, pwrite, retry_on_intr};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::process::{Resource, getrlimit};
+use rustix::thread::futex;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::ptr::{NonNull, null_mut};
+use std::sync::atomic::AtomicU32;
+
+/// Bytes of the file that are mapped together for storing diffs, and how many such windows are kept.
+const WINDOW_BYTES: u64 = 256 << 10;
+const MAX_WINDOWS: usize = 512;
+
+/// A part of the file, mapped wherever the kernel likes.
+struct Window {
+    start: NonNull<u8>,
+    length: usize,
+}
+
+// SAFETY: the mapping belongs to the whole process, and others change its bytes anyway.
+unsafe impl Send for Window {}
+
+impl Window {
+    fn map(file: impl AsFd, offset: u64, length: usize) -> io::Result<Self> {
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks a free address, so nothing is replaced.
+        let start = unsafe { mmap(null_mut(), length, access, MapFlags::SHARED, file, offset) }?;
+        Ok(Self { start: NonNull::new(start.cast()).expect("nothing is mapped at zero"), length })
+    }
+}
+
+impl Drop for Window {
+    fn drop(&mut self) {
+        // SAFETY: this is our own mapping, and no borrow of it outlives `self`.
+        unsafe { munmap(self.start.as_ptr().cast(), self.length) }.expect("it was mapped");
+    }
+}
+
+/// One process's handle on an image. Its methods panic when the kernel refuses, which leaves no way on.
+pub struct ImageFile {
+    file: OwnedFd,
+    /// They lie at the start of the file, where no program has memory. They stay mapped for the life of the process.
+    words: &'static [AtomicU32],
+    windows: FxHashMap<u64, Window>,
+}
+
+impl ImageFile {
+    /// An image of zeroes.
+    pub fn create() -> io::Result<Self> {
+        let size = Page::END.start().0;
+        if getrlimit(Resource::Fsize).current.is_some_and(|limit| limit < size) {
+            return Err(io::Error::other(
+                "shared memory is a vast sparse file in memory; set `ulimit -f unlimited`",
+            ));
+        }
+        let file = memfd_create(c"lockclock-image", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        ftruncate(&file, size)?;
+        // A worker that could shrink the file could kill its node with SIGBUS.
+        fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::SEAL)?;
+        Self::with(file)
+    }
+
+    /// The image that a worker has inherited from its node.
+    pub fn inherit(file: OwnedFd) -> io::Result<Self> {
+        Self::with(out_of_the_way(file))
+    }
+
+    fn with(file: OwnedFd) -> io::Result<Self> {
+        let window =
+            std::mem::ManuallyDrop::new(Window::map(&file, 0, WORDS as usize * size_of::<AtomicU32>())?);
+        // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
+        let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
+        Ok(Self { file, words, windows: FxHashMap::default() })
+    }
+
+    /// The same as [`Image::word`], for sleeping on.
+    pub fn lasting_word(&self, word: Word) -> &'static AtomicU32 {
+        &self.words[word.0 as usize]
+    }
+
+    /// Where a page is mapped for this handle's own use.
+    fn window_on(&mut self, page: Page) -> *mut u8 {
+        let (number, offset) = (page.start().0 / WINDOW_BYTES, page.start().0 % WINDOW_BYTES);
+        if self.windows.len() >= MAX_WINDOWS && !self.windows.contains_key(&number) {
+            self.windows.clear();
+        }
+        let map = || {
+            Window::map(&self.file, number * WINDOW_BYTES, WINDOW_BYTES as usize)
+                .expect("cannot map the image")
+        };
+        self.windows.entry(number).or_insert_with(map).start.as_ptr().wrapping_add(offset as usize)
+    }
+}
+
+impl AsFd for ImageFile {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}
+
+impl Image for ImageFile {
+    fn read(&mut self, first: Page, pages: &mut [PageBytes]) {
+        let (mut rest, mut at) = (pages.as_flattened_mut(), first.start().0);
+        while !rest.is_empty() {
+            let count = retry_on_intr(|| pread(&self.file, &mut *rest, at)).expect("cannot read the image");
+            assert!(count > 0, "{first:?} lies outside the image");
+            (rest, at) = (&mut rest[count..], at + count as u64);
+        }
+    }
+
+    fn write(&mut self, Address(mut at): Address, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let count = retry_on_intr(|| pwrite(&self.file, bytes, at))
+                .expect("cannot fill the image; is memory exhausted?");
+            (bytes, at) = (&bytes[count..], at + count as u64);
+        }
+    }
+
+    fn store(&mut self, page: Page, diff: &PageDiff) {
+        let start = self.window_on(page);
+        // SAFETY: a run lies within its page, which the window holds. A copy stores no byte outside its destination.
+        diff.runs().for_each(|(offset, bytes)| unsafe {
+            start.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
+        });
+    }
+
+    fn free(&mut self, pages: Range<Page>) {
+        let (flags, length) = (
+            FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
+            (pages.end.0 - pages.start.0) * PAGE_SIZE as u64,
+        );
+        retry_on_intr(|| fallocate(&self.file, flags, pages.start.start().0, length))
+            .expect("cannot free pages of the image");
+    }
+
+    fn word(&self, word: Word) -> &AtomicU32 {
+        self.lasting_word(word)
+    }
+
+    fn wake(&self, word: Word) {
+        futex::wake(self.word(word), futex::Flags::empty(), i32::MAX as u32).expect("the word is mapped");
+    }
+}
