@@ -279,7 +279,7 @@ fn a_thread_is_told_of_the_guard_below_its_stack() {
 }
 
 #[test]
-fn exclusive_pages_give_way_when_mappings_run_out() {
+fn owned_pages_give_way_when_mappings_run_out() {
     let Program { sandbox, .. } = Program::new("crowded.c");
     let job = sandbox.shell("LOCKCLOCK_DETECTION=mprotect ./lockclock run -- ./crowded").finish();
     assert_eq!(job.success(), "copied\n");
@@ -326,7 +326,7 @@ fn a_job_that_goes_on_after_deaths_names_each_and_ends_with_a_caveat() {
 }
 
 #[test]
-fn malloc_deals_no_page_that_has_died_with_a_thread() {
+fn malloc_deals_no_page_that_has_died_with_a_node() {
     let program = Program::new("bequest.c");
     for block in ["large", "small", "neighbour"] {
         assert_eq!(program.run("--on-failure continue", block).success(), "the heir wrote 7\n", "{block}");

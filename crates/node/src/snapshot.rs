@@ -72,7 +72,7 @@ pub enum Wait {
     Page,
     /// For its unlocked writes to reach their homes.
     Publication,
-    /// To leave, which a rank with exclusive pages does only when the job ends.
+    /// To leave.
     Leave,
     /// For some other answer, which is on its way.
     Answer,

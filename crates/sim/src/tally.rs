@@ -36,7 +36,7 @@ tally! {
     waits,
     /// Barriers that completed.
     barriers,
-    /// Times that a worker passed a barrier in a circle, on the nodes that were left at the end.
+    /// Barriers that were passed on a seat.
     meetings,
     /// Pages that passed from one owner to another.
     pages_yielded,
@@ -44,7 +44,7 @@ tally! {
     pages_lent,
     /// Bytes loaded for which just one value was right.
     bytes_checked,
-    /// Times that a worker was asked for exclusive pages.
+    /// Owned pages that went back to their homes.
     recalls,
     /// Freed blocks that could not be used again, for a lost page.
     reuses_refused,

@@ -3,7 +3,7 @@
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Access, Answer, Barrier, Call, Question, Refusal};
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
-use lockclock_protocol::{CondId, LockId, WorkerId};
+use lockclock_protocol::{CondId, LockId, NodeId, WorkerId};
 use lockclock_sim::Oracle;
 use std::time::Duration;
 
@@ -186,13 +186,15 @@ fn ann_rewrites(oracle: &mut Oracle, barriers: usize) {
 }
 
 #[test]
-fn only_a_page_that_one_worker_rewrites_alone_may_die_with_it() {
+fn only_a_page_that_one_node_rewrites_alone_may_die_with_it() {
     let dies_with_ann = |mut oracle: Oracle, before, after| {
+        [ANN, BOB].into_iter().for_each(|worker| oracle.start(worker, NodeId(worker.0)));
         ann_rewrites(&mut oracle, before);
         oracle.touch(BOB, X.page(), Access::Read);
         ann_rewrites(&mut oracle, after);
-        assert!(!oracle.may_be_lost(X.page()));
         oracle.die(ANN);
+        assert!(!oracle.may_be_lost(X.page()), "the page stays with her node");
+        oracle.lose_node(NodeId(ANN.0));
         oracle.may_be_lost(X.page())
     };
     assert!(dies_with_ann(oracle(), 0, 3));

@@ -1,17 +1,21 @@
-/* A thread dies with the only copy of a block, and malloc is then asked for more. Run with --on-failure continue. */
+/* A thread's node dies with the only copy of a block, and malloc is then asked for more.
+ * Run with --on-failure continue. */
 #include "common.h"
 #include <signal.h>
+#include <unistd.h>
 
 enum { STEPS = 20, BLOCKS = 8 };
-static pthread_barrier_t alone;
+static pthread_barrier_t alone, stepping;
 static size_t size;
 
 static void *rewrite_and_die(void *block) {
     for (int step = 1; step <= STEPS; step++) {
         memset(block, step, size);
-        pthread_barrier_wait(&alone);
+        pthread_barrier_wait(&stepping);
     }
-    raise(SIGKILL);
+    pthread_barrier_wait(&stepping);
+    kill(getppid(), SIGKILL);
+    pause();
     return NULL;
 }
 
@@ -26,6 +30,7 @@ int main(int argc, char **argv) {
     CHECK(argc == 2);
     size = strcmp(argv[1], "large") == 0 ? 300000 : 700;
     pthread_barrier_init(&alone, NULL, 1);
+    pthread_barrier_init(&stepping, NULL, 2);
     finish(start(nothing, NULL));
 
     /* Main counts as using the block's pages until it has dropped them and passed a barrier. */
@@ -33,7 +38,9 @@ int main(int argc, char **argv) {
     finish(start(fill, block));
     pthread_barrier_wait(&alone);
     pthread_barrier_wait(&alone);
-    CHECK(pthread_join(start(rewrite_and_die, block), NULL) == EOWNERDEAD);
+    pthread_t rewriter = start(rewrite_and_die, block);
+    for (int step = 0; step <= STEPS; step++) pthread_barrier_wait(&stepping);
+    CHECK(pthread_join(rewriter, NULL) == EOWNERDEAD);
 
     if (strcmp(argv[1], "dangling") == 0) return *block;
     if (strcmp(argv[1], "neighbour") != 0) free(block);

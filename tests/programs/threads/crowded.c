@@ -1,5 +1,5 @@
-/* Under mprotect, each scattered page costs two of the kernel's mappings. This thread makes more and more of them
- * exclusive, until they take all that a worker allows itself. A copy, which needs two pages at once, must still end. */
+/* Under mprotect, each scattered page costs two of the kernel's mappings. This thread writes more and more of
+ * them, until they take all that a worker allows itself. A copy, which needs two pages at once, must still end. */
 #include "common.h"
 
 /* A worker allows itself half of the usual 65,530 mappings. */
@@ -7,7 +7,7 @@ enum { STRIDE = 2 * 4096, MOST_PAGES = 65530 / 4, STEPS = 6 };
 
 static pthread_barrier_t alone;
 
-/* Rewrites every other page until they are exclusive, and gives the address after them. */
+/* Rewrites every other page until its node owns them, and gives the address after them. */
 static char *occupy(char *from, long pages) {
     for (int step = 0; step < STEPS; step++) {
         for (long page = 0; page < pages; page++) from[page * STRIDE]++;

@@ -144,7 +144,7 @@ static void furnish(struct Room *room) {
 
 enum Role { IDLE, WRITTEN, READ, LOCKED };
 
-/* Most segments keep a habit for the epoch, so that pages become exclusive, or halos. Now and then one breaks it. */
+/* Most segments keep a habit for the epoch, so that pages come to be owned, or halos. Now and then one breaks it. */
 static enum Role role_of(const struct Team *team, int s, int step) {
     int habit = team->key * SEGMENTS + s, occasion = habit * 100 + step;
     if (DRAW(occasion, 100) < 2) return PICK(occasion, IDLE, WRITTEN, READ, LOCKED);

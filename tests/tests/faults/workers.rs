@@ -107,14 +107,28 @@ fn a_signal_is_not_spent_on_a_dead_waiter() {
 }
 
 #[test]
-fn touching_a_page_that_stayed_with_the_dead_stops_the_job() {
-    let (mut stage, puppets) = Stage::new::<3>(NO_TIMEOUT);
-    let [owner, reader, _] = &puppets;
+fn a_page_that_stayed_with_a_node_outlives_its_writer() {
+    let (_stage, puppets) = Stage::new::<3>(NO_TIMEOUT);
+    rewrite_a_page(&puppets);
+    puppets[0].kill();
+    together(&puppets[1..], "barrier", EOWNERDEAD);
+    assert_eq!(puppets[1].ask("get 500000"), 20);
+}
+
+/// The first puppet rewrites a page barrier after barrier, so that it stays with its node.
+fn rewrite_a_page(puppets: &[Puppet]) {
     for round in 1..=20 {
-        owner.does(&format!("set 500000 {round}"));
-        together(&puppets, "barrier", 0);
+        puppets[0].does(&format!("set 500000 {round}"));
+        together(puppets, "barrier", 0);
     }
-    owner.kill();
+}
+
+#[test]
+fn touching_a_page_that_stayed_with_the_dead_stops_the_job() {
+    let (mut stage, puppets) = Stage::new::<3>(CONTINUE);
+    let reader = &puppets[1];
+    rewrite_a_page(&puppets);
+    stage.cluster.kill(0);
     together(&puppets[1..], "barrier", EOWNERDEAD);
     reader.tell("get 500000");
     assert_eq!(reader.answer(), None);

@@ -42,7 +42,7 @@ impl Pot {
         if mix.dice.chance(20) {
             thread.set(self.word(WORDS + u64::from(thread.id.0)), mix.dice.roll(0..=u64::MAX)).await;
         }
-        // An idle pot's barriers must not fall into a lull, which has no rounds.
+        // A barrier has a round only if a member has used a lock, and an idle pot needs rounds too.
         let own = mix.arena.own_locks[thread.id.0 as usize];
         let lock = if mix.dice.chance(chance) { self.lock } else { own };
         let outer = (lock != own && mix.dice.chance(self.nested)).then(|| mix.dice.pick(&mix.arena.locks));

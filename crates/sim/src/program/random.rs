@@ -256,7 +256,7 @@ impl RandomProgram {
     /// `silent` is each store's chance in a hundred of being meant to change nothing.
     async fn stencil(&self, mix: &mut Mix<'_>, rounds: &[bool], silent: u32) {
         let (thread, own) = (mix.thread, &self.arena.slabs[mix.thread.id.0 as usize]);
-        let (most_moves, lulls) = mix.dice.pick(&[(0, 0), (3, 0), (3, 85)]);
+        let (most_moves, resting) = mix.dice.pick(&[(0, 0), (3, 0), (3, 85)]);
         let neighbour = mix.dice.pick(&self.arena.slabs);
         let halo = mix.dice.chance(50).then(|| piece(&neighbour, 2048, mix.dice));
         for &looks in rounds {
@@ -269,8 +269,8 @@ impl RandomProgram {
                 let part = piece(&(Address(start)..own.end), 2048, mix.dice);
                 thread.store(part.start, &self.habits.values(&part, mix.dice)).await;
             }
-            let is_lull = mix.dice.chance(lulls);
-            mix.run(if is_lull { 0 } else { moves }).await;
+            let rests = mix.dice.chance(resting);
+            mix.run(if rests { 0 } else { moves }).await;
             self.meet(mix, self.everyone).await;
             if let Some(halo) = &halo {
                 thread.load(halo.clone()).await;

@@ -23,13 +23,13 @@ fn delegated() -> (Story, LockId, Address) {
         story.writes(1, lock, x, value);
         story.meet(&[1]);
     }
-    assert_eq!(written_back_bytes(&story), before, "the last barrier written back nothing");
+    assert_eq!(written_back_bytes(&story), before, "the last barrier wrote nothing back");
     (story, lock, x)
 }
 
-/// Worker 2 passes a barrier, and loads without a lock.
+/// Worker 2 passes a barrier that has a round, and loads without a lock.
 fn looks(story: &mut Story, at: Address) -> u64 {
-    story.meet(&[2]);
+    story.meet_with_round(&[2]);
     story.does(2, async move |t| t.get(at).await)
 }
 
@@ -50,7 +50,7 @@ fn a_busy_lock_borrows_before_any_round_and_keeps_the_delegation_through_a_death
 }
 
 #[test]
-fn a_lock_that_stays_busy_never_write_backs() {
+fn a_lock_that_stays_busy_never_writes_back() {
     let (mut story, lock, x) = delegated();
     let before = written_back_bytes(&story);
     for value in 5..3 * TERM {
@@ -109,12 +109,12 @@ fn a_delegation_ends_with_its_bytes_in_the_page_however_old_they_are() {
     story.writes(1, lock, x, 5);
     for round in 1..=2 * TERM {
         story.does(0, async move |t| t.set(after(x, 8 * round), round).await);
-        story.meet(&[0, 1, 2, 3, 4]);
-        story.meet(&[0]);
+        story.meet_with_round(&[0, 1, 2, 3, 4]);
+        story.meet_with_round(&[0]);
     }
     assert_eq!(looks(&mut story, x), 5);
 
-    story.meet(&[2]);
+    story.meet_with_round(&[2]);
     story.cut(2, 3);
     let reader = story.starts(2, async move |t| t.get(x).await);
     story.settle();

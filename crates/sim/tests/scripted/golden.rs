@@ -123,7 +123,7 @@ fn a_condition_variable() {
 }
 
 #[test]
-fn an_exclusive_page_is_recalled() {
+fn an_owned_page_is_recalled() {
     let mut story = stage();
     let x = story.page_at(&[0, 3]);
     for value in 1..=6 {

@@ -1,4 +1,4 @@
-//! Large halos leave ahead of their barrier, and are shown before it ends. Neither may change what anyone sees.
+//! Halos in a job that outlives its workers, where they go by way of their homes.
 
 use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
@@ -9,7 +9,7 @@ use lockclock_sim::program::Thread;
 
 const PAGE: u64 = PAGE_SIZE as u64;
 const HALO_PAGES: u64 = 48;
-/// Steps after which the halo is known as one, and the page beyond it is exclusive.
+/// Steps after which the halo is known as one, and the page beyond it is owned.
 const STEADY: u64 = 10;
 
 /// Worker 1 rewrites a halo and then a page of its own in the next block. Worker 2 reads the halo.
@@ -68,31 +68,16 @@ async fn read(t: &Thread, halo: Address, step: u64) {
 }
 
 #[test]
-fn a_halo_leaves_once_while_the_step_computes() {
+fn a_halo_leaves_once_and_the_page_beyond_it_stays() {
     let mut stencil = Stencil::steady();
     let before = stencil.published();
     stencil.write(STEADY + 1);
-    stencil.story.settle();
-    assert_eq!(stencil.published() - before, HALO_PAGES);
     stencil.meet_and_read(STEADY + 1);
     assert_eq!(stencil.published() - before, HALO_PAGES);
 }
 
 #[test]
-fn a_halo_that_is_written_again_waits_for_the_barrier_from_then_on() {
-    let mut stencil = Stencil::steady();
-    stencil.write(21);
-    stencil.revisit();
-    stencil.meet_and_read(21);
-    let before = stencil.published();
-    stencil.write(22);
-    stencil.story.settle();
-    assert_eq!(stencil.published(), before);
-    stencil.meet_and_read(22);
-}
-
-#[test]
-fn a_publication_waits_for_what_went_ahead_though_its_home_dies() {
+fn a_publication_waits_for_its_halo_though_its_home_dies() {
     let mut stencil = Stencil::steady();
     stencil.story.cut(1, 3);
     stencil.write(STEADY + 1);
@@ -103,7 +88,7 @@ fn a_publication_waits_for_what_went_ahead_though_its_home_dies() {
 }
 
 #[test]
-fn a_section_takes_along_what_is_still_on_its_way() {
+fn a_section_takes_along_what_is_not_yet_published() {
     let mut stencil = Stencil::steady();
     let (halo, lock) = (stencil.halo, stencil.story.lock_at(&[0, 2], stencil.halo));
     stencil.story.cut(1, 3);
@@ -113,7 +98,7 @@ fn a_section_takes_along_what_is_still_on_its_way() {
 }
 
 #[test]
-fn a_halo_that_changes_after_it_was_shown_is_shown_again() {
+fn a_halo_that_changes_while_its_reader_waits_is_shown_whole() {
     let mut stencil = Stencil::steady();
     let halo = stencil.halo;
     let reader = stencil.story.blocks(2, async move |t| {
@@ -132,7 +117,7 @@ fn a_halo_that_changes_after_it_was_shown_is_shown_again() {
 }
 
 #[test]
-fn a_page_that_is_opened_among_exclusive_ones_is_still_watched() {
+fn a_page_that_is_opened_among_owned_ones_is_still_watched() {
     const RUN_PAGES: u64 = 512;
     let mut story = Story::new(4, 4);
     let (start, lock) = (SHARED_BASE, LockId(after(SHARED_BASE, RUN_PAGES * PAGE)));
@@ -145,10 +130,11 @@ fn a_page_that_is_opened_among_exclusive_ones_is_still_watched() {
     };
     for step in 1..=STEADY {
         story.does(1, async move |t| sweep(t, step).await);
-        story.meet(&[1]);
+        story.meet(&[0, 1]);
     }
+    assert!(story.total(|it| it.pages_claimed) > 0);
     story.does(1, async move |t| t.set(edge, 7).await);
-    story.meet(&[1]);
+    story.meet(&[0, 1]);
     story.does(1, async move |t| sweep(t, 0).await);
     story.writes(1, lock, inside, 9);
     story.writes(1, lock, after(edge, 8), 8);

@@ -2,7 +2,6 @@
 
 mod delegations;
 mod detours;
-mod exclusive;
 mod failures;
 mod found;
 mod golden;
@@ -10,6 +9,7 @@ mod halos;
 mod nested;
 mod races;
 mod story;
+mod tenure;
 mod tries;
 mod turns;
 mod waiters;

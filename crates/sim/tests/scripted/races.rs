@@ -123,7 +123,7 @@ fn a_lock_keeps_written_back_bytes_until_every_cache_has_had_its_notice() {
     story.finishes(write_back);
 }
 
-/// Worker 1 rewrites a page, barrier after barrier, until it is exclusive.
+/// Worker 1 rewrites a page, barrier after barrier, until its node owns it.
 fn monopolise(story: &mut Story, page: Address) {
     for value in 1..=6 {
         story.does(1, async move |t| t.set(page, value).await);
@@ -133,7 +133,7 @@ fn monopolise(story: &mut Story, page: Address) {
 }
 
 #[test]
-fn a_new_page_home_knows_that_the_page_was_exclusive_to_a_dead_worker() {
+fn a_new_page_home_knows_that_the_page_was_owned_by_a_dead_node() {
     let mut story = Story::new(4, 4);
     let page = story.page_at(&[1]);
     monopolise(&mut story, page);
@@ -178,15 +178,17 @@ fn the_root_of_a_barrier_dies_having_answered_some_waiters() {
 }
 
 #[test]
-fn a_team_sees_an_outsider_s_write_though_the_coordinator_still_believes_in_a_lull() {
+fn a_team_sees_an_outsider_s_write_that_a_member_has_heard_of_through_another_lock() {
     let mut story = Story::new(4, 4);
     let x = story.page_at(&[1, 2]);
-    let lock = story.lock_at(&[2, 3], x);
+    let (lock, other) = (story.lock_at(&[2, 3], x), story.lock_at(&[3, 2], x));
     assert_eq!(story.does(1, async move |t| t.get(x).await), 0);
     (0..4).for_each(|_| story.meet(&[1]));
     story.cut(3, 0);
     story.writes(3, lock, x, 5);
+    story.writes(3, other, after(x, 8), 1);
     let team = story.starts(1, async move |t| {
+        assert_eq!(read(&t, other, after(x, 8)).await, 1);
         _ = t.ask(Question::Barrier(barrier_of(&[1]))).await;
         t.get(x).await
     });

@@ -1,12 +1,12 @@
 //! The means to tell a story: a still network, workers that do as they are told, and data placed at will.
 
 use lockclock_memory::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page};
-use lockclock_protocol::call::{Barrier, Question};
+use lockclock_protocol::call::{Answer, Barrier, Call, Question};
 use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure, SHARED_BASE};
 use lockclock_protocol::node::engine::Counters;
 use lockclock_protocol::types::view::View;
 use lockclock_protocol::{LockId, Machine, ShardId, WorkerId};
-use lockclock_sim::program::Thread;
+use lockclock_sim::program::{Patience, Thread};
 use lockclock_sim::{Dice, Setup, Weather, World};
 use std::cell::Cell;
 use std::rc::Rc;
@@ -164,6 +164,25 @@ impl Story {
         let arrive = async move |t: Thread| t.ask(Question::Barrier(barrier)).await;
         let errands: Vec<_> = workers.iter().map(|&worker| self.starts(worker, arrive)).collect();
         errands.into_iter().for_each(|errand| assert!(self.finishes(errand).is_ok()));
+    }
+
+    /// The same, after the first of them has used a lock of its own. So every saved write is then shown.
+    pub fn meet_with_round(&mut self, workers: &[u32]) {
+        let own = LockId(after(SHARED_BASE, (1 << 35) + 8 * u64::from(workers[0])));
+        self.does(workers[0], async move |t| {
+            t.lock(own).await;
+            t.unlock(own).await;
+        });
+        self.meet(workers);
+    }
+
+    /// A worker waits until it is told that another has died.
+    pub fn mourns(&mut self, worker: u32, dead: u32) {
+        self.does(worker, async move |t| {
+            while t.call(Call::Alive(WorkerId(dead)), Patience::Endless).await != Ok(Answer::Alive(false)) {
+                t.compute(MOMENT).await;
+            }
+        });
     }
 
     pub fn cut(&mut self, from: u16, to: u16) {

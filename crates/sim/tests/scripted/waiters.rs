@@ -7,7 +7,6 @@ use lockclock_protocol::{LockId, WorkerId};
 use lockclock_sim::program::Patience;
 use std::time::Duration;
 
-/// More than are worth waking a waiter for.
 const BLOCKS: u64 = 6;
 
 fn faults(story: &Story) -> u64 {
@@ -57,16 +56,16 @@ fn has_any(story: &Story, pages: &[Address]) -> bool {
 }
 
 #[test]
-fn a_waiter_discards_its_stale_pages_before_its_turn() {
+fn a_waiter_has_no_stale_page_when_its_turn_comes() {
     let (mut story, lock, pages) = behind();
     let waiter = story.blocks(1, async move |t| t.lock(lock).await);
     publish(&mut story, &pages);
     assert!(has_any(&story, &pages));
 
-    story.blocks(2, async move |t| t.lock(lock).await);
-    assert!(!has_any(&story, &pages) && !story.is_done(&waiter));
     story.does(0, async move |t| t.unlock(lock).await);
     story.finishes(waiter);
+    assert!(!has_any(&story, &pages));
+    pages.into_iter().for_each(|page| assert_eq!(story.does(1, async move |t| t.get(page).await), 3));
 }
 
 #[test]
@@ -83,7 +82,7 @@ fn it_keeps_what_it_wrote_on_them_even_if_it_gives_up() {
         });
         publish(&mut story, &pages);
         story.blocks(2, async move |t| write(&t, lock, lock.0, 1).await);
-        assert!(!has_any(&story, &pages) && !story.is_done(&waiter));
+        assert!(!story.is_done(&waiter));
         if !gives_up {
             story.does(0, async move |t| t.unlock(lock).await);
         }
@@ -92,7 +91,7 @@ fn it_keeps_what_it_wrote_on_them_even_if_it_gives_up() {
         assert_eq!([unlocked, locked].map(|at| story.does(1, async move |t| t.get(at).await)), [7, 8]);
         story.does(1, async move |t| t.unlock(outer).await);
         story.meet(&[1, 3]);
-        story.world.kill(WorkerId(1));
+        story.crash(1);
         assert_eq!([unlocked, locked].map(|at| story.reads(3, outer, at)), [7, 8]);
     }
 }

@@ -1,5 +1,5 @@
-//! A page must not become exclusive while anyone else may still write it, or its owner's death would take a
-//! saved write with it.
+//! In a job that outlives its workers, a node must not come to own a page that another may still write. Its death
+//! would take a saved write with it.
 
 use crate::story::{Story, after};
 use lockclock_memory::{Address, Stamp};
@@ -7,11 +7,11 @@ use lockclock_protocol::call::{Call, Refusal};
 use lockclock_protocol::{Epoch, WorkerId};
 use lockclock_sim::program::Patience;
 
-/// Worker 1 rewrites a page at barriers of its own, often enough to claim it. Tells whether it has.
+/// Worker 1 rewrites a page between barriers with worker 0, often enough for its node to claim it. Tells whether it has.
 fn rewrite_alone(story: &mut Story, page: Address) -> bool {
     for _ in 0..8 {
         story.does(1, async move |t| t.set(page, t.get(page).await + 1).await);
-        story.meet(&[1]);
+        story.meet(&[0, 1]);
     }
     has_claimed(story)
 }
@@ -21,7 +21,7 @@ fn has_claimed(story: &Story) -> bool {
 }
 
 #[test]
-fn a_long_section_keeps_a_page_from_becoming_exclusive() {
+fn a_long_section_keeps_its_page_from_staying_with_a_node() {
     // Worker 5 is on the same node as the page's rewriter.
     for (other, home_dies) in [(2, false), (5, false), (2, true)] {
         let mut story = Story::new(4, 6);
@@ -37,7 +37,7 @@ fn a_long_section_keeps_a_page_from_becoming_exclusive() {
         }
         rewrite_alone(&mut story, page);
         story.does(other, async move |t| t.unlock(lock).await);
-        story.world.kill(WorkerId(1));
+        story.crash(1);
 
         assert_eq!(story.reads(0, lock, beside), 7);
     }
@@ -50,7 +50,7 @@ fn so_do_unpublished_writes_to_a_copy_that_has_been_discarded() {
     let (lock, beside) = (story.lock_at(&[0], after(page, 4096)), after(page, 8));
     story.does(2, async move |t| t.set(beside, 7).await);
     story.does(1, async move |t| t.set(page, 1).await);
-    story.meet(&[1]);
+    story.meet(&[0, 1]);
     story.reads(2, lock, lock.0);
     rewrite_alone(&mut story, page);
     story.crash(1);
@@ -60,48 +60,54 @@ fn so_do_unpublished_writes_to_a_copy_that_has_been_discarded() {
 }
 
 #[test]
-fn a_neighbour_s_use_of_an_old_copy_starts_the_count_of_barriers_again() {
-    let mut story = Story::new(4, 6);
+fn another_node_s_use_of_an_old_copy_starts_the_count_of_barriers_again() {
+    let mut story = Story::new(4, 4);
     let page = story.page_at(&[3, 0]);
-    story.does(5, async move |t| t.get(page).await);
+    story.does(2, async move |t| t.get(page).await);
     assert!(!rewrite_alone(&mut story, page));
-    story.does(5, async move |t| t.get(page).await);
-    story.meet(&[5]);
+    story.does(2, async move |t| t.get(page).await);
+    story.meet(&[2, 3]);
     story.does(1, async move |t| t.set(page, 99).await);
-    story.meet(&[1]);
-    story.world.kill(WorkerId(1));
+    story.meet(&[0, 1]);
+    story.crash(1);
 
-    assert_eq!(story.does(2, async move |t| t.get(page).await), 99);
+    assert_eq!(story.does(0, async move |t| t.get(page).await), 99);
+}
+
+#[test]
+fn an_owned_page_outlives_the_worker_that_wrote_it() {
+    let mut story = Story::new(4, 4);
+    let page = story.page_at(&[3, 0]);
+    assert!(rewrite_alone(&mut story, page));
+    story.world.kill(WorkerId(1));
+    story.mourns(2, 1);
+
+    assert_eq!(story.does(2, async move |t| t.get(page).await), 8);
 }
 
 #[test]
 fn a_lost_page_refuses_reuse_and_still_stops_a_load() {
-    for machine_dies in [false, true] {
-        let mut story = Story::new(4, 4);
-        let before = story.page_at(&[3, 0]);
-        let page = after(before, 4096);
-        assert!(rewrite_alone(&mut story, page));
-        if machine_dies {
-            story.crash(1)
-        } else {
-            story.world.kill(WorkerId(1))
-        }
+    let mut story = Story::new(4, 4);
+    let before = story.page_at(&[3, 0]);
+    let page = after(before, 4096);
+    assert!(rewrite_alone(&mut story, page));
+    story.crash(1);
 
-        let reuse = Call::Rewrite { range: before..after(page, 8192), after: Stamp::ZERO };
-        let outcome = story.does(2, async |t| t.call(reuse, Patience::Endless).await);
-        assert_eq!(outcome, Err(Refusal::Lost(page.page())));
-        story.starts(2, async move |t| t.get(page).await);
-        assert!(story.stops().contains("kept its only copy"));
-    }
+    let reuse = Call::Rewrite { range: before..after(page, 8192), after: Stamp::ZERO };
+    let outcome = story.does(2, async |t| t.call(reuse, Patience::Endless).await);
+    assert_eq!(outcome, Err(Refusal::Lost(page.page())));
+    story.starts(2, async move |t| t.get(page).await);
+    assert!(story.stops().contains("kept its only copy"));
 }
 
 #[test]
-fn a_page_becomes_exclusive_once_its_other_user_has_passed_a_barrier() {
+fn a_page_is_claimed_once_its_other_user_has_let_go_of_it() {
     let mut story = Story::new(4, 4);
     let page = story.page_at(&[3, 0]);
     story.does(2, async move |t| t.set(after(page, 8), 7).await);
     assert!(!rewrite_alone(&mut story, page));
-    story.meet(&[2]);
+    // The first barrier takes the page back, and the worker's next request shows that it has let go.
+    (0..2).for_each(|_| story.meet(&[2, 3]));
     assert!(rewrite_alone(&mut story, page));
 }
 
@@ -121,7 +127,7 @@ fn a_page_that_is_rewritten_only_now_and_then_outlives_its_writer() {
             if rewrites.contains(&barrier) {
                 story.does(1, async move |t| t.set(page, barrier + 1).await);
             }
-            story.meet(&[1]);
+            story.meet(&[0, 1]);
         }
         assert_eq!(has_claimed(&story), is_steady, "{rewrites:?}");
         if !is_steady {
