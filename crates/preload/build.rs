@@ -4,4 +4,6 @@ fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,liblockclock.so");
     // Resolve every symbol at load: a fault handler is no place for the dynamic linker.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,now");
+    // Run its constructor before those of the program's libraries, which must wait for shared memory.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,-z,initfirst");
 }

@@ -177,3 +177,8 @@ fn a_rank_keeps_libgomps_own_threads() {
     let program = Program::with_flags("tests/programs/openmp/rank.c", &["-Wl,--as-needed", "-llockclock"]);
     assert_eq!(program.run("--ranks 2", "").success(), "4950\n");
 }
+
+#[test]
+fn locks_taken_between_regions_hold_within_them() {
+    Program::new("solitude.c").is_right();
+}

@@ -15,6 +15,8 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 const LIBRARY: &str = "liblockclock.so";
+/// OpenBLAS would start a thread for each core as soon as it is loaded, and those spin on plain loads.
+const BLAS_THREADS_VARIABLE: &str = "OPENBLAS_NUM_THREADS";
 /// How far workers stand back for their node, whose silence would look like a failure.
 const NICENESS: i32 = 10;
 
@@ -90,6 +92,7 @@ impl Program {
                 if threads {
                     prepend("LD_PRELOAD", &library);
                     variables.insert(THREADS_VARIABLE.into(), "1".into());
+                    variables.entry(BLAS_THREADS_VARIABLE.into()).or_insert("1".into());
                 }
             }
             // A Rust program of ranks carries the runtime inside it.

@@ -29,6 +29,16 @@ mod threads {
         false
     }
     pub use is_stalled as revive;
+    pub use is_still_private as reach;
+
+    pub mod solitude {
+        pub fn elide(_: &crate::Call) -> Option<crate::Outcome> {
+            None
+        }
+        pub fn holds(lock: lockclock_protocol::LockId) -> bool {
+            crate::runtime::inspect(move |worker| worker.holds(lock))
+        }
+    }
 }
 
 use libc::c_int;
@@ -42,6 +52,7 @@ static HEAP: lockclock::Heap = lockclock::Heap;
 
 /// The object's name in the job, if it lies in shared memory.
 fn shared<T>(object: *const T) -> Option<Address> {
+    threads::reach(object.addr());
     runtime::is_shared(object.addr()).then_some(Address(object.addr() as u64))
 }
 
@@ -63,8 +74,10 @@ fn synchronise(call: Call) -> Outcome {
 }
 
 fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
-    threads::before(&call);
-    runtime::call_until(call, deadline)
+    threads::solitude::elide(&call).unwrap_or_else(|| {
+        threads::before(&call);
+        runtime::call_until(call, deadline)
+    })
 }
 
 /// Counts shared bytes as written, even where they hold what this worker already saw there. It is refused only

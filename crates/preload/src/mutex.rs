@@ -4,6 +4,7 @@
 //! when it matters: when its holder locks it again.
 
 use crate::patience::{Patience, waits};
+use crate::threads::solitude::holds;
 use crate::{settle, shared_or_libc, status, synchronise, synchronise_until, threads};
 use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
 use lockclock::next;
@@ -42,10 +43,6 @@ fn lock(address: Address, patience: Patience) -> c_int {
         Patience::None if threads::is_stalled(lock) => libc::EBUSY,
         _ => acquire(lock, patience),
     }
-}
-
-fn holds(lock: LockId) -> bool {
-    runtime::inspect(move |worker| worker.holds(lock))
 }
 
 #[cold]

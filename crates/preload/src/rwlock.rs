@@ -65,7 +65,7 @@ fn own_way(patience: Patience) -> c_int {
 }
 
 fn is_writing(lock: Address) -> bool {
-    runtime::inspect(move |worker| worker.holds(LockId(lock)))
+    crate::threads::solitude::holds(LockId(lock))
 }
 
 fn read(lock: Address, patience: Patience) -> c_int {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Acquire, Ordering::Release};
 
-/// The most separate ranges: the job's space, a program's globals and its stack need only a few.
-const MAX_RANGES: usize = 32;
+/// The most separate ranges: the job's space and the stacks need a few, and each library's globals one more.
+const MAX_RANGES: usize = 1 << 16;
 
 static RANGES: [[AtomicUsize; 2]; MAX_RANGES] = [const { [const { AtomicUsize::new(0) }; 2] }; MAX_RANGES];
 static COUNT: AtomicUsize = AtomicUsize::new(0);

@@ -7,6 +7,7 @@ use super::task_reductions::Reductions;
 use super::team::Team;
 use super::thread_locals::{self, ThreadLocals};
 use super::{Body, Function, Task, pool, with_task};
+use crate::threads::solitude;
 use libc::c_void;
 use lockclock_memory::PAGE_SIZE;
 use std::hint::black_box;
@@ -88,8 +89,10 @@ impl Region {
             return self.take_part(0);
         }
         a_page_further_down(|| {
-            pool::fork(self, self.lineage.active_level);
-            self.take_part(0);
+            solitude::in_company(|| {
+                pool::fork(self, self.lineage.active_level);
+                self.take_part(0);
+            })
         });
     }
 

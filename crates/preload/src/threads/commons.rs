@@ -28,6 +28,21 @@ pub enum Place {
     MappedFiles,
     Plots,
     OnceMarks,
+    OwnThreads,
+    Loads,
+    LibraryPlaces,
+    /// Only a lock.
+    Loading,
+}
+
+impl Place {
+    fn address(self) -> Address {
+        Address((COMMONS.start + self as usize * RECORD_BYTES) as u64)
+    }
+
+    pub fn lock(self) -> LockId {
+        LockId(self.address())
+    }
 }
 
 /// A record that starts as all zeroes.
@@ -42,7 +57,16 @@ impl<T> Record<T> {
     }
 
     fn address(&self) -> Address {
-        Address((COMMONS.start + self.0 as usize * RECORD_BYTES) as u64)
+        self.0.address()
+    }
+
+    /// The record as of what has been published to this worker.
+    pub fn glance(&self) -> T
+    where
+        T: Copy,
+    {
+        // SAFETY: the place is this record's.
+        unsafe { (self.address().0 as *const T).read_volatile() }
     }
 
     /// Runs `work` on the record, with signal handlers held off. Until there is a second thread this takes
@@ -101,8 +125,13 @@ pub fn locked<R>(name: usize, work: impl FnOnce() -> R) -> R {
 impl<T, const LIMIT: usize> Record<List<T, LIMIT>> {
     /// Whether the list was empty as of what has been published to this worker.
     pub fn seems_empty(&self) -> bool {
+        self.seeming_length() == 0
+    }
+
+    /// How long it was, likewise.
+    pub fn seeming_length(&self) -> usize {
         // SAFETY: the record starts with the list's length.
-        unsafe { (self.address().0 as *const usize).read_volatile() == 0 }
+        unsafe { (self.address().0 as *const usize).read_volatile() }
     }
 
     /// Whether the list had such an item, likewise.

@@ -1,11 +1,10 @@
-//! The program's end. Any thread may call `exit`, so the executable's exit handlers are kept for all to run.
+//! The program's end. Any thread may call `exit`, so the program's exit handlers are kept for all to run.
 //!
 //! The job ends when that thread's process does. Every other worker is then told, and flushes its output.
 
 use super::commons::{List, Place, Record};
 use super::layout::{self, Plot};
-use super::program::program;
-use super::{in_program, mappings, output, stop};
+use super::{in_program, libraries, mappings, output, stop};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 
@@ -46,8 +45,9 @@ pub fn start() {
 
 /// Whether a fault outside shared memory has been served, so that the program can go on.
 fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
-    let is_served = in_program()
-        && (super::trampolines::follow(address, context) || crate::openmp::borrow_leaders(address));
+    let is_served = libraries::reach(address)
+        || in_program()
+            && (super::trampolines::follow(address, context) || crate::openmp::borrow_leaders(address));
     if !is_served {
         explain_fault(address);
     }
@@ -77,6 +77,8 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
     if !in_program() {
         return;
     }
+    // The loader runs the destructors of those libraries that it knows.
+    libraries::load_all();
     while let Some(Handler { destructor, with_status, argument }) = HANDLERS.with(List::pop) {
         // SAFETY: the program gave the function with this argument.
         unsafe {
@@ -96,14 +98,14 @@ fn add(handler: Handler) -> c_int {
     HANDLERS.with(|handlers| handlers.push(handler)).map_or(-1, |_| 0)
 }
 
-/// `atexit` comes here too. A library's handlers stay with its globals, in each worker.
+/// `atexit` comes here too. The handlers of the system's libraries stay with their globals, in each worker.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn __cxa_atexit(
     destructor: Destructor,
     argument: *mut c_void,
     owner: *mut c_void,
 ) -> c_int {
-    if in_program() && (owner.is_null() || program().executable.extent().contains(&owner.addr())) {
+    if in_program() && (owner.is_null() || libraries::is_programs(owner.addr())) {
         return add_handler(destructor, argument);
     }
     // SAFETY: our caller has promised what libc's function asks.

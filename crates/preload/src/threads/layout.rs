@@ -16,6 +16,10 @@ pub const CLASSES: Range<usize> = 88 * TB..111 * TB;
 pub const CLASS_BYTES: usize = 256 * GB;
 /// Memory that one worker shares with processes outside the job.
 pub const ATTACHMENTS: Range<usize> = 112 * TB..124 * TB;
+/// Libraries that are loaded with `dlopen`.
+pub const LIBRARIES: Range<usize> = 18 * TB..19 * TB;
+/// What `dlopen` returns. Nothing is mapped there.
+pub const HANDLES: Range<usize> = 19 * TB..19 * TB + GB;
 /// Heap blocks too large for any class.
 pub const VAST: Range<usize> = 2 * TB..18 * TB;
 

@@ -201,6 +201,7 @@ unsafe extern "C" fn pthread_create(
     ) -> c_int);
     // SAFETY: the caller's pointer is null or good.
     let (stack_bytes, detached) = unsafe { read_attributes(attributes) };
+    super::solitude::end();
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.
     unsafe { thread.write(handle) };
@@ -235,9 +236,7 @@ fn create(
         ..Launch::new(routine, argument, stack_bytes)
     };
     let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };
-    if !THREADED.swap(true, Relaxed) {
-        program().warn_of_own_libraries();
-    }
+    THREADED.store(true, Relaxed);
     match synchronise(Call::Ask(Question::Spawn { start }))? {
         Answer::Spawned(worker) => handles::add_child(worker),
         other => unreachable!("a spawn was answered with {other:?}"),

@@ -43,7 +43,7 @@ fn lock_of(word: *mut u32) -> LockId {
 }
 
 fn is_ours<T>(object: *mut T) -> bool {
-    runtime::is_shared(object.addr()) && in_program()
+    crate::shared(object).is_some() && in_program()
 }
 
 /// Whether the caller is to run the initialiser. If so it holds the lock, until [`finish`] or [`abandon`].

@@ -1,15 +1,12 @@
 //! The program as it was loaded: its `main`, its files and its environment.
 
 use super::image::{self, Constructor, Identity, Object};
+use super::libraries;
 use libc::{c_char, c_int};
-use lockclock::runtime;
 use lockclock_sys::process::MACHINES_VARIABLE;
 use std::env;
 use std::ffi::CStr;
 use std::sync::OnceLock;
-
-const OWN_LIBRARY: &str = "/liblockclock.so";
-const SYSTEM_FOLDERS: [&str; 2] = ["/lib", "/usr/lib"];
 
 pub type Strings = *mut *mut c_char;
 pub type Main = unsafe extern "C" fn(c_int, Strings, Strings) -> c_int;
@@ -22,6 +19,8 @@ unsafe extern "C" {
 pub struct Program {
     pub main: Main,
     pub constructors: Vec<Constructor>,
+    /// How many arguments the process was given, and the address of their list.
+    pub arguments: (c_int, usize),
     pub executable: Object,
     /// The files loaded at the start.
     pub files: Vec<Identity>,
@@ -31,28 +30,14 @@ pub struct Program {
 
 impl Program {
     /// Notes what has been loaded. `construct` is how an older C library has all the constructors run.
-    pub fn record(main: Main, construct: Option<Constructor>) {
+    pub fn record(main: Main, arguments: (c_int, usize), construct: Option<Constructor>) {
         let machines = env::var(MACHINES_VARIABLE).ok().and_then(|value| value.parse().ok()).unwrap_or(1);
         let objects = image::objects();
         let files = objects.iter().filter_map(Object::identity).collect();
         let executable = objects.into_iter().next().expect("the executable is loaded");
-        let constructors = construct.map_or_else(|| executable.constructors(), |all| vec![all]);
-        PROGRAM.get_or_init(|| Self { main, constructors, executable, files, machines });
-    }
-
-    /// A library's globals are not shared. The system's are used to that, but the program's own may rely on it.
-    pub fn warn_of_own_libraries(&self) {
-        let is_own = |name: &&str| {
-            !name.is_empty()
-                && !name.ends_with(OWN_LIBRARY)
-                && !SYSTEM_FOLDERS.iter().any(|it| name.starts_with(it))
-        };
-        for name in self.files.iter().map(|file| file.name.as_str()).filter(is_own) {
-            runtime::warn(format_args!(
-                "each thread has its own copy of the globals of {name}; if threads are to share them, link that \
-                 code into the program"
-            ));
-        }
+        let mut constructors = libraries::startup::constructors();
+        constructors.extend(construct.map_or_else(|| executable.constructors(), |all| vec![all]));
+        PROGRAM.get_or_init(|| Self { main, constructors, arguments, executable, files, machines });
     }
 }
 

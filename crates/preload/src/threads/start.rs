@@ -1,9 +1,11 @@
 //! How a process becomes `main`, or a thread.
 
-use super::image::{Constructor, Identity};
+use super::image::{self, Constructor, Identity, Object};
 use super::lifecycle::{self, Launch};
 use super::program::{Main, Program, Strings, environ, program, strings};
-use super::{ACTIVE, MAIN, THREADED, children, exit, heap, layout, me, output, plots, stack, stop};
+use super::{
+    ACTIVE, MAIN, THREADED, children, exit, heap, layout, libraries, me, output, plots, stack, stop,
+};
 use libc::{c_char, c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_sys::channel::LINE_VARIABLE;
@@ -27,7 +29,7 @@ unsafe extern "C" fn __libc_start_main(
 ) -> c_int {
     unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
     if env::var_os(THREADS_VARIABLE).is_some() {
-        Program::record(main, construct);
+        Program::record(main, (count, arguments.addr()), construct);
         main = become_worker;
         construct = Some(nothing);
     }
@@ -51,6 +53,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     check_files(&launch.files);
     hide_from_children();
     crate::openmp::undo_binding();
+    size_pythons_teams();
     output::start();
     exit::start();
     children::start();
@@ -81,6 +84,16 @@ fn check_files(expected: &[Identity]) {
     }
 }
 
+/// Python's packages do not ask OpenMP how many threads to use. Unless this variable says, they count one machine's.
+fn size_pythons_teams() {
+    const TEAM_VARIABLE: &str = "OMP_NUM_THREADS";
+    let is_python = || image::objects().iter().any(Object::is_python);
+    if me() == MAIN && env::var_os(TEAM_VARIABLE).is_none() && is_python() {
+        // SAFETY: the process has only this thread.
+        unsafe { env::set_var(TEAM_VARIABLE, crate::openmp::processors().to_string()) };
+    }
+}
+
 /// Programs that this one runs are no part of the job.
 fn hide_from_children() {
     let preloaded = env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
@@ -95,21 +108,13 @@ fn hide_from_children() {
     }
 }
 
-/// Shared memory starts as zeroes, so `main` writes the globals' first values back, for all to see.
 fn share_memory() {
-    let executable = &program().executable;
-    // SAFETY: they are parts of the executable.
-    unsafe { runtime::keep_private(&executable.private_parts()) };
-    for globals in executable.globals() {
-        let end = if me() == MAIN { globals.initialised_end } else { 0 };
-        let kept = globals.pages.start..end.max(globals.pages.start);
-        // SAFETY: the program has not run yet, and this thread is on a private stack.
-        unsafe { stack::share_keeping(globals.pages, kept) };
-    }
     for area in [layout::COMMONS.start..layout::CLASSES.end, layout::VAST] {
         // SAFETY: neither the loader nor the kernel puts anything there.
         unsafe { runtime::share(area) };
     }
+    // SAFETY: the program has not run yet.
+    unsafe { libraries::startup::share() };
 }
 
 /// The routine of the thread that is `main`. It has no value with a destructor, since it may be unwound.

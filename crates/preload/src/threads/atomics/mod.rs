@@ -22,7 +22,7 @@ pub mod spinning;
 
 pub use sites::{Found, adopt, watch};
 
-use super::{commons, in_program, is_still_private, trap};
+use super::{commons, in_program, is_still_private, reach, solitude, trap};
 use crate::synchronise;
 use execute::Registers;
 use iced_x86::Instruction;
@@ -58,7 +58,7 @@ fn perform(instruction: &Instruction, registers: &mut Registers) {
         registers.has_failed(instruction)
     };
     if is_jobs(word) {
-        return change(word, execute);
+        return if solitude::is_solitary() { _ = execute() } else { change(word, execute) };
     }
     execute();
     if is_worker() {
@@ -74,6 +74,7 @@ pub fn is_worker() -> bool {
 
 /// Whether other threads may use this word.
 fn is_jobs(word: usize) -> bool {
+    reach(word);
     is_worker() && runtime::is_shared(word) && !is_still_private(word)
 }
 

@@ -99,12 +99,11 @@ pub fn is_programs_code(address: usize) -> bool {
     with_sites(|sites| sites.files.iter().any(|file| !file.is_local && file.code.contains(&address)))
 }
 
-/// The Python interpreter runs in one worker only, so its atomics concern nobody else.
+/// The Python interpreter's atomics need no traps, since its threads take turns under one mutex.
 fn is_local(object: &Object) -> bool {
-    // SAFETY: the name is a C string.
-    let python = runtime::privately(|| unsafe { libc::dlsym(libc::RTLD_DEFAULT, c"Py_Initialize".as_ptr()) });
     LOCAL_FILES.iter().any(|start| object.file_name().starts_with(start.as_bytes()))
-        || [python.addr(), (watch as *const ()).addr()].iter().any(|code| object.extent().contains(code))
+        || object.is_this_library()
+        || object.is_python()
 }
 
 fn set_traps(file: Found, found: &[usize]) {

@@ -41,8 +41,7 @@ pub fn start() {
     libcs::start();
     CALLERS.get_or_init(|| Callers {
         libc: image::code_around(next!(fn malloc(usize) -> *mut c_void) as usize),
-        // SAFETY: it takes no pointer.
-        loader: image::code_around(unsafe { libc::getauxval(libc::AT_BASE) } as usize),
+        loader: image::loaders_code(),
     });
 }
 

@@ -15,6 +15,7 @@ mod signature;
 mod stubs;
 
 use super::atomics::spinning;
+use super::libraries::loader;
 use super::signals::{self, Signals};
 use super::{atomics, image, mappings, output, stop};
 use descriptors::Opens;
@@ -89,6 +90,15 @@ fn change_action(signal: c_int, change: impl FnOnce(&mut Action)) {
 }
 
 impl SystemCall {
+    /// Makes it as it stands, but with private copies of any shared memory that it uses.
+    ///
+    /// # Safety
+    /// As the kernel asks.
+    pub unsafe fn make_staged(self) -> Result<usize, Errno> {
+        // SAFETY: the caller's promise.
+        unsafe { pointers::make(self, self.signature()) }
+    }
+
     /// Makes it, from where it is not trapped.
     ///
     /// # Safety
@@ -127,7 +137,11 @@ extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t)
         spinning::note_yield(context);
     }
     // SAFETY: the program owes the kernel good pointers.
-    let emulated = unsafe { masks::keep_open(call, context).or_else(|| consider(call)) };
+    let emulated = unsafe {
+        masks::keep_open(call, context)
+            .or_else(|| loader::steer(call, site as usize))
+            .or_else(|| consider(call))
+    };
     let registers = &mut context.uc_mcontext.gregs;
     match emulated {
         Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,

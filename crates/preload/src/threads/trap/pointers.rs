@@ -6,7 +6,7 @@
 
 use super::SystemCall;
 use super::signature::{Argument, Signature};
-use crate::threads::{layout, stop};
+use crate::threads::{layout, reach, stop};
 use libc::iovec;
 use lockclock::interpose::{Messages, Stage, Use};
 use lockclock::runtime;
@@ -36,13 +36,16 @@ pub fn may_be_shared(call: SystemCall, signature: Signature) -> bool {
 }
 
 /// Faults on a pointer to another thread's private memory. That stops the job with the reason, where the kernel
-/// would only have failed the call.
+/// would only have failed the call. A library that another thread has loaded is brought in.
 pub fn refuse_others(call: SystemCall, signature: Signature) {
     for (argument, value) in signature.into_iter().zip(call.arguments) {
         let is_used = matches!(
             argument,
             Argument::Pointer(Use::Text | Use::Reads(1..) | Use::Fills(1..) | Use::Updates(1..))
         );
+        if is_used {
+            reach(value);
+        }
         let is_some_threads = layout::plot_use(value).is_some() || layout::ATTACHMENTS.contains(&value);
         if is_used && is_some_threads && !runtime::is_shared(value) {
             // SAFETY: the program owes the kernel a good pointer.

@@ -1,6 +1,11 @@
 //! The executable and its libraries, as the loader has laid them out.
 
-use libc::{Elf64_Phdr, Elf64_Sym, c_char, c_int, c_void, dl_phdr_info};
+mod constructors;
+mod globals;
+
+pub use constructors::{Constructor, Withheld, constructors_in_order};
+
+use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Sym, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, OsStr};
@@ -8,32 +13,15 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-const DT_PLTRELSZ: u64 = 2;
-const DT_PLTGOT: u64 = 3;
+const DT_NEEDED: u64 = 1;
+const DT_HASH: u64 = 4;
+const DT_STRTAB: u64 = 5;
 const DT_SYMTAB: u64 = 6;
-const DT_RELA: u64 = 7;
-const DT_RELASZ: u64 = 8;
-const DT_INIT: u64 = 12;
-const DT_JMPREL: u64 = 23;
-const DT_INIT_ARRAY: u64 = 25;
-const DT_INIT_ARRAYSZ: u64 = 27;
-const R_X86_64_COPY: u32 = 5;
-const R_X86_64_GLOB_DAT: u32 = 6;
-const R_X86_64_JUMP_SLOT: u32 = 7;
+const DT_SONAME: u64 = 14;
+const DT_GNU_HASH: u64 = 0x6FFF_FEF5;
 const WORD: usize = size_of::<usize>();
 /// How a build id's note goes on after its two lengths: its type, and its owner's name.
 const BUILD_ID_NOTE: &[u8] = b"\x03\0\0\0GNU\0";
-
-/// What the loader calls before `main`.
-pub type Constructor = unsafe extern "C" fn(c_int, *mut *mut c_char, *mut *mut c_char);
-
-#[repr(C)]
-struct Relocation {
-    offset: usize,
-    kind: u32,
-    symbol: u32,
-    addend: isize,
-}
 
 /// One loaded file. Those loaded at the start stay for the life of the process.
 pub struct Object {
@@ -48,13 +36,6 @@ pub struct Identity {
     pub name: String,
     pub base: usize,
     pub build: Vec<u8>,
-}
-
-/// Some pages of the executable's globals.
-pub struct Globals {
-    pub pages: Range<usize>,
-    /// Beyond this they start as zeroes.
-    pub initialised_end: usize,
 }
 
 /// All that are loaded. The executable is the first.
@@ -83,10 +64,21 @@ pub fn code_around(address: usize) -> Range<usize> {
     object.map_or(0..0, |object| object.span(libc::PF_X))
 }
 
+/// All the code of the system's loader.
+pub fn loaders_code() -> Range<usize> {
+    // SAFETY: it takes no pointer.
+    code_around(unsafe { libc::getauxval(libc::AT_BASE) } as usize)
+}
+
+/// The last part of a path.
+pub fn file_name(path: &[u8]) -> &[u8] {
+    path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
+}
+
 impl Object {
     /// Its name, without the folder. The executable's is empty.
     pub fn file_name(&self) -> &[u8] {
-        self.name.to_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default()
+        file_name(self.name.to_bytes())
     }
 
     /// A path that leads to it.
@@ -138,53 +130,87 @@ impl Object {
         })
     }
 
-    /// The pages that stay writable once the loader is done.
-    pub fn globals(&self) -> Vec<Globals> {
-        let sealed = self.segments(libc::PT_GNU_RELRO).next().map_or(0, |(_, range)| range.end);
-        let writable = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_W != 0);
-        let globals = writable.map(|(header, range)| Globals {
-            pages: range.start.max(sealed) / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE),
-            initialised_end: range.start + header.p_filesz as usize,
-        });
-        globals.filter(|globals| !globals.pages.is_empty()).collect()
+    /// Whether it is `liblockclock.so`.
+    pub fn is_this_library(&self) -> bool {
+        self.extent().contains(&(objects as *const ()).addr())
     }
 
-    /// What lies among the globals, yet belongs to the loader or a library: the table of functions, which
-    /// may be chosen to suit the processor, and variables such as `stdout` and `optarg`.
-    pub fn private_parts(&self) -> Vec<Range<usize>> {
-        let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
-        let size = |relocation: &Relocation| match relocation.kind {
-            // SAFETY: such a relocation names a symbol of the table.
-            R_X86_64_COPY => Some(unsafe { (*symbols.add(relocation.symbol as usize)).st_size } as usize),
-            R_X86_64_GLOB_DAT | R_X86_64_JUMP_SLOT => Some(WORD),
-            _ => None,
+    /// Whether it is the Python interpreter.
+    pub fn is_python(&self) -> bool {
+        self.symbol(c"Py_Initialize").is_some()
+    }
+
+    /// Describes a library that the loader is still at work on. `read` gives parts of its file.
+    ///
+    /// # Safety
+    /// The file must be well formed, and its first segment mapped at `start`, for as long as the result is used.
+    pub unsafe fn mapped_at(start: usize, name: &CStr, read: impl Fn(Range<usize>) -> Vec<u8>) -> Self {
+        // SAFETY: the caller's promise.
+        let headers: &[Elf64_Phdr] = unsafe {
+            let beginning = read(0..size_of::<Elf64_Ehdr>());
+            let file = beginning.as_ptr().cast::<Elf64_Ehdr>().read_unaligned();
+            let (offset, size) = (file.e_phoff as usize, size_of::<Elf64_Phdr>());
+            let table = read(offset..offset + usize::from(file.e_phnum) * size);
+            let headers =
+                table.chunks(size).map(|header| header.as_ptr().cast::<Elf64_Phdr>().read_unaligned());
+            headers.collect::<Vec<_>>().leak()
         };
-        let relocations =
-            self.table::<Relocation>(DT_RELA, DT_RELASZ).iter().chain(self.table(DT_JMPREL, DT_PLTRELSZ));
-        relocations
-            .filter_map(|relocation| Some((self.base + relocation.offset, size(relocation)?)))
-            .chain(self.address(DT_PLTGOT).map(|table| (table, 3 * WORD)))
-            .map(|(start, size)| start..start + size)
-            .chain(self.segments(libc::PT_DYNAMIC).map(|(_, range)| range))
-            .collect()
+        let unmoved = Self { name: Box::leak(name.into()), base: 0, headers };
+        Self { base: start - unmoved.extent().start / PAGE_SIZE * PAGE_SIZE, ..unmoved }
     }
 
-    /// What runs before `main`, in order.
-    pub fn constructors(&self) -> Vec<Constructor> {
-        // SAFETY: the entry is a function's address.
-        let first = self.address(DT_INIT).map(|address| unsafe { std::mem::transmute(address) });
-        first
-            .into_iter()
-            .chain(self.table::<Constructor>(DT_INIT_ARRAY, DT_INIT_ARRAYSZ).iter().copied())
-            .collect()
+    /// How much of its file the loader needs. What follows is for debuggers.
+    pub fn loaded_file_bytes(&self) -> usize {
+        self.headers.iter().map(|header| (header.p_offset + header.p_filesz) as usize).max().unwrap_or(0)
+    }
+
+    /// The name by which others ask for it.
+    pub fn link_name(&self) -> &[u8] {
+        self.entry(DT_SONAME).map_or(self.file_name(), |offset| self.text(offset).to_bytes())
+    }
+
+    /// The [`Self::link_name`]s of the libraries that it needs.
+    pub fn needed(&self) -> impl Iterator<Item = &[u8]> {
+        let entries = self.entries().iter().filter(|[tag, _]| *tag == DT_NEEDED);
+        entries.map(|&[_, offset]| file_name(self.text(offset as usize).to_bytes()))
+    }
+
+    /// Where it has defined a symbol.
+    pub fn symbol(&self, name: &CStr) -> Option<usize> {
+        let symbols = self.address(DT_SYMTAB)? as *const Elf64_Sym;
+        // SAFETY: the table has that many.
+        let symbols = unsafe { std::slice::from_raw_parts(symbols, self.symbol_count()?) };
+        let is_it = |symbol: &&Elf64_Sym| symbol.st_shndx != 0 && self.text(symbol.st_name as usize) == name;
+        symbols.iter().find(is_it).map(|symbol| self.base + symbol.st_value as usize)
+    }
+
+    /// Only the hash tables tell. In GNU's, the last symbol is the one that ends the last bucket's chain.
+    fn symbol_count(&self) -> Option<usize> {
+        // SAFETY: each word that is read lies in the table, whose start says how long its parts are.
+        let word = |table: usize, index: usize| unsafe { *(table as *const u32).add(index) } as usize;
+        let Some(table) = self.address(DT_GNU_HASH) else { return Some(word(self.address(DT_HASH)?, 1)) };
+        let (first_hashed, buckets) = (word(table, 1), 4 + 2 * word(table, 2));
+        let chains = buckets + word(table, 0);
+        let last_chain =
+            (buckets..chains).map(|index| word(table, index)).max().filter(|&start| start != 0)?;
+        (last_chain..)
+            .find(|symbol| word(table, chains + symbol - first_hashed) & 1 == 1)
+            .map(|last| last + 1)
+    }
+
+    fn text(&self, offset: usize) -> &'static CStr {
+        // SAFETY: the offset is one into the table of strings.
+        unsafe { CStr::from_ptr((self.address(DT_STRTAB).unwrap_or(0) + offset) as _) }
+    }
+
+    fn entries(&self) -> &'static [[u64; 2]] {
+        let Some((_, range)) = self.segments(libc::PT_DYNAMIC).next() else { return &[] };
+        // SAFETY: the segment is loaded, and holds tags and their values.
+        unsafe { std::slice::from_raw_parts(range.start as *const [u64; 2], range.len() / (2 * WORD)) }
     }
 
     fn entry(&self, tag: u64) -> Option<usize> {
-        let (_, range) = self.segments(libc::PT_DYNAMIC).next()?;
-        // SAFETY: the segment is loaded, and holds tags and their values.
-        let entries =
-            unsafe { std::slice::from_raw_parts(range.start as *const [u64; 2], range.len() / (2 * WORD)) };
-        entries.iter().find(|[found, _]| *found == tag).map(|&[_, value]| value as usize)
+        self.entries().iter().find(|[found, _]| *found == tag).map(|&[_, value]| value as usize)
     }
 
     /// The loader has relocated some entries, and not others.

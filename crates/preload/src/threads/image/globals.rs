@@ -1,0 +1,103 @@
+//! Which bytes of a loaded file are its global variables.
+
+use super::{DT_GNU_HASH, DT_STRTAB, DT_SYMTAB, Object, WORD};
+use libc::Elf64_Sym;
+use lockclock_memory::PAGE_SIZE;
+use std::ffi::CStr;
+use std::ops::Range;
+
+const DT_PLTRELSZ: u64 = 2;
+const DT_PLTGOT: u64 = 3;
+const DT_RELA: u64 = 7;
+const DT_RELASZ: u64 = 8;
+const DT_JMPREL: u64 = 23;
+const R_X86_64_COPY: u32 = 5;
+const R_X86_64_GLOB_DAT: u32 = 6;
+const R_X86_64_JUMP_SLOT: u32 = 7;
+const R_X86_64_DTPMOD64: u32 = 16;
+const R_X86_64_TPOFF64: u32 = 18;
+const R_X86_64_TLSDESC: u32 = 36;
+const R_X86_64_IRELATIVE: u32 = 37;
+
+#[repr(C)]
+struct Relocation {
+    offset: usize,
+    kind: u32,
+    symbol: u32,
+    addend: isize,
+}
+
+/// Some pages of a file's globals.
+pub struct Globals {
+    pub pages: Range<usize>,
+    /// Beyond this they start as zeroes.
+    pub initialised_end: usize,
+    /// What lies among them, yet belongs to the loader or the system's libraries: the table of functions, which may
+    /// be chosen to suit the processor, and variables such as `stdout` and `optarg`.
+    pub private_parts: Vec<Range<usize>>,
+}
+
+impl Object {
+    /// The pages that stay writable once the loader is done. `is_shared` is asked of each variable that a library
+    /// has defined, and that lies here.
+    pub fn globals(&self, is_shared: impl Fn(&CStr) -> bool) -> Vec<Globals> {
+        let sealed = self.segments(libc::PT_GNU_RELRO).next().map_or(0, |(_, range)| range.end);
+        let (shared, private): (Vec<_>, Vec<_>) = self.copies().partition(|(name, _)| is_shared(name));
+        let mut private: Vec<_> =
+            private.into_iter().map(|(_, bytes)| bytes).chain(self.loaders_parts()).collect();
+        private.sort_by_key(|part| part.start);
+
+        let writable = self.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_W != 0);
+        let variables =
+            writable.enumerate().filter(|(index, (_, range))| *index == 0 || !self.has_tables_in(range));
+        let globals = variables.map(|(_, (header, range))| {
+            let skip = |start, part: &Range<usize>| if part.contains(&start) { part.end } else { start };
+            let start = private.iter().fold(range.start.max(sealed), skip);
+            let pages = start / PAGE_SIZE * PAGE_SIZE..range.end.next_multiple_of(PAGE_SIZE);
+            let copied = shared.iter().map(|(_, bytes)| bytes.end).filter(|end| pages.contains(&(end - 1)));
+            let is_within = |part: &&Range<usize>| part.start < pages.end && pages.start < part.end;
+            Globals {
+                initialised_end: copied.fold(range.start + header.p_filesz as usize, usize::max),
+                private_parts: private.iter().filter(is_within).cloned().collect(),
+                pages,
+            }
+        });
+        globals.filter(|globals| !globals.pages.is_empty()).collect()
+    }
+
+    /// The tools that make Python's wheels move the loader's tables to writable segments of their own.
+    fn has_tables_in(&self, segment: &Range<usize>) -> bool {
+        let tables = [DT_STRTAB, DT_SYMTAB, DT_GNU_HASH].into_iter().filter_map(|tag| self.address(tag));
+        let dynamic = self.segments(libc::PT_DYNAMIC).map(|(_, range)| range.start);
+        tables.chain(dynamic).any(|table| segment.contains(&table))
+    }
+
+    fn relocations(&self) -> impl Iterator<Item = &Relocation> {
+        self.table::<Relocation>(DT_RELA, DT_RELASZ).iter().chain(self.table(DT_JMPREL, DT_PLTRELSZ))
+    }
+
+    /// The variables of libraries that the loader has moved here.
+    fn copies(&self) -> impl Iterator<Item = (&CStr, Range<usize>)> {
+        let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
+        self.relocations().filter(|relocation| relocation.kind == R_X86_64_COPY).map(move |relocation| {
+            // SAFETY: such a relocation names a symbol of the table.
+            let (symbol, start) =
+                (unsafe { *symbols.add(relocation.symbol as usize) }, self.base + relocation.offset);
+            (self.text(symbol.st_name as usize), start..start + symbol.st_size as usize)
+        })
+    }
+
+    fn loaders_parts(&self) -> impl Iterator<Item = Range<usize>> {
+        let words = |relocation: &Relocation| match relocation.kind {
+            R_X86_64_GLOB_DAT | R_X86_64_JUMP_SLOT | R_X86_64_IRELATIVE | R_X86_64_DTPMOD64
+            | R_X86_64_TPOFF64 => Some(1),
+            R_X86_64_TLSDESC => Some(2),
+            _ => None,
+        };
+        self.relocations()
+            .filter_map(move |relocation| Some((self.base + relocation.offset, words(relocation)?)))
+            .chain(self.address(DT_PLTGOT).map(|table| (table, 3)))
+            .map(|(start, words)| start..start + words * WORD)
+            .chain(self.segments(libc::PT_DYNAMIC).map(|(_, range)| range))
+    }
+}

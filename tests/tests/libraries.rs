@@ -1,0 +1,44 @@
+//! Programs with shared libraries of their own, on four nodes, each compared with a native run.
+
+use lockclock_tests::{Running, Sandbox, installed};
+use std::fs;
+use std::process::Command;
+
+/// Builds the two libraries with these flags, and a program with its own.
+fn compare(program: &str, library_flags: &[&str], program_flags: &[&str]) {
+    if !installed(&["c++"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    for (source, name, needs) in [("base.c", "libbase.so", "-lc"), ("tally.cpp", "libtally.so", "-lbase")] {
+        let flags = [&["-shared", "-fPIC", "-Wl,-rpath,$ORIGIN", needs], library_flags].concat();
+        let built = sandbox.compile(&format!("tests/programs/libraries/{source}"), &flags);
+        fs::rename(built, sandbox.path(name)).unwrap();
+    }
+    let path = sandbox.compile(&format!("tests/programs/libraries/{program}"), program_flags);
+    // The command adds its own folder to the loader's, so it must not lie beside the libraries.
+    let folder = Sandbox::new();
+    let output = |command: &mut Command| {
+        sandbox.shell("mkdir -p brief").finish().success();
+        Running::start(command).finish().success()
+    };
+    let mut job = sandbox.command(folder.path("lockclock"));
+    job.args(["run", "--nodes", "4", "--count-main", "--"]).arg(&path);
+    assert_eq!(output(&mut job), output(&mut sandbox.command(&path)));
+}
+
+#[test]
+fn the_globals_of_linked_libraries_are_shared() {
+    compare("linked.c", &[], &["-ltally", "-lbase", "-Wl,-rpath,$ORIGIN"]);
+}
+
+#[test]
+fn a_loaded_library_reaches_threads_that_cannot_see_its_file() {
+    compare("loaded.c", &[], &["-ldl", "-Wl,-rpath,$ORIGIN/brief"]);
+}
+
+#[test]
+fn so_does_one_from_an_older_linker() {
+    let flags = ["-Wl,-z,norelro,-z,max-page-size=0x200000,-z,noseparate-code,--hash-style=sysv"];
+    compare("loaded.c", &flags, &["-ldl", "-Wl,-rpath,$ORIGIN/brief"]);
+}
