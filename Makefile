@@ -1,12 +1,14 @@
 # `make demo` shows lockclock at work, and `make test` runs every test.
 
 CARGO   ?= cargo
+MATURIN ?= maturin
 PREFIX  ?= $(HOME)/.local
 CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 TESTED_PROFILE ?= quick
+WHEEL_PROFILE  ?= release
 
-.PHONY: all quick demo install uninstall test needs planted-bugs fuzz lint advisories yardsticks comparisons clean
+.PHONY: all quick demo install wheel uninstall test needs planted-bugs fuzz lint advisories yardsticks comparisons clean
 
 # With link-time optimisation, which takes minutes: for installing, and for benchmarks.
 all:
@@ -28,6 +30,14 @@ install: all
 	sed -e "s|@PREFIX@|$$(realpath -ms $(PREFIX))|" -e "s|@VERSION@|$$($(RELEASE)/lockclock --version | cut -d' ' -f2)|" \
 		include/lockclock.pc.in > $(DESTDIR)$(PREFIX)/lib/pkgconfig/lockclock.pc
 	$(RELEASE)/lockclock manual $(DESTDIR)$(PREFIX)/share
+
+# For `pip install`. maturin builds the command, and adds the library and the header from build/wheel.
+wheel:
+	$(CARGO) build --profile $(WHEEL_PROFILE) --workspace
+	install -D -m 755 -t build/wheel/data/lib target/$(WHEEL_PROFILE)/liblockclock.so
+	strip --strip-debug build/wheel/data/lib/liblockclock.so
+	install -D -m 644 -t build/wheel/data/include include/lockclock.h
+	$(MATURIN) build --profile $(WHEEL_PROFILE) --out build/wheels
 
 uninstall:
 	cd $(DESTDIR)$(PREFIX) && rm -f bin/lockclock lib/liblockclock.so include/lockclock.h lib/pkgconfig/lockclock.pc \

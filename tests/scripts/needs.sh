@@ -19,6 +19,7 @@ needs "iproute2 and util-linux" "cutting machines off" has ip tc nsenter setpriv
 ((status)) || needs "the kernel's tbf queue" "flooding a link" unshare -rn tc qdisc add dev lo root tbf rate 1mbit burst 8k limit 8k
 wants g++ "the C++ library" c++
 wants gfortran "OpenMP in Fortran" gfortran
+wants "a Python with Devito, named by DEVITO_PYTHON" "Devito" "${DEVITO_PYTHON:-DEVITO_PYTHON}"
 wants nftables "the diagnosis of firewalls" nft
 wants openssh-server "starting over ssh" ssh sshd
 wants pkgconf "make install" pkg-config
