@@ -59,7 +59,7 @@ impl Activity {
         }
     }
 
-    /// Whether it has been told that it may go, and is only finishing its exit.
+    /// Whether it has been told that it may go. It is finishing its exit, or keeps its files open for other threads.
     pub fn has_left(&self) -> bool {
         self.leaving && self.waits.is_none()
     }
@@ -94,7 +94,8 @@ impl Activity {
     }
 
     pub fn state(&self, id: WorkerId, pid: u32, has_deadline: bool, now: Time) -> WorkerState {
-        let waits = self.waits.map(|(wait, since)| (wait, now - since));
+        let waits = self.waits.or(self.leaving.then_some((Wait::Leave, self.started)));
+        let waits = waits.map(|(wait, since)| (wait, now - since));
         WorkerState { id, pid, holds: self.holds.clone(), waits, has_deadline, requests: self.requests }
     }
 }

@@ -50,8 +50,8 @@ impl Worker {
     /// One that has left may finish its exit.
     fn stop(&self, how: Stop) {
         match (&self.process, how) {
-            _ if self.activity.has_left() => {}
             (Some(process), Stop::AfterFlush) => process.tell_job_ended(),
+            _ if self.activity.has_left() => {}
             _ => self.kill(),
         }
     }
@@ -243,6 +243,9 @@ impl Workers {
             self.awaited.extend((done.awaited && shares_core).then_some(worker.line));
         }
         self.switchboard.send(worker.line, reply);
+        if reply.is_urgent() {
+            self.switchboard.make_urgent(worker.line);
+        }
     }
 
     /// Shows the queued replies to the workers that are awake.

@@ -5,15 +5,19 @@
 //! for that, and made again by its owner; any other wait must end by itself.
 
 use super::fatal::warn;
+use super::mail::Mailbox;
 use super::marks::Marks;
 use super::memory::SharedMemory;
 use super::{inside, site};
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
+use lockclock_protocol::request::{Reply, Request};
+use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_protocol::worker::{Arrival, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Line, State};
 use lockclock_sys::futex::{Deadline, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 /// How long a worker may look for its answer before it sleeps: a few hops on one machine.
@@ -35,6 +39,9 @@ pub(super) struct Driver {
     worker: Worker,
     memory: SharedMemory,
     line: Line,
+    /// Replies that have been taken from the line. Only the program's thread handles them, since they change its pages.
+    unread: VecDeque<Reply>,
+    mailbox: Mailbox,
     /// Calls begun so far.
     begun: u64,
     current: Option<Current>,
@@ -90,6 +97,8 @@ impl Driver {
             worker,
             memory,
             line,
+            unread: VecDeque::new(),
+            mailbox: Mailbox::default(),
             begun: 0,
             current: None,
             finished: Vec::new(),
@@ -237,10 +246,35 @@ impl Driver {
         None
     }
 
+    pub fn mailbox(&mut self) -> &mut Mailbox {
+        &mut self.mailbox
+    }
+
+    /// False if some of it must wait for room on the line.
+    pub fn send_mail(&mut self, to: Peer, mail: Mail) -> bool {
+        self.line.send(&Request::Mail(to, mail));
+        or_abort(self.line.flush())
+    }
+
+    /// For any thread: puts the mail that has come in the mailbox, and touches no page. False as above.
+    pub fn sort_mail(&mut self) -> bool {
+        or_abort(self.receive().and_then(|()| self.line.flush()))
+    }
+
+    fn receive(&mut self) -> Result<(), Garbled> {
+        while let Some(reply) = self.line.receive()? {
+            match reply {
+                Reply::Mail(from, mail) => self.mailbox.put(from, mail),
+                reply => self.unread.push_back(reply),
+            }
+        }
+        Ok(())
+    }
+
     /// Handles all that has come, and sends all that is due. False if some must wait for room on the line.
     fn exchange(&mut self) -> Result<bool, Garbled> {
         self.collect()?;
-        while let Some(reply) = self.line.receive()? {
+        while let Some(reply) = self.receive().map(|()| self.unread.pop_front())? {
             self.worker.handle_reply(reply, &mut self.memory);
             self.collect()?;
         }

@@ -17,6 +17,7 @@ mod fault;
 mod holes;
 mod inside;
 mod join;
+pub mod mail;
 mod marks;
 pub(crate) mod mask;
 mod memory;

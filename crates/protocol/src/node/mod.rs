@@ -12,6 +12,7 @@ pub(crate) mod coordinator;
 mod disk;
 pub mod engine;
 pub(crate) mod home;
+mod post;
 mod service;
 mod status;
 

@@ -1,7 +1,7 @@
 //! What a program asks of its worker's page logic, and what that logic needs of real memory.
 
 use super::job::Place;
-use crate::{CondId, LockId, WorkerId};
+use crate::{CondId, LockId, NodeId, WorkerId};
 use lockclock_memory::{Address, Image, Page, PageBytes, PageDiff, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -104,6 +104,8 @@ pub enum Question {
     },
     /// What a [`Question::Join`] becomes when it is given up: the same, but [`Refusal::Busy`] in place of waiting.
     TryJoin(WorkerId),
+    /// The node that a worker runs on. Answered by [`Answer::Node`].
+    Locate(WorkerId),
 }
 
 /// What a creator says of a new thread.
@@ -152,6 +154,8 @@ pub enum Answer {
     Joined(u64),
     /// False once nothing more of that worker can be saved.
     Alive(bool),
+    /// Where a worker runs.
+    Node(NodeId),
 }
 
 /// Why a call did not succeed. Each has a POSIX error.

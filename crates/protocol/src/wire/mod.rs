@@ -8,6 +8,7 @@ mod disk;
 mod error;
 mod form;
 mod lock;
+mod mail;
 mod page;
 mod purpose;
 pub mod request;
@@ -19,6 +20,7 @@ pub use disk::DiskMessage;
 pub use error::{Inconsistency, PeerError};
 pub(crate) use form::WellFormed;
 pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
+pub use mail::{Mail, Peer};
 pub use page::{
     Borrowing, Claim, Claimed, Fetched, Lent, Surrender, ToPageHome, ToPageUser, Transfer, Update,
 };
@@ -69,6 +71,15 @@ pub enum Message {
     Coordinator(ToCoordinator),
     /// From the registry's primary.
     FromCoordinator(FromCoordinator),
+    /// From one of the sender's workers to one of the receiver's.
+    Mail {
+        /// Who sent it.
+        from: WorkerId,
+        /// Whom it is for.
+        to: WorkerId,
+        /// What it is.
+        mail: Mail,
+    },
     /// About the data folders.
     Disk(DiskMessage),
 }
@@ -152,7 +163,8 @@ impl Message {
     pub(crate) fn is_timeless(&self) -> bool {
         matches!(
             self,
-            Self::PageUser(_, ToPageUser::WriteNotice { .. })
+            Self::Mail { .. }
+                | Self::PageUser(_, ToPageUser::WriteNotice { .. })
                 | Self::PageHome(_, ToPageHome::Noticed { .. } | ToPageHome::Using(_))
         )
     }

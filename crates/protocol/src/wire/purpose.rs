@@ -19,13 +19,15 @@ pub enum Purpose {
     Conditions,
     /// Barriers, and the rest of the registry.
     Barriers,
+    /// What threads do with files that other threads have opened, and the signals that they send.
+    Files,
     /// New epochs, and the filling of new copies.
     Repair,
 }
 
 impl Purpose {
     /// Every purpose, in order of number.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Grants,
         Self::Releases,
         Self::Replication,
@@ -33,6 +35,7 @@ impl Purpose {
         Self::Publications,
         Self::Conditions,
         Self::Barriers,
+        Self::Files,
         Self::Repair,
     ];
 
@@ -46,6 +49,7 @@ impl Purpose {
             Self::Publications => "publications",
             Self::Conditions => "conditions",
             Self::Barriers => "barriers",
+            Self::Files => "files",
             Self::Repair => "repair",
         }
     }
@@ -73,6 +77,7 @@ impl Message {
             Self::PageHome(..) | Self::PageUser(..) | Self::WriteBack(..) | Self::Done(_) => {
                 Purpose::Publications
             }
+            Self::Mail { .. } => Purpose::Files,
             Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {
                 Purpose::Replication

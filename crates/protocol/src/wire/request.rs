@@ -6,6 +6,7 @@
 
 use crate::barrier::seat::Seat;
 use crate::types::call::{Access, Answer, Barrier, Outcome, Question, Start};
+use crate::wire::{Mail, Peer};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
@@ -92,6 +93,8 @@ pub enum Request {
     Alive(WorkerId),
     /// I have passed a barrier on a seat. Which of my pages are stale?
     Refresh,
+    /// Not answered: carry this to another worker.
+    Mail(Peer, Mail),
     /// Not answered: refuse my `Acquire`, `Sleep` or join, if it is still waiting.
     Cancel,
     /// Not answered: a publishing mutex does not pass on what I wrote under another lock, which I still hold.
@@ -106,7 +109,7 @@ pub enum Request {
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
-        !matches!(self, Self::Cancel | Self::HeldBack { .. })
+        !matches!(self, Self::Cancel | Self::Mail(..) | Self::HeldBack { .. })
     }
 
     /// Whether it leaves the worker with no unlocked write that is still unpublished.
@@ -149,6 +152,15 @@ pub enum Reply {
     Done(Done),
     /// The lock that the worker waits for is on its node, and its turn is near: worth staying awake for.
     Next,
+    /// From another worker. This can come at any time.
+    Mail(Peer, Mail),
+}
+
+impl Reply {
+    /// Whether the worker must handle this even while its program computes.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Mail(_, Mail::Request(_) | Mail::Gone))
+    }
 }
 
 /// An answer, and what it does to the worker's pages, in the order of the fields.

@@ -112,6 +112,7 @@ impl Worker {
     /// Takes the node's next reply.
     pub fn handle_reply(&mut self, reply: Reply, memory: &mut impl Memory) {
         match reply {
+            Reply::Mail(..) => unreachable!("mail is not for the page logic"),
             Reply::Next => self.next = true,
             Reply::Done(done) => {
                 self.next = false;

@@ -18,6 +18,8 @@ pub const MAX_LINES: usize = 16_384;
 pub(super) struct Wires {
     /// Something came, or there is room again: for the thread that is in a call.
     pub news: Event,
+    /// Something came that cannot wait for the next call.
+    pub alarm: Event,
     /// Not zero if the worker's latest call gives up at a deadline. It serves only to describe the worker.
     pub has_deadline: AtomicU32,
     /// Where in the program the latest call was made, if that is known. It too only describes.

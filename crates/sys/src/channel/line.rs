@@ -57,6 +57,11 @@ impl Line {
         &self.wires.news
     }
 
+    /// Woken when an urgent message comes.
+    pub fn alarm(&self) -> &'static Event {
+        &self.wires.alarm
+    }
+
     /// Whether there is something to receive.
     pub fn has_news(&self) -> bool {
         self.inbox.can_fill(&self.wires.to_worker)

@@ -72,6 +72,8 @@ struct End {
     inbox: Inbox,
     outbox: Outbox,
     marks: Inbox,
+    /// Whether the outbox holds something urgent.
+    urgent: bool,
     garbled: bool,
 }
 
@@ -109,7 +111,7 @@ impl Switchboard {
         let (wires, file) = Mapped::create()?;
         self.lines.resize_with(self.lines.len().max(index + 1), || None);
         let (inbox, outbox, marks) = Default::default();
-        self.lines[index] = Some(End { wires: Arc::new(wires), inbox, outbox, marks, garbled: false });
+        self.lines[index] = Some(End { wires: Arc::new(wires), inbox, outbox, marks, urgent: false, garbled: false });
         self.send(LineId(index), welcome);
         self.flush();
         Ok((LineId(index), Plug { index, wires: file, inherited: Arc::clone(&self.inherited) }))
@@ -192,6 +194,13 @@ impl Switchboard {
         end.outbox.push(message);
     }
 
+    /// Has what was sent so far reach the worker even if it is not in a call.
+    pub fn make_urgent(&mut self, line: LineId) {
+        let Some(end) = &mut self.lines[line.0] else { return };
+        end.urgent = true;
+        self.unflushed.push(line);
+    }
+
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.
     pub fn flush(&mut self) {
         self.post();
@@ -223,6 +232,10 @@ impl Switchboard {
                     end.garbled = true;
                     self.calling.push_back(line);
                 }
+            }
+            if end.urgent {
+                end.wires.alarm.wake();
+                end.urgent = !end.outbox.is_empty();
             }
         }
     }

@@ -15,6 +15,7 @@ mod warnings;
 use crate::barrier::BarrierUser;
 use crate::context::{Context, Output};
 use crate::lock::{CondWaiters, LockStatus, LockUser};
+use crate::node::post::Presence;
 use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Refusal};
@@ -80,6 +81,14 @@ impl Agent {
     /// Nothing, once the worker or the job has ended.
     fn living_client(&mut self, worker: WorkerId) -> Option<&mut Client> {
         self.clients.get_mut(&worker).filter(|client| client.exit.is_none() && !self.ended)
+    }
+
+    pub fn presence(&self, worker: WorkerId) -> Presence {
+        match self.clients.get(&worker) {
+            Some(client) if client.exit.is_none() && !self.ended => Presence::Running,
+            None if !self.retired.contains(&worker) && !self.ended => Presence::Expected,
+            _ => Presence::Ended,
+        }
     }
 
     pub fn locks(&self) -> Vec<LockStatus> {

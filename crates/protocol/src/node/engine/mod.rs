@@ -9,6 +9,7 @@ mod disk;
 
 use super::agent::Agent;
 use super::home::Home;
+use super::post::Post;
 use crate::context::Context;
 pub use crate::context::{Counters, Output, TICK};
 pub use crate::lock::LockStatus;
@@ -17,7 +18,7 @@ use crate::types::job::{Ending, Exit, Job};
 use crate::types::view::View;
 use crate::wire::request::Request;
 use crate::wire::{
-    FromCoordinator, Inconsistency, Message, PeerError, ToCoordinator, ToPageUser, WellFormed,
+    FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, ToPageUser, WellFormed,
 };
 use crate::{Epoch, NodeId, ShardId, WorkerId};
 use lockclock_memory::Image;
@@ -29,6 +30,7 @@ pub struct Engine {
     cx: Context,
     agent: Agent,
     home: Home,
+    post: Post,
     /// The epoch that each peer last announced.
     peers: FxHashMap<NodeId, Epoch>,
     /// Messages of epochs that this node has yet to enter.
@@ -54,8 +56,8 @@ impl Engine {
 
     fn idle(me: NodeId, job: Job, view: View, image: Box<dyn Image>) -> Self {
         let cx = Context::new(me, job, view, image);
-        let (agent, peers, early, parked) = Default::default();
-        Self { home: Home::new(&cx), cx, agent, peers, early, parked, halted: false, startup: None }
+        let (agent, post, peers, early, parked) = Default::default();
+        Self { home: Home::new(&cx), cx, agent, post, peers, early, parked, halted: false, startup: None }
     }
 
     /// Enters a later epoch.
@@ -82,7 +84,10 @@ impl Engine {
     /// Takes a worker's next request.
     pub fn handle_request(&mut self, worker: WorkerId, request: Request) {
         if !self.halted {
-            self.agent.handle_request(worker, request, &mut self.cx);
+            match request {
+                Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
+                request => self.agent.handle_request(worker, request, &mut self.cx),
+            }
             self.run();
         }
     }
@@ -90,6 +95,7 @@ impl Engine {
     /// Learns that a worker's process has ended, after the last of its requests.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit) {
         if !self.halted {
+            self.post.handle_exit(worker, &mut self.cx);
             self.agent.handle_exit(worker, exit, &mut self.cx);
             self.run();
         }
@@ -148,6 +154,7 @@ impl Engine {
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
+        self.post.enter(&mut self.cx);
         self.cx.broadcast_once_synced(&Message::Reported { facts: self.agent.facts() });
         for (from, epoch, message) in std::mem::take(&mut self.early) {
             self.admit(from, epoch, message);
@@ -256,6 +263,9 @@ impl Engine {
             Message::PageUser(_, ToPageUser::Delegable(lock)) => home.handle_delegable(lock, cx),
             Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
             Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
+            Message::Mail { from: worker, to, mail } => {
+                self.post.receive(Peer { worker, node: from }, to, mail, agent.presence(to), cx)
+            }
             Message::Wake(worker) => agent.handle_wake(worker, cx),
             Message::Done(request_id) => agent.handle_done(request_id, cx),
             Message::FromCoordinator(message) => self.handle_from_coordinator(message),
@@ -268,6 +278,7 @@ impl Engine {
             FromCoordinator::Facts { facts, time } => {
                 cx.time = cx.time.max(time);
                 facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));
+                self.post.handle_facts(|worker| agent.presence(worker), cx);
             }
             FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
             FromCoordinator::Round { time, low_watermark } => {

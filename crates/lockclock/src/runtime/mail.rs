@@ -1,0 +1,83 @@
+//! Mail between workers. It shares the line with calls, but not their turn: any thread can send and receive it while
+//! the program's thread computes, or sleeps in a call.
+
+use super::state::{on_private_stack, runtime, with_driver};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::wire::{Mail, Peer};
+use lockclock_sys::futex::Deadline;
+use std::collections::VecDeque;
+
+/// Mail that has been taken from the line. Whichever thread has the driver may put it here.
+#[derive(Default)]
+pub(super) struct Mailbox {
+    requests: VecDeque<(Peer, Mail)>,
+    /// The worker that was last sent a request, and its response once that has come.
+    awaited: Option<(WorkerId, Option<Mail>)>,
+}
+
+impl Mailbox {
+    pub fn put(&mut self, from: Peer, mail: Mail) {
+        match mail {
+            Mail::Request(_) => return self.requests.push_back((from, mail)),
+            Mail::Gone => self.requests.push_back((from, Mail::Gone)),
+            Mail::Response(_) => {}
+        }
+        if let Some((worker, response @ None)) = &mut self.awaited
+            && *worker == from.worker
+        {
+            *response = Some(mail);
+        }
+    }
+}
+
+/// Sends mail, and sleeps until all of it is on the line.
+pub fn send(to: Peer, mail: Mail) {
+    on_private_stack(move || {
+        let mut is_sent = with_driver(|driver| driver.send_mail(to, mail));
+        while !is_sent {
+            let room = runtime().news.ticket();
+            is_sent = with_driver(|driver| driver.sort_mail());
+            if !is_sent {
+                room.wait(None);
+            }
+        }
+    });
+}
+
+/// Has the next response of this worker kept for [`response`]. A process awaits one response at a time.
+pub fn expect(worker: WorkerId) {
+    on_private_stack(move || with_driver(|driver| driver.mailbox().awaited = Some((worker, None))));
+}
+
+/// The expected [`Mail::Response`], or [`Mail::Gone`]. It may give up before the deadline, as for a signal.
+pub fn response(deadline: Option<Deadline>) -> Option<Mail> {
+    let take = || {
+        with_driver(|driver| {
+            driver.sort_mail();
+            driver.mailbox().awaited.take_if(|(_, response)| response.is_some())?.1
+        })
+    };
+    on_private_stack(move || {
+        let ticket = runtime().news.ticket();
+        take().or_else(|| {
+            ticket.wait(deadline);
+            take()
+        })
+    })
+}
+
+/// Sleeps until a [`Mail::Request`] or a [`Mail::Gone`] comes. It is for one thread, whose stack is private.
+pub fn next_request() -> (Peer, Mail) {
+    let alarm = with_driver(|driver| driver.line().alarm());
+    loop {
+        let ticket = alarm.ticket();
+        let request = with_driver(|driver| {
+            driver.sort_mail();
+            driver.mailbox().requests.pop_front()
+        });
+        match request {
+            Some(request) => return request,
+            None => ticket.wait(None),
+        }
+    }
+}
