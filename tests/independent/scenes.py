@@ -61,7 +61,6 @@ RULES = {
     "once_is_run_again": Rule(options=GO_ON),
     "cancel_is_refused": Rule(ends=NOT_ZERO, says="pthread_cancel"),
     "fork_is_refused": Rule(ends=NOT_ZERO, says="fork"),
-    "foreign_descriptor_is_refused": Rule(ends=NOT_ZERO, says="descriptor"),
     "mains_machine_dies": Rule(options=GO_ON, ends=NOT_ZERO, says="main"),
     "thread_calls_exit": Rule(ends=42, says="last words"),
 }

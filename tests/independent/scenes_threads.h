@@ -220,11 +220,13 @@ SCENE(fork_is_refused) {
     hear("never");
 }
 
-SCENE(foreign_descriptor_is_refused) {
-    if (role == 0) s->word[0] = open("/dev/null", O_WRONLY);
+SCENE(descriptors_are_shared) {
+    char text[4] = {0};
+    if (role == 0) s->word[0] = open("shared", O_RDWR | O_CREAT | O_TRUNC, 0600);
     meet();
-    if (role == 1) EXPECT(write(s->word[0], "x", 1), 1), EXPECT(heard("stopped"), 1);
-    hear("never");
+    if (role == 1) EXPECT(write(s->word[0], "x", 1), 1);
+    meet();
+    if (role == 0) EXPECT(write(s->word[0], "y", 1), 1), EXPECT(pread(s->word[0], text, 3, 0), 2), EXPECT(strcmp(text, "xy"), 0);
 }
 
 /* Role 1's blocks become exclusive and die with it. It has freed some, and role 0 frees the others. */

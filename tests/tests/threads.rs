@@ -2,6 +2,8 @@
 
 #[path = "threads/atomics.rs"]
 mod atomics;
+#[path = "threads/files.rs"]
+mod files;
 
 use lockclock_tests::{Finished, Running, Sandbox, installed};
 use std::fs;
@@ -211,9 +213,12 @@ fn no_two_threads_have_the_same_descriptor() {
 }
 
 #[test]
-fn what_another_thread_has_opened_or_attached_stops_the_job() {
+fn what_cannot_be_done_in_the_owners_process_stops_the_job() {
     let program = Program::new("descriptors.c");
-    for misuse in ["write", "close", "chown", "select", "replace", "spawn", "fork"] {
+    for usage in ["write", "close", "chown", "select"] {
+        program.compare("", usage).success();
+    }
+    for misuse in ["replace", "spawn", "fork"] {
         program.is_stopped(misuse, "belongs to thread 1");
     }
     program.is_stopped("semaphore", "named semaphore");
@@ -269,8 +274,8 @@ fn a_handler_can_end_the_wait_that_it_interrupts() {
 }
 
 #[test]
-fn a_signal_that_is_left_for_another_thread_stops_the_job() {
-    Program::new("signals.c").is_stopped("sigwait", "gets only its own signals");
+fn a_signal_that_is_left_for_another_thread_is_taken_by_it() {
+    Program::new("signals.c").compare("", "sigwait").success();
 }
 
 #[test]
@@ -369,9 +374,9 @@ fn a_crash_is_reported_without_a_guess_at_its_cause() {
 #[test]
 fn what_cannot_work_stops_the_job_with_its_reason() {
     let program = Program::new("impossible.c");
-    program.is_stopped("stream", "opened by one thread");
-    program.is_stopped("descriptor", "opened by one thread");
-    program.is_stopped("input", "standard input");
+    program.is_stopped("memory-stream", "work only in the thread that made them");
+    program.is_stopped("wide-stream", "wide characters");
+    program.is_stopped("redirect", "descriptor 1, which belongs to");
     program.is_stopped("cancel", "pthread_cancel");
     program.is_stopped("fork", "fork without exec");
     program.is_stopped("stack", "stack");

@@ -39,6 +39,22 @@ mod threads {
             crate::runtime::inspect(move |worker| worker.holds(lock))
         }
     }
+
+    pub mod streams {
+        use libc::FILE;
+        pub fn is_foreign(_: *mut FILE) -> bool {
+            false
+        }
+        pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
+            open()
+        }
+        pub fn reopening(_: *mut FILE, open: impl FnOnce() -> *mut FILE) -> *mut FILE {
+            open()
+        }
+        pub unsafe fn read_foreign(_: *mut FILE, _: *mut u8, _: usize) -> usize {
+            0
+        }
+    }
 }
 
 use libc::c_int;

@@ -1,5 +1,6 @@
 //! Streams. For large transfers libc hands the caller's buffer straight to the kernel, so these need staging.
 
+use crate::threads::streams;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
 use lockclock::runtime::{is_shared, overlaps_shared};
@@ -13,8 +14,32 @@ type Transfer = unsafe extern "C" fn(*mut c_void, usize, usize, *mut FILE) -> us
 staged! {
     fn [puts](text: *const c_char => Text) -> c_int;
     fn [fputs, fputs_unlocked](text: *const c_char => Text, stream: *mut FILE) -> c_int;
-    fn [fopen, fopen64](path: *const c_char => Text, mode: *const c_char) -> *mut FILE;
-    fn [freopen, freopen64](path: *const c_char => Text, mode: *const c_char, stream: *mut FILE) -> *mut FILE;
+}
+
+/// Stands in for functions that open a stream by a path. Each has `$around` call libc's.
+macro_rules! opens {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) by $around:path;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(path: *const c_char, mode: *const c_char, $($parameter: $type),*) -> *mut FILE {
+            let real = next!(fn $name(*const c_char, *const c_char, $($type),*) -> *mut FILE);
+            let mut stage = Stage::default();
+            // SAFETY: our caller has promised what libc's function asks.
+            unsafe {
+                let path = stage.lend(path as _, Use::Text);
+                let stream = $around($($parameter,)* || real(path.cast(), mode, $($parameter),*));
+                stage.finish(0);
+                stream
+            }
+        }
+    )*};
+}
+
+opens! {
+    fn fopen() by streams::opening;
+    fn fopen64() by streams::opening;
+    fn popen() by streams::opening;
+    fn freopen(stream: *mut FILE) by streams::reopening;
+    fn freopen64(stream: *mut FILE) by streams::reopening;
 }
 
 /// # Safety
@@ -30,9 +55,13 @@ unsafe fn transfer(
     let total = size.wrapping_mul(count);
     // SAFETY: the caller's promise.
     unsafe {
-        if !overlaps_shared(buffer.addr(), total) {
+        if total > 0 && matches!(usage(0), Use::Fills(_)) && streams::is_foreign(stream) {
+            return streams::read_foreign(stream, buffer.cast(), total) / size;
+        } else if !overlaps_shared(buffer.addr(), total) {
             return real(buffer, size, count, stream);
         }
+        let is_cut = total > PIECE_BYTES;
+        is_cut.then(|| flockfile(stream));
         // By the byte, since programs use what was read of a last, incomplete item.
         let mut done = 0;
         while done < total {
@@ -44,6 +73,7 @@ unsafe fn transfer(
                 break;
             }
         }
+        is_cut.then(|| funlockfile(stream));
         done / size
     }
 }
@@ -69,6 +99,8 @@ macro_rules! transfers {
 }
 
 unsafe extern "C" {
+    fn flockfile(stream: *mut FILE);
+    fn funlockfile(stream: *mut FILE);
     /// Reports a buffer overflow that `_FORTIFY_SOURCE` has caught.
     safe fn __chk_fail() -> !;
 }
@@ -81,8 +113,12 @@ transfers! {
 }
 
 /// A stream's buffer must be private. C lets the library use one of its own instead of the one offered.
+/// Another thread's stream keeps the buffering that it has.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn setvbuf(stream: *mut FILE, buffer: *mut c_char, mode: c_int, size: usize) -> c_int {
+    if streams::is_foreign(stream) {
+        return 0;
+    }
     let buffer = if is_shared(buffer.addr()) { std::ptr::null_mut() } else { buffer };
     // SAFETY: our caller has promised what libc's function asks.
     unsafe { next!(fn setvbuf(*mut FILE, *mut c_char, c_int, usize) -> c_int)(stream, buffer, mode, size) }

@@ -60,7 +60,7 @@ static void *misuse(void *how) {
     if (!strcmp(how, "close")) close(ends[1]);
     if (!strcmp(how, "chown")) CHECK(fchown(ends[1], -1, -1) == 0);
     if (!strcmp(how, "select")) select(ends[1] + 1, NULL, &writable, NULL, NULL);
-    if (!strcmp(how, "replace")) dup2(STDIN_FILENO, ends[1]);
+    if (!strcmp(how, "replace")) dup2(open("/dev/null", O_RDONLY), ends[1]);
     if (!strcmp(how, "spawn")) posix_spawn_file_actions_adddup2(&actions, ends[1], 1);
     if (!strcmp(how, "fork")) fork() ? wait(NULL) : (dup2(ends[1], 1), execl("/bin/true", "true", NULL));
     if (!strcmp(how, "semaphore")) sem_wait(named);

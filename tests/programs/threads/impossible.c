@@ -2,21 +2,16 @@
 #include "common.h"
 #include <fcntl.h>
 #include <sys/wait.h>
+#include <wchar.h>
 
 static FILE *stream;
-static int descriptor;
 static volatile int *elsewhere;
 static pthread_barrier_t barrier;
 
 static void *use_stream(void *unused) { return fputs("x", stream), unused; }
-static void *read_input(void *unused) { return getchar(), unused; }
+static void *use_wide_stream(void *unused) { return fputws(L"x", stream), unused; }
+static void *redirect(void *unused) { return dup2(open("/dev/null", O_WRONLY), 1), unused; }
 static void *sleep_on(void *unused) { return pause(), unused; }
-
-static void *use_descriptor(void *unused) {
-    CHECK(open("/dev/zero", O_WRONLY) >= 0);
-    CHECK(write(descriptor, "x", 1) == 1);
-    return unused;
-}
 
 static void *lend_stack(void *unused) {
     int local = 1;
@@ -28,11 +23,10 @@ static void *lend_stack(void *unused) {
 int main(int argc, char **argv) {
     CHECK(argc == 2);
     stream = fopen("/dev/null", "w");
-    descriptor = fileno(stream);
     pthread_barrier_init(&barrier, NULL, 2);
-    if (!strcmp(argv[1], "stream")) finish(start(use_stream, NULL));
-    if (!strcmp(argv[1], "descriptor")) finish(start(use_descriptor, NULL));
-    if (!strcmp(argv[1], "input")) finish(start(read_input, NULL));
+    if (!strcmp(argv[1], "memory-stream")) stream = fmemopen(NULL, 10, "w"), finish(start(use_stream, NULL));
+    if (!strcmp(argv[1], "wide-stream")) finish(start(use_wide_stream, NULL));
+    if (!strcmp(argv[1], "redirect")) finish(start(redirect, NULL));
     if (!strcmp(argv[1], "cancel")) pthread_cancel(start(sleep_on, NULL));
     if (!strcmp(argv[1], "fork")) fork() ? wait(NULL) : (_exit(0), 0);
     if (!strcmp(argv[1], "crash")) return *elsewhere;

@@ -49,8 +49,10 @@ static void *store_and_sync(void *number) {
 }
 
 static void *map_and_store(void *unused) {
-    mapping = map(open_fresh(), WRITABLE);
+    int file = open_fresh();
+    mapping = map(file, WRITABLE);
     mapping[0] = 'T';
+    CHECK(close(file) == 0);
     return unused;
 }
 

@@ -102,6 +102,7 @@ static void for_another(void) {
 }
 
 static void taken_later(void) {
+    sigaddset(&usr1, SIGUSR1), pthread_sigmask(SIG_BLOCK, &usr1, NULL);
     pthread_t thread = start(await_post, NULL);
     send_blocked(), await_signal(NULL);
     sem_post(&semaphore), finish(thread);

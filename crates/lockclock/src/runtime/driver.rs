@@ -15,7 +15,7 @@ use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_protocol::worker::{Arrival, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Line, State};
-use lockclock_sys::futex::{Deadline, Ticket};
+use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -244,6 +244,11 @@ impl Driver {
             _ => {}
         }
         None
+    }
+
+    /// Woken when a request comes.
+    pub fn alarm(&self) -> &'static Event {
+        self.line.alarm()
     }
 
     pub fn mailbox(&mut self) -> &mut Mailbox {

@@ -40,10 +40,13 @@ pub(super) fn watch() {
 #[used]
 #[unsafe(link_section = ".fini_array.00000")]
 static LAST_DESTRUCTOR: extern "C" fn() = {
+    unsafe extern "C" {
+        /// Flushes as `exit` is about to. `fflush` would wait for a stream that another thread is blocked in reading.
+        safe fn fcloseall() -> c_int;
+    }
     extern "C" fn flush_and_part() {
         if joined() {
-            // SAFETY: null stands for all streams.
-            unsafe { libc::fflush(std::ptr::null_mut()) };
+            fcloseall();
             part(STATUS.load(Relaxed));
         }
     }

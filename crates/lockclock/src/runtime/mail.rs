@@ -68,7 +68,7 @@ pub fn response(deadline: Option<Deadline>) -> Option<Mail> {
 
 /// Sleeps until a [`Mail::Request`] or a [`Mail::Gone`] comes. It is for one thread, whose stack is private.
 pub fn next_request() -> (Peer, Mail) {
-    let alarm = with_driver(|driver| driver.line().alarm());
+    let alarm = with_driver(|driver| driver.alarm());
     loop {
         let ticket = alarm.ticket();
         let request = with_driver(|driver| {

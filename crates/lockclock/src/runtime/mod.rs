@@ -34,7 +34,7 @@ pub use lockclock_sys::futex::Deadline;
 pub use signals::{action_of, adopt_thread, in_handler};
 pub use site::called_from;
 pub use space::{is_shared, overlaps_shared, shared_ranges};
-pub use state::{joined, may_fault, on_private_stack};
+pub use state::{forbid_faults, joined, may_fault, on_private_stack};
 
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Outcome};

@@ -30,11 +30,18 @@ static FORKED: AtomicBool = AtomicBool::new(false);
 thread_local! {
     /// Whether this thread has the driver, and so could not serve a fault of its own.
     static DRIVING: Cell<bool> = const { Cell::new(false) };
+    /// Whether this thread is one of the runtime's, whose fault would have to wait for the program's call to end.
+    static IS_RUNTIMES: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Whether this thread could serve a fault now. If not, it is running code that uses no shared memory.
 pub fn may_fault() -> bool {
-    !DRIVING.get()
+    !DRIVING.get() && !IS_RUNTIMES.get()
+}
+
+/// Says that the calling thread will never touch shared memory.
+pub fn forbid_faults() {
+    IS_RUNTIMES.set(true);
 }
 
 /// Whether this process is a worker. Until it is, the runtime leaves it entirely alone.

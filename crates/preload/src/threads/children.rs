@@ -3,19 +3,33 @@
 //! A child is no worker. One made by `fork` is given the pages that it asks for by its parent ([`trap::child`]).
 //! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
+use super::commons::{List, Place, Record};
 use super::program::strings;
-use super::{ACTIVE, in_program, output, program_or_libc, trap};
-use libc::{FILE, c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
+use super::trap::{Emulated, SystemCall, forward, pointers};
+use super::{ACTIVE, in_program, is_alone, me, output, program_or_libc, trap};
+use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime, staged};
+use lockclock_protocol::WorkerId;
 use lockclock_sys::descriptor::out_of_the_way;
+use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use rustix::process::{WaitId, WaitIdOptions, waitid};
 use std::cell::Cell;
 use std::ffi::{CStr, CString};
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::ptr::{from_ref, null};
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// How often a worker whose thread has ended looks whether others have waited for all its children.
+pub const POLL: Duration = Duration::from_secs(1);
+/// Only its own thread can wait for a later child.
+const MAX_CHILDREN: usize = 1 << 24;
+
+// SAFETY: zeroes are an empty list.
+static PARENTS: Record<List<(pid_t, WorkerId), MAX_CHILDREN>> = unsafe { Record::at(Place::Children) };
 
 thread_local! {
     /// During a `fork`: the child's socket to its parent, and the memory that is shared.
@@ -38,9 +52,11 @@ pub fn start() {
 extern "C" fn fork() -> pid_t {
     program_or_libc!(fork() -> pid_t);
     output::flush_streams();
-    output::flush_own();
+    output::before_spawn();
     // On a private stack, so that the program's stays as it is for the child to fetch.
-    runtime::on_private_stack(|| runtime::privately(fork_and_serve)).unwrap_or_else(fail)
+    runtime::on_private_stack(|| runtime::privately(fork_and_serve))
+        .inspect(|&child| list(child))
+        .unwrap_or_else(fail)
 }
 
 fn fork_and_serve() -> Result<pid_t, c_int> {
@@ -70,7 +86,6 @@ unsafe extern "C" fn vfork() -> pid_t {
 
 staged! {
     fn [system](command: *const c_char => Text) -> c_int;
-    fn [popen](command: *const c_char => Text, mode: *const c_char) -> *mut FILE;
 }
 
 type Texts = *const *const c_char;
@@ -108,12 +123,18 @@ macro_rules! spawns {
                 let (path, actions, attributes) =
                     (CStr::from_ptr(path).to_owned(), actions.as_ref().copied(), attributes.as_ref().copied());
                 let [arguments, environment] = [arguments, environment].map(|list| PrivateTexts::of(list));
-                runtime::on_private_stack(move || {
+                let (status, started) = runtime::on_private_stack(move || {
+                    let mut started = 0;
                     let actions = actions.as_ref().map_or(null(), from_ref);
                     let attributes = attributes.as_ref().map_or(null(), from_ref);
                     let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
-                    real(child, path.as_ptr(), actions, attributes, arguments, environment)
-                })
+                    (real(&mut started, path.as_ptr(), actions, attributes, arguments, environment), started)
+                });
+                if status == 0 {
+                    child.as_mut().into_iter().for_each(|child| *child = started);
+                    list(started);
+                }
+                status
             }
         }
     )*};
@@ -125,8 +146,57 @@ spawns!(posix_spawn, posix_spawnp);
 #[unsafe(no_mangle)]
 unsafe extern "C" fn posix_spawn_file_actions_adddup2(actions: Actions, from: c_int, to: c_int) -> c_int {
     if in_program() {
-        trap::descriptors::check_one(from);
+        // The child's standard streams are this thread's own.
+        (from > libc::STDERR_FILENO).then(|| trap::descriptors::refuse_others(from, "gave a child"));
     }
     // SAFETY: our caller has promised what libc's function asks.
     unsafe { next!(fn posix_spawn_file_actions_adddup2(Actions, c_int, c_int) -> c_int)(actions, from, to) }
+}
+
+fn list(child: pid_t) {
+    if child > 0 && in_program() {
+        PARENTS.with(|parents| parents.push((child, me())));
+    }
+}
+
+/// Whether this process has a child that nobody has waited for.
+pub fn are_left() -> bool {
+    waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
+}
+
+/// Does a `kill` of another thread's child, in that thread's process.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn signal(call: SystemCall) -> Emulated {
+    let child = call.arguments[0] as pid_t;
+    if is_alone() || runtime::in_handler() {
+        return None;
+    }
+    let (_, parent) =
+        PARENTS.seems_to_have(|&(started, _)| started == child).filter(|&(_, parent)| parent != me())?;
+    // SAFETY: the caller's promise.
+    unsafe { forward::make_in(parent, call, call.signature()) }.or(Some(Err(Errno::SRCH)))
+}
+
+/// Does a `wait4` or `waitid`. If this process has no such child, the other threads' are tried in turn.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn wait(call: SystemCall) -> Emulated {
+    if is_alone() || runtime::in_handler() {
+        return None;
+    }
+    // SAFETY: the caller's promise.
+    unsafe {
+        let (signature, mut tried) = (call.signature(), vec![me()]);
+        let mut result = pointers::make(call, signature);
+        while result == Err(Errno::CHILD)
+            && let Some((_, parent)) = PARENTS.seems_to_have(|(_, parent)| !tried.contains(parent))
+        {
+            tried.push(parent);
+            result = forward::make_in(parent, call, signature).unwrap_or(result);
+        }
+        Some(result)
+    }
 }

@@ -28,6 +28,8 @@ pub enum Place {
     MappedFiles,
     Plots,
     OnceMarks,
+    StandardUnits,
+    Children,
     OwnThreads,
     Loads,
     LibraryPlaces,
@@ -108,6 +110,11 @@ pub fn is_in_programs_section() -> bool {
     runtime::inspect(|worker| worker.held().any(|lock| !COMMONS.contains(&(lock.0.0 as usize))))
 }
 
+/// A publication saves the open sections so far, which a job that outlives its workers must never do unasked.
+pub fn may_publish() -> bool {
+    !(super::is_alone() || runtime::welcome().outlives_workers && is_in_programs_section())
+}
+
 /// Runs `work` under the runtime's own lock of this name, as [`Record::with`] does.
 pub fn locked<R>(name: usize, work: impl FnOnce() -> R) -> R {
     let lock = LockId(Address(name as u64));
@@ -134,11 +141,14 @@ impl<T, const LIMIT: usize> Record<List<T, LIMIT>> {
         unsafe { (self.address().0 as *const usize).read_volatile() }
     }
 
-    /// Whether the list had such an item, likewise.
-    pub fn seems_to_have(&self, is_wanted: impl Fn(&T) -> bool) -> bool {
+    /// The last such item that the list had, likewise.
+    pub fn seems_to_have(&self, is_wanted: impl Fn(&T) -> bool) -> Option<T>
+    where
+        T: Copy,
+    {
         // SAFETY: the place is this record's. An item that is being changed only gives a wrong answer.
         let list = unsafe { &*(self.address().0 as *const List<T, LIMIT>) };
-        list.items.iter().take(list.length).any(is_wanted)
+        list.items.iter().take(list.length).copied().rfind(is_wanted)
     }
 }
 

@@ -4,7 +4,7 @@
 
 use super::commons::{List, Place, Record};
 use super::layout::{self, Plot};
-use super::{in_program, libraries, mappings, output, stop};
+use super::{fortran, in_program, libraries, lifecycle, mappings, output, stop, streams};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
 
@@ -28,11 +28,14 @@ static HANDLERS: Record<List<Handler, MAX_HANDLERS>> = unsafe { Record::at(Place
 
 pub fn start() {
     extern "C" fn flush_and_end(_: c_int) {
+        lifecycle::disown_thread();
         output::flush_all();
+        fortran::flush_units();
         runtime::at_once(0);
     }
     runtime::at_exit(|_| {
         mappings::transfers::before_exit();
+        streams::send_held_back();
         output::flush_own();
     });
     runtime::on_real_fault(serve_fault);
@@ -47,7 +50,9 @@ pub fn start() {
 fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
     let is_served = libraries::reach(address)
         || in_program()
-            && (super::trampolines::follow(address, context) || crate::openmp::borrow_leaders(address));
+            && (super::trampolines::follow(address, context)
+                || streams::build_at(address)
+                || crate::openmp::borrow_leaders(address));
     if !is_served {
         explain_fault(address);
     }
@@ -58,8 +63,8 @@ fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
 fn explain_fault(address: usize) {
     match layout::plot_use(address).filter(|_| in_program()) {
         Some(Plot::Libc) => stop(format_args!(
-            "used something that the C library made for another thread, at {address:#x}. A file opened by one \
-             thread cannot be used by another, nor can a DIR or a regex_t; open it in the thread that uses it"
+            "used something that the C library made for another thread, at {address:#x}. A regex_t, a FILE of \
+             wide characters and one of fmemopen or fopencookie work only in the thread that made them"
         )),
         Some(Plot::Stack) if !super::plots::own().stack_area().contains(&address) => stop(format_args!(
             "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \

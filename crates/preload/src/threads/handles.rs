@@ -3,7 +3,8 @@
 //! A new thread may look for its own handle where `pthread_create` put it, so that must be stored before the
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
-use super::{MAIN, Solo, in_program, me, program_or_libc, stop};
+use super::signals::{self, Sent};
+use super::{MAIN, Solo, in_program, me, program_or_libc};
 use libc::{c_char, c_int, c_void, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
@@ -78,25 +79,19 @@ macro_rules! on_thread {
                 // SAFETY: our caller has promised what libc's function asks.
                 unsafe { real(thread, $($parameter),*) }
             };
-            let elsewhere: fn(&dyn Fn() -> c_int, &str) -> c_int = $elsewhere;
-            if in_program() && thread != own() { elsewhere(&here, stringify!($name)) } else { here() }
+            let elsewhere: fn(&dyn Fn() -> c_int) -> c_int = $elsewhere;
+            if in_program() && thread != own() { elsewhere(&here) } else { here() }
         }
     )*};
 }
 
 /// Names and scheduling change no result, and the other's machine has other processors.
-fn ignore(_: &dyn Fn() -> c_int, _: &str) -> c_int {
+fn ignore(_: &dyn Fn() -> c_int) -> c_int {
     0
 }
 
-fn answer_for_self(here: &dyn Fn() -> c_int, _: &str) -> c_int {
+fn answer_for_self(here: &dyn Fn() -> c_int) -> c_int {
     here()
-}
-
-fn refuse(_: &dyn Fn() -> c_int, name: &str) -> c_int {
-    stop(format_args!(
-        "called {name} on another thread, which is a process elsewhere; use a mutex and a condition variable"
-    ))
 }
 
 on_thread! {
@@ -107,8 +102,7 @@ on_thread! {
     fn pthread_getname_np(name: *mut c_char, size: usize) else answer_for_self;
     fn pthread_getaffinity_np(size: usize, processors: *mut c_void) else answer_for_self;
     fn pthread_getschedparam(policy: *mut c_int, parameters: *mut c_void) else answer_for_self;
-    fn pthread_getcpuclockid(clock: *mut clockid_t) else |_, _| libc::ENOENT;
-    fn pthread_sigqueue(signal: c_int, value: usize) else refuse;
+    fn pthread_getcpuclockid(clock: *mut clockid_t) else |_| libc::ENOENT;
 }
 
 /// libc knows of no guard below a stack that it was given, but there is one, and Rust's threads insist on it.
@@ -128,12 +122,21 @@ unsafe extern "C" fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthr
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
     program_or_libc!(pthread_kill(thread: pthread_t, signal: c_int) -> c_int);
-    match signal {
-        // SAFETY: it takes no pointer.
-        _ if thread == own() => unsafe {
-            next!(fn pthread_kill(pthread_t, c_int) -> c_int)(real_self(), signal)
-        },
-        0 => 0,
-        _ => refuse(&|| 0, "pthread_kill"),
+    send(thread, Sent { signal, value: None })
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_sigqueue(thread: pthread_t, signal: c_int, value: usize) -> c_int {
+    program_or_libc!(pthread_sigqueue(thread: pthread_t, signal: c_int, value: usize) -> c_int);
+    send(thread, Sent { signal, value: Some(value) })
+}
+
+fn send(thread: pthread_t, sent: Sent) -> c_int {
+    match worker(thread) {
+        _ if !(0..=libc::SIGRTMAX()).contains(&sent.signal) => return libc::EINVAL,
+        None => return libc::ESRCH,
+        Some(_) if sent.signal == 0 => {}
+        Some(worker) => signals::send_to(worker, sent),
     }
+    0
 }

@@ -49,6 +49,11 @@ pub enum Site {
 }
 
 impl Site {
+    /// The one whose plot holds this address.
+    pub fn around(address: usize) -> Self {
+        ((PLOTS.end - 1 - address) / PLOT_BYTES).checked_sub(MAIN_PLOTS).map_or(Self::Main, Self::Thread)
+    }
+
     /// Plots run downwards, so a stack that outgrows its own never covers `main`'s.
     fn plot(self) -> Range<usize> {
         let (index, count) = match self {

@@ -2,11 +2,11 @@
 
 use super::image::Identity;
 use super::program::program;
-use super::signals::Signals;
+use super::signals::{self, Signals};
 use super::surroundings::Surroundings;
 use super::{
-    IS_PROGRAMS, MAIN, THREADED, atomics, exit, handles, heap, join, layout, mappings, me, output,
-    program_or_libc, stack, stalled, stop, trap,
+    IS_PROGRAMS, MAIN, THREADED, atomics, children, exit, handles, heap, join, layout, mappings, me, output,
+    plots, program_or_libc, remote, stack, stalled, stop, streams, trap,
 };
 use crate::synchronise;
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
@@ -131,6 +131,9 @@ unsafe extern "C" fn enter(launch: *mut c_void) -> *mut c_void {
 }
 
 extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
+    signals::start();
+    remote::deputy::start();
+    streams::start();
     adopt_thread();
     atomics::adopt(&launch.atomics);
     handles::set_own(launch.handle);
@@ -155,13 +158,35 @@ fn adopt_thread() {
     }
 }
 
+/// Makes the calling thread the runtime's again.
+pub fn disown_thread() {
+    IS_PROGRAMS.set(false);
+    trap::stop_watching();
+}
+
+/// The process stays for as long as other threads may use its files, or wait for its children.
 fn leave(value: u64) -> ! {
-    output::flush_all();
+    // What is left in the streams is written as the program would write it, since some of it must go to `main`.
+    adopt_thread();
+    streams::discard_all();
+    output::flush_streams();
+    output::flush_own();
+    streams::flush_own();
+    disown_thread();
     stalled::note_held();
     mappings::before_leaving();
-    trap::descriptors::give_back();
+    let (has_files, has_children) = (trap::descriptors::give_back(), children::are_left());
+    if has_files {
+        plots::keep();
+    } else {
+        output::flush_all();
+    }
     heap::give_back();
     runtime::leave(value);
+    trap::descriptors::await_all_closed();
+    while has_children && children::are_left() {
+        runtime::Deadline::after(children::POLL).sleep();
+    }
     runtime::at_once(0)
 }
 

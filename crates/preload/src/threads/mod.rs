@@ -9,6 +9,7 @@ mod atomics;
 mod children;
 mod commons;
 mod exit;
+mod fortran;
 mod handles;
 pub(crate) mod heap;
 mod image;
@@ -24,11 +25,13 @@ mod plots;
 mod private_guard;
 mod program;
 mod random;
+mod remote;
 mod signals;
 pub(crate) mod solitude;
 mod stack;
 mod stalled;
 mod start;
+pub(crate) mod streams;
 mod surroundings;
 mod trampolines;
 mod trap;
@@ -89,7 +92,7 @@ pub(crate) fn before(call: &Call) {
         atomics::retry::give_up();
         output::before(call);
         heap::before(call);
-        signals::before(call);
+        streams::discard_all();
         atomics::spinning::note_progress();
     }
 }

@@ -1,15 +1,18 @@
 //! Standard output and error: whole lines, in the order that the program's synchronisation gives them.
 //!
-//! All workers of a machine write to one stream. Each holds back its unfinished line, unless the program is
+//! `main`'s process writes them for all threads. Each holds back its unfinished line, unless the program is
 //! about to let another thread go on from it: threads that take turns may well be printing one line together.
 
-use super::{is_alone, stop};
+use super::remote::{self, Errand};
+use super::{MAIN, is_alone, me, signals};
 use libc::{FILE, c_int, c_void};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 
 /// An unfinished line is held back only up to this length.
@@ -28,28 +31,22 @@ unsafe extern "C" {
     fn __fpending(stream: *mut FILE) -> usize;
     fn __fbufsize(stream: *mut FILE) -> usize;
     fn __flbf(stream: *mut FILE) -> c_int;
+    fn __fpurge(stream: *mut FILE);
     safe fn fcloseall() -> c_int;
 }
 
 /// The buffers in front of the two descriptors, by address.
 struct Streams {
     files: [usize; 2],
+    /// What the descriptors led to at first.
+    inodes: [Option<u64>; 2],
     /// `std::cout` and its `flush`, in a C++ program.
     cout: Option<(usize, Method)>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Target {
-    /// The job's stream.
-    Job,
-    /// A file that this thread has put in its place.
-    OwnFile,
-    /// A file that the thread's creator had put in its place.
-    OthersFile,
-}
-
 struct Line {
-    target: Target,
+    /// Whether `main` has put a file in the place of the job's stream.
+    is_redirected: bool,
     text: Vec<u8>,
     /// Whether some of it was written since the last lock was taken.
     is_recent: bool,
@@ -57,10 +54,17 @@ struct Line {
 
 static STREAMS: OnceLock<Streams> = OnceLock::new();
 static LINES: Mutex<[Line; 2]> =
-    Mutex::new([const { Line { target: Target::Job, text: Vec::new(), is_recent: false } }; 2]);
+    Mutex::new([const { Line { is_redirected: false, text: Vec::new(), is_recent: false } }; 2]);
+/// Whether some of what libc still has in its buffers may be on its way to `main`.
+static IS_SENDING: AtomicBool = AtomicBool::new(false);
 
 fn streams() -> &'static Streams {
     STREAMS.get().expect("they are found before the program runs")
+}
+
+fn inodes() -> [Option<u64>; 2] {
+    [rustix::fs::fstat(std::io::stdout()), rustix::fs::fstat(std::io::stderr())]
+        .map(|status| Some(status.ok()?.st_ino))
 }
 
 fn with_lines<R>(work: impl FnOnce(&mut [Line; 2]) -> R) -> R {
@@ -77,14 +81,13 @@ pub fn start() {
             set_up(std::ptr::dangling_mut());
             (find(c"_ZSt4cout").addr(), flush)
         });
-        STREAMS.get_or_init(|| Streams { files: [stdout.addr(), stderr.addr()], cout });
+        STREAMS.get_or_init(|| Streams { files: [stdout.addr(), stderr.addr()], inodes: inodes(), cout });
     }
 }
 
 /// What a thread inherits of its creator's output.
 #[derive(Serialize, Deserialize)]
 pub struct Settings {
-    targets: [Target; 2],
     cout_format: Option<CoutFormat>,
     /// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.
     sends_lines: bool,
@@ -96,26 +99,18 @@ fn cout_format() -> Option<*mut CoutFormat> {
 
 impl Settings {
     pub fn capture() -> Self {
-        let inherited =
-            |line: &Line| if line.target == Target::Job { Target::Job } else { Target::OthersFile };
         // SAFETY: the stream is set up.
         let cout_format = cout_format().map(|format| unsafe { format.read() });
         // SAFETY: the standard streams last as long as the process. An unbuffered one has a buffer of one byte.
         let sends_lines = unsafe { __flbf(stdout) != 0 || __fbufsize(stdout) == 1 };
-        Self { targets: with_lines(|lines| lines.each_ref().map(inherited)), cout_format, sends_lines }
+        Self { cout_format, sends_lines }
     }
 
     pub fn restore(&self) {
-        with_lines(|lines| {
-            lines.iter_mut().zip(self.targets).for_each(|(line, target)| line.target = target)
-        });
         // SAFETY: both streams are set up, and have not been used.
         unsafe {
             cout_format().zip(self.cout_format).inspect(|(place, format)| place.write(*format));
-            if self.targets[0] == Target::OthersFile {
-                // The first write stops the job. Anything left in a buffer would be flushed to the wrong file.
-                libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IONBF, 0);
-            } else if self.sends_lines {
+            if self.sends_lines {
                 libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
             }
         }
@@ -131,15 +126,16 @@ pub fn before(call: &Call) {
     if !runtime::in_handler() {
         flush_streams();
     }
-    with_lines(|lines| {
-        for (descriptor, line) in (libc::STDOUT_FILENO..).zip(lines) {
-            match call {
-                Call::Lock(_) | Call::TryLock(_) => line.is_recent = false,
-                Call::Unlock(_) | Call::UnlockOwn(_) if !line.is_recent => {}
-                _ => _ = line.send(descriptor, line.text.len()),
+    for index in 0..2 {
+        _ = send(index, |line| match call {
+            Call::Lock(_) | Call::TryLock(_) => {
+                line.is_recent = false;
+                0
             }
-        }
-    });
+            Call::Unlock(_) | Call::UnlockOwn(_) if !line.is_recent => 0,
+            _ => line.text.len(),
+        });
+    }
 }
 
 /// Empties libc's and C++'s buffers for the two descriptors.
@@ -157,24 +153,46 @@ pub fn flush_streams() {
 
 /// Sends on the unfinished lines.
 pub fn flush_own() {
-    with_lines(|lines| {
-        (libc::STDOUT_FILENO..)
-            .zip(lines)
-            .for_each(|(descriptor, line)| _ = line.send(descriptor, line.text.len()));
-    });
+    (0..2).for_each(|index| _ = send(index, |line| line.text.len()));
 }
 
-/// Flushes every file as `exit` does, without waiting for a lock. For the process's first thread.
+/// Flushes every file as `exit` does, without waiting for a lock or for `main`. For the process's first thread.
 pub fn flush_all() {
-    flush_own();
+    with_lines(|lines| {
+        for (index, line) in lines.iter_mut().enumerate() {
+            _ = Print { index, text: std::mem::take(&mut line.text).into() }.run();
+        }
+    });
+    if IS_SENDING.load(Relaxed) {
+        // SAFETY: the standard streams last as long as the process.
+        unsafe { __fpurge(streams().files[0] as _) };
+    }
     fcloseall();
 }
 
-/// Notes that the program is about to close or replace a descriptor.
-pub fn redirect(descriptor: c_int) {
-    if let Some(index) = index_of(descriptor) {
+/// Notes that `main` is about to close or replace a descriptor.
+pub fn before_redirect(descriptor: c_int) {
+    if let Some(index) = index_of(descriptor).filter(|_| me() == MAIN) {
         flush_own();
-        with_lines(|lines| lines[index].target = Target::OwnFile);
+        with_lines(|lines| lines[index].is_redirected = true);
+    }
+}
+
+/// Sends on the unfinished lines, before a call that may depend on what has been written to this descriptor.
+pub fn before_use(descriptor: c_int) {
+    if index_of(descriptor).is_some() {
+        flush_own();
+    }
+}
+
+/// Another program that a thread starts writes to that thread's own stream. Says so, if that is not where `main` writes.
+pub fn before_spawn() {
+    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+    flush_own();
+    if me() != MAIN && remote::try_ask(MAIN, &IsRedirected) == Some(true) && !HAS_WARNED.swap(true, Relaxed) {
+        runtime::warn(format_args!(
+            "the program has redirected its output, but what a thread starts still writes to the job's; start it in main"
+        ));
     }
 }
 
@@ -184,46 +202,76 @@ fn index_of(descriptor: c_int) -> Option<usize> {
 
 /// Does the program's `write`, if it is to the job's output and other threads may be writing too.
 pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> Option<Result<usize, Errno>> {
-    let index = index_of(descriptor).filter(|_| !is_alone())?;
-    match with_lines(|lines| lines[index].target) {
-        Target::Job => {}
-        Target::OwnFile => return None,
-        Target::OthersFile => stop(format_args!(
-            "wrote to descriptor {descriptor}, which its creator had redirected. A file opened by one thread \
-             cannot be used by another; redirect the output of `lockclock run` instead"
-        )),
-    }
+    let index = index_of(descriptor)
+        .filter(|&index| !is_alone() && with_lines(|lines| !lines[index].is_redirected))?;
     // Reading the pieces may fault, which must not happen under the lock that the job's end needs.
     let bytes = pieces.collect::<Vec<_>>().concat();
-    Some(with_lines(|lines| {
-        let line = &mut lines[index];
+    let sent = send(index, |line| {
         line.text.extend_from_slice(&bytes);
         line.is_recent = true;
-        let whole = match bytes.iter().rev().position(|&byte| byte == b'\n') {
+        match bytes.iter().rev().position(|&byte| byte == b'\n') {
             _ if line.text.len() > MAX_LINE => line.text.len(),
             Some(unfinished) => line.text.len() - unfinished,
             None => 0,
-        };
-        line.send(descriptor, whole).map(|()| bytes.len())
-    }))
+        }
+    });
+    Some(sent.map(|()| bytes.len()))
 }
 
-impl Line {
-    /// Writes the first `length` bytes. They are dropped if that fails, as libc drops them.
-    fn send(&mut self, descriptor: c_int, length: usize) -> Result<(), Errno> {
+/// Writes as many bytes of a line as `choose` says. They are dropped if that fails, as libc drops them.
+fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Errno> {
+    runtime::privately(|| {
+        let text = with_lines(|lines| {
+            let length = choose(&mut lines[index]);
+            lines[index].text.drain(..length).collect::<Vec<_>>()
+        });
+        let print = Print { index, text: text.into() };
+        let outcome = if print.text.is_empty() || me() == MAIN {
+            print.run()
+        } else {
+            IS_SENDING.store(index == 0, Relaxed);
+            let outcome = remote::try_ask(MAIN, &print).unwrap_or(Ok(()));
+            IS_SENDING.store(false, Relaxed);
+            outcome.inspect_err(|&error| _ = (error == libc::EPIPE).then(|| signals::raise(libc::SIGPIPE)))
+        };
+        outcome.map_err(Errno::from_raw_os_error)
+    })
+}
+
+/// Writes to the standard output or error.
+#[derive(Serialize, Deserialize)]
+struct Print {
+    index: usize,
+    text: ByteBuf,
+}
+
+impl Errand for Print {
+    type Outcome = Result<(), c_int>;
+
+    fn run(self) -> Self::Outcome {
         // SAFETY: a write to a descriptor that is closed only fails.
-        let stream = unsafe { BorrowedFd::borrow_raw(descriptor) };
-        let sent = self.text.drain(..length);
-        let mut rest = sent.as_slice();
+        let stream = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO + self.index as c_int) };
+        let mut rest = &self.text[..];
         while !rest.is_empty() {
             let last_end =
                 rest.get(..ATOMIC_BYTES).and_then(|most| most.iter().rposition(|&byte| byte == b'\n'));
             match rustix::io::write(stream, last_end.map_or(rest, |end| &rest[..=end])) {
                 Ok(count) => rest = &rest[count..],
                 Err(Errno::INTR) => {}
-                Err(error) => return Err(error),
+                Err(error) => return Err(error.raw_os_error()),
             }
         }
         Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct IsRedirected;
+
+impl Errand for IsRedirected {
+    type Outcome = bool;
+
+    fn run(self) -> bool {
+        inodes() != streams().inodes
     }
 }

@@ -7,12 +7,15 @@
 
 use super::commons::{Place, Record};
 use super::layout::{Site, THREAD_PLOTS};
-use super::{me, stop};
+use super::{MAIN, me, stop};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use std::ops::Range;
 use std::sync::OnceLock;
+
+/// Marks a plot that is never taken over.
+const KEPT: u32 = 1 << 31;
 
 /// The last thread to take over each plot, or 0 while it has its first tenant.
 // SAFETY: zeroes mean that no plot has changed hands.
@@ -43,10 +46,26 @@ pub fn choose(stack_bytes: usize, lenders: &[Range<usize>]) {
     });
 }
 
+/// Keeps this worker's plot from others for good, since its process stays after its thread, with streams in it.
+pub fn keep() {
+    if let Site::Thread(index) = own() {
+        HEIRS.with(|heirs| heirs[index] |= KEPT);
+    }
+}
+
+/// The worker whose plot holds this address.
+pub fn tenant_at(address: usize) -> WorkerId {
+    let Site::Thread(index) = Site::around(address) else { return MAIN };
+    HEIRS.with(|heirs| tenant(heirs, index))
+}
+
+fn tenant(heirs: &[u32], index: usize) -> WorkerId {
+    WorkerId((heirs[index] & !KEPT).max(index as u32 + 1))
+}
+
 fn take_over(mut candidates: impl Iterator<Item = usize>) -> Option<Site> {
     HEIRS.with(|heirs| {
-        let tenant = |index: usize| WorkerId(heirs[index].max(index as u32 + 1));
-        let index = candidates.find(|&index| has_left(tenant(index)))?;
+        let index = candidates.find(|&index| heirs[index] & KEPT == 0 && has_left(tenant(heirs, index)))?;
         heirs[index] = me().0;
         Some(Site::Thread(index))
     })

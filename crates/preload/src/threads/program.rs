@@ -26,6 +26,8 @@ pub struct Program {
     pub files: Vec<Identity>,
     /// How many real machines the job has.
     pub machines: u16,
+    /// The address of the environment that the process began with, which is private.
+    first_environment: usize,
 }
 
 impl Program {
@@ -37,7 +39,17 @@ impl Program {
         let executable = objects.into_iter().next().expect("the executable is loaded");
         let mut constructors = libraries::startup::constructors();
         constructors.extend(construct.map_or_else(|| executable.constructors(), |all| vec![all]));
-        PROGRAM.get_or_init(|| Self { main, constructors, arguments, executable, files, machines });
+        // SAFETY: the process has only this thread.
+        let first_environment = unsafe { environ }.addr();
+        PROGRAM.get_or_init(|| Self {
+            main,
+            constructors,
+            arguments,
+            executable,
+            files,
+            machines,
+            first_environment,
+        });
     }
 }
 
@@ -45,6 +57,11 @@ static PROGRAM: OnceLock<Program> = OnceLock::new();
 
 pub fn program() -> &'static Program {
     PROGRAM.get().expect("it is set before the program runs")
+}
+
+pub fn first_environment() -> impl Iterator<Item = &'static CStr> {
+    // SAFETY: it lies on the process's first stack, which stays.
+    unsafe { strings(program().first_environment as _) }
 }
 
 /// The strings of a list that ends with null.

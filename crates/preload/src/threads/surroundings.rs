@@ -1,7 +1,7 @@
 //! What threads of one process have in common without saying so. A new worker is given its creator's.
 
 use super::program::{environ, program};
-use super::signals::Signals;
+use super::signals::{self, Signals};
 use super::{in_program, output, stop};
 use libc::{c_int, c_long, sigaction};
 use lockclock::{next, runtime};
@@ -30,6 +30,7 @@ pub struct Surroundings {
     file_mask: libc::mode_t,
     locale: CString,
     handlers: Vec<Handler>,
+    mains_process: libc::pid_t,
     /// Rounding, and whether tiny numbers are flushed to zero.
     floating_point: u32,
     output: output::Settings,
@@ -58,6 +59,7 @@ impl Surroundings {
                 file_mask,
                 locale: CStr::from_ptr(libc::setlocale(libc::LC_ALL, null())).into(),
                 handlers: SIGNALS.filter_map(Handler::of).collect(),
+                mains_process: signals::mains_process(),
                 floating_point,
                 output: output::Settings::capture(),
             }
@@ -90,6 +92,7 @@ impl Surroundings {
             }
             asm!("ldmxcsr [{}]", in(reg) &self.floating_point, options(nostack));
         }
+        signals::set_mains_process(self.mains_process);
         self.output.restore();
     }
 }

@@ -250,9 +250,11 @@ impl Registry {
                     self.workers.get(parent.0 as usize).and_then(|it| it.children.get(index as usize));
                 child.copied().map(Answer::Spawned).ok_or(Refusal::NoSuchWorker)
             }
-            Question::Locate(target) => {
-                self.workers.get(target.0 as usize).map(|it| Answer::Node(it.node)).ok_or(Refusal::NoSuchWorker)
-            }
+            Question::Locate(target) => self
+                .workers
+                .get(target.0 as usize)
+                .map(|it| Answer::Node(it.node))
+                .ok_or(Refusal::NoSuchWorker),
             Question::Join(target) | Question::TryJoin(target) if target == worker => Err(Refusal::Deadlock),
             Question::Join(target) | Question::TryJoin(target) => {
                 match self.workers.get(target.0 as usize).map(|record| record.life) {

@@ -111,7 +111,8 @@ impl Switchboard {
         let (wires, file) = Mapped::create()?;
         self.lines.resize_with(self.lines.len().max(index + 1), || None);
         let (inbox, outbox, marks) = Default::default();
-        self.lines[index] = Some(End { wires: Arc::new(wires), inbox, outbox, marks, urgent: false, garbled: false });
+        self.lines[index] =
+            Some(End { wires: Arc::new(wires), inbox, outbox, marks, urgent: false, garbled: false });
         self.send(LineId(index), welcome);
         self.flush();
         Ok((LineId(index), Plug { index, wires: file, inherited: Arc::clone(&self.inherited) }))

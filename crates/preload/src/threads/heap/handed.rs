@@ -1,9 +1,9 @@
 //! The functions of libc that allocate memory for the program to keep. While one runs, libc's allocations
 //! come from the shared heap.
 
+use crate::threads::streams::while_locked;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::next;
-use std::arch::naked_asm;
 use std::cell::Cell;
 
 /// The size that `getline` gives a buffer at first.
@@ -61,8 +61,9 @@ macro_rules! variadic {
         #[unsafe(naked)]
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name() -> c_int {
-            naked_asm!(
+            std::arch::naked_asm!(
                 "sub rsp, 216",
+                "mov [rsp + 40], rsi",
                 "mov [rsp + 48], rdx",
                 "mov [rsp + 56], rcx",
                 "mov [rsp + 64], r8",
@@ -87,6 +88,7 @@ macro_rules! variadic {
         }
     )*};
 }
+pub(crate) use variadic;
 
 variadic! {
     fn asprintf = vasprintf, 2, "rdx";
@@ -108,7 +110,8 @@ unsafe extern "C" fn __getdelim(
         {
             (*line, *room) = (libc::malloc(FIRST_LINE_BYTES), FIRST_LINE_BYTES);
         }
-        next!(fn __getdelim(*mut Pointer, *mut usize, c_int, *mut FILE) -> isize)(line, room, end, stream)
+        let real = next!(fn __getdelim(*mut Pointer, *mut usize, c_int, *mut FILE) -> isize);
+        while_locked(stream, || real(line, room, end, stream))
     }
 }
 

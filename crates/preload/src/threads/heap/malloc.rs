@@ -2,7 +2,8 @@
 
 use super::{ALIGNMENT, handed, libcs};
 use crate::threads::layout::{self, Plot};
-use crate::threads::{image, in_program};
+use crate::threads::remote::deputy::is_deputy;
+use crate::threads::{fortran, image, in_program};
 use libc::{c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -49,13 +50,14 @@ impl Heap {
     fn for_caller(caller: usize) -> Self {
         match CALLERS.get() {
             // The loader comes first: it may be making room for the thread-local data that the rest looks at.
-            Some(callers) if !callers.loader.contains(&caller) && in_program() => {
+            Some(callers) if !callers.loader.contains(&caller) && in_program() && !fortran::is_running() => {
                 if callers.libc.contains(&caller) && !handed::is_handing() {
                     Self::Libcs
                 } else {
                     Self::Shared
                 }
             }
+            Some(callers) if callers.libc.contains(&caller) && is_deputy() => Self::Libcs,
             _ => Self::Native,
         }
     }
@@ -196,7 +198,7 @@ unsafe extern "C" fn free(block: *mut c_void) {
         // SAFETY: the caller's block is null or good.
         Heap::Native => unsafe { __libc_free(block) },
         Heap::Shared if in_program() => super::free(block.addr()),
-        Heap::Libcs if in_program() => libcs::free(block.addr()),
+        Heap::Libcs if in_program() || is_deputy() => libcs::free(block.addr()),
         // The caller is a child on its way to `exec`, or a worker on its way out.
         _ => {}
     }

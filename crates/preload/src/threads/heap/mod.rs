@@ -7,6 +7,8 @@ mod handed;
 mod libcs;
 mod malloc;
 
+pub(crate) use handed::variadic;
+pub use libcs::STREAM_AREA;
 pub use malloc::start;
 
 use super::{Solo, stop};

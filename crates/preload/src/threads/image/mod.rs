@@ -76,6 +76,10 @@ pub fn file_name(path: &[u8]) -> &[u8] {
 }
 
 impl Object {
+    pub fn name(&self) -> &'static CStr {
+        self.name
+    }
+
     /// Its name, without the folder. The executable's is empty.
     pub fn file_name(&self) -> &[u8] {
         file_name(self.name.to_bytes())

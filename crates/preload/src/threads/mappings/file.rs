@@ -7,13 +7,13 @@
 use super::header::Header;
 use super::identity::Identity;
 use super::{bytes, copy_changed, read_in, status};
-use crate::threads::{Solo, commons, is_alone, me, stop};
+use crate::threads::{Solo, commons, me, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::Call;
 use lockclock_sys::descriptor::out_of_the_way;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::OFlags;
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::collections::BTreeMap;
@@ -52,12 +52,6 @@ pub enum Occasion {
     Exiting,
 }
 
-/// A publication saves the open sections so far, which a job that outlives its workers must never do unasked. There
-/// another thread's write-back may put old bytes in the file, until the next one after the section has ended.
-fn may_publish() -> bool {
-    !(is_alone() || runtime::welcome().outlives_workers && commons::is_in_programs_section())
-}
-
 fn text(bytes: &[u8]) -> CString {
     CStr::from_bytes_until_nul(bytes).unwrap_or_default().to_owned()
 }
@@ -79,16 +73,9 @@ impl SharedFile {
         Ok(())
     }
 
-    /// Opens the file by a name, and makes sure that this is still the file's.
     fn find(&self) -> Option<OwnedFd> {
-        let inode = self.identity.inode;
-        [text(&self.link), text(&self.path)].into_iter().find_map(|name| {
-            runtime::on_private_stack(move || {
-                rustix::fs::stat(&name).ok().filter(|found| found.st_ino == inode)?;
-                rustix::fs::open(&name, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()
-            })
-            .filter(|file| Identity::of(file.as_fd()) == Ok(self.identity))
-        })
+        let open = |name| super::opened::find(name, self.identity, OFlags::RDWR | OFlags::CLOEXEC);
+        [text(&self.link), text(&self.path)].into_iter().find_map(open)
     }
 }
 
@@ -142,7 +129,7 @@ impl Header {
             return;
         }
         let keeps_twin = matches!(occasion, Occasion::Reading | Occasion::Syncing);
-        if keeps_twin && may_publish() && self.changed(part.clone()).next().is_some() {
+        if keeps_twin && commons::may_publish() && self.changed(part.clone()).next().is_some() {
             crate::synchronise(Call::Publish).expect("a publication is never refused");
         }
         let written = self.locked(|header| {

@@ -7,12 +7,13 @@ use super::status;
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
 const MAX_HANDLE_BYTES: usize = 128;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
     pub inode: u64,
     /// A hash of the handle, or the device on a file system that has no handles.

@@ -6,6 +6,7 @@
 mod file;
 mod header;
 mod identity;
+mod opened;
 pub mod transfers;
 
 pub use file::before_leaving;
@@ -20,6 +21,7 @@ use lockclock::next;
 use lockclock::runtime::on_private_stack;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
+use opened::{Opened, Reopened};
 use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat};
 use rustix::io::{Errno, pread};
 use std::ops::Range;
@@ -177,9 +179,13 @@ unsafe extern "C" fn mmap(
     if !in_program() || access & libc::PROT_EXEC != 0 || flags & libc::MAP_STACK != 0 {
         return privately();
     }
-    let mut file = None;
+    let reopened =
+        (flags & libc::MAP_ANONYMOUS == 0).then(|| Opened::of(descriptor)).flatten().map(Opened::reopen);
+    let (mut file, descriptor) = (None, reopened.as_ref().map_or(descriptor, Reopened::number));
     if flags & libc::MAP_ANONYMOUS == 0 {
-        descriptors::check_one(descriptor);
+        if reopened.is_none() {
+            descriptors::refuse_others(descriptor, "mapped something that is no regular file, through");
+        }
         if descriptor < 0 {
             return mapped(Err(Errno::BADF));
         }
@@ -197,7 +203,7 @@ unsafe extern "C" fn mmap(
     if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
         return mapped(Err(Errno::INVAL));
     }
-    if let Some(earlier) = file.and_then(|_| MappedFile::of(descriptor)) {
+    if let Some(earlier) = file.and_then(|_| MappedFile::here(descriptor)) {
         earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));
     }
     mapped(kind_of(file, access, flags).and_then(|kind| {

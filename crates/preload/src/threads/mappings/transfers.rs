@@ -4,10 +4,11 @@
 use super::file::Occasion;
 use super::header::Header;
 use super::identity::Identity;
+use super::opened::{Opened, Reopened};
 use super::status;
 use crate::threads::commons::{List, Place, Record};
 use crate::threads::stop;
-use crate::threads::trap::{SystemCall, pointers};
+use crate::threads::trap::{SystemCall, descriptors, pointers};
 use libc::c_int;
 use lockclock::runtime;
 use rustix::fs::{FileType, Mode, OFlags, tell};
@@ -59,18 +60,48 @@ pub fn before_exit() {
 /// An open file that has shared mappings.
 pub struct MappedFile {
     file: BorrowedFd<'static>,
+    /// What `file` borrows, if the program's descriptor is another thread's.
+    reopened: Option<Reopened>,
     identity: Identity,
     size: u64,
+}
+
+fn seems_mapped(inode: u64) -> bool {
+    MAPPED.seems_to_have(|mapped| mapped.file.inode == inode).is_some()
+}
+
+/// The file of another thread's descriptor, if it has shared mappings.
+fn foreign(descriptor: c_int) -> Option<Opened> {
+    let may_be = !runtime::in_handler() && !MAPPED.seems_empty();
+    may_be.then(|| Opened::of(descriptor))?.filter(|opened| seems_mapped(opened.identity.inode))
+}
+
+/// Whether another thread's descriptor is of a file that has shared mappings.
+pub fn is_mapped(descriptor: c_int) -> bool {
+    foreign(descriptor).is_some()
 }
 
 impl MappedFile {
     /// Takes no lock. For a pipe or a socket, to which signal handlers write, it touches no shared memory either.
     pub fn of(descriptor: c_int) -> Option<Self> {
+        let reopened =
+            if descriptors::is_own(descriptor) { None } else { Some(foreign(descriptor)?.reopen()) };
+        Self::here(reopened.as_ref().map_or(descriptor, Reopened::number))
+            .map(|file| Self { reopened, ..file })
+    }
+
+    /// The same for a descriptor that is open in this process.
+    pub fn here(descriptor: c_int) -> Option<Self> {
         // SAFETY: a descriptor that is closed only makes the calls fail.
         let file = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })?;
         let status = status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
-        MAPPED.seems_to_have(|mapped| mapped.file.inode == status.st_ino).then_some(())?;
-        Some(Self { file, identity: Identity::of(file).ok()?, size: status.st_size as u64 })
+        seems_mapped(status.st_ino).then_some(())?;
+        Some(Self { file, reopened: None, identity: Identity::of(file).ok()?, size: status.st_size as u64 })
+    }
+
+    /// Where the program's descriptor is in the file now.
+    fn offset(&self, descriptor: c_int) -> Option<u64> {
+        if self.reopened.is_some() { Some(Opened::of(descriptor)?.offset) } else { tell(self.file).ok() }
     }
 
     /// Has the file hold what was stored to its mappings at these offsets.
@@ -85,7 +116,7 @@ impl MappedFile {
             // The program's descriptor may be for writing only.
             let outcome = header.read_again(part.clone(), self.file).or_else(|_| {
                 let open = move || rustix::fs::open(link, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
-                header.read_again(part, runtime::on_private_stack(open)?.as_fd())
+                runtime::privately(|| header.read_again(part, runtime::on_private_stack(open)?.as_fd()))
             });
             if let Err(error) = outcome {
                 stop(format_args!("wrote to a file that is mapped, and cannot read it again ({error})"));
@@ -107,7 +138,7 @@ pub unsafe fn before(call: SystemCall) -> Option<MappedFile> {
         SYS_read | SYS_readv | SYS_pread64 | SYS_preadv => {
             let mapped = MappedFile::of(first as c_int)?;
             let start = if matches!(call.number, SYS_read | SYS_readv) {
-                tell(mapped.file).ok()?
+                mapped.offset(first as c_int)?
             } else {
                 fourth as u64
             };
@@ -118,10 +149,13 @@ pub unsafe fn before(call: SystemCall) -> Option<MappedFile> {
             };
             mapped.write_back(start..start.saturating_add(length as u64));
         }
-        SYS_preadv2 | SYS_fsync | SYS_fdatasync | SYS_splice | SYS_copy_file_range => {
-            MappedFile::of(first as c_int)?.write_back(WHOLE_FILE)
+        SYS_preadv2 | SYS_fsync | SYS_fdatasync => MappedFile::of(first as c_int)?.write_back(WHOLE_FILE),
+        SYS_splice | SYS_copy_file_range | SYS_sendfile | SYS_fallocate => {
+            let source = if call.number == SYS_sendfile { second } else { first };
+            MappedFile::of(source as c_int).inspect(|source| source.write_back(WHOLE_FILE));
+            // All of it will be read again, so it must have every store first.
+            return MappedFile::of(target_of_copy(call)?).inspect(|target| target.write_back(WHOLE_FILE));
         }
-        SYS_sendfile => MappedFile::of(second as c_int)?.write_back(WHOLE_FILE),
         SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate => {
             return MappedFile::of(first as c_int);
         }
@@ -130,15 +164,26 @@ pub unsafe fn before(call: SystemCall) -> Option<MappedFile> {
     None
 }
 
+/// The descriptor that a call writes to, if the kernel itself finds the bytes.
+fn target_of_copy(call: SystemCall) -> Option<c_int> {
+    match call.number {
+        libc::SYS_sendfile | libc::SYS_fallocate => Some(call.arguments[0] as c_int),
+        libc::SYS_splice | libc::SYS_copy_file_range => Some(call.arguments[2] as c_int),
+        _ => None,
+    }
+}
+
 /// Has the mappings show what a call that gave `result` has written.
 pub fn after(call: SystemCall, mapped: MappedFile, result: usize) {
-    let [_, second, _, fourth, ..] = call.arguments;
+    let [first, second, _, fourth, ..] = call.arguments;
     let is_positioned = !matches!(call.number, libc::SYS_write | libc::SYS_writev) && fourth as i64 >= 0;
-    if call.number == libc::SYS_ftruncate {
+    if target_of_copy(call).is_some() {
+        mapped.read_again(WHOLE_FILE);
+    } else if call.number == libc::SYS_ftruncate {
         mapped.read_again(second as u64..mapped.size.max(second as u64));
     } else if is_positioned {
         mapped.read_again(fourth as u64..(fourth + result) as u64);
-    } else if let Ok(end) = tell(mapped.file) {
+    } else if let Some(end) = mapped.offset(first as c_int) {
         mapped.read_again(end.saturating_sub(result as u64)..end);
     }
 }

@@ -70,7 +70,7 @@ pub fn serve(child: &OwnedFd) {
                 let page = unsafe { (address as *const PageBytes).read_volatile() };
                 _ = retry_on_intr(|| send(child, &page, SendFlags::NOSIGNAL));
             }
-            Request::Descriptor(number) => descriptors::check_one(number),
+            Request::Descriptor(number) => descriptors::refuse_others(number, "gave a child"),
             Request::Exec => tried_exec = true,
             Request::Refused => refuse_fork(),
         }
@@ -204,7 +204,7 @@ unsafe fn fetch_strings(list: *const *const c_char) {
 
 /// Prepares for a child that runs in this process's memory until it calls `exec`.
 pub fn before_spawn() {
-    output::flush_own();
+    output::before_spawn();
     // SAFETY: it is such a list.
     unsafe { fetch_strings(environ.cast()) };
 }

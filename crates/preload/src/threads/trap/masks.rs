@@ -1,7 +1,7 @@
 //! A trap or a fault whose signal is blocked kills the process, so no mask may hold those signals.
 
 use super::{Action, Emulated, SystemCall};
-use crate::threads::signals::Signals;
+use crate::threads::signals::{self, Signals};
 use libc::{c_int, ucontext_t};
 use rustix::io::Errno;
 
@@ -16,7 +16,11 @@ pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated 
     let set = match call.number {
         libc::SYS_rt_sigaction if first == libc::SIGSYS as usize => return Some(Ok(0)),
         libc::SYS_rt_sigaction if second != 0 => second + std::mem::offset_of!(Action, blocked),
-        libc::SYS_rt_sigsuspend => first,
+        libc::SYS_rt_sigsuspend if first != 0 => {
+            // SAFETY: the caller's promise.
+            signals::before_unblocking(Signals(Signals::blocked().0 & !unsafe { *(first as *const u64) }));
+            first
+        }
         libc::SYS_ppoll => fourth,
         libc::SYS_epoll_pwait => fifth,
         libc::SYS_rt_sigprocmask => {
@@ -52,6 +56,7 @@ unsafe fn change(
             (Some(set), libc::SIG_SETMASK) => *set,
             _ => return Err(Errno::INVAL),
         });
+        signals::before_unblocking(Signals(before & !*mask));
         if let Some(old) = old.as_mut() {
             *old = before;
         }

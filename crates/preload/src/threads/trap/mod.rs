@@ -7,20 +7,24 @@
 //! which makes the call and jumps back. The stub keeps no state, so this holds for calls that return twice, or never.
 
 mod attachments;
+pub mod channels;
 pub mod child;
 pub mod descriptors;
+pub mod forward;
 mod masks;
+mod opens;
 pub mod pointers;
+mod polling;
 mod signature;
 mod stubs;
 
 use super::atomics::spinning;
 use super::libraries::loader;
 use super::signals::{self, Signals};
-use super::{atomics, image, mappings, output, stop};
-use descriptors::Opens;
+use super::{atomics, children, image, mappings, output, stop, streams};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
 use lockclock::runtime;
+use opens::Opens;
 use rustix::io::Errno;
 use signature::Signature;
 use std::arch::{asm, naked_asm};
@@ -76,6 +80,15 @@ pub fn keep_signal(
     change_action(signal, |action| *action = Action { handler: handler as usize, flags, ..*action });
 }
 
+/// Lets the calling thread's system calls through again.
+pub fn stop_watching() {
+    // SAFETY: it takes no pointer.
+    _ = unsafe {
+        SystemCall { number: libc::SYS_prctl, arguments: [PR_SET_SYSCALL_USER_DISPATCH, 0, 0, 0, 0, 0] }
+            .make()
+    };
+}
+
 fn change_action(signal: c_int, change: impl FnOnce(&mut Action)) {
     let mut action = Action::default();
     let exchange = |new: *const Action, old: *mut Action| {
@@ -103,7 +116,7 @@ impl SystemCall {
     ///
     /// # Safety
     /// As the kernel asks.
-    unsafe fn make(self) -> Result<usize, Errno> {
+    pub unsafe fn make(self) -> Result<usize, Errno> {
         let ([a, b, c, d, e, f], result): (_, isize);
         [a, b, c, d, e, f] = self.arguments;
         // SAFETY: the caller's promise.
@@ -165,11 +178,20 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         atomics::retry::give_up();
         refuse_impossible(call);
         pointers::refuse_others(call, signature);
-        descriptors::check(call, signature)
-            .or_else(|| emulate(call))
+        if !only_allocates(call) {
+            streams::send_held_back();
+        }
+        emulate(call)
+            .or_else(|| forward::if_foreign(call, signature))
+            .or_else(|| descriptors::guard(call))
             .or_else(|| attachments::attach(call))
             .or_else(|| make_here(call, signature))
     }
+}
+
+/// libc makes these in the middle of a `fprintf`, which must not be cut in two.
+fn only_allocates(call: SystemCall) -> bool {
+    [libc::SYS_brk, libc::SYS_mmap, libc::SYS_munmap, libc::SYS_mprotect].contains(&call.number)
 }
 
 /// Makes the program's call, unless a stub will do.
@@ -177,11 +199,16 @@ unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
     // SAFETY: the caller's pointers are good.
     unsafe {
         let (opens, mapped) = (Opens::of(call), mappings::transfers::before(call));
-        (opens.is_some() || mapped.is_some() || pointers::may_be_shared(call, signature)).then(|| {
-            let result = pointers::make(call, signature)?;
-            mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
-            opens.map_or(Ok(result), |opens| opens.renumber(result))
-        })
+        let hears = channels::before(call);
+        (opens.is_some() || mapped.is_some() || hears || pointers::may_be_shared(call, signature)).then(
+            || {
+                let result = pointers::make(call, signature);
+                hears.then(channels::refresh);
+                let result = result?;
+                mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
+                opens.map_or(Ok(result), |opens| opens.renumber(super::me(), result))
+            },
+        )
     }
 }
 
@@ -228,10 +255,15 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
         }
         // SAFETY: as above.
         libc::SYS_futex => unsafe { atomics::futex::emulate(call) },
-        libc::SYS_kill | libc::SYS_rt_sigqueueinfo => {
-            signals::note_sent(first as c_int, second as c_int);
-            None
-        }
+        libc::SYS_read if first == 0 => streams::read_input(second),
+        // SAFETY: as above.
+        libc::SYS_kill | libc::SYS_rt_sigqueueinfo => unsafe {
+            signals::send_to_program(call).or_else(|| children::signal(call))
+        },
+        // SAFETY: as above.
+        libc::SYS_rt_sigtimedwait => unsafe { signals::wait_in_main(call) },
+        // SAFETY: as above.
+        libc::SYS_wait4 | libc::SYS_waitid => unsafe { children::wait(call) },
         libc::SYS_nanosleep | libc::SYS_clock_nanosleep | libc::SYS_sched_yield => {
             spinning::rest();
             None

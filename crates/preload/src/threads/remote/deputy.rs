@@ -1,0 +1,112 @@
+//! The threads that do other workers' errands in this process.
+//!
+//! Each caller has a deputy of its own, for as long as it lives. So a call that blocks holds up nobody else, and a
+//! lock that a caller takes on a stream or a unit is an ordinary lock, held by a thread. One more thread receives
+//! the requests and deals them out.
+
+use super::Runner;
+use super::pieces::{Piece, Pieces};
+use crate::threads::signals::{self, Signals};
+use crate::threads::trap::descriptors;
+use lockclock::runtime::{self, mail};
+use lockclock_protocol::wire::{Mail, Peer};
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, OnceLock};
+
+const STACK_BYTES: usize = 1 << 20;
+/// Its handler does nothing unless the kernel has trapped a call, and the program can neither take nor block it.
+const INTERRUPT: libc::c_int = libc::SIGSYS;
+
+thread_local! {
+    static IS_DEPUTY: Cell<bool> = const { Cell::new(false) };
+}
+
+struct Deputy {
+    pieces: Sender<Piece>,
+    thread: Arc<OnceLock<libc::pid_t>>,
+}
+
+/// Whether the calling thread is a deputy.
+pub fn is_deputy() -> bool {
+    IS_DEPUTY.get()
+}
+
+/// Begins to take errands. The caller must have all signals blocked, so that none goes to these threads.
+pub fn start() {
+    spawn(deal_requests);
+}
+
+/// Makes a call that may sleep for long, so that its caller can interrupt it.
+pub fn interruptibly<R>(call: impl FnOnce() -> R) -> R {
+    let blocked = Signals::blocked();
+    blocked.without(INTERRUPT).block();
+    let result = call();
+    blocked.block();
+    result
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) {
+    let run = || {
+        runtime::forbid_faults();
+        runtime::privately(work);
+    };
+    if let Err(error) = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(run) {
+        runtime::fatal(format_args!("cannot start a thread: {error}"));
+    }
+}
+
+fn deal_requests() {
+    let mut deputies = BTreeMap::new();
+    loop {
+        let (caller, mail) = mail::next_request();
+        let Mail::Request(bytes) = mail else {
+            deputies.remove(&caller.worker).inspect(Deputy::interrupt);
+            continue;
+        };
+        let deputy = deputies.entry(caller.worker).or_insert_with(|| Deputy::hire(caller));
+        match Piece::decode(bytes) {
+            Piece::Interrupt => deputy.interrupt(),
+            piece => deputy.pieces.send(piece).expect("a deputy stays until it is dropped"),
+        }
+    }
+}
+
+impl Deputy {
+    fn hire(caller: Peer) -> Self {
+        let ((pieces, queue), thread) = (mpsc::channel(), Arc::new(OnceLock::new()));
+        let own = thread.clone();
+        spawn(move || {
+            IS_DEPUTY.set(true);
+            own.get_or_init(signals::own_thread);
+            serve(caller, queue);
+        });
+        Self { pieces, thread }
+    }
+
+    fn interrupt(&self) {
+        self.thread.get().inspect(|&&thread| signals::send_here(thread, INTERRUPT));
+    }
+}
+
+fn serve(caller: Peer, queue: Receiver<Piece>) {
+    let (mut request, mut response) = (Vec::new(), Pieces::default());
+    for piece in queue {
+        if piece.add_to(&mut request) {
+            response = Pieces::of(run(&std::mem::take(&mut request)));
+        }
+        let piece = response.next();
+        let is_done = matches!(piece, Piece::Last(_));
+        mail::send(caller, Mail::Response(piece.encode()));
+        if is_done {
+            descriptors::end_if_all_closed();
+        }
+    }
+}
+
+fn run(request: &[u8]) -> Vec<u8> {
+    let (runner, errand) = request.split_first_chunk().expect("the same library wrote it");
+    // SAFETY: a worker of this job took that address from this library, which lies at the same place here.
+    unsafe { std::mem::transmute::<usize, Runner>(usize::from_ne_bytes(*runner))(errand) }
+}

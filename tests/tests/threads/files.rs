@@ -1,0 +1,69 @@
+//! Descriptors, streams, Fortran's units and signals, used by threads that did not open or ask for them.
+
+use super::Program;
+use lockclock_tests::{Sandbox, installed};
+use std::fs;
+
+const LAYOUTS: [&str; 2] = ["", "--workers-per-node 3 --consistency entry"];
+
+impl Program {
+    fn read(&self, name: &str) -> String {
+        String::from_utf8_lossy(&fs::read(self.sandbox.path(name)).unwrap()).into()
+    }
+}
+
+#[test]
+fn a_descriptor_works_from_any_thread() {
+    let program = Program::new("any_descriptor.c");
+    for options in LAYOUTS.into_iter().chain(["--on-failure continue"]) {
+        let job = program.compare(options, "");
+        assert_eq!(job.stderr, "");
+        job.success();
+    }
+    assert_eq!(program.run("", "broken-pipe").status.code(), Some(128 + 13));
+}
+
+#[test]
+fn a_stream_and_a_folder_work_from_any_thread() {
+    let program = Program::new("any_stream.c");
+    let run = |command: &str| {
+        let printed = program.sandbox.shell(&format!("seq 300 | {command} ./any_stream")).finish().success();
+        (printed, program.read("large"), program.read("adopted"))
+    };
+    let native = run("");
+    for options in LAYOUTS {
+        assert_eq!(run(&format!("./lockclock run --nodes 4 --count-main {options} --")), native);
+    }
+}
+
+#[test]
+fn a_signal_reaches_any_thread() {
+    let program = Program::new("any_signal.c");
+    LAYOUTS.into_iter().for_each(|options| _ = program.compare(options, "").success());
+}
+
+#[test]
+fn a_fortran_unit_works_from_any_thread() {
+    if !installed(&["gfortran"]) {
+        return;
+    }
+    let program = Program::with_flags("any_unit.f90", &["-fopenmp"]);
+    for options in LAYOUTS {
+        program.compare(options, "").success();
+        assert_eq!(program.read("printed.txt"), "redirected\n".repeat(8));
+    }
+    let job = program.compare("", "error");
+    assert!(job.stderr.contains("Cannot open file 'no/such/file'"), "{}", job.stderr);
+    assert_eq!(program.read("lines.txt").lines().count(), 200);
+}
+
+#[test]
+fn programs_whose_threads_share_files_give_the_same_bytes() {
+    let sandbox = Sandbox::new();
+    sandbox.shell("seq 270000 | rev > text").finish().success();
+    let commands = ["sort --parallel=4 text", "zstd -T3 -B512K -c text", "lbzip2 -n3 -1 < text"];
+    for command in commands.into_iter().filter(|command| installed(&[command.split(' ').next().unwrap()])) {
+        let script = format!("{command} > native; ./lockclock run -- {command} > job; cmp native job");
+        sandbox.shell(&script).finish().success();
+    }
+}
