@@ -7,6 +7,8 @@ use std::ops::{BitAnd, BitAndAssign, BitOr, BitOrAssign, Not, Range};
 pub const PAGE_SIZE: usize = 4096;
 /// Pages in a block, the unit of placement.
 pub const BLOCK_PAGES: u64 = 64;
+/// Pages that one page table maps, and that make one huge page.
+pub const HUGE_PAGES: u64 = 512;
 
 /// A page's contents.
 pub type PageBytes = [u8; PAGE_SIZE];

@@ -23,6 +23,9 @@ pub trait Image {
     /// Stores the bytes of a diff, and touches no others.
     fn store(&mut self, page: Page, diff: &PageDiff);
 
+    /// These pages will probably be used soon, so their memory may be made ready. No byte changes.
+    fn expect(&mut self, _pages: Range<Page>) {}
+
     /// Gives back the memory of pages that no worker has, which makes them zeroes again.
     fn free(&mut self, pages: Range<Page>);
 

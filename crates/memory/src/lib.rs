@@ -17,7 +17,7 @@ mod order;
 mod values;
 mod wire;
 
-pub use address::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageSet, runs};
+pub use address::{Address, BLOCK_PAGES, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageSet, runs};
 pub use changes::Changes;
 pub use diff::PageDiff;
 pub use encoded_diff::EncodedDiff;

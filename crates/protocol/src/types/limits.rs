@@ -52,7 +52,7 @@ limits! {
     /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
     least_blocks: usize = 4, 1;
     /// The most pages that are fetched ahead of one fault.
-    read_ahead_pages: u64 = 1024, 3;
+    read_ahead_pages: u64 = 8192, 3;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.
     relayed_pages: usize = 8, 1;
     /// The most changes of a page that are sent to a subscriber before faults must prove again that it is read.

@@ -4,10 +4,7 @@ use super::Worker;
 use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Request};
-use lockclock_memory::{Block, Page, PageSet, runs};
-
-/// Pages that one page table maps.
-const TABLE_PAGES: u64 = 512;
+use lockclock_memory::{Block, HUGE_PAGES, Page, PageSet, runs};
 
 impl Worker {
     /// Makes a page fit for an access, or asks the node for it.
@@ -136,8 +133,8 @@ impl Worker {
 
     /// With `--cache`, frees a block's page table if nothing needs it any more.
     fn vacate(&mut self, block: Block, memory: &mut impl Memory) {
-        let first = block.start().0 / TABLE_PAGES * TABLE_PAGES;
-        let table = Page(first)..Page(first + TABLE_PAGES);
+        let first = block.start().0 / HUGE_PAGES * HUGE_PAGES;
+        let table = Page(first)..Page(first + HUGE_PAGES);
         let is_used =
             || self.mappings.has_mapped(table.clone()) || self.copies.within(table.clone()).next().is_some();
         if self.has_cache_limit && !is_used() {

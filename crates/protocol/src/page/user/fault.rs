@@ -54,6 +54,9 @@ impl PageUser {
         let mut done = self.take_back(worker, false, cx);
         let stream = self.stream(worker, fault, cx);
         self.bring(fault, stream, cx);
+        if let Some(pages) = stream.to_expect().filter(|_| cx.job.cache.is_none()) {
+            cx.image.expect(pages);
+        }
         let cached = self.block(fault.page.block());
         if fault.can_have(cached).contains(fault.page) {
             for (block, pages) in Block::covering(stream.to_grant()) {
@@ -68,15 +71,16 @@ impl PageUser {
         Some(done)
     }
 
-    /// A run of pages that have expired and a run of pages that have not are different streams. So a slab that ends in
-    /// a halo is not taken to go on through its neighbour's.
+    /// What a node writes does not lead up to a page that has expired. So a slab that ends in a halo is not taken to
+    /// go on through its neighbour's.
     fn stream(&mut self, worker: WorkerId, fault: &Fault, cx: &Context) -> Stream {
         let has_expired = self.has_expired(fault.page);
         let passed = |block| {
             let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
             let Some(reader) = cached.find_reader(worker) else { return PageSet::NONE };
             let had = if fault.access() == Access::Write { reader.writable } else { reader.granted };
-            had & if has_expired { cached.subscription.expired } else { !cached.subscription.expired }
+            let own = (cached.ownership.owned | cached.writers()) & !cached.subscription.expired;
+            if has_expired { had & !own } else { had }
         };
         Stream::at(
             fault.page,
@@ -113,6 +117,11 @@ impl PageUser {
             self.request(block, need, ahead, fault.need != Need::InSection(Access::Write), cx);
             if fault.access() == Access::Write {
                 self.claim_borrowed(block, need | ahead, cx);
+            }
+            if let Need::Unlocked(_) = fault.need {
+                let cached = self.block(block);
+                let doubtful = ahead & cached.valid & cached.delegations.doubtful_for(fault.round);
+                cached.delegations.check(doubtful, cx);
             }
         }
     }

@@ -5,7 +5,7 @@
 //! however many arrays it goes through at once.
 
 use crate::Limits;
-use lockclock_memory::{BLOCK_PAGES, Block, Page, PageSet};
+use lockclock_memory::{BLOCK_PAGES, Block, HUGE_PAGES, Page, PageSet};
 use std::ops::Range;
 
 /// How quickly a short run's window grows. Each of its faults waits for a round trip.
@@ -14,6 +14,8 @@ const GROWTH: u64 = 4;
 const LEAST_PAGES: u64 = 4;
 /// A page that has expired is granted unasked only as one part in this many of a run. It then counts as being read.
 const UNPROVEN_SHARE: u64 = 16;
+/// The most pages ahead of a fault, beyond its window, for which memory is made ready.
+const EXPECTED_PAGES: u64 = 8 * HUGE_PAGES;
 
 /// The run of pages that leads up to a fault.
 #[derive(Clone, Copy)]
@@ -28,7 +30,7 @@ pub(super) struct Stream {
 impl Stream {
     /// `passed` gives the pages of each block that the worker has. A `sparing` stream starts with one page.
     pub fn at(page: Page, passed: impl Fn(Block) -> PageSet, sparing: bool, limits: &Limits) -> Self {
-        let run = page.run_around(2 * limits.read_ahead_pages, passed);
+        let run = page.run_around(4 * limits.read_ahead_pages, passed);
         let (below, above) = (page.0 - run.start.0, run.end.0 - page.0 - 1);
         let is_forward = below > 0 || above == 0;
         let least = if sparing { 1 } else { LEAST_PAGES };
@@ -41,8 +43,10 @@ impl Stream {
         }
     }
 
+    /// The longer the run, the smaller the share of it that is risked on its going on.
     fn window(self) -> u64 {
-        (GROWTH * self.length).min(BLOCK_PAGES).max(self.length / 2).max(self.least).min(self.most)
+        let (short, long) = ((GROWTH * self.length).min(BLOCK_PAGES), (self.length / 2).min(2 * HUGE_PAGES));
+        short.max(long).max(self.length / 4).max(self.least).min(self.most)
     }
 
     fn pages(self, count: u64) -> Range<Page> {
@@ -66,9 +70,21 @@ impl Stream {
         blocks
     }
 
-    /// The pages to grant. A long stream faults again while half of what was fetched is still before it.
+    /// The pages to grant. A long stream faults again while half of what was fetched is still before it, and
+    /// where a huge page begins, so that each is mapped whole.
     pub fn to_grant(self) -> Range<Page> {
-        self.pages(if self.window() > 2 * BLOCK_PAGES { self.window() / 2 } else { self.window() })
+        let offset = self.page.0 % HUGE_PAGES;
+        let to_boundary = if self.is_forward { HUGE_PAGES - offset } else { offset + 1 };
+        self.pages(if self.window() > 2 * BLOCK_PAGES {
+            to_boundary.min(self.window() / 2)
+        } else {
+            self.window()
+        })
+    }
+
+    /// The pages whose memory is worth making ready, if the stream is long.
+    pub fn to_expect(self) -> Option<Range<Page>> {
+        (self.length >= 2 * HUGE_PAGES).then(|| self.pages(self.length.min(self.window() + EXPECTED_PAGES)))
     }
 
     /// Those of a block's pages that may be granted though they have expired.

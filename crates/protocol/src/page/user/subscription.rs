@@ -13,7 +13,8 @@ const TRUST_FACTOR: u16 = 4;
 
 #[derive(Default)]
 pub(super) struct Subscription {
-    /// The pages that have ever changed while this node had them.
+    /// The pages that workers have used outside sections, and those of them that have changed since.
+    used: PageSet,
     pub expired: PageSet,
     pages: PageSet,
     /// The pages under test.
@@ -39,12 +40,13 @@ impl Subscription {
             self.credit = self.trust;
         }
         self.unproven &= !pages;
+        self.used |= pages;
         self.pages |= pages & self.expired;
     }
 
     /// Another node has changed these pages. Gives those that are still wanted.
     pub fn note_change(&mut self, pages: PageSet) -> PageSet {
-        self.expired |= pages;
+        self.expired |= pages & self.used;
         self.end(pages & self.unproven);
         let wanted = pages & self.pages;
         match self.credit.checked_sub(1) {

@@ -3,8 +3,11 @@
 //! Workers map its pages where the program expects them (`pages`). The runtime and the node mostly copy in and out
 //! with system calls, which cost them no page tables and allocate nothing for a page that is only read.
 
+mod prefault;
+
 use crate::descriptor::out_of_the_way;
 use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
+use prefault::Prefaulter;
 use rustc_hash::FxHashMap;
 use rustix::fs::{
     FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create,
@@ -54,6 +57,8 @@ pub struct ImageFile {
     /// They lie at the start of the file, where no program has memory. They stay mapped for the life of the process.
     words: &'static [AtomicU32],
     windows: FxHashMap<u64, Window>,
+    /// Started when it is first wanted.
+    prefaulter: Option<Prefaulter>,
 }
 
 impl ImageFile {
@@ -82,7 +87,7 @@ impl ImageFile {
             std::mem::ManuallyDrop::new(Window::map(&file, 0, WORDS as usize * size_of::<AtomicU32>())?);
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
-        Ok(Self { file, words, windows: FxHashMap::default() })
+        Ok(Self { file, words, windows: FxHashMap::default(), prefaulter: None })
     }
 
     /// The same as [`Image::word`], for sleeping on.
@@ -134,6 +139,15 @@ impl Image for ImageFile {
         diff.runs().for_each(|(offset, bytes)| unsafe {
             start.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
         });
+    }
+
+    fn expect(&mut self, pages: Range<Page>) {
+        if self.prefaulter.is_none() {
+            self.prefaulter = Prefaulter::start(&self.file).ok();
+        }
+        if let Some(prefaulter) = &mut self.prefaulter {
+            prefaulter.ask(pages);
+        }
     }
 
     fn free(&mut self, pages: Range<Page>) {
