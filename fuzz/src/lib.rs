@@ -44,6 +44,7 @@ fn job(mode: Mode) -> Job {
         mode,
         consistency: Consistency::Auto,
         on_failure: OnFailure::Continue,
+        run_ahead: false,
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 30,
         cache: None,

@@ -49,6 +49,9 @@ pub struct RunOptions {
     /// What a worker's death does to the job
     #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
     pub on_failure: OnFailure,
+    /// Let an unlock return while its save is still on the way; only where a worker's death ends the job anyway
+    #[arg(long)]
+    pub run_ahead: bool,
     /// Silence after which a machine is given up [default: 1s with continue, 60s with stop]
     #[arg(long, value_name = "T", value_parser = parse_duration)]
     pub failure_timeout: Option<Duration>,
@@ -155,7 +158,7 @@ impl RunOptions {
             failure_timeout >= MIN_FAILURE_TIMEOUT,
             "--failure-timeout must be at least {MIN_FAILURE_TIMEOUT:?}"
         );
-        Ok(Job {
+        let job = Job {
             machines: machines as u16,
             nodes_per_host: self.nodes_per_host,
             workers_per_node: self.workers_per_node.unwrap_or(NonZeroU16::MIN),
@@ -168,10 +171,17 @@ impl RunOptions {
                 Consistency::Release => job::Consistency::Release,
             },
             on_failure,
+            run_ahead: self.run_ahead,
             failure_timeout,
             memory: self.memory.next_multiple_of(4096),
             cache: self.cache,
             limits: if self.shrunk_limits { Limits::SHRUNK } else { Limits::USUAL },
-        })
+        };
+        ensure!(
+            !(job.run_ahead && job.outlives_workers(self.data.is_some())),
+            "--run-ahead lets an unlock return before it is saved, so it cannot go with --on-failure continue, or \
+             with --ranks and --data, which rely on what was saved; leave one of them out"
+        );
+        Ok(job)
     }
 }

@@ -363,6 +363,7 @@ mod tests {
             mode: Mode::Ranks(1),
             consistency: Consistency::Auto,
             on_failure: OnFailure::Stop,
+            run_ahead: false,
             failure_timeout: Duration::from_secs(1),
             memory: 1 << 30,
             cache: None,

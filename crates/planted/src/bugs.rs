@@ -76,4 +76,12 @@ pub enum Bug {
     RelayedReaderUnlisted,
     /// A reader keeps a page from another reader, though the owner's notice came first.
     OvertakenLoanKept,
+    /// With `--run-ahead`, a publication writes back only the releases that are known to be saved.
+    PublishesOnlyWhatIsSaved,
+    /// With `--run-ahead`, a round leaves out the releases that have not reached their homes.
+    RoundMissesReleasesAhead,
+    /// A lock's home writes back before the releases that were named have come.
+    WriteBackOvertakesRelease,
+    /// With `--run-ahead`, a dead node's locks are granted again while the job is being stopped.
+    GoesOnWithoutReleases,
 }

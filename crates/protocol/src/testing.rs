@@ -15,6 +15,7 @@ pub fn job(machines: u16, nodes_per_host: u16, copies: u8) -> Job {
         mode: Mode::Ranks(1),
         consistency: Consistency::Auto,
         on_failure: OnFailure::Continue,
+        run_ahead: false,
         failure_timeout: TIMEOUT,
         memory: 1 << 30,
         cache: None,

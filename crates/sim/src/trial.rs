@@ -86,6 +86,11 @@ pub(crate) fn draw_workers(dice: &mut Dice) -> u32 {
 pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut Dice) -> Setup {
     let machines =
         dice.pick(if trial == Trial::Noise { &[1, 2, 3, 3, 4, 6] } else { &[3, 3, 3, 4, 4, 5, 5, 7] });
+    let on_failure = if dice.chance(if trial == Trial::Noise { 60 } else { 20 }) {
+        OnFailure::Stop
+    } else {
+        OnFailure::Continue
+    };
     let job = Job {
         machines,
         nodes_per_host: dice.pick(&[1, 1, 1, 2]),
@@ -99,11 +104,8 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut 
             Consistency::Auto,
             Consistency::Release,
         ]),
-        on_failure: if dice.chance(if trial == Trial::Noise { 60 } else { 20 }) {
-            OnFailure::Stop
-        } else {
-            OnFailure::Continue
-        },
+        on_failure,
+        run_ahead: on_failure == OnFailure::Stop && trial != Trial::Disks && dice.chance(60),
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 36,
         cache: dice.pick(&[None, None, Some(2), Some(16)]).map(|pages| pages * PAGE_SIZE as u64),

@@ -24,6 +24,7 @@ fn oracle() -> Oracle {
         mode: Mode::Ranks(2),
         consistency: Consistency::Entry,
         on_failure: OnFailure::Continue,
+        run_ahead: false,
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 20,
         cache: None,

@@ -15,6 +15,8 @@ use std::path::{Path, PathBuf};
 
 /// The share of the workers' time above which one lock is said to dominate.
 const DOMINANT_LOCK: f64 = 0.25;
+/// The same for all unlocks together.
+const DOMINANT_UNLOCKS: f64 = 0.25;
 /// The share of the bytes above which pages are said to dominate.
 const DOMINANT_PAGES: f64 = 0.3;
 /// Shares below this are not worth a word.
@@ -24,6 +26,16 @@ const NEGLIGIBLE: f64 = 0.01;
 pub struct Report {
     file: Option<PathBuf>,
     summary: bool,
+    saving: Saving,
+}
+
+/// Whether the job's unlocks wait for their saves.
+#[derive(Clone, Copy, PartialEq)]
+enum Saving {
+    /// They must, since the job outlives its workers.
+    Needed,
+    Awaited,
+    Ahead,
 }
 
 #[derive(Serialize)]
@@ -37,9 +49,14 @@ struct Contents<'a> {
 impl Report {
     /// Checks now, and not after hours, that the file can be written.
     pub fn prepare(options: &RunOptions, setting: &Setting) -> anyhow::Result<Self> {
+        let saving = match &setting.job {
+            job if job.run_ahead => Saving::Ahead,
+            job if job.outlives_workers(options.data.is_some()) => Saving::Needed,
+            _ => Saving::Awaited,
+        };
         // A step's tasks share their files and their terminal, and the first has the whole job's figures.
         if matches!(&setting.cluster.role, Role::Task(step) if step.machine != 0) {
-            return Ok(Self { file: None, summary: false });
+            return Ok(Self { file: None, summary: false, saving });
         }
         if let Some(file) = &options.report {
             anyhow::ensure!(!file.is_dir(), "--report takes a file, and {} is a directory", file.display());
@@ -48,12 +65,12 @@ impl Report {
             checked.with_context(|| format!("cannot write the report {}", file.display()))?;
         }
         let summary = options.summary || (!options.quiet && io::stderr().is_terminal());
-        Ok(Self { file: options.report.clone(), summary })
+        Ok(Self { file: options.report.clone(), summary, saving })
     }
 
     pub fn deliver(self, ending: &Ending, picture: Picture) -> anyhow::Result<()> {
         if self.summary && picture.wire_bytes > 0 && ending.status == 0 {
-            summary(&picture).iter().for_each(say);
+            summary(&picture, self.saving).iter().for_each(say);
         }
         let Some(file) = self.file else { return Ok(()) };
         let contents = Contents { exit_status: ending.status, reason: &ending.reason, picture: &picture };
@@ -73,7 +90,7 @@ fn shares<'a>(parts: impl Iterator<Item = (&'a str, f64)>, whole: f64) -> String
         .join(", ")
 }
 
-fn summary(picture: &Picture) -> Vec<String> {
+fn summary(picture: &Picture, saving: Saving) -> Vec<String> {
     let Picture { elapsed_s, worker_s, .. } = *picture;
     let (sections, wire_bytes) = (picture.sections as f64, picture.wire_bytes as f64);
     let waits = picture.waits.iter().map(|(kind, waits)| (kind.as_str(), waits.total_s));
@@ -85,12 +102,12 @@ fn summary(picture: &Picture) -> Vec<String> {
         format!("workers' time: {}", shares(waits.chain([("running", computing)]), worker_s)),
         format!("{} on the wire: {}", show_size(wire_bytes), shares(purposes, wire_bytes)),
     ];
-    lines.extend(advice(picture));
+    lines.extend(advice(picture, saving));
     lines
 }
 
 /// The likely remedy, if one cause dominates.
-fn advice(picture: &Picture) -> Option<String> {
+fn advice(picture: &Picture, saving: Saving) -> Option<String> {
     let hottest = picture.busiest_locks.first();
     if let Some(lock) = hottest.filter(|lock| lock.waited_s > DOMINANT_LOCK * picture.worker_s) {
         let (share, name) = (100.0 * lock.waited_s / picture.worker_s, &lock.name);
@@ -98,6 +115,15 @@ fn advice(picture: &Picture) -> Option<String> {
         return Some(format!(
             "{share:.0}% of the workers' time went in waiting for lock {name}{line}: \
              split its data over several locks, or gather changes privately and take it less often"
+        ));
+    }
+    let unlocking = picture.waits.get("unlock").map_or(0.0, |waits| waits.total_s) / picture.worker_s;
+    if unlocking > DOMINANT_UNLOCKS && saving != Saving::Ahead {
+        let flag = if saving == Saving::Awaited { "use --run-ahead, which does not wait, or " } else { "" };
+        return Some(format!(
+            "{:.0}% of the workers' time went in waiting for unlocks to be saved: {flag}run several threads to a \
+             core, so that some compute while others wait",
+            100.0 * unlocking
         ));
     }
     // Most writes were made under locks and folded, yet far more was fetched than was ever changed.

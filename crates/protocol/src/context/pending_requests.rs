@@ -61,7 +61,7 @@ impl Context {
     }
 
     fn shard_of_request(&self, message: &Message) -> ShardId {
-        let of_lock = |lock: &LockId| self.view.shard_of_lock(*lock);
+        let of_lock = |&(lock, _): &(LockId, _)| self.view.shard_of_lock(lock);
         match message {
             Message::Cond(cond, ..) => self.view.shard_of_cond(*cond),
             Message::WriteBack(_, locks) => {

@@ -166,6 +166,12 @@ impl Locks {
         }
     }
 
+    /// The clock of a lock's last release in the log, confirmed or not.
+    pub fn logged(&self, lock: LockId, chains: &Chains, cx: &Context) -> Clock {
+        let saved = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock).clock();
+        self.lines.get(&lock).map_or(saved, |line| line.logged(saved))
+    }
+
     /// The oldest unconfirmed release batch of a lock has been confirmed.
     pub fn handle_saved(&mut self, lock: LockId, chains: &mut Chains, cx: &mut Context) {
         let line = self.lines.get_mut(&lock).expect("a lock with a logged release has a line");

@@ -64,6 +64,8 @@ pub(super) struct Token {
     pub tries: Tries,
     /// Workers that wait for a clock to be saved.
     pub watchers: SmallVec<[WorkerId; 2]>,
+    /// How many sections the node had begun when it last began one under this lock.
+    pub last_turn: Option<u64>,
     /// Where the next section will probably write.
     pub predicted: SmallVec<[Page; PREDICTED_PAGES]>,
     /// Through this clock the lock is known to be written back.
@@ -276,10 +278,39 @@ impl Token {
             }
             None => self.gathered = Some(ReleaseBatch { after, through, changes, nested }),
         }
-        if (self.is_saved(self.awaited) && !self.is_rushed(cx)) || self.waiters.is_empty() {
+        if self.is_due(cx) {
             self.submit(lock, cx);
         }
         through
+    }
+
+    /// Whether the releases that have gathered should go now. Those that nobody waits for gather until they are many.
+    fn is_due(&self, cx: &Context) -> bool {
+        if cx.job.run_ahead {
+            let is_large = |batch: &ReleaseBatch| batch.changes.len() >= cx.job.limits.unsaved_bytes;
+            return self.is_saved(self.awaited) && self.gathered.as_ref().is_some_and(is_large);
+        }
+        (self.is_saved(self.awaited) && !self.is_rushed(cx)) || self.waiters.is_empty()
+    }
+
+    /// The bytes that wait to be submitted.
+    pub fn gathered_bytes(&self) -> usize {
+        self.gathered.as_ref().map_or(0, |batch| batch.changes.len())
+    }
+
+    /// Gives a clock that covers every section here whose unlock has returned, and sees that it gets to the home.
+    pub fn flush(&mut self, lock: LockId, cx: &mut Context) -> Clock {
+        planted::bug!(PublishesOnlyWhatIsSaved => return self.saved());
+        if !cx.job.run_ahead {
+            return self.saved();
+        }
+        self.submit(lock, cx);
+        self.clock()
+    }
+
+    /// Keeps the token until another node asks for it. A release must follow, from which the home learns where it is.
+    pub fn keep(&mut self) {
+        self.keep = true;
     }
 
     pub fn submit(&mut self, lock: LockId, cx: &mut Context) {

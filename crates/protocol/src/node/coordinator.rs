@@ -41,6 +41,8 @@ impl Waiting {
 
 struct Round {
     waiting: Waiting,
+    /// The nodes that have yet to flush, and to write back after that.
+    unflushed: usize,
     outstanding: usize,
     floor: Stamp,
 }
@@ -83,7 +85,8 @@ impl Coordinator {
             ToCoordinator::Arrivals(arrivals) => {
                 arrivals.iter().all(|arrival| registry.knows(&arrival.worker))
             }
-            ToCoordinator::RoundDone { .. } => self.round.is_some(),
+            ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
+            ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
             ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
             _ => true,
         }
@@ -99,6 +102,7 @@ impl Coordinator {
                 cx.time = cx.time.max(time);
                 self.handle_round_done(floor, cx);
             }
+            ToCoordinator::Flushed => self.handle_flushed(cx),
             ToCoordinator::Heard => self.handle_heard(cx),
             ToCoordinator::Recovered => {
                 self.recovered += 1;
@@ -200,6 +204,9 @@ impl Coordinator {
                 self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);
             }
         }
+        if may_have_lost_releases(registry, cx) {
+            return;
+        }
         info!(epoch = cx.view.epoch.0, "every node has recovered, and the job is settled");
         cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled));
     }
@@ -232,15 +239,26 @@ impl Coordinator {
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Farewell));
         }
         let wanted = self.roundless >= cx.job.limits.barriers_per_round || !self.next.is_empty();
-        if wanted && self.round.is_none() && !registry.ended {
+        if wanted && self.round.is_none() && !registry.ended && !may_have_lost_releases(registry, cx) {
             let waiting = std::mem::take(&mut self.next);
             self.begun += 1;
             self.roundless = 0;
-            self.round = Some(Round { waiting, outstanding: members, floor: Stamp(u64::MAX) });
-            cx.broadcast(&Message::FromCoordinator(FromCoordinator::Round {
-                time: cx.time,
-                low_watermark: self.low_watermark,
-            }));
+            let unflushed = if cx.job.run_ahead { members } else { 0 };
+            self.round = Some(Round { waiting, unflushed, outstanding: members, floor: Stamp(u64::MAX) });
+            let first = if unflushed > 0 { FromCoordinator::Flush } else { self.call_to_write_back(cx) };
+            cx.broadcast(&Message::FromCoordinator(first));
+        }
+    }
+
+    fn call_to_write_back(&self, cx: &Context) -> FromCoordinator {
+        FromCoordinator::Round { time: cx.time, low_watermark: self.low_watermark }
+    }
+
+    fn handle_flushed(&mut self, cx: &mut Context) {
+        let round = self.round.as_mut().expect("only a round has a flush");
+        round.unflushed -= 1;
+        if round.unflushed == 0 {
+            cx.broadcast(&Message::FromCoordinator(self.call_to_write_back(cx)));
         }
     }
 
@@ -262,6 +280,14 @@ impl Coordinator {
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Dismiss));
         }
     }
+}
+
+/// Whether unlocks that have returned may have died with their node. The job is then about to end. Until it has, no
+/// round begins and the dead node's locks are not granted, so nobody can see what is missing.
+fn may_have_lost_releases(registry: &Registry, cx: &Context) -> bool {
+    planted::bug!(GoesOnWithoutReleases => return false);
+    cx.job.run_ahead
+        && registry.workers.iter().any(|record| record.life == Life::Living && !cx.view.has(record.node))
 }
 
 fn answer(replies: Vec<Reply>, cx: &mut Context) {

@@ -17,9 +17,12 @@ use crate::wire::{
     Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome, ToPageUser,
 };
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
-use lockclock_memory::{Block, Page};
+use lockclock_memory::{Block, Clock, Page};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+
+/// Who asks for which locks to be written back, through which clocks.
+type WriteBackRequest = (NodeId, RequestId, Vec<(LockId, Clock)>);
 
 /// How far the home has come in this epoch.
 #[derive(Clone, Copy, PartialEq)]
@@ -40,6 +43,8 @@ pub(crate) struct Home {
     pages: Pages,
     conds: Conds,
     write_backs: WriteBacks,
+    /// Requests for write-backs that came before some of their releases.
+    early_write_backs: Vec<WriteBackRequest>,
     /// Idle, except at the registry's primary.
     coordinator: Coordinator,
     round_finished: bool,
@@ -54,6 +59,7 @@ impl Home {
             pages: Pages::default(),
             conds: Conds::default(),
             write_backs: WriteBacks::default(),
+            early_write_backs: Vec::new(),
             coordinator: Coordinator::default(),
             round_finished: false,
         }
@@ -67,7 +73,7 @@ impl Home {
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
         self.write_backs.enter(previous, cx);
-        (self.conds, self.coordinator) = Default::default();
+        (self.conds, self.coordinator, self.early_write_backs) = Default::default();
     }
 
     pub fn is_serving(&self) -> bool {
@@ -119,6 +125,9 @@ impl Home {
 
     pub fn handle_lock(&mut self, from: NodeId, lock: LockId, message: ToLockHome, cx: &mut Context) {
         self.locks.handle(from, lock, message, &mut self.chains, cx);
+        for (from, request_id, locks) in std::mem::take(&mut self.early_write_backs) {
+            self.handle_write_back(from, request_id, locks, cx);
+        }
     }
 
     pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageHome, cx: &mut Context) {
@@ -137,8 +146,22 @@ impl Home {
         cx.send(from, Message::Done(request_id));
     }
 
-    pub fn handle_write_back(&mut self, from: NodeId, request_id: RequestId, locks: Vec<LockId>) {
-        self.write_backs.ask(Occasion::Publisher(from, request_id, locks));
+    pub fn handle_write_back(
+        &mut self,
+        from: NodeId,
+        request_id: RequestId,
+        locks: Vec<(LockId, Clock)>,
+        cx: &Context,
+    ) {
+        let are_logged =
+            locks.iter().all(|&(lock, clock)| self.locks.logged(lock, &self.chains, cx) >= clock);
+        planted::bug!(WriteBackOvertakesRelease => let are_logged = true);
+        if are_logged {
+            let locks = locks.into_iter().map(|(lock, _)| lock).collect();
+            self.write_backs.ask(Occasion::Publisher(from, request_id, locks));
+        } else {
+            self.early_write_backs.push((from, request_id, locks));
+        }
     }
 
     pub fn handle_written_back(&mut self, delegated: &[(Page, LockId)]) {

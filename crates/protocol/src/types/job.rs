@@ -30,6 +30,8 @@ pub struct Job {
     pub consistency: Consistency,
     /// What a worker's death does to the job.
     pub on_failure: OnFailure,
+    /// Whether an unlock returns while its save is still on the way. Never in a job that outlives its workers.
+    pub run_ahead: bool,
     /// Silence after which a machine is given up.
     pub failure_timeout: Duration,
     /// Bytes of address space from [`SHARED_BASE`] on.

@@ -33,6 +33,12 @@ limits! {
     grants_to_keep: u8 = 3, 2;
     /// Unsaved bytes that a token may carry on. With more it waits until they are saved.
     unsaved_bytes: usize = 16 << 10, 100;
+    /// With `--run-ahead`, the locks that may have unsaved releases at one node. Beyond it, unlocks wait.
+    locks_ahead: usize = 4096, 3;
+    /// The same for the unsaved bytes of one lock.
+    bytes_ahead: usize = 256 << 10, 200;
+    /// A lock that a node takes again within so many of its sections counts as revisited.
+    revisit_sections: u64 = 1024, 4;
     /// Saved bytes that a grant may always bring. See [`Self::push_limit`].
     pushed_bytes: usize = 1024, 8;
     /// What it may bring besides, in halves of what a section changes.

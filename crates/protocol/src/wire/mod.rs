@@ -29,7 +29,7 @@ pub use purpose::Purpose;
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Barrier, Outcome};
 use crate::{CondId, Epoch, LockId, ShardId, WorkerId};
-use lockclock_memory::{Block, Stamp};
+use lockclock_memory::{Block, Clock, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// The protocol's version, which the handshake compares. It grows with each release that changes any message.
@@ -61,8 +61,8 @@ pub enum Message {
     Cond(CondId, RequestId, ToCondHome),
     /// A worker has been taken from a condition variable's queue.
     Wake(WorkerId),
-    /// To these locks' home: write their saved bytes back into their pages.
-    WriteBack(RequestId, Vec<LockId>),
+    /// To these locks' home: write their bytes back into their pages, through these clocks at least.
+    WriteBack(RequestId, Vec<(LockId, Clock)>),
     /// The pending request is complete.
     Done(RequestId),
     /// To another copy of a shard.
@@ -116,6 +116,8 @@ pub enum ToCoordinator {
     Recovered,
     /// The sender knows that the job has ended.
     Heard,
+    /// In answer to [`FromCoordinator::Flush`].
+    Flushed,
 }
 
 /// A worker's arrival at a barrier.
@@ -156,6 +158,8 @@ pub enum FromCoordinator {
     Farewell,
     /// Every node knows that the job has ended.
     Dismiss,
+    /// With `--run-ahead`, a round begins with this: say when every section whose unlock has returned is saved.
+    Flush,
 }
 
 impl Message {

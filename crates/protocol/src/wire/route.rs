@@ -11,7 +11,7 @@ impl Message {
         match self {
             _ if self.is_timeless() => true,
             Self::LockHome(lock, _) | Self::PageUser(_, ToPageUser::Delegable(lock)) => is_home(lock),
-            Self::WriteBack(_, locks) => locks.iter().all(is_home),
+            Self::WriteBack(_, locks) => locks.iter().all(|(lock, _)| is_home(lock)),
             Self::PageHome(block, _) => view.primary(view.shard_of_block(*block)) == to,
             Self::PageUser(
                 _,

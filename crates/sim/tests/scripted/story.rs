@@ -41,6 +41,7 @@ impl Story {
             mode: Mode::Ranks(ranks),
             consistency: Consistency::Auto,
             on_failure: OnFailure::Continue,
+            run_ahead: false,
             failure_timeout: TIMEOUT,
             memory: 1 << 36,
             cache: None,

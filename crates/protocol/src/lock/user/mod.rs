@@ -3,7 +3,9 @@
 //! Why it is safe. A release is made, and so sent or handed on, only when all that its worker was shown
 //! under its other locks is saved. What it was shown under the same lock is saved first anyway. So nothing
 //! saved ever depends on something that a crash can take back.
+//! With `--run-ahead` nobody waits for that ([`ahead`]).
 
+mod ahead;
 mod write_back;
 
 use super::sections::Sections;
@@ -55,18 +57,17 @@ pub(crate) struct Grant {
     pub publishing: bool,
 }
 
-/// Whether each of the last eight sections wrote the page that its mutex lies on. If most did, that page is
-/// fetched while the token of a lock never met before is on its way.
+/// Whether something was true of each of the node's last sixteen sections.
 #[derive(Default)]
-struct MutexPageWrites(u8);
+struct Habit(u16);
 
-impl MutexPageWrites {
-    fn note(&mut self, written: bool) {
-        self.0 = self.0 << 1 | u8::from(written);
+impl Habit {
+    fn note(&mut self, was_true: bool) {
+        self.0 = self.0 << 1 | u16::from(was_true);
     }
 
-    fn are_usual(&self) -> bool {
-        self.0.count_ones() > u8::BITS / 2
+    fn is_usual(&self) -> bool {
+        self.0.count_ones() > u16::BITS / 2
     }
 }
 
@@ -78,7 +79,12 @@ pub(crate) struct LockUser {
     holding_back: FxHashSet<LockId>,
     /// Mutexes that have been used with a condition variable, so that their unlocks publish.
     publishing: FxHashSet<LockId>,
-    mutex_page_writes: MutexPageWrites,
+    ahead: ahead::Ahead,
+    /// Sections write the page that their mutex lies on. It is then fetched while a new lock's token is on its way.
+    mutex_page_writes: Habit,
+    /// Sections take a lock that this node took a short while ago. Tokens then stay until another node asks.
+    revisits: Habit,
+    turns: u64,
 }
 
 impl LockUser {
@@ -158,6 +164,7 @@ impl LockUser {
                 return LockEvent::Read { block, pages, changes, others, covers };
             }
         }
+        self.note_progress(lock, cx);
         LockEvent::Progressed
     }
 
@@ -172,7 +179,7 @@ impl LockUser {
         } else {
             token.tries.add(worker);
         }
-        if token.clock() == Clock::ZERO && token.predicted.is_empty() && self.mutex_page_writes.are_usual() {
+        if token.clock() == Clock::ZERO && token.predicted.is_empty() && self.mutex_page_writes.is_usual() {
             token.predicted.push(lock.0.page());
         }
         Some(&token.predicted)
@@ -200,8 +207,16 @@ impl LockUser {
             publishing,
         };
         let shown = token.clock();
+        self.note_turn(lock, cx);
         self.sections(holder).begin(lock, shown, publishing);
         Some(grant)
+    }
+
+    fn note_turn(&mut self, lock: LockId, cx: &Context) {
+        let token = self.tokens.get_mut(&lock).expect("the token is here");
+        self.turns += 1;
+        let last = token.last_turn.replace(self.turns);
+        self.revisits.note(last.is_some_and(|last| self.turns - last <= cx.job.limits.revisit_sections));
     }
 
     /// Counts a section whose worker has asked to end it.
@@ -215,6 +230,9 @@ impl LockUser {
     /// worker becomes a watcher.
     pub fn await_shown_saved(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) -> bool {
         planted::bug!(ReleaseBeforeItsCauses if except.is_some() => return true);
+        if cx.job.run_ahead {
+            return true;
+        }
         let held = self.sections.get(&worker).into_iter().flat_map(|sections| &sections.held);
         let unsaved = held
             .filter(|held| Some(held.lock) != except)
@@ -226,7 +244,7 @@ impl LockUser {
     /// Whether a clock is saved. If not, the worker becomes one of the lock's [watchers](Self::take_watchers).
     pub fn await_saved(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
         let token = self.token(lock);
-        if token.holder == Some(worker) && token.is_holding_back() {
+        if (token.holder == Some(worker) || cx.job.run_ahead) && token.is_holding_back() {
             token.submit(lock, cx);
         }
         if !token.is_saved(clock) && !token.watchers.contains(&worker) {
@@ -252,9 +270,15 @@ impl LockUser {
     ) -> Clock {
         let nested = self.sections(worker).release(lock, &changes, keep);
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
+        if self.revisits.is_usual() && !changes.is_empty() {
+            token.keep();
+        }
         let clock = token.commit(lock, changes, nested, &mut merge, cx);
         if token.is_holding_back() {
             self.holding_back.insert(lock);
+        }
+        if cx.job.run_ahead && !token.is_saved(clock) {
+            self.ahead.locks.insert(lock);
         }
         if !keep {
             token.holder = None;
@@ -291,6 +315,7 @@ impl LockUser {
 
     /// Reports to each lock's home in a new epoch, and asks again for the tokens that are wanted.
     pub fn enter(&mut self, cx: &mut Context) {
+        self.ahead.flushing = None;
         for (&lock, token) in &mut self.tokens {
             token.enter(lock, cx);
             token.advance(lock, cx);

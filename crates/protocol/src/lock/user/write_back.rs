@@ -31,9 +31,8 @@ impl LockUser {
     }
 
     fn write_back(&mut self, worker: WorkerId, locks: impl IntoIterator<Item = LockId>, cx: &mut Context) {
-        // All that this worker was shown of a lock is saved, so it is no later than this.
-        let saved: Vec<_> = locks.into_iter().map(|lock| (lock, self.token(lock).saved())).collect();
-        self.write_back_through(worker, saved, cx);
+        let seen: Vec<_> = locks.into_iter().map(|lock| (lock, self.token(lock).flush(lock, cx))).collect();
+        self.write_back_through(worker, seen, cx);
     }
 
     /// Writes back every lock that this node knows. `gaps` has the clocks through which it lacks some locks' bytes.
@@ -47,18 +46,18 @@ impl LockUser {
         self.write_back_through(worker, gaps, cx);
     }
 
-    /// Writes back each lock, unless that has been done through the clock beside it, which is saved.
+    /// Writes back each lock, unless that has been done through the clock beside it, which is submitted.
     fn write_back_through(
         &mut self,
         worker: WorkerId,
         locks: impl IntoIterator<Item = (LockId, Clock)>,
         cx: &mut Context,
     ) {
-        let mut by_shard = BTreeMap::<ShardId, Vec<LockId>>::new();
-        for (lock, saved) in locks {
-            if saved > self.token(lock).written_back {
-                self.sections(worker).writing_back.push((lock, saved));
-                by_shard.entry(cx.view.shard_of_lock(lock)).or_default().push(lock);
+        let mut by_shard = BTreeMap::<ShardId, Vec<_>>::new();
+        for (lock, clock) in locks {
+            if clock > self.token(lock).written_back {
+                self.sections(worker).writing_back.push((lock, clock));
+                by_shard.entry(cx.view.shard_of_lock(lock)).or_default().push((lock, clock));
             }
         }
         for locks in by_shard.into_values() {

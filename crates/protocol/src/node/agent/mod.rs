@@ -207,7 +207,9 @@ impl Agent {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
             // The release may have made a page stale, which then lacks the worker's own bytes.
-            Task::Save(lock, clock) if self.locks.await_saved(worker, lock, clock, cx) => {
+            Task::Save(lock, clock)
+                if self.locks.may_run_ahead(lock, cx) || self.locks.await_saved(worker, lock, clock, cx) =>
+            {
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
             Task::Publish(publication) if self.locks.await_shown_saved(worker, None, cx) => {

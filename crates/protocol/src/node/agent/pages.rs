@@ -3,7 +3,7 @@
 use super::Agent;
 use super::client::{Publication, Sequel, Task};
 use crate::context::Context;
-use crate::page::PageEvent;
+use crate::page::{Occasion, PageEvent};
 use crate::types::call::Refusal;
 use crate::wire::ToPageUser;
 use crate::wire::request::WriteBack;
@@ -48,6 +48,10 @@ impl Agent {
         cx: &mut Context,
     ) -> Sequel {
         self.pages.begin_publication(worker, self.barriers.team_of(worker), publication.occasion);
+        if cx.job.run_ahead && matches!(publication.occasion, Occasion::Barrier { .. }) {
+            // They then travel beside the arrival, and not after its round has begun.
+            self.locks.submit_held_back(cx);
+        }
         if let WriteBack::Used { except } = publication.write_back {
             self.locks.write_back_used(worker, except, cx);
         }

@@ -18,6 +18,10 @@ impl Agent {
         self.facts
     }
 
+    pub fn begin_flush(&mut self, cx: &mut Context) {
+        self.locks.begin_flush(cx);
+    }
+
     pub fn begin_round(&mut self) {
         self.pages.doubt_delegations();
     }

@@ -256,7 +256,7 @@ impl Engine {
             Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
             Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
             Message::Cond(cond, request_id, message) => home.handle_cond(from, cond, request_id, message, cx),
-            Message::WriteBack(request_id, locks) => home.handle_write_back(from, request_id, locks),
+            Message::WriteBack(request_id, locks) => home.handle_write_back(from, request_id, locks, cx),
             Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
             Message::Coordinator(message) => home.handle_coordinator(message, cx),
             Message::PageUser(_, ToPageUser::WrittenBack(delegated)) => home.handle_written_back(&delegated),
@@ -281,6 +281,7 @@ impl Engine {
                 self.post.handle_facts(|worker| agent.presence(worker), cx);
             }
             FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
+            FromCoordinator::Flush => agent.begin_flush(cx),
             FromCoordinator::Round { time, low_watermark } => {
                 cx.time = cx.time.max(time);
                 cx.low_watermark = cx.low_watermark.max(low_watermark);
