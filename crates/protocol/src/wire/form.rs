@@ -60,7 +60,7 @@ impl WellFormed for ToLockUser {
 impl ToPageHome {
     fn stays_in(&self, block: Block) -> bool {
         match self {
-            Self::Publish(_, changes) => is_of(block, changes),
+            Self::Publish(_, changes, _) => is_of(block, changes),
             Self::WriteBack(changes, wishes) => {
                 is_of(block, changes) && wishes.iter().all(|(page, ..)| page.block() == block)
             }

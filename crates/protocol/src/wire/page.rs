@@ -1,7 +1,7 @@
 //! The messages of a block of pages.
 
 use super::RequestId;
-use crate::{LockId, NodeId};
+use crate::{LockId, NodeId, WorkerId};
 use lockclock_memory::{Clock, EncodedDiff, Excerpts, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -20,8 +20,9 @@ pub enum ToPageHome {
         /// Those that I will take from their owners.
         borrowing: Option<Borrowing>,
     },
-    /// Keep these unlocked writes. The acknowledgement offers pages that may now be claimed.
-    Publish(RequestId, Arc<EncodedDiff>),
+    /// Keep these unlocked writes. The acknowledgement offers pages that may now be claimed. A job that outlives its
+    /// workers names the worker whose barrier they are for.
+    Publish(RequestId, Arc<EncodedDiff>, Option<WorkerId>),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
     /// Each lock named wants the page beside it delegated to it, or does not.
     WriteBack(Arc<EncodedDiff>, Vec<(Page, LockId, bool)>),

@@ -3,15 +3,17 @@
 //! A node may claim a page that it has published three times with no other node writing it. In a job that outlives its
 //! workers the page could then be lost, so no other node may be using it at all.
 
-use crate::NodeId;
 use crate::context::Context;
 use crate::wire::ToPageUser;
+use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, PageSet};
 use smallvec::SmallVec;
 
 /// The pages that a node has published once, and twice, with no other node's use between.
 struct Streak {
     writer: NodeId,
+    /// Each worker's barriers are counted apart, or a team of three would make a streak in one step.
+    stepper: Option<WorkerId>,
     once: PageSet,
     twice: PageSet,
 }
@@ -95,7 +97,7 @@ impl Copyset {
     pub fn count_publication(
         &mut self,
         block: Block,
-        writer: NodeId,
+        (writer, stepper): (NodeId, Option<WorkerId>),
         changed: PageSet,
         shared: PageSet,
         cx: &mut Context,
@@ -103,10 +105,14 @@ impl Copyset {
         let shared = if cx.outlives_workers() { shared } else { PageSet::NONE };
         self.break_streaks(changed, Some(writer));
         self.break_streaks(shared, None);
-        let index = self.streaks.iter().position(|streak| streak.writer == writer).unwrap_or_else(|| {
-            self.streaks.push(Streak { writer, once: PageSet::NONE, twice: PageSet::NONE });
-            self.streaks.len() - 1
-        });
+        let index = self
+            .streaks
+            .iter()
+            .position(|streak| (streak.writer, streak.stepper) == (writer, stepper))
+            .unwrap_or_else(|| {
+                self.streaks.push(Streak { writer, stepper, once: PageSet::NONE, twice: PageSet::NONE });
+                self.streaks.len() - 1
+            });
         let (streak, changed) = (&mut self.streaks[index], changed & !shared);
         planted::bug!(OwnedTooSoon => (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed));
         let thrice = streak.twice & changed;
@@ -158,8 +164,8 @@ impl Copyset {
 
     /// The written pages that a node may claim.
     pub fn claimable(&self, node: NodeId, cx: &Context) -> PageSet {
-        let streak = self.streaks.iter().find(|streak| streak.writer == node);
+        let streaks = self.streaks.iter().filter(|streak| streak.writer == node);
         let used = if cx.outlives_workers() { self.used_by_others(node) } else { PageSet::NONE };
-        streak.map_or(PageSet::NONE, |streak| streak.twice & !used)
+        streaks.fold(PageSet::NONE, |all, streak| all | streak.twice) & !used
     }
 }

@@ -11,7 +11,6 @@ mod notice_batches;
 mod owners;
 
 use super::delegations::Writers;
-use crate::NodeId;
 use crate::context::Context;
 use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
@@ -19,6 +18,7 @@ use crate::wire::{
     Borrowing, Claim, Claimed, Fetched, Message, Op, PageWrite, RequestId, Source, ToPageHome, ToPageUser,
     Transfer,
 };
+use crate::{NodeId, WorkerId};
 use copyset::Copyset;
 use lockclock_memory::{Block, Clock, Page, PageSet};
 use notice_batches::NoticeBatches;
@@ -41,6 +41,8 @@ struct DirectoryEntry {
 struct Coming {
     /// The pages that other nodes had.
     shared: PageSet,
+    /// The worker whose barrier it is for, where that matters.
+    stepper: Option<WorkerId>,
     /// Fetches of those pages. Were they served now, they would only need another notice.
     fetches: Vec<(NodeId, ToPageHome)>,
 }
@@ -187,9 +189,9 @@ impl Pages {
             ToPageHome::Fetch { have, .. } => {
                 return entry.fetch(from, block, need | ahead, &have, stored, cx);
             }
-            ToPageHome::Publish(id, changes) => {
+            ToPageHome::Publish(id, changes, stepper) => {
                 let shared = self.begin_notice_batch(block, need, Some(from), cx);
-                self.entry(block).coming.push_back(Coming { shared, fetches: Vec::new() });
+                self.entry(block).coming.push_back(Coming { shared, stepper, fetches: Vec::new() });
                 self.notice_batches.advance(shard, cx);
                 (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, id))
             }
@@ -237,8 +239,13 @@ impl Pages {
                 let entry = self.entry(block);
                 let came = entry.coming.pop_front().expect("it was logged in this epoch");
                 let saved = chains.store(shard).home_block(block).saved();
-                let offer =
-                    entry.copyset.count_publication(block, node, changed & !saved, shared | came.shared, cx);
+                let offer = entry.copyset.count_publication(
+                    block,
+                    (node, came.stepper),
+                    changed & !saved,
+                    shared | came.shared,
+                    cx,
+                );
                 Some((node, acknowledgement(block, id, offer), came.fetches))
             }
             Some(Then::Send(node, message)) => Some((node, message, Vec::new())),

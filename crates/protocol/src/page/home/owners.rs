@@ -171,7 +171,7 @@ pub(super) fn wants(message: &ToPageHome, stored: &HomeBlock) -> (PageSet, PageS
         ToPageHome::WriteBack(changes, _) => {
             (changes.pages().collect::<PageSet>() & !stored.bygone(), PageSet::NONE)
         }
-        ToPageHome::Publish(_, changes) => (changes.pages().collect(), PageSet::NONE),
+        ToPageHome::Publish(_, changes, _) => (changes.pages().collect(), PageSet::NONE),
         _ => Default::default(),
     }
 }

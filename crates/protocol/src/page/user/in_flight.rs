@@ -16,6 +16,7 @@ pub(super) enum Sent {
         oldest: Stamp,
         /// The pages to claim, if their home offers them.
         claimable: PageSet,
+        stepper: Option<WorkerId>,
     },
     Surrender(Arc<Surrender>),
     Claim(Claim),
@@ -35,7 +36,9 @@ impl Sent {
 
     fn send(&self, id: RequestId, block: Block, cx: &mut Context) {
         match self {
-            Self::Publish { diff, .. } => cx.tell_page_home(block, ToPageHome::Publish(id, diff.clone())),
+            Self::Publish { diff, stepper, .. } => {
+                cx.tell_page_home(block, ToPageHome::Publish(id, diff.clone(), *stepper))
+            }
             Self::Surrender(surrender) => {
                 cx.tell_page_home(block, ToPageHome::Surrender(id, surrender.clone()))
             }

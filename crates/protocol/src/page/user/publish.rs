@@ -118,7 +118,8 @@ impl PageUser {
         self.update_borrowers(block, pages | abandoned, cx);
         self.capture(block, pages, cx);
         let claimable = self.claimable(worker, occasion, block, cx);
-        self.send_unpublished(block, claimable, cx);
+        let is_step = cx.outlives_workers() && matches!(occasion, Occasion::Barrier { .. });
+        self.send_unpublished(block, claimable, is_step.then_some(worker), cx);
         if occasion.sends_pages_home(cx) {
             let cached = self.block(block);
             let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.ever_writable);
@@ -142,10 +143,16 @@ impl PageUser {
         steady
     }
 
-    pub(super) fn send_unpublished(&mut self, block: Block, claimable: PageSet, cx: &mut Context) {
+    pub(super) fn send_unpublished(
+        &mut self,
+        block: Block,
+        claimable: PageSet,
+        stepper: Option<WorkerId>,
+        cx: &mut Context,
+    ) {
         if let Some((diff, oldest)) = self.unpublished.take(block) {
             cx.counters.published_bytes += diff.len() as u64;
-            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest, claimable }, cx);
+            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest, claimable, stepper }, cx);
         }
     }
 
