@@ -1,0 +1,66 @@
+//! Releases that have *run ahead*: their unlocks have returned, and they are not known to be saved.
+//!
+//! Why it is safe. Such a release goes on with its token like any unsaved one, so the next holder sees it. A publication
+//! names the clocks that it needs written back, and the lock's home waits for those. Before a round, every node
+//! *flushes*: it sees all such releases saved. And a crash that takes one back also ends the job, before the lock is
+//! granted again or a round begins. So no program can tell that its unlocks have not waited.
+
+use super::LockUser;
+use crate::LockId;
+use crate::context::Context;
+use crate::wire::ToCoordinator;
+use lockclock_memory::Clock;
+use rustc_hash::FxHashSet;
+
+#[derive(Default)]
+pub(super) struct Ahead {
+    /// The locks that have such releases, made at this node.
+    pub locks: FxHashSet<LockId>,
+    /// The clocks that the flush under way has yet to see saved.
+    pub flushing: Option<Vec<(LockId, Clock)>>,
+}
+
+impl LockUser {
+    /// Whether an unlock may return before its release is saved.
+    pub fn may_run_ahead(&self, lock: LockId, cx: &Context) -> bool {
+        let limits = &cx.job.limits;
+        let gathered = || self.tokens.get(&lock).map_or(0, |token| token.gathered_bytes());
+        cx.job.run_ahead && self.ahead.locks.len() <= limits.locks_ahead && gathered() <= limits.bytes_ahead
+    }
+
+    /// Submits all that has run ahead, and tells the coordinator when it is saved.
+    pub fn begin_flush(&mut self, cx: &mut Context) {
+        let locks: Vec<LockId> = self.ahead.locks.iter().copied().collect();
+        planted::bug!(RoundMissesReleasesAhead => let locks = Vec::new());
+        let flush = |lock| {
+            let token = self.tokens.get_mut(&lock)?;
+            let clock = token.flush(lock, cx);
+            token.await_saved(lock, cx);
+            Some((lock, clock))
+        };
+        self.ahead.flushing = Some(locks.into_iter().filter_map(flush).collect());
+        self.advance_flush(cx);
+    }
+
+    /// More of a lock's releases may be saved.
+    pub(super) fn note_progress(&mut self, lock: LockId, cx: &mut Context) {
+        if cx.job.run_ahead && self.tokens[&lock].is_saved(self.tokens[&lock].clock()) {
+            self.ahead.locks.remove(&lock);
+        }
+        self.advance_flush(cx);
+    }
+
+    fn advance_flush(&mut self, cx: &mut Context) {
+        let Some(awaited) = &mut self.ahead.flushing else { return };
+        // A token that has been forgotten was saved, and a new one for its lock starts at zero.
+        let is_saved = |&mut (lock, clock): &mut (LockId, Clock)| {
+            !self.ahead.locks.contains(&lock)
+                || self.tokens.get(&lock).is_none_or(|token| token.is_saved(clock))
+        };
+        while awaited.pop_if(is_saved).is_some() {}
+        if awaited.is_empty() {
+            self.ahead.flushing = None;
+            cx.tell_coordinator(ToCoordinator::Flushed);
+        }
+    }
+}
