@@ -203,6 +203,20 @@ fn msync_saves_no_part_of_a_section_whose_thread_then_dies() {
 }
 
 #[test]
+fn two_mappings_of_one_file_agree_or_earn_a_warning() {
+    let program = Program::new("mapped_files.c");
+    let job = program.compare("", "views");
+    assert_eq!(job.stderr, "");
+    job.success();
+    assert!(program.compare("", "overlap").stderr.contains("two mappings of one file overlap"));
+}
+
+#[test]
+fn tagged_lines_bear_the_number_of_their_thread() {
+    assert!(Program::new("output.c").run("--tag-output", "").success().contains("[3] line 2"));
+}
+
+#[test]
 fn a_mapping_that_is_unmapped_in_pieces_is_freed() {
     Program::new("mapped_files.c").compare("--memory 64M", "pieces").success();
 }

@@ -48,6 +48,7 @@ mod threads {
         pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
             open()
         }
+        pub use opening as piping;
         pub fn reopening(_: *mut FILE, open: impl FnOnce() -> *mut FILE) -> *mut FILE {
             open()
         }

@@ -37,7 +37,7 @@ macro_rules! opens {
 opens! {
     fn fopen() by streams::opening;
     fn fopen64() by streams::opening;
-    fn popen() by streams::opening;
+    fn popen() by streams::piping;
     fn freopen(stream: *mut FILE) by streams::reopening;
     fn freopen64(stream: *mut FILE) by streams::reopening;
 }

@@ -37,6 +37,20 @@ static void *fill_slice_of_own_mapping(void *number) {
     return NULL;
 }
 
+/* Each thread maps the file for itself, and reads its neighbour's stores through that. */
+static void *pass_through_own_mapping(void *number) {
+    long next = ((long)number + 1) % TEAM;
+    char *own = map(open("mapped.bin", O_RDWR), WRITABLE);
+    for (char letter = 'a'; letter <= 'e'; letter++) {
+        own[(long)number * SLICE] = letter + (long)number;
+        pthread_barrier_wait(&barrier);
+        CHECK(own[next * SLICE] == letter + next);
+        pthread_barrier_wait(&barrier);
+    }
+    CHECK(munmap(own, SIZE) == 0);
+    return NULL;
+}
+
 /* Each thread syncs the whole mapping while the others store to it, and must find its own store in the file. */
 static void *store_and_sync(void *number) {
     int file = open("mapped.bin", O_RDONLY);
@@ -76,6 +90,16 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "slices")) {
         pthread_barrier_init(&barrier, NULL, TEAM);
         team(fill_slice_of_own_mapping);
+    } else if (!strcmp(argv[1], "views")) {
+        pthread_barrier_init(&barrier, NULL, TEAM);
+        team(pass_through_own_mapping);
+        mapping = map(file, WRITABLE);
+        CHECK(system("printf E | dd of=mapped.bin bs=1 seek=65537 conv=notrunc status=none") == 0);
+        char *view = mmap(NULL, SLICE, PROT_READ, MAP_SHARED, file, SLICE);
+        *(volatile char *)&mapping[SLICE] = 'V';
+        CHECK(*(volatile char *)view == 'V' && view[1] == 'E' && munmap(mapping, SIZE) == 0 && view[0] == 'V');
+    } else if (!strcmp(argv[1], "overlap")) {
+        CHECK(mmap(NULL, SLICE, WRITABLE, MAP_SHARED, file, 0) != MAP_FAILED && map(file, WRITABLE));
     } else if (!strcmp(argv[1], "syncs")) {
         mapping = map(file, WRITABLE);
         team(store_and_sync);

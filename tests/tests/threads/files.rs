@@ -67,3 +67,10 @@ fn programs_whose_threads_share_files_give_the_same_bytes() {
         sandbox.shell(&script).finish().success();
     }
 }
+
+#[test]
+fn a_file_stream_of_the_cxx_library_works_from_any_thread() {
+    if installed(&["c++"]) {
+        Program::new("any_fstream.cpp").compare_under(&["auto", "release"], "");
+    }
+}

@@ -4,12 +4,12 @@
 //! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
 use super::commons::{List, Place, Record};
-use super::program::strings;
+use super::program::{environ, strings};
 use super::trap::{Emulated, SystemCall, forward, pointers};
 use super::{ACTIVE, in_program, is_alone, me, output, program_or_libc, trap};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
-use lockclock::{next, runtime, staged};
+use lockclock::{next, runtime};
 use lockclock_protocol::WorkerId;
 use lockclock_sys::descriptor::out_of_the_way;
 use rustix::io::Errno;
@@ -84,8 +84,29 @@ unsafe extern "C" fn vfork() -> pid_t {
     std::arch::naked_asm!("push rax", "call {choose}", "pop rcx", "jmp rax", choose = sym choose)
 }
 
-staged! {
-    fn [system](command: *const c_char => Text) -> c_int;
+#[unsafe(no_mangle)]
+unsafe extern "C" fn system(command: *const c_char) -> c_int {
+    let real = next!(fn system(*const c_char) -> c_int);
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe {
+        let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
+        running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr)))
+    }
+}
+
+/// Runs a function of libc's that spawns a shell, with nothing for that child to read in shared memory.
+pub fn running_shell<R>(run: impl FnOnce() -> R) -> R {
+    if !in_program() {
+        return run();
+    }
+    // SAFETY: the environment is a list of strings, and it is put back before the program goes on.
+    unsafe {
+        let (shared, private) = (environ, PrivateTexts::of(environ.cast()));
+        environ = private.pointers.as_ptr() as _;
+        let result = runtime::on_private_stack(run);
+        environ = shared;
+        result
+    }
 }
 
 type Texts = *const *const c_char;

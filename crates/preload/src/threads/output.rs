@@ -40,6 +40,8 @@ struct Streams {
     files: [usize; 2],
     /// What the descriptors led to at first.
     inodes: [Option<u64>; 2],
+    /// With `--tag-output` a thread writes to its own stream, whose lines bear its number.
+    is_tagged: bool,
     /// `std::cout` and its `flush`, in a C++ program.
     cout: Option<(usize, Method)>,
 }
@@ -73,6 +75,7 @@ fn with_lines<R>(work: impl FnOnce(&mut [Line; 2]) -> R) -> R {
 
 /// C++'s streams are set up by the executable's constructors, which run only in `main`; so it is done here.
 pub fn start() {
+    let is_tagged = std::env::var_os("LOCKCLOCK_TAGGED").is_some();
     // SAFETY: the names are those of C++'s library, where these are their types.
     unsafe {
         let find = |name: &std::ffi::CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
@@ -81,7 +84,12 @@ pub fn start() {
             set_up(std::ptr::dangling_mut());
             (find(c"_ZSt4cout").addr(), flush)
         });
-        STREAMS.get_or_init(|| Streams { files: [stdout.addr(), stderr.addr()], inodes: inodes(), cout });
+        STREAMS.get_or_init(|| Streams {
+            files: [stdout.addr(), stderr.addr()],
+            inodes: inodes(),
+            is_tagged,
+            cout,
+        });
     }
 }
 
@@ -226,7 +234,8 @@ fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Err
             lines[index].text.drain(..length).collect::<Vec<_>>()
         });
         let print = Print { index, text: text.into() };
-        let outcome = if print.text.is_empty() || me() == MAIN {
+        let is_tagged = || streams().is_tagged && remote::try_ask(MAIN, &IsRedirected) != Some(true);
+        let outcome = if print.text.is_empty() || me() == MAIN || is_tagged() {
             print.run()
         } else {
             IS_SENDING.store(index == 0, Relaxed);

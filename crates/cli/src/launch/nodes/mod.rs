@@ -27,6 +27,8 @@ use std::sync::mpsc::Sender;
 
 /// Tells workers, whose output is a socket, that it ends on a terminal and should come line by line.
 const TERMINAL_VARIABLE: &str = "LOCKCLOCK_TERMINAL";
+/// Tells threads that each is to write its own output, so that its lines bear its number and not `main`'s.
+const TAGGED_VARIABLE: &str = "LOCKCLOCK_TAGGED";
 
 /// The nodes that a launcher has started. Dropping this kills them, and waits for their last output.
 pub trait Nodes {
@@ -55,6 +57,7 @@ pub fn start(
     let mut environment: Vec<_> =
         env::vars_os().chain(added.map(|(name, value)| (name.into(), value.into()))).collect();
     environment.extend(io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into())));
+    environment.extend(options.tag_output.then(|| (TAGGED_VARIABLE.into(), "1".into())));
     Ok(if setting.cluster.role == Role::Head {
         Box::new(ssh::Remote::start(setting, &environment, style, audience)?)
     } else {

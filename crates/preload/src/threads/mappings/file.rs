@@ -6,7 +6,7 @@
 
 use super::header::Header;
 use super::identity::Identity;
-use super::{bytes, copy_changed, read_in, status};
+use super::{PIECE_BYTES, bytes, copy_changed, read_in, status};
 use crate::threads::{Solo, commons, me, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
@@ -42,13 +42,11 @@ pub struct SharedFile {
 /// Why a part of a mapping is written back.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Occasion {
-    /// The file is about to be read.
+    /// The file is about to be read, or the part to be unmapped.
     Reading,
     /// The program wants it on the disk.
     Syncing,
-    /// Nobody will use that part again.
-    Unmapping,
-    /// Nobody will use the file again either, unless it has a name.
+    /// Nobody will use the mapping again, nor the file, unless it has a name.
     Exiting,
 }
 
@@ -178,6 +176,24 @@ impl Header {
             }
             munmap(real, length)
         }
+    }
+
+    /// Makes `part` show the bytes that have changed in the file. It stores no others, since threads may be using them.
+    /// The mapping must be writable, and locked.
+    pub fn catch_up(&mut self, part: Range<usize>, file: BorrowedFd) -> Result<(), Errno> {
+        for start in part.clone().step_by(PIECE_BYTES) {
+            let piece = start..part.end.min(start + PIECE_BYTES);
+            let mut now = vec![0; piece.len()];
+            read_in(file, self.offset_of(start), &mut now)?;
+            // SAFETY: both are the mapping's.
+            let (twin, contents) =
+                unsafe { (bytes(self.twin_of(piece.clone()).expect("it is writable")), bytes(piece)) };
+            if now != twin {
+                (0..now.len()).filter(|&at| now[at] != twin[at]).for_each(|at| contents[at] = now[at]);
+                copy_changed(&now, twin);
+            }
+        }
+        Ok(())
     }
 
     /// Makes `part` show what a system call has just written to the file.

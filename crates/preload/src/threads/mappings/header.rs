@@ -1,5 +1,5 @@
-//! How a mapping lies in its block of the shared heap: a page that describes it, its contents, a bit for each
-//! page that has been unmapped, and last a twin, if stores are to reach a file.
+//! How a mapping lies in its block of the shared heap: a page that describes it, its contents, a count for each
+//! page of how many times it is mapped, and last a twin, if stores are to reach a file.
 
 use super::file::SharedFile;
 use crate::threads::{commons, heap};
@@ -36,8 +36,11 @@ pub struct Header {
 
 const _: () = assert!(size_of::<Header>() <= PAGE_SIZE);
 
-fn bitmap_bytes(length: usize) -> usize {
-    (length / PAGE_SIZE).div_ceil(8).next_multiple_of(PAGE_SIZE)
+/// How many times a page is mapped, less one, so that a new block needs no writing.
+type Count = i32;
+
+fn counts_bytes(length: usize) -> usize {
+    (length / PAGE_SIZE * size_of::<Count>()).next_multiple_of(PAGE_SIZE)
 }
 
 /// The start of the block that holds `address`, if its first word is `mark`.
@@ -62,7 +65,7 @@ impl Header {
     pub fn make(length: usize, kind: Kind) -> Result<&'static mut Self, Errno> {
         let length = length.checked_next_multiple_of(PAGE_SIZE).ok_or(Errno::NOMEM)?;
         let copies = if kind == (Kind::SharedFile { is_writable: true }) { 2 } else { 1 };
-        let bytes = length.saturating_mul(copies).saturating_add(PAGE_SIZE + bitmap_bytes(length));
+        let bytes = length.saturating_mul(copies).saturating_add(PAGE_SIZE + counts_bytes(length));
         let block = heap::allocate(bytes, PAGE_SIZE, true).ok_or(Errno::NOMEM)?;
         // SAFETY: the block is ours, and zeroed.
         let header = unsafe { &mut *(block as *mut Self) };
@@ -83,36 +86,32 @@ impl Header {
 
     /// What a part of the mapping held when it last agreed with its file, if stores are to reach that.
     pub fn twin_of(&self, part: Range<usize>) -> Option<Range<usize>> {
-        let distance = self.length + bitmap_bytes(self.length);
+        let distance = self.length + counts_bytes(self.length);
         (self.kind == Kind::SharedFile { is_writable: true })
             .then(|| part.start + distance..part.end + distance)
     }
 
-    /// Runs `work` under the mapping's own lock, which guards the header, the bits and the twin.
+    /// Runs `work` under the mapping's own lock, which guards the header, the counts and the twin.
     pub fn locked<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> R {
         commons::locked(std::ptr::from_mut(self).addr(), || work(std::hint::black_box(self)))
     }
 
-    fn bit_of(&self, address: usize) -> (*mut u8, u8) {
-        let page = (address - self.range().start) / PAGE_SIZE;
-        ((self.range().end + page / 8) as *mut u8, 1 << (page % 8))
+    fn count_of(&self, address: usize) -> *mut Count {
+        (self.range().end as *mut Count).wrapping_add((address - self.range().start) / PAGE_SIZE)
     }
 
     pub fn is_mapped(&self, address: usize) -> bool {
-        let (byte, bit) = self.bit_of(address);
-        // SAFETY: the bits are in the block.
-        unsafe { *byte & bit == 0 }
+        // SAFETY: the counts are in the block.
+        unsafe { *self.count_of(address) >= 0 }
     }
 
-    /// Notes that the pages of a part are mapped or not. True if that leaves none of the whole mapped.
-    pub fn set_mapped(&mut self, part: Range<usize>, mapped: bool) -> bool {
+    /// Changes the count of each page of a part. True if that leaves none of the whole mapped.
+    pub fn recount(&mut self, part: Range<usize>, change: impl Fn(Count) -> Count) -> bool {
         for page in self.clamp(part).step_by(PAGE_SIZE) {
-            if self.is_mapped(page) != mapped {
-                let (byte, bit) = self.bit_of(page);
-                // SAFETY: the bits are in the block.
-                unsafe { *byte ^= bit };
-                self.unmapped_pages = if mapped { self.unmapped_pages - 1 } else { self.unmapped_pages + 1 };
-            }
+            // SAFETY: the counts are in the block.
+            let count = unsafe { &mut *self.count_of(page) };
+            let before = std::mem::replace(count, change(*count).max(-1));
+            self.unmapped_pages = self.unmapped_pages + usize::from(*count < 0) - usize::from(before < 0);
         }
         self.unmapped_pages == self.length / PAGE_SIZE
     }

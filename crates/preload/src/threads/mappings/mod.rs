@@ -2,6 +2,7 @@
 //!
 //! A file is read in when it is mapped. If the mapping is shared, what was stored to it is written back by `msync`,
 //! by `munmap`, before a system call reads that part of the file, and at exit, by whichever thread does those.
+//! To map a part that a writable mapping already shows gives that same memory, so the two cannot disagree.
 
 mod file;
 mod header;
@@ -93,16 +94,32 @@ fn kind_of(source: Option<Source>, access: c_int, flags: c_int) -> Result<Kind, 
 }
 
 fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno> {
+    let shared = source.filter(|_| matches!(kind, Kind::SharedFile { .. }));
+    if let Some(start) = shared.and_then(|source| transfers::join_earlier(source, length, None)) {
+        publish_contents();
+        return Ok(start);
+    }
     let header = Header::make(length, kind)?;
     if let Some(source) = source {
         fill(header, source).inspect_err(|_| release(header))?;
-        // The program made none of these writes, so it cannot know that they need passing on. Within a section
-        // they go with its locks.
-        if !is_alone() && !commons::is_in_programs_section() {
-            crate::synchronise(Call::Publish).expect("a publication is never refused");
-        }
+        publish_contents();
     }
-    Ok(header.range().start)
+    let start = header.range().start;
+    // Another thread may have mapped the same part meanwhile.
+    let earlier = shared.and_then(|source| transfers::join_earlier(source, length, Some(header)));
+    if earlier.is_some() {
+        release(header);
+        publish_contents();
+    }
+    Ok(earlier.unwrap_or(start))
+}
+
+/// The program did not write what a new mapping holds, so it cannot know that this needs passing on. Within a section
+/// it goes with the locks.
+fn publish_contents() {
+    if !is_alone() && !commons::is_in_programs_section() {
+        crate::synchronise(Call::Publish).expect("a publication is never refused");
+    }
 }
 
 fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
@@ -131,7 +148,7 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
     let may_replace = flags & libc::MAP_FIXED_NOREPLACE == 0;
     let take = |header: &mut Header| {
         let is_free = may_replace || range.clone().step_by(PAGE_SIZE).all(|page| !header.is_mapped(page));
-        is_free.then(|| header.set_mapped(range.clone(), true)).is_some()
+        is_free.then(|| header.recount(range.clone(), |_| 0)).is_some()
     };
     if !header.map_or(may_replace, |header| header.locked(take)) {
         return Err(Errno::EXIST);
@@ -145,9 +162,9 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
 
 /// The block is freed once all of its pages have been unmapped, at once or piece by piece.
 fn unmap(header: &mut Header, part: Range<usize>) {
-    header.write_back(part.clone(), Occasion::Unmapping);
-    if header.clamp(part.clone()) == header.range() || header.locked(|header| header.set_mapped(part, false))
-    {
+    header.write_back(part.clone(), Occasion::Reading);
+    let is_all = header.twin_of(0..0).is_none() && header.clamp(part.clone()) == header.range();
+    if is_all || header.locked(|header| header.recount(part, |count| count - 1)) {
         release(header);
     }
 }

@@ -5,12 +5,13 @@ use super::file::Occasion;
 use super::header::Header;
 use super::identity::Identity;
 use super::opened::{Opened, Reopened};
-use super::status;
-use crate::threads::commons::{List, Place, Record};
+use super::{Source, status};
+use crate::threads::commons::{self, List, Place, Record};
 use crate::threads::stop;
 use crate::threads::trap::{SystemCall, descriptors, pointers};
 use libc::c_int;
 use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
 use rustix::fs::{FileType, Mode, OFlags, tell};
 use rustix::io::Errno;
 use std::ops::Range;
@@ -24,6 +25,8 @@ const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 struct Mapped {
     file: Identity,
     start: usize,
+    /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
+    is_joinable: bool,
 }
 
 // SAFETY: zeroes are an empty list.
@@ -31,7 +34,7 @@ static MAPPED: Record<List<Mapped, MAX_MAPPINGS>> = unsafe { Record::at(Place::M
 
 /// Adds a shared mapping of this file to the job's list.
 pub fn list(header: &Header) -> Result<(), Errno> {
-    let mapped = Mapped { file: header.file.identity, start: header.range().start };
+    let mapped = Mapped { file: header.file.identity, start: header.range().start, is_joinable: false };
     MAPPED.with(|list| list.push(mapped)).map(drop).ok_or(Errno::NOMEM)
 }
 
@@ -39,6 +42,58 @@ pub fn unlist(header: &Header) {
     MAPPED.with(|list| {
         let mapped = list.items().iter().copied().find(|mapped| mapped.start == header.range().start);
         mapped.inspect(|mapped| _ = list.remove(mapped));
+    });
+}
+
+/// Maps a part of a file once more, in an earlier mapping that has all of it, and gives its address there. If there is
+/// none, `own` becomes such a mapping.
+pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>) -> Option<usize> {
+    let (identity, length) = (Identity::of(file).ok()?, length.checked_next_multiple_of(PAGE_SIZE)?);
+    let (offsets, may_offer) =
+        (offset..offset.checked_add(length as u64)?, !commons::is_in_programs_section());
+    let join = |header: &mut Header| {
+        let part = header.showing(&offsets);
+        let is_whole =
+            part.len() == length && part.clone().step_by(PAGE_SIZE).all(|page| header.is_mapped(page));
+        (is_whole && header.catch_up(part.clone(), file).is_ok()).then(|| {
+            header.recount(part.clone(), |count| count + 1);
+            part.start
+        })
+    };
+    MAPPED.with(|list| {
+        let mut joinable = list.items().iter().filter(|mapped| mapped.file == identity && mapped.is_joinable);
+        let earlier = joinable.find_map(|mapped| Header::around(mapped.start)?.locked(join));
+        if let Some(own) = own.filter(|_| earlier.is_none()) {
+            let (start, is_writable) = (own.range().start, own.twin_of(0..0).is_some());
+            let mut others =
+                list.items().iter().filter(|mapped| mapped.file == identity && mapped.start != start);
+            if others.any(|other| is_rival(other, &offsets, is_writable)) {
+                warn_of_rivals();
+            }
+            let listed = list.items().iter_mut().filter(|mapped| mapped.start == start);
+            listed.for_each(|mapped| mapped.is_joinable = is_writable && may_offer);
+        }
+        earlier
+    })
+}
+
+/// Whether stores to one of two mappings would be missing from the other. Slices that only share a page at their ends
+/// do not count. Nor does a mapping that is still being made, since it may yet join this one.
+fn is_rival(other: &Mapped, offsets: &Range<u64>, is_writable: bool) -> bool {
+    Header::around(other.start).is_some_and(|header| {
+        let is_at_odds = other.is_joinable || is_writable && header.twin_of(0..0).is_none();
+        is_at_odds
+            && header.showing(offsets).step_by(PAGE_SIZE).filter(|&page| header.is_mapped(page)).count() > 1
+    })
+}
+
+fn warn_of_rivals() {
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    ONCE.call_once(|| {
+        runtime::warn(format_args!(
+            "two mappings of one file overlap, and neither will show what is stored to the other; first map all that \
+             is needed, for writing"
+        ))
     });
 }
 
@@ -111,12 +166,20 @@ impl MappedFile {
     }
 
     fn read_again(&self, offsets: Range<u64>) {
+        self.refresh(offsets, Header::read_again);
+    }
+
+    fn refresh(
+        &self,
+        offsets: Range<u64>,
+        read: fn(&mut Header, Range<usize>, BorrowedFd) -> Result<(), Errno>,
+    ) {
         let refresh = |header: &mut Header| {
             let (part, link) = (header.showing(&offsets), format!("/proc/self/fd/{}", self.file.as_raw_fd()));
             // The program's descriptor may be for writing only.
-            let outcome = header.read_again(part.clone(), self.file).or_else(|_| {
+            let outcome = read(header, part.clone(), self.file).or_else(|_| {
                 let open = move || rustix::fs::open(link, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
-                runtime::privately(|| header.read_again(part, runtime::on_private_stack(open)?.as_fd()))
+                runtime::privately(|| read(header, part, runtime::on_private_stack(open)?.as_fd()))
             });
             if let Err(error) = outcome {
                 stop(format_args!("wrote to a file that is mapped, and cannot read it again ({error})"));
@@ -153,7 +216,7 @@ pub unsafe fn before(call: SystemCall) -> Option<MappedFile> {
         SYS_splice | SYS_copy_file_range | SYS_sendfile | SYS_fallocate => {
             let source = if call.number == SYS_sendfile { second } else { first };
             MappedFile::of(source as c_int).inspect(|source| source.write_back(WHOLE_FILE));
-            // All of it will be read again, so it must have every store first.
+            // What the call changes is then all that differs from the twin.
             return MappedFile::of(target_of_copy(call)?).inspect(|target| target.write_back(WHOLE_FILE));
         }
         SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate => {
@@ -178,7 +241,10 @@ pub fn after(call: SystemCall, mapped: MappedFile, result: usize) {
     let [first, second, _, fourth, ..] = call.arguments;
     let is_positioned = !matches!(call.number, libc::SYS_write | libc::SYS_writev) && fourth as i64 >= 0;
     if target_of_copy(call).is_some() {
-        mapped.read_again(WHOLE_FILE);
+        mapped.refresh(WHOLE_FILE, |header, part, file| match header.twin_of(0..0) {
+            Some(_) => header.locked(|header| header.catch_up(part, file)),
+            None => header.read_again(part, file),
+        });
     } else if call.number == libc::SYS_ftruncate {
         mapped.read_again(second as u64..mapped.size.max(second as u64));
     } else if is_positioned {

@@ -6,7 +6,7 @@ use super::visit::{FlushAll, Open, Operation};
 use super::{AT_END, FAILED, fields, pages, standard_input};
 use crate::threads::heap::variadic;
 use crate::threads::trap::descriptors;
-use crate::threads::{MAIN, in_program, me, remote, stop};
+use crate::threads::{MAIN, children, in_program, me, remote, stop};
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
@@ -27,6 +27,11 @@ pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
         (stream, is_used) => return if is_used { stream } else { (pages::free(page), stream).1 },
     }
     page as _
+}
+
+/// The same for `popen`.
+pub fn piping(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
+    opening(|| children::running_shell(open))
 }
 
 /// Runs `freopen`, which can replace only a stream that is here.

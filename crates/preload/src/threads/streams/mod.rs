@@ -13,7 +13,7 @@ pub mod pages;
 mod proxy;
 mod visit;
 
-pub use functions::{opening, read_foreign, reopening, while_locked};
+pub use functions::{opening, piping, read_foreign, reopening, while_locked};
 pub use proxy::{build_at, discard_all, is_foreign, read_input, send_held_back, start};
 
 use libc::{FILE, c_int};

@@ -5,8 +5,8 @@
 
 use super::signature::Argument;
 use super::{Emulated, SystemCall, change_action, descriptors, pointers};
-use crate::threads::program::{environ, strings};
-use crate::threads::{output, stop};
+use crate::threads::program::strings;
+use crate::threads::stop;
 use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Use;
 use lockclock::runtime;
@@ -200,11 +200,4 @@ pub fn refuse_fork() -> ! {
 unsafe fn fetch_strings(list: *const *const c_char) {
     // SAFETY: the caller's promise, as for `strings`.
     unsafe { strings(list) }.for_each(|text| _ = std::hint::black_box(text));
-}
-
-/// Prepares for a child that runs in this process's memory until it calls `exec`.
-pub fn before_spawn() {
-    output::before_spawn();
-    // SAFETY: it is such a list.
-    unsafe { fetch_strings(environ.cast()) };
 }

@@ -232,7 +232,7 @@ unsafe fn refuse_impossible(call: SystemCall) {
     } else if clone_flags & libc::CLONE_VM == 0 {
         child::refuse_fork();
     }
-    child::before_spawn();
+    output::before_spawn();
 }
 
 fn is_futex_wait(operation: usize) -> bool {
