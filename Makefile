@@ -92,7 +92,7 @@ build/rtm: examples/rtm.c $(wildcard examples/rtm/*.h) | all build
 build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
 
-$(YARDSTICKS): build/%: benchmarks/%.c benchmarks/common.h | build
+$(YARDSTICKS) build/far_apart: build/%: benchmarks/%.c benchmarks/common.h | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
 
 build/wire_floor: benchmarks/wire_floor.c | build

@@ -104,6 +104,10 @@ impl<'a> Daemon<'a> {
     pub fn run(&mut self, mut poll: Poll) -> io::Result<()> {
         let mut events = Events::with_capacity(MAX_EVENTS);
         let mut keepalive = Keepalive::start(self.node.heartbeat_interval())?;
+        if self.slot == Slot(0) {
+            // Those that started earlier have their join requests ready, and would otherwise wait to repeat them.
+            (1..self.plan.job.slots()).for_each(|other| self.network.greet(Slot(other), now()));
+        }
         loop {
             keepalive.visit(&self.node, &self.network, now());
             if self.node.view().is_some() {

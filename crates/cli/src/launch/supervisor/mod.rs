@@ -95,9 +95,10 @@ impl<'a> Supervisor<'a> {
     pub fn run(mut self, events: &Receiver<Event>) -> (Ending, Picture) {
         while !self.is_done() {
             let mut batch: Vec<_> = events.recv_timeout(TICK).into_iter().chain(events.try_iter()).collect();
-            if batch.iter().any(|event| matches!(event, Event::News(_, News::Gone(_))))
-                && self.ending.is_none()
-            {
+            let is_gone = |event: &Event| matches!(event, Event::News(_, News::Gone(_)));
+            let has_ended = |event: &Event| matches!(event, Event::News(_, News::Notice(Notice::Ended(_))));
+            let mut before_the_end = batch.iter().take_while(|event| !has_ended(event));
+            if self.ending.is_none() && before_the_end.any(is_gone) {
                 // Ctrl-C kills nodes too, and their deaths may be heard of before the signal is.
                 std::thread::sleep(TICK);
                 batch.extend(events.try_iter());
