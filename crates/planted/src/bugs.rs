@@ -10,6 +10,8 @@ pub enum Bug {
     EmptyNodeServes,
     /// In a job that outlives its workers, a node comes to own a page at its first publication.
     OwnedTooSoon,
+    /// A new epoch does not ask again for the threads that the registry has yet to number.
+    SpawnsNotAskedAgain,
     /// Messages of earlier epochs are handled like any other.
     FenceRemoved,
     /// A barrier's round writes back only the locks that have nested releases.

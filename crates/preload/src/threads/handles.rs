@@ -4,7 +4,7 @@
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
 use super::signals::{self, Sent};
-use super::{MAIN, Solo, in_program, me, program_or_libc};
+use super::{MAIN, in_program, me, program_or_libc};
 use libc::{c_char, c_int, c_void, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
@@ -17,7 +17,8 @@ pub const MAINS: pthread_t = 1 << 63;
 const INDEX_BITS: u32 = 32;
 
 static OWN: AtomicU64 = AtomicU64::new(MAINS);
-static CHILDREN: Solo<Vec<WorkerId>> = Solo::new(Vec::new());
+/// How many threads this one has created.
+static CHILDREN: AtomicU64 = AtomicU64::new(0);
 
 pub fn set_own(handle: pthread_t) {
     OWN.store(handle, Relaxed);
@@ -27,17 +28,23 @@ fn own() -> pthread_t {
     OWN.load(Relaxed)
 }
 
-/// The handle of the next thread that this one creates.
-pub fn next() -> pthread_t {
-    MAINS
-        + 1
-        + (pthread_t::from(me().0) << INDEX_BITS)
-        + CHILDREN.with(|children| children.len()) as pthread_t
+fn of_child(index: u64) -> pthread_t {
+    MAINS + 1 + (pthread_t::from(me().0) << INDEX_BITS) + index
 }
 
-/// Notes which worker that thread is.
-pub fn add_child(worker: WorkerId) {
-    CHILDREN.with(|children| children.push(worker));
+/// The handle of the next thread that this one creates.
+pub fn next() -> pthread_t {
+    of_child(CHILDREN.load(Relaxed))
+}
+
+/// Notes that it has been created.
+pub fn add_child() {
+    CHILDREN.fetch_add(1, Relaxed);
+}
+
+/// Whether a handle names a thread. For this one's own children, that is known before their numbers are.
+pub fn exists(thread: pthread_t) -> bool {
+    (of_child(0)..next()).contains(&thread) || worker(thread).is_some()
 }
 
 /// The worker that a handle names.
@@ -49,9 +56,6 @@ pub fn worker(thread: pthread_t) -> Option<WorkerId> {
     }
     let number = thread.checked_sub(MAINS + 1)?;
     let (parent, index) = (WorkerId((number >> INDEX_BITS) as u32), number as u32);
-    if parent == me() {
-        return CHILDREN.with(|children| children.get(index as usize).copied());
-    }
     match runtime::call(Call::Ask(Question::Child(parent, index))) {
         Ok(Answer::Spawned(worker)) => Some(worker),
         _ => None,

@@ -24,8 +24,8 @@ struct MainsResult {
 // SAFETY: zeroes mean that it has not ended.
 static MAINS_RESULT: Record<MainsResult> = unsafe { Record::at(Place::MainsResult) };
 /// The threads that this one knows to be detached, and those that it has joined.
-static DETACHED: Solo<BTreeSet<WorkerId>> = Solo::new(BTreeSet::new());
-static JOINED: Solo<BTreeSet<WorkerId>> = Solo::new(BTreeSet::new());
+static DETACHED: Solo<BTreeSet<pthread_t>> = Solo::new(BTreeSet::new());
+static JOINED: Solo<BTreeSet<pthread_t>> = Solo::new(BTreeSet::new());
 
 /// Lets others join `main`, which has called `pthread_exit`.
 pub fn announce_mains_end(value: u64) {
@@ -33,11 +33,12 @@ pub fn announce_mains_end(value: u64) {
     MAINS_RESULT.announce();
 }
 
-/// The thread, unless it is known that it can be neither joined nor detached.
-fn joinable(thread: pthread_t) -> Result<WorkerId, c_int> {
-    let worker = handles::worker(thread).filter(|worker| !JOINED.with(|joined| joined.contains(worker)));
-    let worker = worker.ok_or(libc::ESRCH)?;
-    if DETACHED.with(|detached| detached.contains(&worker)) { Err(libc::EINVAL) } else { Ok(worker) }
+/// An error, if it is known that the thread can be neither joined nor detached.
+fn check_joinable(thread: pthread_t) -> Result<(), c_int> {
+    if JOINED.with(|joined| joined.contains(&thread)) || !handles::exists(thread) {
+        return Err(libc::ESRCH);
+    }
+    if DETACHED.with(|detached| detached.contains(&thread)) { Err(libc::EINVAL) } else { Ok(()) }
 }
 
 /// Whether a thread has yet to end.
@@ -85,9 +86,9 @@ fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
 }
 
 unsafe fn join(thread: pthread_t, result: *mut *mut c_void, patience: Patience) -> c_int {
-    let joined = joinable(thread).and_then(|worker| {
-        let value = await_end(worker, patience)?;
-        JOINED.with(|joined| joined.insert(worker));
+    let joined = check_joinable(thread).and_then(|()| {
+        let value = await_end(handles::worker(thread).ok_or(libc::ESRCH)?, patience)?;
+        JOINED.with(|joined| joined.insert(thread));
         // SAFETY: the caller's pointer is null or good.
         if let Some(result) = unsafe { result.as_mut() } {
             *result = value as _;
@@ -100,7 +101,7 @@ unsafe fn join(thread: pthread_t, result: *mut *mut c_void, patience: Patience) 
 #[unsafe(no_mangle)]
 pub extern "C" fn pthread_detach(thread: pthread_t) -> c_int {
     program_or_libc!(pthread_detach(thread: pthread_t) -> c_int);
-    joinable(thread).map(|worker| DETACHED.with(|detached| detached.insert(worker))).err().unwrap_or(0)
+    check_joinable(thread).map(|()| DETACHED.with(|detached| detached.insert(thread))).err().unwrap_or(0)
 }
 
 #[unsafe(no_mangle)]

@@ -13,7 +13,7 @@ use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::next;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Answer, Call, Question, Refusal, Start};
+use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
@@ -262,9 +262,7 @@ fn create(
     };
     let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };
     THREADED.store(true, Relaxed);
-    match synchronise(Call::Ask(Question::Spawn { start }))? {
-        Answer::Spawned(worker) => handles::add_child(worker),
-        other => unreachable!("a spawn was answered with {other:?}"),
-    }
+    synchronise(Call::Ask(Question::Spawn { start }))?;
+    handles::add_child();
     Ok(())
 }

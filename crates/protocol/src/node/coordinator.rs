@@ -8,7 +8,7 @@
 use crate::barrier::arrivals::{Arrivals, RoundNumber};
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
-use crate::types::call::{Answer, Barrier, Outcome, Question};
+use crate::types::call::{Answer, Barrier, Outcome, Question, Start};
 use crate::types::job::Exit;
 use crate::wire::{Arrival, FromCoordinator, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
@@ -87,6 +87,7 @@ impl Coordinator {
             }
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
+            ToCoordinator::Spawns { creator, .. } => registry.knows(creator),
             ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
             _ => true,
         }
@@ -97,6 +98,10 @@ impl Coordinator {
             ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
             ToCoordinator::Arrivals(arrivals) => {
                 arrivals.into_iter().for_each(|arrival| self.arrive(arrival, registry))
+            }
+            ToCoordinator::Spawns { creator, number, starts } => {
+                let threads = starts.into_iter().map(|start| self.place(start, registry, cx)).collect();
+                self.asks.push(Ask::Spawn(creator, number, threads));
             }
             ToCoordinator::RoundDone { floor, time } => {
                 cx.time = cx.time.max(time);
@@ -176,15 +181,16 @@ impl Coordinator {
         self.asks.push(Ask::Question(worker, number, Question::Barrier(barrier)));
     }
 
+    fn place(&mut self, start: Start, registry: &Registry, cx: &Context) -> (Vec<u8>, NodeId) {
+        self.spawned = registry.workers.len().max(self.spawned + 1);
+        let place = start.place.unwrap_or(cx.job.place_of(WorkerId(self.spawned as u32)));
+        (start.bytes, cx.view.node_for(place, &cx.job))
+    }
+
     fn admit(&mut self, ask: Ask, registry: &Registry, cx: &Context) {
         match ask {
             Ask::Question(worker, number, Question::Barrier(barrier)) => {
                 self.arrive(Arrival { worker, number, barrier, needs_round: true }, registry)
-            }
-            Ask::Question(worker, number, Question::Spawn { start }) => {
-                self.spawned = registry.workers.len().max(self.spawned + 1);
-                let place = start.place.unwrap_or(cx.job.place_of(WorkerId(self.spawned as u32)));
-                self.asks.push(Ask::Spawn(worker, number, start.bytes, cx.view.node_for(place, &cx.job)));
             }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)

@@ -25,8 +25,9 @@ const HUGE_PAGE_BYTES: u64 = 2 << 20;
 pub enum Ask {
     /// A worker's question, with its number.
     Question(WorkerId, u64, Question),
-    /// The same for [`Question::Spawn`], once the coordinator has chosen a node.
-    Spawn(WorkerId, u64, Vec<u8>, NodeId),
+    /// The same for some new threads, each with what it is handed and the node that the coordinator has chosen.
+    /// The answer names the first.
+    Spawn(WorkerId, u64, Vec<(Vec<u8>, NodeId)>),
     /// A worker's process ended without leaving, and it is settled which of its writes were saved.
     Exit(WorkerId, Exit),
     /// The job cannot go on.
@@ -40,8 +41,8 @@ pub enum Ask {
 pub enum Fact {
     /// A thread is to start on this node, with what its creator handed to it.
     Spawned(WorkerId, NodeId, Vec<u8>),
-    /// A worker has finished.
-    Left(WorkerId),
+    /// A worker has finished, with this value for whoever joins it.
+    Left(WorkerId, u64),
     /// A worker is dead.
     Died(Death),
     /// A mutex publishes from now on.
@@ -158,9 +159,10 @@ impl Registry {
         std::mem::take(&mut self.answered)
     }
 
-    /// Whether every worker that an ask would change exists.
+    /// Whether every worker that an ask would change exists, and every new one has a node.
     pub(crate) fn knows_workers_of(&self, ask: &Ask) -> bool {
         match ask {
+            Ask::Question(.., Question::Spawn { .. }) => false,
             Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => self.knows(worker),
             Ask::Stop(_) | Ask::GiveUp(_) => true,
         }
@@ -188,19 +190,26 @@ impl Registry {
                     self.consider(*worker, question, job);
                 }
             }
-            Ask::Spawn(worker, number, start, node) => {
+            Ask::Spawn(worker, number, threads) => {
                 if self.is_new(*worker, *number) {
-                    let thread = self.add_worker(*node);
-                    self.record(*worker).children.push(thread);
-                    debug!(thread = thread.0, creator = worker.0, node = node.0, "placed a thread");
-                    self.facts.push(Fact::Spawned(thread, *node, start.clone()));
-                    self.answer(*worker, Ok(Answer::Spawned(thread)), false);
+                    self.spawn(*worker, threads);
                 }
             }
             Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending { status: Ending::FAILED, reason: Some(reason.clone()) }),
         }
+    }
+
+    fn spawn(&mut self, creator: WorkerId, threads: &[(Vec<u8>, NodeId)]) {
+        let first = WorkerId(self.workers.len() as u32);
+        for (start, node) in threads {
+            let thread = self.add_worker(*node);
+            self.record(creator).children.push(thread);
+            debug!(thread = thread.0, creator = creator.0, node = node.0, "placed a thread");
+            self.facts.push(Fact::Spawned(thread, *node, start.clone()));
+        }
+        self.answer(creator, Ok(Answer::Spawned(first)), false);
     }
 
     fn record(&mut self, worker: WorkerId) -> &mut Record {
@@ -244,7 +253,7 @@ impl Registry {
                 // After a round every node has the fact, so the next holder cannot miss it.
                 return self.answer(worker, Ok(Answer::Done), true);
             }
-            Question::Spawn { .. } => unreachable!("the coordinator turns it into Ask::Spawn"),
+            Question::Spawn { .. } => unreachable!("threads come as Ask::Spawn"),
             Question::Child(parent, index) => {
                 let child =
                     self.workers.get(parent.0 as usize).and_then(|it| it.children.get(index as usize));
@@ -335,7 +344,7 @@ impl Registry {
             Life::Living => unreachable!("a worker retires by leaving or by dying"),
             Life::Left(value) => {
                 debug!(worker = worker.0, living = self.living, "a worker has left");
-                self.facts.push(Fact::Left(worker));
+                self.facts.push(Fact::Left(worker, value));
                 Ok(Answer::Joined(value))
             }
             Life::Dead(exit) => {

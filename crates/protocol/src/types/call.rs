@@ -81,7 +81,7 @@ pub enum Question {
     Barrier(Barrier),
     /// Makes a mutex a publishing one on every node. The page logic asks this by itself.
     Publishing(LockId),
-    /// Starts a thread on some node. Answered by [`Answer::Spawned`].
+    /// Publishes, and has a thread started on some node. [`Question::Child`] tells its number.
     Spawn {
         /// What it is to be, and where.
         start: Start,

@@ -82,6 +82,8 @@ pub enum Request {
         /// As in [`Request::Ask`].
         oldest: Option<Stamp>,
     },
+    /// Answer when the registry has all the threads that I have started. Until then I only fault, and start more.
+    AwaitSpawns,
     /// Put this question to the registry.
     Ask {
         /// The question.

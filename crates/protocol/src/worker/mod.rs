@@ -48,6 +48,8 @@ pub struct Worker {
     /// Whether a section must stay whole even when an inner publishing mutex is unlocked.
     sections_stay_whole: bool,
     has_held_back: bool,
+    /// Whether it may have created threads that the registry does not have yet.
+    has_spawned: bool,
     time: Stamp,
     mappings: Mappings,
     copies: Copies,
@@ -82,6 +84,7 @@ impl Worker {
             has_cache_limit: job.cache.is_some(),
             sections_stay_whole: outlives_workers,
             has_held_back: false,
+            has_spawned: false,
             time: Stamp::ZERO,
             mappings: Mappings::default(),
             copies: Copies::default(),
@@ -222,6 +225,7 @@ impl Worker {
             }
             Step::Spawn(ref start) => {
                 self.note_publication(Used::None);
+                self.has_spawned = true;
                 return Some(Request::Spawn { start: start.clone(), oldest: self.writes.oldest() });
             }
             Step::Sleep => return Some(Request::Sleep),

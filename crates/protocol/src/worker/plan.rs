@@ -57,13 +57,16 @@ impl Step {
                 | Self::Arrive(_)
                 | Self::Spawn(_)
                 | Self::Ask(_)
-                | Self::Send(Request::Alive(_) | Request::Rewrite { .. })
+                | Self::Send(Request::Alive(_) | Request::AwaitSpawns | Request::Rewrite { .. })
         )
     }
 }
 
 impl Worker {
     pub(super) fn plan(&mut self, call: Call) -> Result<(), Refusal> {
+        if self.may_be_heard(&call) && std::mem::take(&mut self.has_spawned) {
+            self.then(Step::Send(Request::AwaitSpawns));
+        }
         match call {
             Call::Touch { page, access } => {
                 let access = if self.mappings.is_mapped(page) { Access::Write } else { access };
@@ -92,6 +95,15 @@ impl Worker {
             Call::Ask(question) => self.plan_question(question),
         }
         Ok(())
+    }
+
+    /// Whether another worker could learn through this call of the threads that this one has created.
+    fn may_be_heard(&self, call: &Call) -> bool {
+        match call {
+            Call::Touch { .. } | Call::Rewrite { .. } => false,
+            Call::Ask(Question::Spawn { .. }) => self.writes.in_section(),
+            _ => true,
+        }
     }
 
     fn then(&mut self, step: Step) {

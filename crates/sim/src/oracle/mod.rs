@@ -359,9 +359,9 @@ impl Oracle {
                 let first = *self.regions.entry(name.clone()).or_insert(address);
                 assert_eq!(address, first, "region {name} has two addresses");
             }
-            (Question::Spawn { .. }, Ok(Answer::Spawned(child))) => {
-                assert_eq!(child.0 as usize, self.workers.len() - 1, "threads are numbered in order");
-                self.publish(id);
+            (Question::Spawn { .. }, Ok(Answer::Done)) => self.publish(id),
+            (&Question::Child(_, index), Ok(Answer::Spawned(child))) => {
+                assert_eq!(child.0, index + 1, "threads are numbered in order");
             }
             (&Question::Join(child), Ok(Answer::Joined(value))) => {
                 let Worker { life, known, .. } = self.worker(child);

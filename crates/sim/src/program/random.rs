@@ -161,12 +161,18 @@ impl RandomProgram {
     }
 
     async fn main(&self, mix: &mut Mix<'_>) {
+        let is_burst = mix.dice.chance(50);
         for _ in 1..self.workers {
-            mix.run(3).await;
+            if is_burst {
+                mix.use_field().await;
+            } else {
+                mix.run(3).await;
+            }
             _ = mix.thread.ask(Question::Spawn { start: Start { bytes: vec![1], place: None } }).await;
         }
         self.work(mix).await;
         for child in 1..self.workers {
+            _ = mix.thread.ask(Question::Child(mix.thread.id, child - 1)).await;
             _ = mix.thread.ask(Question::Join(WorkerId(child))).await;
         }
         self.survey(mix).await;

@@ -1,8 +1,9 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
+use super::spawns::Spawns;
 use crate::LockId;
 use crate::page::Fault;
-use crate::types::call::Question;
+use crate::types::call::{Question, Start};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use lockclock_memory::{Address, Changes, Clock, Page, Stamp};
@@ -35,6 +36,10 @@ pub(super) enum Task {
     Dequeue,
     /// For its pending requests, before this goes to the registry.
     Question(Question),
+    /// For the registry to have all but so many of the threads that it has created.
+    Spawns {
+        most: usize,
+    },
     /// For the registry. `sent` is false while an arrival waits for the node's other members.
     Answer {
         question: Question,
@@ -68,6 +73,7 @@ pub(super) enum Sequel {
     /// That acquire has been given up.
     TimeOut,
     Ask(Question),
+    Spawn(Start),
     /// The worker has ended, and the registry is to be told.
     Burial,
 }
@@ -78,6 +84,7 @@ pub(super) struct Client {
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
+    pub spawns: Spawns,
     /// The barrier that it is arriving at must show it saved writes.
     pub needs_round: bool,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.

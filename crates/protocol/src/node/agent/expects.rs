@@ -9,7 +9,8 @@ use crate::wire::{FromCoordinator, Message};
 impl Agent {
     /// Whether a sound peer could send this now. True of any message that is not for the agent.
     pub fn expects(&self, message: &Message, cx: &Context) -> bool {
-        let is_known = |worker: &WorkerId| self.clients.contains_key(worker) || self.retired.contains(worker);
+        let is_known =
+            |worker: &WorkerId| self.clients.contains_key(worker) || self.retired.contains_key(worker);
         match message {
             Message::LockUser(lock, message) => self.locks.expects(*lock, message),
             Message::PageUser(block, message) => self.pages.expects(*block, message),

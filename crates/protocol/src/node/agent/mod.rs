@@ -9,6 +9,7 @@ mod locks;
 mod pages;
 mod questions;
 mod requests;
+mod spawns;
 mod sweep;
 mod warnings;
 
@@ -24,7 +25,7 @@ use crate::wire::request::{Done, Reply, WriteBack};
 use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
 use crate::{Epoch, WorkerId};
 use client::{Client, Publication, Sequel, Task};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use warnings::Warnings;
 
@@ -38,8 +39,8 @@ pub(crate) struct Agent {
     sweep: sweep::Sweep,
     /// How many of the registry's facts have come, and what they said.
     facts: u32,
-    retired: FxHashSet<WorkerId>,
-
+    /// With the value of each that has left, and did not die.
+    retired: FxHashMap<WorkerId, Option<u64>>,
     warnings: Warnings,
     begun: bool,
     ended: bool,
@@ -61,7 +62,7 @@ impl Agent {
     /// A late message can name a worker that has been forgotten, whose entry is then made anew.
     fn client(&mut self, worker: WorkerId) -> &mut Client {
         self.clients.entry(worker).or_insert_with(|| {
-            assert!(self.retired.contains(&worker), "the worker is this node's");
+            assert!(self.retired.contains_key(&worker), "the worker is this node's");
             Client::departed()
         })
     }
@@ -186,6 +187,7 @@ impl Agent {
         cx: &mut Context,
     ) -> ControlFlow<Option<Task>, Task> {
         let Client { exit, exit_sent, .. } = *self.client(worker);
+        let unregistered = self.client(worker).spawns.unregistered();
         let is_answered = cx.pending.count(worker) == 0;
         if let Task::Release(release) = &mut task
             && !self.may_commit(worker, release, cx)
@@ -230,7 +232,10 @@ impl Agent {
                 self.ask(worker, question, cx);
                 return Break(None);
             }
-            Task::Idle if exit.is_some() && !exit_sent => {
+            Task::Spawns { most } if unregistered <= most => {
+                (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
+            }
+            Task::Idle if exit.is_some() && !exit_sent && unregistered == 0 => {
                 self.abandon(worker, cx);
                 let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
                 return Continue(Task::Publish(Publication { occasion, write_back, sequel: Sequel::Burial }));
@@ -250,6 +255,7 @@ impl Agent {
         match sequel {
             Sequel::Answer => return Continue(Task::PendingRequests),
             Sequel::Ask(question) => return Continue(Task::Question(question)),
+            Sequel::Spawn(start) => return Continue(self.spawn(worker, start, cx)),
             Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
             Sequel::TimeOut => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
             Sequel::Burial => self.bury(worker, cx),

@@ -43,6 +43,9 @@ impl Agent {
     }
 
     pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) {
+        if let Some(answer) = self.recall(&question) {
+            return self.resume(worker, Ok(answer), Vec::new(), cx);
+        }
         if let Question::Leave { .. } = question {
             self.abandon(worker, cx);
         }
@@ -58,6 +61,17 @@ impl Agent {
         }
         cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Question(worker, client.asked, question.clone())]));
         client.task = Task::Answer { question, sent: true };
+    }
+
+    /// The answer to a question, if the registry has told this node already. It could never give another.
+    fn recall(&self, question: &Question) -> Option<Answer> {
+        match *question {
+            Question::Child(parent, index) => {
+                self.clients.get(&parent)?.spawns.children.get(index as usize).copied().map(Answer::Spawned)
+            }
+            Question::Join(thread) => self.retired.get(&thread)?.map(Answer::Joined),
+            _ => None,
+        }
     }
 
     pub(super) fn send_arrivals(&mut self, workers: Vec<WorkerId>, cx: &mut Context) {
@@ -83,6 +97,8 @@ impl Agent {
     pub(super) fn ask_again(&mut self, cx: &mut Context) {
         let mut asks = Vec::new();
         for (&worker, client) in &self.clients {
+            planted::bug!(SpawnsNotAskedAgain => if client.spawns.unregistered() > 0 { continue });
+            client.spawns.question(worker, client.asked).into_iter().for_each(|it| cx.tell_coordinator(it));
             if let Task::Answer { question, sent: true } = &client.task {
                 asks.push(Ask::Question(worker, client.asked, question.clone()));
             }
@@ -103,6 +119,9 @@ impl Agent {
         for (worker, number, outcome) in answers {
             match *self.client(worker) {
                 Client { asked, .. } if asked != number => {}
+                Client { ref spawns, .. } if spawns.unregistered() > 0 => {
+                    self.handle_spawned(worker, outcome, cx)
+                }
                 Client { task: Task::Answer { question: Question::Barrier(barrier), .. }, .. } => {
                     self.client(worker).task = Task::Idle;
                     teams.entry(barrier).or_default().push((worker, outcome));
@@ -134,10 +153,10 @@ impl Agent {
         match fact {
             Fact::Spawned(worker, node, start) if node == cx.me => self.start(worker, start, cx),
             Fact::Spawned(..) => {}
-            Fact::Left(worker) => self.retire(worker, cx),
+            Fact::Left(worker, value) => self.retire(worker, Some(value), cx),
             Fact::Died(death) => {
                 cx.emit(Output::Died(death));
-                self.retire(death.worker, cx);
+                self.retire(death.worker, None, cx);
                 self.condvars.handle_death();
                 self.barriers.handle_death(cx);
                 self.advance_all(cx);
@@ -153,8 +172,8 @@ impl Agent {
         }
     }
 
-    fn retire(&mut self, worker: WorkerId, cx: &mut Context) {
-        self.retired.insert(worker);
+    fn retire(&mut self, worker: WorkerId, value: Option<u64>, cx: &mut Context) {
+        self.retired.insert(worker, value);
         if let Some(client) = self.clients.get_mut(&worker) {
             client.retired = true;
             self.forget_departed(cx);

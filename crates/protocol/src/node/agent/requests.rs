@@ -90,9 +90,10 @@ impl Agent {
             }
             Request::Spawn { start, oldest } => {
                 client.oldest = oldest;
-                let sequel = Sequel::Ask(Question::Spawn { start });
-                client.task = publish(Occasion::Spawn, WriteBack::Used { except: None }, sequel);
+                client.task =
+                    publish(Occasion::Spawn, WriteBack::Used { except: None }, Sequel::Spawn(start));
             }
+            Request::AwaitSpawns => client.task = Task::Spawns { most: 0 },
             Request::Ask { question: question @ Question::Leave { .. }, .. } => {
                 client.oldest = None;
                 client.task =
@@ -103,7 +104,7 @@ impl Agent {
             }
             Request::Alive(other) => {
                 let pages = self.pages.take_back(worker, true, cx);
-                self.reply(worker, Ok(Answer::Alive(!self.retired.contains(&other))), pages, cx);
+                self.reply(worker, Ok(Answer::Alive(!self.retired.contains_key(&other))), pages, cx);
             }
             Request::Refresh => {
                 let pages = self.pages.take_back(worker, true, cx);
@@ -142,6 +143,12 @@ impl Agent {
             _ if !request.is_in_range() => false,
             Request::Cancel => true,
             _ if !matches!(self.clients[&worker].task, Task::Idle) => false,
+            Request::Fetch { .. }
+            | Request::Rewrite { .. }
+            | Request::Spawn { .. }
+            | Request::AwaitSpawns => true,
+            _ if self.clients[&worker].spawns.unregistered() > 0 => false,
+            Request::Ask { question: Question::Spawn { .. }, .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
             Request::Release { lock, .. } => holds(*lock),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),

@@ -1,0 +1,70 @@
+//! New threads, on their way from their creator to the registry.
+//!
+//! A creator waits for its publication, and then runs on. Its node puts one question to the registry at a time, for
+//! all the threads that have gathered meanwhile.
+//!
+//! Why it is safe. A batch is a numbered question like any other, so it is put again in a new epoch and takes effect
+//! once. The creator's next call of any other kind waits for the answer, so nobody who hears from it finds a thread
+//! missing. And it runs on only if its death ends the job, so no survivor misses a thread that was lost with its node.
+
+use super::Agent;
+use super::client::Task;
+use crate::WorkerId;
+use crate::context::Context;
+use crate::types::call::{Answer, Outcome, Start};
+use crate::wire::ToCoordinator;
+
+/// The threads that one worker has created.
+#[derive(Default)]
+pub(super) struct Spawns {
+    /// Those that the registry has numbered, in order.
+    pub children: Vec<WorkerId>,
+    /// Those that it has been asked for, and those that wait for its answer.
+    asked: Vec<Start>,
+    gathered: Vec<Start>,
+}
+
+impl Spawns {
+    pub fn unregistered(&self) -> usize {
+        self.asked.len() + self.gathered.len()
+    }
+
+    /// The question that the registry has yet to answer.
+    pub fn question(&self, creator: WorkerId, number: u64) -> Option<ToCoordinator> {
+        (!self.asked.is_empty()).then(|| ToCoordinator::Spawns {
+            creator,
+            number,
+            starts: self.asked.clone(),
+        })
+    }
+}
+
+impl Agent {
+    /// Takes a thread whose creator has published, and gives the creator's next task.
+    pub(super) fn spawn(&mut self, creator: WorkerId, start: Start, cx: &mut Context) -> Task {
+        self.client(creator).spawns.gathered.push(start);
+        self.ask_for_threads(creator, cx);
+        Task::Spawns {
+            most: if cx.job.death_ends_job(creator) { cx.job.limits.unregistered_threads } else { 0 },
+        }
+    }
+
+    fn ask_for_threads(&mut self, creator: WorkerId, cx: &mut Context) {
+        let client = self.client(creator);
+        if client.spawns.asked.is_empty() && !client.spawns.gathered.is_empty() {
+            client.spawns.asked = std::mem::take(&mut client.spawns.gathered);
+            client.asked += 1;
+            client.spawns.question(creator, client.asked).into_iter().for_each(|it| cx.tell_coordinator(it));
+        }
+    }
+
+    /// The threads of a batch have consecutive numbers.
+    pub(super) fn handle_spawned(&mut self, creator: WorkerId, outcome: Outcome, cx: &mut Context) {
+        let Ok(Answer::Spawned(first)) = outcome else { return };
+        let spawns = &mut self.client(creator).spawns;
+        let count = std::mem::take(&mut spawns.asked).len() as u32;
+        spawns.children.extend((first.0..first.0.saturating_add(count)).map(WorkerId));
+        self.ask_for_threads(creator, cx);
+        self.advance(creator, cx);
+    }
+}
