@@ -67,7 +67,9 @@ pub fn await_worker(worker: WorkerId) -> Outcome {
 }
 
 fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
-    publish_before_waiting();
+    if worker == MAIN || is_running(worker) {
+        publish_before_waiting();
+    }
     while worker != me() && !matches!(patience, Patience::Endless) && is_running(worker) {
         match patience {
             Patience::Until(deadline) if deadline.has_passed() => return Err(libc::ETIMEDOUT),
