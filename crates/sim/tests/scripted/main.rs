@@ -8,6 +8,7 @@ mod golden;
 mod halos;
 mod nested;
 mod races;
+mod spawns;
 mod story;
 mod tenure;
 mod tries;

@@ -1,0 +1,64 @@
+//! Threads that are created while the registry cannot answer, because its backup has just died.
+
+use crate::story::Story;
+use lockclock_protocol::call::{Answer, Call, Question, Start};
+use lockclock_protocol::job::Mode;
+use lockclock_protocol::{ShardId, WorkerId};
+use lockclock_sim::program::Thread;
+
+const MAIN: WorkerId = WorkerId(0);
+
+fn threads_program() -> Story {
+    Story::with(5, 1, |setup| setup.job.mode = Mode::Threads)
+}
+
+fn stall_registry(story: &mut Story) {
+    story.crash(story.keepers(ShardId::REGISTRY)[1]);
+}
+
+async fn create(creator: &Thread, count: u32) {
+    for _ in 0..count {
+        let start = Start { bytes: vec![1], place: None };
+        assert_eq!(creator.ask(Question::Spawn { start }).await, Ok(Answer::Done));
+    }
+}
+
+#[test]
+fn main_runs_on_and_each_of_its_threads_is_made_once() {
+    let mut story = threads_program();
+    stall_registry(&mut story);
+    let burst = story.starts(0, async |t| create(&t, 12).await);
+    story.settle();
+    assert!(story.is_done(&burst));
+
+    let next_call = story.blocks(0, async |t| t.just(Call::Publish).await);
+    story.finishes(next_call);
+    story.does(0, async |t| create(&t, 1).await);
+    let last = story.does(0, async |t| t.ask(Question::Child(MAIN, 12)).await);
+    assert_eq!(last, Ok(Answer::Spawned(WorkerId(13))));
+}
+
+#[test]
+fn a_creator_that_the_job_can_outlive_waits_for_the_registry() {
+    let mut story = threads_program();
+    story.does(0, async |t| create(&t, 2).await);
+    story.settle();
+    let creator = if story.keepers(ShardId::REGISTRY)[1] == 1 { 2 } else { 1 };
+    stall_registry(&mut story);
+    let creation = story.blocks(creator, async |t| create(&t, 1).await);
+    story.finishes(creation);
+}
+
+#[test]
+fn a_thread_that_has_left_is_joined_without_the_registry() {
+    let mut story = threads_program();
+    story.does(0, async |t| create(&t, 1).await);
+    story.settle();
+    story.does(1, async |t| _ = t.ask(Question::Leave { value: 7 }).await);
+    story.settle();
+    stall_registry(&mut story);
+    let join = story.starts(0, async |t| t.ask(Question::Join(WorkerId(1))).await);
+    story.settle();
+    assert!(story.is_done(&join));
+    assert_eq!(story.finishes(join), Ok(Answer::Joined(7)));
+}
