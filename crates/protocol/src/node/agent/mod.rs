@@ -87,7 +87,7 @@ impl Agent {
     pub fn presence(&self, worker: WorkerId) -> Presence {
         match self.clients.get(&worker) {
             Some(client) if client.exit.is_none() && !self.ended => Presence::Running,
-            None if !self.retired.contains(&worker) && !self.ended => Presence::Expected,
+            None if !self.retired.contains_key(&worker) && !self.ended => Presence::Expected,
             _ => Presence::Ended,
         }
     }
