@@ -103,3 +103,5 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
 - [A timeline and a log](83-timelines-and-logs.md)
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
+- [Keeping neighbours together, and forming a job sooner](95-placing-workers.md)
+- [Starting threads together](96-starting-threads-together.md)
