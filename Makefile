@@ -55,6 +55,7 @@ needs:
 
 # Proves that the simulator still catches each bug of crates/planted.
 planted-bugs:
+	$(CARGO) test --profile sim --package lockclock-sim --features planted-bugs --test scripted
 	$(CARGO) run --profile sim --package lockclock-sim --features planted-bugs -- bugs
 
 fuzz:

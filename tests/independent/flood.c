@@ -3,7 +3,7 @@
  *     flood megabytes=288
  *
  * The data is a slab for each rank. In each wave every rank checks one slab and rewrites it whole, and all meet.
- * Then the slabs pass on by one rank, so none is ever exclusive. Every byte tells its place and its wave. It must be
+ * Then the slabs pass on by one rank, so none stays with one node. Every byte tells its place and its wave. It must be
  * of the last wave that was surely published, or of a later one whose writer died in it.
  *
  * Each rank says on its output that it began, and tells the barriers that it has passed through the length of a file,

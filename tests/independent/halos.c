@@ -113,7 +113,7 @@ static int neighbour(const struct member *me, int direction) {
     return seat;
 }
 
-/* One reader is steady, so that no edge becomes exclusive. The others come and go. */
+/* One reader is steady, so that every edge stays in use. The others come and go. */
 static void read_halos(struct member *me, long step) {
     int stranger = me->first_seat + draw(&me->worker, team);
     expect_slab(&me->worker, neighbour(me, 1), step, edge);

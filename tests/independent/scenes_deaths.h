@@ -151,8 +151,8 @@ SCENE(other_barriers_stand) {
     for (int turn = 0; turn < 3; turn++) EXPECT(pthread_barrier_wait(&s->pair) > 0, 0);
 }
 
-/* Either the newest bytes, or the job stops. */
-SCENE(exclusive_page_dies) {
+/* The page stays with its node. */
+SCENE(owned_page_outlives_its_writer) {
     for (int turn = 1; turn <= 300; turn++) {
         if (role == 1) memset(s->bulk + 8 * PAGE, turn, PAGE);
         meet();

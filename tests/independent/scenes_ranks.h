@@ -153,3 +153,14 @@ SCENE(steps_outlive_two_machines) {
     hear("passed1"), hear("passed2"), tell("kill-1-2"), hear("did-kill-1-2"), await_death(1), await_death(2);
     expect_bulk(slab_of(1, step), SLAB, step), expect_bulk(slab_of(2, step), SLAB, step);
 }
+
+/* Either the newest bytes, or the job stops. */
+SCENE(owned_page_dies_with_its_machine) {
+    for (int turn = 1; turn <= 300; turn++) {
+        if (role == 1) memset(s->bulk + 8 * PAGE, turn, PAGE);
+        meet();
+    }
+    if (role == 1) hear("passed0"), hear("passed2"), tell("kill-1"), hear("never");
+    tell(role ? "passed2" : "passed0");
+    if (role == 0) await_death(1), expect_bulk(s->bulk + 8 * PAGE, PAGE, (uint8_t)300);
+}

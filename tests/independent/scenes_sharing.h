@@ -184,21 +184,31 @@ SCENE(release_is_transitive) {
     hear("seen");
 }
 
-/* Promise 4 says all that was saved: also by a worker that takes no part in the barrier. */
+/* A barrier of some shows what an outsider saved, once any member has heard from it, even through another lock. */
 SCENE(barrier_shows_outsiders_writes) {
     if (role == 1) {
         UNDER(A, s->word[0] = 1);
-        tell("saved"), hear("seen");
-        return;
+        UNDER(B, s->bulk[0] = 1);
+        return hear("seen");
     }
-    hear("saved");
+    for (int is_saved = role == 0; !is_saved;) UNDER(B, is_saved = s->bulk[0]);
     pthread_barrier_wait(&s->pair);
     EXPECT(s->word[0], 1);
     if (role == 0) tell("seen");
 }
 
+/* Promise 4 to the letter: a barrier of all shows every saved write, though its writer told nobody. */
+SCENE(barrier_of_all_shows_every_saved_write) {
+    for (int turn = 1; turn <= 120; turn++) {
+        if (turn % 40 == 0 && role == turn / 40 - 1) UNDER(A, s->word[0] = turn);
+        meet();
+        EXPECT(s->word[0], turn / 40 * 40);
+        meet();
+    }
+}
+
 /* A page long rewritten by one role alone is then read by others, and changed under a lock. */
-SCENE(exclusive_page_is_shared_again) {
+SCENE(owned_page_is_shared_again) {
     for (int turn = 1; turn <= 300; turn++) {
         memset(s->bulk + role * 4 * PAGE, turn, PAGE);
         meet();

@@ -37,15 +37,15 @@ SCENE(steps_are_passed_on) {
     }
 }
 
-/* The saved bytes lie on a page that the pair rewrites. */
+/* The saved bytes lie on a page that the pair rewrites. One of the two hears of them through another lock. */
 SCENE(steps_show_outsiders_writes) {
     uint8_t *beside = slab_of(1, 0) + SLAB;
     for (int visit = 0, step = 0; visit < VISITS; visit++) {
         step = step_on(role, step, visit);
         if (role == 0) hear(numbered("ready", visit));
         if (role == 0) UNDER(visit % 2, beside[visit] = 7);
-        if (role == 0) tell(numbered("saved", visit));
-        if (role == 1) tell(numbered("ready", visit)), hear(numbered("saved", visit));
+        if (role == 0) UNDER(C, s->word[1] = visit + 1);
+        if (role == 1) tell(numbered("ready", visit)), poll_under(C, &s->word[1], visit + 1);
         if (role) pthread_barrier_wait(&s->pair), expect_bulk(beside, visit + 1, 7);
     }
 }

@@ -229,7 +229,7 @@ SCENE(descriptors_are_shared) {
     if (role == 0) EXPECT(write(s->word[0], "y", 1), 1), EXPECT(pread(s->word[0], text, 3, 0), 2), EXPECT(strcmp(text, "xy"), 0);
 }
 
-/* Role 1's blocks become exclusive and die with it. It has freed some, and role 0 frees the others. */
+/* Role 1's blocks stay with its machine and die with it. It has freed some, and role 0 frees the others. */
 SCENE(lost_pages_are_not_dealt_again) {
     enum { BLOCKS = 16, TURNS = 20, AGAIN = 8 };
     static const size_t sizes[] = {600, PAGE, 10 * PAGE, 300 * PAGE};
@@ -240,7 +240,7 @@ SCENE(lost_pages_are_not_dealt_again) {
     }
     for (int at = 0; role == 1 && at < BLOCKS / 2; at++) free((void *)s->word[at]);
     meet();
-    if (role == 1) hear("passed0"), hear("passed2"), die();
+    if (role == 1) hear("passed0"), hear("passed2"), tell("kill-1"), hear("never");
     tell(role ? "passed2" : "passed0");
     if (role) return;
     await_death(1);

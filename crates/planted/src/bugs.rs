@@ -60,6 +60,10 @@ pub enum Bug {
     DebtNotPaid,
     /// It publishes its own writes, and not its team's.
     DebtOnlyForOwnWrites,
+    /// A node forgets a dead worker without publishing what it wrote before its last barrier on a seat.
+    DebtDiesWithItsWorker,
+    /// A release's bytes leave with its node's next publication, saved or not.
+    UnsavedBytesPublished,
     /// A worker that has used a lock passes a barrier on a seat, without a round.
     SeatTakenAfterLock,
     /// A worker that passes a barrier on a seat keeps its stale pages.
@@ -70,8 +74,8 @@ pub enum Bug {
     MergeBuriesUnlockedWrite,
     /// An eviction drops the twin of a page that a worker is writing.
     EvictedUnderAWriter,
-    /// An owner gives up a page that has changed since its heir borrowed it.
-    YieldsAChangedPage,
+    /// An owner gives up a page, and keeps no twin for its workers that are writing it.
+    YieldForgetsItsWriters,
     /// A page's borrowers are not told that its owner has given it up.
     BorrowersNotTold,
     /// An owner does not list a reader that it has sent to another reader.

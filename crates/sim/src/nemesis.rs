@@ -11,6 +11,9 @@ use std::time::Duration;
 /// Failure timeouts within which a mended job must be healthy.
 const TIMEOUTS_TO_HEAL: u32 = 60;
 
+/// The most calls that programs make between two episodes.
+const LONGEST_RUN: u64 = 600;
+
 /// What follows from more failures at once than the job was built for.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Excuses {
@@ -40,10 +43,27 @@ impl<'a> Nemesis<'a> {
             if self.world.ending().is_some() || self.excuses.may_block {
                 break;
             }
+            if self.dice.chance(40) {
+                self.lie_in_wait();
+            }
             if self.dice.chance(35) { self.annoy() } else { self.episode() }
         }
         self.world.allow(u64::MAX);
         self.excuses
+    }
+
+    /// Lets the programs get further than a burst would, since pages are owned and teams seated only after many barriers.
+    /// It may then kill a worker that waits on a seat.
+    fn lie_in_wait(&mut self) {
+        let (calls, aims_at_seats) = (self.dice.roll(0..=LONGEST_RUN), self.dice.chance(50));
+        self.world.allow(calls);
+        let is_time = |world: &World| world.allowance() == 0 || world.ending().is_some();
+        self.world.run_until(self.timeout, is_time);
+        if aims_at_seats {
+            self.world.allow(LONGEST_RUN);
+            self.world.run_until(self.timeout, |world| is_time(world) || world.seated_worker().is_some());
+            self.world.seated_worker().into_iter().for_each(|worker| self.world.kill(worker));
+        }
     }
 
     /// Lets the programs run, and returns while they are at it.

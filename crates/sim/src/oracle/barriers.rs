@@ -1,6 +1,6 @@
 //! Barriers: nobody passes early, all hear the same, and each learns what all brought.
 //!
-//! A barrier here always has the same members, so a worker's n-th call belongs to its n-th round.
+//! No more workers use a barrier at one time than fill it, so a call belongs to the first round that has room for it.
 
 use super::history::Knowledge;
 use super::{Life, Oracle};
@@ -26,17 +26,20 @@ impl Oracle {
         self.save_so_far(id);
         let mut brought = self.worker(id).known.clone();
         brought.learn(&self.published);
-        // Whatever saved writes happened before a member came, it can know of them only through a lock or a join.
+        brought.learn(&self.worker(id).bequeathed);
+        // A member can have heard of any other saved write only through a lock or a join.
         let worker = self.worker_mut(id);
         if !std::mem::replace(&mut worker.has_only_stepped, worker.held.is_empty()) || barrier == Barrier::All
         {
             brought.learn(&self.saved);
         }
         let rounds = self.barriers.0.entry(barrier).or_default();
-        if rounds.last().is_none_or(|round| round.brought.contains_key(&id)) {
+        let count = if let Barrier::At { count, .. } = barrier { count as usize } else { usize::MAX };
+        let has_room = |round: &Round| round.brought.len() < count && !round.brought.contains_key(&id);
+        if !rounds.last().is_some_and(has_room) {
             rounds.push(Round::default());
         }
-        let round = rounds.iter_mut().find(|round| !round.brought.contains_key(&id));
+        let round = rounds.iter_mut().find(|round| has_room(round));
         round.expect("one was just added").brought.insert(id, brought);
     }
 

@@ -68,6 +68,8 @@ struct Worker {
     changed: Vec<(BatchId, Address)>,
     /// What barriers within its node have published to its team alone. Its next acquire publishes that to all.
     owed: Knowledge,
+    /// The saved writes of those whom it was told are dead. Its barriers must show them.
+    bequeathed: Knowledge,
     /// Since its last barrier it has met other workers in no other way.
     has_only_stepped: bool,
     /// The pages that its node's workers have stored to unlocked since its last barrier.
@@ -75,7 +77,7 @@ struct Worker {
     /// The locks that it holds, and whether each is sure to publish.
     held: BTreeMap<LockId, bool>,
     just_unlocked: Option<LockId>,
-    /// The same, however many calls ago.
+    /// The same, however many calls ago, unless it has taken a lock since.
     last_unlocked: Option<LockId>,
     /// Releases that it has made or been shown, which must be saved before anything of its own is.
     depends_on: Vec<ReleaseId>,
@@ -341,10 +343,11 @@ impl Oracle {
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
             (Call::Rewrite { range, .. }, Ok(_)) => self.rewrite(id, range.clone()),
             (Call::Rewrite { range, .. }, Err(Refusal::Lost(page))) => self.refuse(id, range.clone(), page),
-            (Call::Ask(Question::Leave { .. }), Ok(_)) => {}
+            (Call::Ask(Question::Leave { .. }), Ok(_)) => self.publish(id),
             (&Call::Alive(other), Ok(Answer::Alive(alive))) => {
                 if !alive && !self.has_left(other) {
                     self.reported_dead(other);
+                    self.bequeath(other, id);
                 }
             }
             (Call::Ask(question), _) => self.answer(id, question, outcome),
@@ -378,6 +381,13 @@ impl Oracle {
     fn reported_dead(&mut self, id: WorkerId) {
         assert!(self.may_be_dead(id), "{id:?} was reported dead, but it is not");
         self.die(id);
+    }
+
+    fn bequeath(&mut self, dead: WorkerId, heir: WorkerId) {
+        let batches = self.history.batches.iter().enumerate();
+        for (batch, _) in batches.filter(|&(batch, it)| it.writer == dead && self.saved.has(batch)) {
+            self.workers[heir.0 as usize].bequeathed.add(batch);
+        }
     }
 
     /// A worker whose node was dropped may still hear of what it began before, but can begin nothing more.

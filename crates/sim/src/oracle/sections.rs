@@ -112,7 +112,7 @@ impl Oracle {
         worker.held.insert(lock, pending.publishes);
         worker.batch = None;
         worker.known.learn(&pending.published);
-        worker.has_only_stepped = false;
+        (worker.has_only_stepped, worker.last_unlocked) = (false, None);
         let owed = std::mem::take(&mut worker.owed);
         self.published.learn(&owed);
         if !self.in_doubt(lock) {

@@ -78,6 +78,11 @@ impl Arena {
         self.take(PAGE, PAGE).start
     }
 
+    /// A fresh page that is too far from the last to be read ahead with it.
+    pub fn lone_page(&mut self) -> Address {
+        self.take(PAGE, 8 * PAGE).start
+    }
+
     fn take(&mut self, length: u64, alignment: u64) -> Range<Address> {
         let start = self.next.next_multiple_of(alignment);
         self.next = start + length;

@@ -1,10 +1,13 @@
 //! Programs for simulated workers.
 
 mod arena;
+mod bulletin;
+mod cascade;
 mod grid;
 mod mix;
 mod pot;
 mod random;
+mod rota;
 mod scramble;
 mod steps;
 mod team;

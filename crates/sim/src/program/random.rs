@@ -1,9 +1,12 @@
 //! A random program: stages that all workers go through in the same order, so that it cannot deadlock.
 
 use super::arena::Arena;
+use super::bulletin::Bulletin;
+use super::cascade::Cascade;
 use super::grid::Grid;
 use super::mix::{Habits, Mix};
 use super::pot::Pot;
+use super::rota::Rota;
 use super::scramble::Scramble;
 use super::steps::Steps;
 use super::team::Team;
@@ -50,6 +53,9 @@ enum Stage {
     Steps(Vec<Steps>),
     Scramble(Scramble),
     Grid(Grid),
+    Cascade(Cascade),
+    Bulletin(Bulletin),
+    Rota(Rota),
 }
 
 impl Stage {
@@ -103,6 +109,10 @@ impl RandomProgram {
             add(Stage::Steps(vec![Steps::draw(members.clone(), barrier, &mut arena, dice)]), dice);
         }
         if teams.is_empty() && workers >= 4 && dice.chance(30) {
+            // Consecutive workers tend to share a node, and so a seat.
+            if dice.chance(60) {
+                ids.sort();
+            }
             teams = Team::draw_several(&ids, &mut arena, dice);
             add(Stage::Steps(Steps::draw_abreast(&teams, &mut arena, dice)), dice);
         }
@@ -114,6 +124,16 @@ impl RandomProgram {
         }
         if dice.chance(40) {
             add(Stage::Grid(Grid::draw(workers, &mut arena, dice)), dice);
+        }
+        if dice.chance(20) {
+            add(Stage::Rota(Rota::draw(workers, &mut arena, dice)), dice);
+        }
+        if dice.chance(20) {
+            add(Stage::Bulletin(Bulletin::draw(workers, &mut arena, dice)), dice);
+        }
+        if dice.chance(15) {
+            // First, since that is where most faults fall.
+            stages.insert(1, Stage::Cascade(Cascade::draw(workers, &mut arena, dice)));
         }
         tracing::info!("{workers} workers, {stages:?}, {habits:?}, {teams:?}");
         Self { seed, mode, workers, arena, habits, stages, everyone, teams }
@@ -194,6 +214,9 @@ impl RandomProgram {
                     teams.iter().find(|steps| steps.has(mix.thread.id)).unwrap_or(&teams[0]).run(mix).await
                 }
                 Stage::Grid(grid) => grid.run(mix, self.everyone).await,
+                Stage::Rota(rota) => rota.run(mix, self.everyone).await,
+                Stage::Bulletin(bulletin) => bulletin.run(mix, self.everyone).await,
+                Stage::Cascade(cascade) => cascade.run(mix, self.everyone).await,
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {

@@ -65,6 +65,11 @@ impl Thread {
         Self { id, mailbox: Rc::default(), oracle, held: Rc::default(), mark }
     }
 
+    /// Whether any worker may die in this job.
+    pub(crate) fn is_mortal(&self) -> bool {
+        self.mark.is_some()
+    }
+
     async fn take(&self, step: Step) {
         let mut step = Some(step);
         std::future::poll_fn(|_| {

@@ -100,6 +100,11 @@ impl World {
             .map(|(&id, _)| id)
     }
 
+    /// Some worker that is waiting on a seat.
+    pub fn seated_worker(&self) -> Option<WorkerId> {
+        self.workers().find(|id| self.processes[id].worker.arrival().is_some())
+    }
+
     /// Whether a worker has been started and has no task, or has finished it.
     pub fn is_idle(&self, id: WorkerId) -> bool {
         self.processes.get(&id).is_some_and(|process| process.task.is_none())

@@ -5,6 +5,7 @@
 use crate::story::{Story, after, read, write};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::OnFailure;
 use lockclock_protocol::{CondId, WorkerId};
 use lockclock_sim::trace::{self, Actor};
 use std::cell::RefCell;
@@ -131,6 +132,19 @@ fn an_owned_page_is_recalled() {
         story.meet(&[1, 2]);
     }
     golden("recall", &mut story, |story| assert_eq!(story.does(2, async move |t| t.get(x).await), 6));
+}
+
+#[test]
+fn a_seat() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    story.seat(&[2, 3]);
+    golden("seat", &mut story, |story| story.meet(&[2, 3]));
+}
+
+#[test]
+fn a_relayed_loan_and_a_yield() {
+    let (mut story, x) = Story::with_a_loan();
+    golden("relay-and-yield", &mut story, |story| story.sets(6, x, 2));
 }
 
 #[test]

@@ -6,8 +6,13 @@ mod failures;
 mod found;
 mod golden;
 mod halos;
+mod loans;
+mod neighbours;
 mod nested;
+#[cfg(feature = "planted-bugs")]
+mod planted_bugs;
 mod races;
+mod seats;
 mod spawns;
 mod story;
 mod tenure;

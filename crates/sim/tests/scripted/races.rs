@@ -49,7 +49,7 @@ fn a_primary_dies_with_the_releaser_before_the_backup_has_the_release() {
 }
 
 #[test]
-fn a_release_waits_for_the_unsaved_one_that_its_maker_was_shown() {
+pub fn a_release_waits_for_the_unsaved_one_that_its_maker_was_shown() {
     let mut story = Story::new(5, 7);
     let (x, y) = (story.page_at(&[4]), after(story.page_at(&[4]), 8));
     let (a, b) = (story.lock_at(&[0, 4], x), story.lock_at(&[2, 3], x));

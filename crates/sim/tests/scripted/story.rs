@@ -9,6 +9,7 @@ use lockclock_protocol::{LockId, Machine, ShardId, WorkerId};
 use lockclock_sim::program::{Patience, Thread};
 use lockclock_sim::{Dice, Setup, Weather, World};
 use std::cell::Cell;
+use std::num::NonZeroU16;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,11 +32,24 @@ impl Story {
         Self::with(machines, ranks, |_| {})
     }
 
+    /// Five machines with two workers each, in order.
+    pub fn in_pairs(on_failure: OnFailure) -> Self {
+        Self::in_pairs_with(on_failure, |_| {})
+    }
+
+    pub fn in_pairs_with(on_failure: OnFailure, adjust: impl FnOnce(&mut Setup)) -> Self {
+        Self::with(5, 10, |setup| {
+            setup.job.workers_per_node = NonZeroU16::new(2).expect("it is not zero");
+            (setup.job.on_failure, setup.mortal) = (on_failure, on_failure == OnFailure::Continue);
+            adjust(setup);
+        })
+    }
+
     pub fn with(machines: u16, ranks: u32, adjust: impl FnOnce(&mut Setup)) -> Self {
         let job = Job {
             machines,
             nodes_per_host: 1,
-            workers_per_node: std::num::NonZeroU16::MIN,
+            workers_per_node: NonZeroU16::MIN,
             count_main: true,
             copies: 2,
             mode: Mode::Ranks(ranks),
@@ -159,15 +173,41 @@ impl Story {
         self.does(worker, async move |t| read(&t, lock, at).await)
     }
 
-    /// These workers meet at a barrier.
+    /// A store outside any section.
+    pub fn sets(&mut self, worker: u32, at: Address, value: u64) {
+        self.does(worker, async move |t| t.set(at, value).await);
+    }
+
+    /// A load outside any section.
+    pub fn gets(&mut self, worker: u32, at: Address) -> u64 {
+        self.does(worker, async move |t| t.get(at).await)
+    }
+
+    /// These workers of one node meet until they have a seat.
+    pub fn seat(&mut self, workers: &[u32]) {
+        self.meet(workers);
+        self.meet_on_seat(workers);
+    }
+
+    /// These workers meet, and must do so without the registry.
+    pub fn meet_on_seat(&mut self, workers: &[u32]) {
+        let before = self.world.tally().meetings;
+        self.meet(workers);
+        assert_eq!(self.world.tally().meetings, before + 1, "{workers:?} did not meet on a seat");
+    }
+
+    /// These workers meet at a barrier of their own.
     pub fn meet(&mut self, workers: &[u32]) {
-        let barrier = barrier_of(workers);
+        self.meet_at(barrier_of(workers), workers);
+    }
+
+    pub fn meet_at(&mut self, barrier: Barrier, workers: &[u32]) {
         let arrive = async move |t: Thread| t.ask(Question::Barrier(barrier)).await;
         let errands: Vec<_> = workers.iter().map(|&worker| self.starts(worker, arrive)).collect();
         errands.into_iter().for_each(|errand| assert!(self.finishes(errand).is_ok()));
     }
 
-    /// The same, after the first of them has used a lock of its own. So every saved write is then shown.
+    /// These workers meet after the first of them has used a lock of its own. So every saved write is then shown.
     pub fn meet_with_round(&mut self, workers: &[u32]) {
         let own = LockId(after(SHARED_BASE, (1 << 35) + 8 * u64::from(workers[0])));
         self.does(workers[0], async move |t| {

@@ -16,6 +16,7 @@ mod fault;
 mod network;
 mod options;
 pub mod record;
+mod slabs;
 mod witness;
 mod workload;
 

@@ -23,7 +23,7 @@ pub struct Chaos {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(6..))]
     pub(super) workers: Option<u32>,
     /// Consecutive workers that stay together on one node
-    #[arg(long, value_name = "K", default_value_t = 1, value_parser = value_parser!(u16).range(1..))]
+    #[arg(long, value_name = "K", default_value_t = 2, value_parser = value_parser!(u16).range(1..))]
     pub(super) workers_per_node: u16,
     /// How many faults to cause
     #[arg(long, value_name = "N", default_value_t = 26)]
@@ -79,7 +79,7 @@ impl Chaos {
                 arguments.extend(
                     ["chaos", "worker", "--seed", &seed, "--run", &run, "--records"].map(OsString::from),
                 );
-                arguments.push(records.into());
+                arguments.extend([records.into(), format!("--crew={}", self.workers_per_node).into()]);
             }
         }
         arguments

@@ -74,6 +74,10 @@ pub enum Event {
     Peeked(CellId, Found),
     /// Read a seat's note likewise.
     Note(u32, u64),
+    /// Read a plot that this rank had saved a word on: what each word must be, and one that it found.
+    Plot(u32, u64, u64),
+    /// The same for what this rank wrote before its crew's last barrier.
+    Stepped(u32, u64, u64),
     /// Was told that this worker is dead.
     Dead(u32),
     /// The last barrier is behind, and every cell is now read under its lock.

@@ -1,12 +1,14 @@
 //! The recording workload: what each rank does, round after round.
 //!
-//! A round is a burst of random sections, a hand-over through a condition queue, a barrier, a look at the board
-//! while nobody writes, and another barrier. Sections dawdle, so that faults find locks held.
+//! A round is a burst of random sections, a hand-over through a condition queue, some steps with the crew, a barrier,
+//! a look at the board while nobody writes, and another barrier. Sections dawdle, so that faults find locks held.
 
 use super::board::{Board, CONTROL, QUEUE};
 use super::record::{CellId, Event, Recorder};
+use super::slabs::Slabs;
 use super::witness::{Edit, Reading, Step, Witness};
 use fastrand::Rng;
+use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -43,6 +45,9 @@ pub struct Workload {
     /// How many runs came before on the same regions, for a job that is resumed
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub run: u16,
+    /// How many consecutive ranks also step with a barrier of their own: best as many as share a node
+    #[arg(long, value_name = "K", default_value = "2")]
+    pub crew: NonZeroU16,
 }
 
 impl Workload {
@@ -54,6 +59,7 @@ impl Workload {
         let mut player = Player {
             options: self,
             witness: Witness::new(Board::open(ranks)?, recorder, first_worker + rank),
+            slabs: Slabs::open(self.run, self.crew.get().into())?,
             rng: Rng::with_seed(self.seed ^ (u64::from(first_worker + rank) << 32)),
             started: Instant::now(),
             barrier: u64::from(self.run) << 32,
@@ -74,6 +80,7 @@ impl Workload {
 struct Player<'a> {
     options: &'a Workload,
     witness: Witness,
+    slabs: Slabs,
     rng: Rng,
     started: Instant,
     /// The number of the last barrier passed.
@@ -86,6 +93,8 @@ struct Player<'a> {
 impl Player<'_> {
     fn round(&mut self) -> Step {
         let round = self.barrier / 2;
+        self.slabs.finish_plot()?;
+        self.slabs.inspect_plot(self.rng.u32(0..lockclock::ranks()), &mut self.witness)?;
         let end = Instant::now() + Duration::from_millis(BURST_MILLIS[round as usize % BURST_MILLIS.len()]);
         for _ in (0..LONGEST_BURST).take_while(|_| Instant::now() < end) {
             self.notice_deaths()?;
@@ -107,7 +116,7 @@ impl Player<'_> {
             self.replace(control, &self.stop_mark())?;
             self.witness.unlock(CONTROL)?;
         }
-        Ok(())
+        self.slabs.step_with_crew(&mut self.witness)
     }
 
     fn read(&mut self) -> Step {
@@ -191,6 +200,7 @@ impl Player<'_> {
 
     /// Reads cells and notes without locks. True if some worker has called for the finish.
     fn look_around(&mut self) -> Step<bool> {
+        self.slabs.read_halos(&mut self.witness)?;
         self.witness.peek(self.rng.u32(self.witness.board.loners()))?;
         for _ in 0..PEEKS {
             self.witness.peek(self.rng.u32(self.witness.board.cells()))?;
@@ -206,11 +216,13 @@ impl Player<'_> {
             self.witness.lock(cell)?;
             self.witness.unlock(cell)?;
         }
+        (0..lockclock::ranks()).try_for_each(|rank| self.slabs.inspect_plot(rank, &mut self.witness))?;
         self.witness.log(Event::End)
     }
 
     fn pass_barrier(&mut self) -> Step {
         self.barrier += 1;
+        self.slabs.rewrite(self.barrier);
         self.witness.barrier(lockclock::rank(), self.barrier)
     }
 

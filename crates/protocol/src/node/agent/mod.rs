@@ -237,6 +237,7 @@ impl Agent {
             }
             Task::Idle if exit.is_some() && !exit_sent && unregistered == 0 => {
                 self.abandon(worker, cx);
+                planted::bug!(DebtDiesWithItsWorker => return self.follow_publication(worker, Sequel::Burial, cx));
                 let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
                 return Continue(Task::Publish(Publication { occasion, write_back, sequel: Sequel::Burial }));
             }

@@ -151,8 +151,8 @@ impl PageUser {
         let pages =
             if is_quiet { transfer.pages & cached.loans.lent_to(transfer.heir) } else { PageSet::NONE };
         let given = pages & !cached.loans.changed(block, pages, &mut self.buffer, cx);
-        planted::bug!(YieldsAChangedPage => let given = pages);
         for page in block.pages(given & cached.writers()) {
+            planted::bug!(YieldForgetsItsWriters => continue);
             let twin = cached.loans.twin(page).copied().unwrap_or_else(|| cx.image.page(page));
             cached.make_provisional(page, &twin, cx);
         }

@@ -67,6 +67,7 @@ impl PageUser {
                 Err(index) => locks.insert(index, (lock, diff.clock())),
             }
             cached.change_frame(page, |bytes| _ = bytes.merge_at(diff, Clock::ZERO), cx);
+            planted::bug!(UnsavedBytesPublished => self.unpublished.add(page, diff.clone()));
             self.recharge(page.block(), cx);
         }
     }

@@ -1,5 +1,6 @@
 //! The records, turned from lines into facts: who wrote what, who saw what, and what is known to be saved.
 
+use super::Promise;
 use crate::chaos::record::{CellId, Event, Found, Record, Version};
 use std::collections::HashMap;
 
@@ -98,6 +99,21 @@ pub struct NoteRead {
     pub value: u64,
 }
 
+/// A page of one value throughout, as one worker read it.
+#[derive(Debug)]
+pub struct PageRead {
+    /// Who read.
+    pub worker: u32,
+    /// Which rank wrote it.
+    pub writer: u32,
+    /// Why the reader must find what that one wrote.
+    pub promise: Promise,
+    /// What was written.
+    pub wanted: u64,
+    /// What was found.
+    pub found: u64,
+}
+
 /// One worker's way through one barrier.
 #[derive(Debug)]
 pub struct Passage {
@@ -122,6 +138,8 @@ pub struct History {
     pub proofs: Vec<Proof>,
     /// Every reading of a note.
     pub notes: Vec<NoteRead>,
+    /// Every reading of a plot or a step.
+    pub pages: Vec<PageRead>,
     /// Every return from a barrier.
     pub passages: Vec<Passage>,
     /// For each worker with a record, the deaths that it was told of, in order.
@@ -201,6 +219,11 @@ impl Reader {
             Event::Peeked(cell, found) => history.sightings.push(self.sighting(cell, found, Way::Peek)),
             Event::Note(seat, value) => {
                 history.notes.push(NoteRead { worker, barrier: self.now.barrier, seat, value });
+            }
+            Event::Plot(writer, wanted, found) | Event::Stepped(writer, wanted, found) => {
+                let is_saved = matches!(event, Event::Plot(..));
+                let promise = if is_saved { Promise::SavedWritesSurvive } else { Promise::BarriersPublish };
+                history.pages.push(PageRead { worker, writer, promise, wanted, found });
             }
             Event::Dead(other) => self.deaths.push(other),
             Event::Audit => self.audit = Some(0),

@@ -4,7 +4,7 @@
 //! or missing. The one exception is [`only_unlocked_sections_are_seen`], which is told whether it may.
 
 use super::floor::Floors;
-use super::history::{Fate, History, Sighting, Way, author};
+use super::history::{Fate, History, PageRead, Sighting, Way, author};
 use super::{Promise, Records, Violation};
 use crate::chaos::record::{CellId, Found, Version};
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -20,6 +20,7 @@ pub fn apply(history: &History, records: Records) -> Vec<Violation> {
     the_dead_save_nothing(history, &kept, &mut found);
     barriers_publish_notes(history, &mut found);
     barriers_tell_all_the_same(history, &mut found);
+    pages_are_as_written(history, &mut found);
     if history.audits.is_empty() {
         found.add(Promise::Progress, "no worker finished".to_owned());
     }
@@ -168,6 +169,17 @@ fn barriers_publish_notes(history: &History, found: &mut Findings) {
                 read.barrier, read.worker, read.value
             );
             found.add(Promise::BarriersPublish, evidence);
+        }
+    }
+}
+
+fn pages_are_as_written(history: &History, findings: &mut Findings) {
+    for &PageRead { worker, writer, promise, wanted, found } in &history.pages {
+        if found != wanted {
+            findings.add(
+                promise,
+                format!("worker {worker} read {found} on a page that rank {writer} had filled with {wanted}"),
+            );
         }
     }
 }

@@ -206,3 +206,11 @@ fn a_job_that_nobody_finished_made_no_progress() {
     assert_eq!(broken(Records::Complete, [worker(1).saves(A, ZERO, v(1, 1))]), [Progress]);
     assert_eq!(broken(Records::Complete, []), [Progress]);
 }
+
+#[test]
+fn a_page_must_be_as_its_writer_filled_it() {
+    let judge = |event| broken(Records::Complete, [worker(0).then([event]).audits(ZERO, ZERO)]);
+    assert_eq!(judge(Event::Plot(1, 8, 8)), []);
+    assert_eq!(judge(Event::Plot(1, 8, 3)), [SavedWritesSurvive]);
+    assert_eq!(judge(Event::Stepped(1, 5, 3)), [BarriersPublish]);
+}

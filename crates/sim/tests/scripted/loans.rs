@@ -1,0 +1,160 @@
+//! Pages that a node owns from their first write, in a job that does not outlive its workers: lending, relaying,
+//! subscribing and yielding. Workers 2 and 3 are on machine 1, workers 4 and 5 on machine 2, and so on.
+
+use crate::story::{Story, after};
+use lockclock_memory::Address;
+use lockclock_protocol::Epoch;
+use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::job::OnFailure;
+
+impl Story {
+    /// Machine 1 owns a page whose first word is 1, and has lent it to machine 2. Its home is machine 0.
+    pub fn with_a_loan() -> (Self, Address) {
+        let mut story = Self::in_pairs_with(OnFailure::Stop, |setup| {
+            (setup.job.limits.relayed_pages, setup.job.limits.read_ahead_pages) = (1, 1)
+        });
+        let x = story.page_at(&[0, 4]);
+        story.sets(2, x, 1);
+        story.meet(&[2, 3, 4, 5, 6, 7]);
+        // Its writer lets go of the page with its next request.
+        story.does(2, async |t| t.just(Call::Alive(t.id)).await);
+        assert_eq!(story.gets(4, x), 1);
+        assert!(story.total(|it| it.pages_lent) > 0 && story.total(|it| it.pages_surrendered) == 0);
+        (story, x)
+    }
+}
+
+/// Worker 2 rewrites a word, and these workers pass a barrier with it.
+fn step(story: &mut Story, at: Address, value: u64, others: &[u32]) {
+    story.sets(2, at, value);
+    story.meet(&[&[2], others].concat());
+}
+
+#[test]
+fn what_nobody_else_reads_is_never_sent() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let x = story.page_at(&[0]);
+    for value in 1..=40 {
+        step(&mut story, x, value, &[3, 4]);
+        assert_eq!(story.gets(3, x), value);
+        story.meet(&[2, 3, 4]);
+    }
+    assert_eq!(story.total(|it| it.published_bytes + it.pages_lent + it.pages_surrendered), 0);
+}
+
+#[test]
+pub fn a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner() {
+    let (mut story, x) = Story::with_a_loan();
+    story.cut(1, 3);
+    assert_eq!(story.gets(6, x), 1);
+    assert_eq!(story.world.epoch(), Epoch::FIRST);
+    story.world.mend();
+    step(&mut story, x, 2, &[6]);
+
+    assert_eq!(story.gets(6, x), 2);
+}
+
+#[test]
+fn a_halo_goes_once_to_a_node_that_reads_it_and_stops_when_it_is_no_longer_read() {
+    let (mut story, x) = Story::with_a_loan();
+    let sent = |story: &Story| (story.total(|it| it.published_bytes), story.total(|it| it.pages_lent));
+    let steps = |story: &mut Story, values: std::ops::Range<u64>, readers: &[u32]| {
+        let before = sent(story);
+        for value in values {
+            step(story, x, value, &[4, 5]);
+            readers.iter().for_each(|&reader| assert_eq!(story.gets(reader, x), value));
+            (0..9).for_each(|_| story.meet(&[2, 4, 5]));
+        }
+        (sent(story).0 - before.0, sent(story).1 - before.1)
+    };
+    steps(&mut story, 2..10, &[4, 5]);
+    let (bytes, fetches) = steps(&mut story, 10..20, &[4, 5]);
+    assert!(bytes > 0 && fetches == 0, "{bytes} bytes were pushed, and {fetches} pages fetched");
+    steps(&mut story, 20..100, &[]);
+    assert_eq!(steps(&mut story, 100..110, &[]), (0, 0));
+    assert_eq!(story.gets(4, x), 109);
+}
+
+#[test]
+pub fn a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told() {
+    let (mut story, x) = Story::with_a_loan();
+    assert_eq!(story.gets(6, x), 1);
+    story.sets(4, x, 2);
+    story.meet(&[2, 4, 6]);
+
+    assert_eq!([2, 6].map(|worker| story.gets(worker, x)), [2, 2]);
+    assert!(story.total(|it| it.pages_yielded) > 0 && story.total(|it| it.pages_surrendered) == 0);
+}
+
+#[test]
+fn an_owner_that_has_written_since_the_loan_does_not_yield() {
+    let (mut story, x) = Story::with_a_loan();
+    story.sets(2, x, 2);
+    story.does(2, async |t| t.just(Call::Alive(t.id)).await);
+    story.sets(4, after(x, 8), 3);
+    story.meet(&[2, 4, 6]);
+
+    assert_eq!((story.gets(6, x), story.gets(6, after(x, 8))), (2, 3));
+    assert_eq!(story.total(|it| it.pages_yielded), 0);
+}
+
+#[test]
+pub fn a_worker_may_go_on_writing_a_page_that_its_node_has_yielded() {
+    let (mut story, x) = Story::with_a_loan();
+    step(&mut story, x, 2, &[4]);
+    assert_eq!(story.gets(4, x), 2);
+    story.sets(4, after(x, 8), 3);
+    assert_eq!(story.total(|it| it.pages_yielded), 1);
+    step(&mut story, x, 4, &[4, 6]);
+
+    assert_eq!((story.gets(6, x), story.gets(6, after(x, 8))), (4, 3));
+}
+
+#[test]
+fn a_page_that_two_nodes_write_in_turn_stops_moving() {
+    let (mut story, x) = Story::with_a_loan();
+    for value in 2..40 {
+        story.sets([4, 2][value as usize % 2], x, value);
+        story.meet(&[2, 4]);
+    }
+    assert!(story.total(|it| it.pages_yielded) <= 2);
+    assert_eq!(story.gets(4, x), 39);
+}
+
+#[test]
+fn a_loan_outlives_the_page_s_home_and_the_borrower_that_was_to_pass_it_on() {
+    for machine in [0, 2] {
+        let (mut story, x) = Story::with_a_loan();
+        story.leave(&[2 * machine, 2 * machine + 1]);
+        story.crash(machine as u16);
+        assert_eq!(story.gets(6, x), 1);
+        step(&mut story, x, 2, &[6]);
+
+        assert_eq!(story.gets(6, x), 2);
+    }
+}
+
+/// Nothing tells a page's home of a saved write until that is written back, so the page can be claimed meanwhile.
+#[test]
+fn a_page_that_dies_with_its_finished_writers_node_stops_the_job_though_it_has_a_saved_write() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let x = story.page_at(&[0, 4]);
+    let lock = story.lock_at(&[3, 4], story.page_at(&[3]));
+    story.writes(4, lock, x, 5);
+    story.sets(2, after(x, 8), 1);
+    story.leave(&[2, 3]);
+    story.crash(1);
+
+    let reader = story.starts(6, async move |t| crate::story::read(&t, lock, x).await);
+    assert!(story.stops().contains("kept its only copy") && !story.is_done(&reader));
+}
+
+impl Story {
+    /// These workers end, so that the job can do without their machine.
+    fn leave(&mut self, workers: &[u32]) {
+        for &worker in workers {
+            self.starts(worker, async |t| t.ask(Question::Leave { value: 0 }).await);
+        }
+        self.settle();
+    }
+}

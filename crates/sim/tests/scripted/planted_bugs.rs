@@ -1,0 +1,34 @@
+//! The stories' own test: each of these must fail when its bug is switched on. `make planted-bugs` runs them.
+
+macro_rules! catches {
+    ($($name:ident: $bug:ident by $story:path,)*) => {$(
+        #[test]
+        #[should_panic]
+        fn $name() {
+            planted::switch_on(Some(planted::Bug::$bug));
+            $story();
+        }
+    )*};
+}
+
+use crate::loans::*;
+use crate::neighbours::*;
+use crate::races::*;
+use crate::seats::*;
+
+catches! {
+    early_release: ReleaseBeforeItsCauses by a_release_waits_for_the_unsaved_one_that_its_maker_was_shown,
+    unpaid_debt: DebtNotPaid by what_a_seat_has_shown_is_published_before_a_lock_leaves_the_node,
+    partly_paid_debt: DebtOnlyForOwnWrites by what_a_seat_has_shown_is_published_before_a_lock_leaves_the_node,
+    leaked_section: UnsavedBytesPublished by no_part_of_an_unsaved_section_leaves_with_a_page,
+    endless_wait: SeatWaitsForEver by halves_of_two_seated_teams_fill_the_barrier_that_they_share,
+    buried_write: MergeBuriesUnlockedWrite by a_late_write_back_does_not_bury_a_newer_unlocked_write,
+    lost_twin: EvictedUnderAWriter by an_eviction_leaves_a_page_to_the_neighbour_that_writes_it,
+    overtaken_loan: OvertakenLoanKept by a_page_that_a_borrower_passes_on_is_dropped_if_its_owner_s_notice_overtakes_it,
+    dead_debtor: DebtDiesWithItsWorker by a_node_pays_the_debt_of_a_worker_that_is_killed_at_its_seat,
+    missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
+    stale_seat: SeatIgnoresInvalidations by a_member_passes_on_what_another_barrier_has_shown_it,
+    unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
+    untold_borrower: BorrowersNotTold by a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told,
+    forgotten_writer: YieldForgetsItsWriters by a_worker_may_go_on_writing_a_page_that_its_node_has_yielded,
+}
