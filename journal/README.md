@@ -100,6 +100,8 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [Runs of `lockclock chaos`](37-fault-runs.md)
 - [The independent check](50-independent-check.md)
 - [Reading the fast paths again](52-reading-the-fast-paths.md)
+- [Stories and planted bugs for a shared image](97-stories-for-a-shared-image.md)
+- [What a lost page may cost](98-what-a-lost-page-may-cost.md)
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
 - [A timeline and a log](83-timelines-and-logs.md)
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)

@@ -1,9 +1,10 @@
 //! In a job that outlives its workers, a node must not come to own a page that another may still write. Its death
 //! would take a saved write with it.
 
-use crate::story::{Story, after};
+use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, Stamp};
-use lockclock_protocol::call::{Call, Refusal};
+use lockclock_protocol::call::{Call, Question, Refusal};
+use lockclock_protocol::job::OnFailure;
 use lockclock_protocol::{Epoch, WorkerId};
 use lockclock_sim::program::Patience;
 
@@ -135,4 +136,31 @@ fn a_page_that_is_rewritten_only_now_and_then_outlives_its_writer() {
             assert_eq!(story.does(2, async move |t| t.get(page).await), rewrites[rewrites.len() - 1] + 1);
         }
     }
+}
+
+#[test]
+fn two_steps_of_two_neighbours_are_not_three_rewrites() {
+    let mut story = Story::in_pairs(OnFailure::Continue);
+    let page = story.page_at(&[3, 0]);
+    let barrier = barrier_of(&[2, 3, 4]);
+    for step in 1..=5 {
+        // Before the third step another node reads the page, so only two steps count.
+        if step == 3 {
+            story.gets(4, page);
+        }
+        let mut errands = Vec::new();
+        for worker in [2, 3] {
+            errands.push(story.blocks(worker, async move |t| {
+                if step != 3 {
+                    t.set(after(page, 8 * u64::from(worker)), step).await;
+                }
+                t.ask(Question::Barrier(barrier)).await
+            }));
+        }
+        errands.push(story.starts(4, async move |t| t.ask(Question::Barrier(barrier)).await));
+        errands.into_iter().for_each(|errand| assert!(story.finishes(errand).is_ok()));
+    }
+    story.crash(1);
+
+    assert_eq!([16, 24].map(|offset| story.gets(6, after(page, offset))), [5, 5]);
 }
