@@ -90,4 +90,6 @@ pub enum Bug {
     WriteBackOvertakesRelease,
     /// With `--run-ahead`, a dead node's locks are granted again while the job is being stopped.
     GoesOnWithoutReleases,
+    /// A token that is passed on leaves out all that is saved, and not only what is written back.
+    PassForgetsSavedBytes,
 }

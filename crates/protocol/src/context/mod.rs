@@ -76,6 +76,8 @@ pub struct Counters {
     pub received_bytes: u64,
     /// Tokens that it was given.
     pub tokens: u64,
+    /// Tokens that it asked for before any worker wanted them.
+    pub tokens_guessed: u64,
     /// Tokens that it passed straight to another node.
     pub tokens_passed: u64,
     /// Grants that named pages instead of bringing their bytes.
@@ -189,6 +191,14 @@ impl Context {
 
     pub fn tell_lock_home(&mut self, lock: LockId, message: ToLockHome) {
         self.send_to_primary(self.view.shard_of_lock(lock), Message::LockHome(lock, message));
+    }
+
+    /// The same, for a message that can wait for a packet that goes there anyway.
+    pub fn tell_lock_home_soon(&mut self, lock: LockId, message: ToLockHome) {
+        match self.view.primary(self.view.shard_of_lock(lock)) {
+            home if home == self.me => self.tell_lock_home(lock, message),
+            home => self.piggybacks.add(home, Message::LockHome(lock, message)),
+        }
     }
 
     pub fn tell_lock_user(&mut self, to: NodeId, lock: LockId, message: ToLockUser) {

@@ -142,6 +142,7 @@ impl Locks {
                 (line.out, line.due) = (false, clock);
                 line.debtor = (line.logged(saved) < clock).then_some(from);
             }
+            ToLockHome::Keeping(visit) => _ = line.places.drain(..line.position(from, visit).unwrap_or(0)),
             ToLockHome::Holding { visit, since } => {
                 debug!(%lock, node = from.0, "a node has kept the token into this epoch");
                 assert!(!line.out, "two nodes hold {lock:?}");
@@ -288,7 +289,10 @@ impl Line {
             cx.tell_lock_user(
                 last.node,
                 lock,
-                ToLockUser::Follow(last.visit, Successor { node, since, saved }),
+                ToLockUser::Follow(
+                    last.visit,
+                    Successor { node, since, saved, written_back: lock_state.written_back() },
+                ),
             );
         }
         self.places.push_back(Place { node, visit: token_request.visit, since });

@@ -1,5 +1,6 @@
 //! The critical sections of one worker: the locks that it holds, and those that it has used.
 
+use super::guesses::Guesses;
 use crate::LockId;
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
@@ -18,6 +19,7 @@ pub(super) struct Held {
 #[derive(Default)]
 pub(super) struct Sections {
     pub held: Vec<Held>,
+    pub guesses: Guesses,
     /// Locks whose bytes it has met since its last publication.
     used: FxHashSet<LockId>,
     /// The publishing mutexes among them.

@@ -45,6 +45,8 @@ pub(super) struct Token {
     whereabouts: Whereabouts,
     visit: Visit,
     keep: bool,
+    /// It was asked for on a guess, and no worker has wanted it since.
+    is_guessed: bool,
     turns: u32,
     successor: Option<Successor>,
     /// A token that overtook the bytes which the home sent ahead of it.
@@ -182,6 +184,20 @@ impl Token {
         }
     }
 
+    /// Sends for a token that no worker wants yet. It stays when it comes, until another node asks.
+    pub fn ask_on_a_guess(&mut self, lock: LockId, cx: &mut Context) {
+        if self.whereabouts == Whereabouts::Away && self.waiters.is_empty() && self.tries.is_empty() {
+            self.is_guessed = true;
+            cx.counters.tokens_guessed += 1;
+            self.ask(lock, cx);
+        }
+    }
+
+    /// A worker wants the token. Tells whether it would have to be sent for, but for a guess.
+    pub fn take_miss(&mut self) -> bool {
+        std::mem::take(&mut self.is_guessed) || self.whereabouts == Whereabouts::Away
+    }
+
     fn token_request(&self) -> TokenRequest {
         TokenRequest { visit: self.visit, known: self.state.clock }
     }
@@ -204,6 +220,8 @@ impl Token {
         }
         let mut update = self.state.clone();
         update.trim(successor.since);
+        update.forget_through(successor.written_back);
+        planted::bug!(PassForgetsSavedBytes => update.forget_through(successor.saved));
         update.lighten(cx.job.limits.push_limit(self.section));
         cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update: update, keep: false });
         cx.counters.tokens_passed += 1;
@@ -219,6 +237,7 @@ impl Token {
 
     fn depart(&mut self, cx: &Context) {
         (self.whereabouts, self.successor, self.early) = (Whereabouts::Away, None, None);
+        self.is_guessed = false;
         self.tidy(cx);
     }
 
@@ -358,6 +377,10 @@ impl Token {
             self.predicted.clear();
         }
         (self.whereabouts, self.keep, self.turns) = (Whereabouts::Here, keep, 0);
+        if self.is_guessed && !keep {
+            self.keep = true;
+            cx.tell_lock_home_soon(lock, ToLockHome::Keeping(self.visit));
+        }
         self.tries.end_asking();
         cx.counters.tokens += 1;
         self.learn(lock, update, merge, cx);

@@ -32,6 +32,10 @@ impl LockState {
         self.clock
     }
 
+    pub(crate) fn written_back(&self) -> Clock {
+        self.written_back
+    }
+
     pub(crate) fn changes(&self) -> &Changes {
         &self.changes
     }

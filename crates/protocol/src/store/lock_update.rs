@@ -50,8 +50,14 @@ impl LockUpdate {
     /// Leaves out what a node that has everything through `clock` does not need.
     pub(crate) fn trim(&mut self, clock: Clock) {
         self.since = self.since.max(clock.min(self.saved));
-        self.changes.forget_through(self.since);
-        self.lazy.retain(|extent| extent.through > self.since);
+        self.forget_through(self.since);
+    }
+
+    /// Leaves out the saved changes through a clock, which the receiver has or will find in their pages.
+    pub(crate) fn forget_through(&mut self, clock: Clock) {
+        let clock = clock.min(self.saved);
+        self.changes.forget_through(clock);
+        self.lazy.retain(|extent| extent.through > clock);
     }
 
     /// Names the pages of the saved changes instead of carrying them, if they are more than `limit` bytes.

@@ -39,6 +39,8 @@ limits! {
     bytes_ahead: usize = 256 << 10, 200;
     /// A lock that a node takes again within so many of its sections counts as revisited.
     revisit_sections: u64 = 1024, 4;
+    /// The most tokens that are asked for ahead of a worker that takes locks at even distances.
+    guessed_tokens: u64 = 16, 2;
     /// Saved bytes that a grant may always bring. See [`Self::push_limit`].
     pushed_bytes: usize = 1024, 8;
     /// What it may bring besides, in halves of what a section changes.

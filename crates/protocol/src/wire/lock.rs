@@ -60,6 +60,8 @@ pub enum ToLockHome {
     Await(Clock),
     /// Here is the token back, at this clock.
     Return(Visit, Clock),
+    /// The token of this visit has come, and may stay without a release.
+    Keeping(Visit),
     /// At the start of an epoch: a worker of mine is inside a section.
     Holding {
         /// The token's new visit.
@@ -137,4 +139,6 @@ pub struct Successor {
     pub since: Clock,
     /// What the home knows to be saved.
     pub saved: Clock,
+    /// The changes through this clock are in their pages, so the token need not carry or name them.
+    pub written_back: Clock,
 }

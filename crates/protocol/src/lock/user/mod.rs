@@ -185,6 +185,15 @@ impl LockUser {
         Some(&token.predicted)
     }
 
+    /// A worker waits for a lock. If its token had to be sent for, sends for those that will probably be wanted next.
+    pub fn ask_ahead(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) {
+        if self.token(lock).take_miss() {
+            for next in self.sections(worker).guesses.note_miss(lock, cx.job.limits.guessed_tokens) {
+                self.token(next).ask_on_a_guess(next, cx);
+            }
+        }
+    }
+
     /// Takes a worker out of a lock's queue.
     pub fn withdraw(&mut self, worker: WorkerId, lock: LockId) {
         let token = self.token(lock);

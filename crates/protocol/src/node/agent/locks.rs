@@ -52,6 +52,9 @@ impl Agent {
             return self.refuse([worker], cx);
         };
         predicted.iter().for_each(|&page| self.pages.prefetch(page, cx));
+        if wait {
+            self.locks.ask_ahead(worker, lock, cx);
+        }
         self.client(worker).task = Task::Acquire(lock);
         self.advance_lock(lock, cx);
     }
