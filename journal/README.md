@@ -78,6 +78,8 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
 - [A shared mapping and its file](75-mappings-and-their-files.md)
 - [A descriptor's number says whose it is](76-whose-descriptor.md)
+- [Atomic instructions](103-atomics.md)
+- [Threads that spin](104-threads-that-spin.md)
 - [Handing data over from inside another lock](77-inner-mutexes.md)
 - [Saying what happened, and no more](78-deaths-and-warnings.md)
 - [Numbers that come round again](79-wrap-arounds.md)

@@ -78,7 +78,8 @@ static void *exclude(void *unused) {
     for (int round = 0; round < ROUNDS; round++) {
         while (atomic_exchange(&is_held, true)) sched_yield();
         guarded++;
-        is_held = false;
+        if (round % 2) is_held = false;
+        else atomic_store_explicit(&is_held, false, memory_order_release);
     }
     return unused;
 }

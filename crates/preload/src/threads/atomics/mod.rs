@@ -3,7 +3,7 @@
 //! Compilers inline atomics, so there is no function to stand in for. Once a program has a second thread, [`scan`]
 //! finds those instructions in its code, [`sites`] makes each of them trap, and the handler here has [`execute`] do
 //! the work. On shared memory that is done under a lock of the job's, named after the word. A site that keeps meeting
-//! private memory gets a [`detour`] in place of its trap. Plain loads and stores cannot be found so, and [`spinning`]
+//! private memory gets a [`trampoline`] in place of its trap. Plain loads and stores cannot be found so, and [`spinning`]
 //! does what can be done for threads that poll with them.
 //!
 //! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. The
@@ -11,7 +11,6 @@
 //! The one after it means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
-mod detour;
 mod execute;
 pub mod futex;
 mod libraries;
@@ -19,6 +18,7 @@ pub mod retry;
 mod scan;
 mod sites;
 pub mod spinning;
+mod trampoline;
 
 pub use sites::{Found, adopt, watch};
 
@@ -62,7 +62,7 @@ fn perform(instruction: &Instruction, registers: &mut Registers) {
     }
     execute();
     if is_worker() {
-        detour::note_private(word);
+        trampoline::note_private(word);
         sites::note_private(instruction);
     }
 }

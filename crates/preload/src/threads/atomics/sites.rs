@@ -3,7 +3,7 @@
 //! The first byte of each instruction becomes `hlt`, which a program may not execute. That raises `SIGSEGV`, which the
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
-use super::detour::{self, Detour, HLT, JUMP_BYTES};
+use super::trampoline::{self, HLT, JUMP_BYTES, Trampoline};
 use super::{execute, scan, spinning};
 use crate::threads::image::{self, Object};
 use crate::threads::{heap, stop};
@@ -17,8 +17,8 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 const LONGEST_INSTRUCTION: usize = 15;
-/// A site gets a detour when it has met private memory so many times. That takes a page, and four system calls.
-const TRAPS_BEFORE_DETOUR: u32 = 8;
+/// A site gets a trampoline when it has met private memory so many times. That takes a page, and four system calls.
+const TRAPS_BEFORE_TRAMPOLINE: u32 = 8;
 
 /// Files whose atomics are left alone, by how their names begin. Each keeps the state of one process with them, and
 /// what it would do for shared objects is done by our stand-ins.
@@ -44,7 +44,7 @@ struct Site {
 struct Sites {
     /// The files that have been dealt with.
     files: Vec<Found>,
-    /// By where they trap: at their own address, or in a detour.
+    /// By where they trap: at their own address, or in a trampoline.
     traps: BTreeMap<usize, Site>,
 }
 
@@ -59,7 +59,7 @@ fn with_sites<T>(work: impl FnOnce(&mut Sites) -> T) -> T {
 ///
 /// It must be called again when memory has become shared.
 pub fn watch() -> Vec<Found> {
-    detour::forget_private();
+    trampoline::forget_private();
     begin();
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
@@ -167,7 +167,7 @@ impl Sites {
         let address = instruction.ip() as usize;
         let site = self.traps.get_mut(&address)?;
         site.times_private = site.times_private.saturating_add(1);
-        let site = Some(*site).filter(|site| site.times_private == TRAPS_BEFORE_DETOUR)?;
+        let site = Some(*site).filter(|site| site.times_private == TRAPS_BEFORE_TRAMPOLINE)?;
         // A global that is private stays so.
         if instruction.is_ip_rel_memory_operand() {
             return Some(vec![site.original[0]]);
@@ -177,7 +177,7 @@ impl Sites {
         if is_crowded || execute::is_on_a_bit(instruction) {
             return None;
         }
-        let Detour { jump, trap } = Detour::build(instruction, &site.original)?;
+        let Trampoline { jump, trap } = Trampoline::build(instruction, &site.original)?;
         self.traps.insert(trap, site);
         Some(jump[..instruction.len().min(JUMP_BYTES)].to_vec())
     }

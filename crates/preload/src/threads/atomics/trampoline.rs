@@ -1,10 +1,10 @@
 //! Spares the trap where an atomic instruction keeps meeting private memory.
 //!
-//! Its site becomes a jump to a *detour*, which looks up the operand's page in a small table of those known to be
-//! private. If it is there, a copy of the instruction runs. If not, the detour traps as the site did.
+//! Its site becomes a jump to a *trampoline*, which looks up the operand's page in a small table of those known to be
+//! private. If it is there, a copy of the instruction runs. If not, the trampoline traps as the site did.
 //!
 //! A jump takes five bytes, and most atomics are shorter. Moving the next instruction away would break any branch
-//! that leads to it. So its first bytes stay, and serve as the end of the jump too, which settles where the detour has
+//! that leads to it. So its first bytes stay, and serve as the end of the jump too, which settles where the trampoline has
 //! to lie. This is *instruction punning* (Chamith and others, PLDI 2017). If there is no room there, the trap stays.
 
 use iced_x86::{Instruction, Register};
@@ -18,14 +18,14 @@ pub const HLT: u8 = 0xF4;
 const JMP: u8 = 0xE9;
 /// The bytes below the stack pointer that a function may use without saying so.
 const RED_ZONE: i32 = 128;
-/// How far below its site a detour is first tried, when the whole of the jump can be chosen.
+/// How far below its site a trampoline is first tried, when the whole of the jump can be chosen.
 const FREE_DISTANCE: i32 = -1 << 30;
 const PLACES_TRIED: usize = 64;
 
 /// The numbers of some private pages, each at the index that its low byte gives.
 static PRIVATE_PAGES: [AtomicUsize; 256] = [const { AtomicUsize::new(0) }; 256];
 
-/// Lets detours change private memory around this address.
+/// Lets trampolines change private memory around this address.
 pub fn note_private(address: usize) {
     PRIVATE_PAGES[address / PAGE_SIZE % PRIVATE_PAGES.len()].store(address / PAGE_SIZE, Relaxed);
 }
@@ -51,15 +51,15 @@ unsafe extern "C" fn look_up() {
     )
 }
 
-/// A detour that is ready for use.
-pub struct Detour {
+/// A trampoline that is ready for use.
+pub struct Trampoline {
     /// What is to lie at the site. It differs from what does only within the instruction.
     pub jump: [u8; JUMP_BYTES],
     /// Where it traps.
     pub trap: usize,
 }
 
-impl Detour {
+impl Trampoline {
     /// `code` begins with the instruction, whose operand must be no more than registers and a displacement.
     pub fn build(instruction: &Instruction, code: &[u8]) -> Option<Self> {
         let (text, trap) = assemble(instruction, code)?;
