@@ -13,7 +13,9 @@ fn every_locked_instruction_leaves_what_the_processor_would() {
 #[test]
 fn c11_atomics_count_exclude_and_publish() {
     let program = Program::with_flags("atomics/c11.c", &["-latomic"]);
-    for part in "counting list spin-lock fences sections handlers large lent-stack no-retry child".split(' ')
+    for part in
+        "counting list spin-lock plain-unlock fences sections handlers large lent-stack no-retry child"
+            .split(' ')
     {
         for options in
             ["--consistency entry", "--consistency release", "--workers-per-node 3", "--on-failure continue"]

@@ -89,7 +89,7 @@ fn is_alone() -> bool {
 /// To be told of each call that the program's synchronisation makes, before it is made.
 pub(crate) fn before(call: &Call) {
     if in_program() {
-        atomics::retry::give_up();
+        atomics::kept::give_up();
         output::before(call);
         heap::before(call);
         streams::discard_all();

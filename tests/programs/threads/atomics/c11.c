@@ -78,8 +78,7 @@ static void *exclude(void *unused) {
     for (int round = 0; round < ROUNDS; round++) {
         while (atomic_exchange(&is_held, true)) sched_yield();
         guarded++;
-        if (round % 2) is_held = false;
-        else atomic_store_explicit(&is_held, false, memory_order_release);
+        is_held = false;
     }
     return unused;
 }
@@ -87,6 +86,25 @@ static void *exclude(void *unused) {
 static void spin_lock(void) {
     team(exclude);
     printf("%ld\n", guarded);
+}
+
+/* The same, given back by a plain store, around data with several homes. */
+static atomic_flag flag;
+static long *scattered[8];
+
+static void *exclude_plainly(void *unused) {
+    for (int round = 0; round < 8 * ROUNDS; round++) {
+        while (atomic_flag_test_and_set_explicit(&flag, memory_order_acquire)) continue;
+        for (int i = 0; i < 8; i++) ++*scattered[i];
+        atomic_flag_clear_explicit(&flag, memory_order_release);
+    }
+    return unused;
+}
+
+static void plain_unlock(void) {
+    for (int i = 0; i < 8; i++) scattered[i] = calloc(1, 4 << 20);
+    team(exclude_plainly);
+    for (int i = 0; i < 8; i++) printf("%ld\n", *scattered[i]);
 }
 
 /* Two threads each store, fence, and load what the other stores. They cannot both miss it. */
@@ -217,7 +235,10 @@ static void no_retry(void) { team(fail_once); }
 /* Between fork and exec, a child changes only its own copy. */
 static void *run_child(void *unused) {
     int status;
-    if (fork() == 0) taken++, execlp("true", "true", NULL);
+    if (fork() == 0) {
+        taken++;
+        execlp("true", "true", NULL);
+    }
     CHECK(wait(&status) > 0 && status == 0 && taken == 0);
     return unused;
 }
@@ -229,7 +250,7 @@ int main(int count, char **arguments) {
         {"counting", counting}, {"list", list},         {"spin-lock", spin_lock},
         {"fences", fences},     {"sections", sections}, {"handlers", handlers},
         {"large", large},       {"lent-stack", lent_stack}, {"no-retry", no_retry},
-        {"child", child},
+        {"child", child},       {"plain-unlock", plain_unlock},
     };
     for (size_t i = 0; i < sizeof uses / sizeof *uses; i++)
         if (strcmp(arguments[1], uses[i].name) == 0) return uses[i].run(), 0;

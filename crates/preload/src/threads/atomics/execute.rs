@@ -18,6 +18,15 @@ const SLOTS: [c_int; 16] = [
 /// The registers that a signal's handler is given, and that its return puts back.
 pub struct Registers<'a>(pub &'a mut [greg_t; 23]);
 
+/// What an instruction did, as far as that tells what its thread will do next.
+pub enum Effect {
+    /// It was a compare-and-swap, and found another value.
+    Failed,
+    /// It put something in the place of a zero, as taking a spin lock does.
+    Seized,
+    Other,
+}
+
 /// All that an operation can read or change, besides the word.
 struct Operands {
     word: usize,
@@ -51,15 +60,27 @@ impl Registers<'_> {
         address.wrapping_add_signed(bit.div_euclid(8 * bytes) * bytes)
     }
 
-    /// Whether an instruction that has been executed was a compare-and-swap that found another value.
-    pub fn has_failed(&self, instruction: &Instruction) -> bool {
-        matches!(instruction.mnemonic(), Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b)
-            && self.0[REG_EFL as usize] as u64 & ZERO_FLAG == 0
-    }
-
     /// # Safety
     /// `word` must be the [`Self::word_of`] the instruction, which the program must have been about to execute.
-    pub unsafe fn execute(&mut self, instruction: &Instruction, word: usize) {
+    pub unsafe fn execute(&mut self, instruction: &Instruction, word: usize) -> Effect {
+        // SAFETY: the caller's promise.
+        let was_zero = unsafe { is_zero(instruction, word) };
+        // SAFETY: likewise.
+        unsafe { self.operate(instruction, word) };
+        let has_failed = self.0[REG_EFL as usize] as u64 & ZERO_FLAG == 0;
+        match instruction.mnemonic() {
+            Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b if has_failed => Effect::Failed,
+            // SAFETY: likewise.
+            Mnemonic::Cmpxchg | Mnemonic::Xchg | Mnemonic::Bts
+                if was_zero && !unsafe { is_zero(instruction, word) } =>
+            {
+                Effect::Seized
+            }
+            _ => Effect::Other,
+        }
+    }
+
+    unsafe fn operate(&mut self, instruction: &Instruction, word: usize) {
         const IMPLIED: [Register; 4] = [Register::RAX, Register::RDX, Register::RBX, Register::RCX];
         let (register, bytes) = (instruction.op1_register(), instruction.memory_size().size());
         let source = match register {
@@ -81,6 +102,14 @@ impl Registers<'_> {
             self.set(register, operands.source);
         }
     }
+}
+
+/// # Safety
+/// The instruction's word must be readable.
+pub unsafe fn is_zero(instruction: &Instruction, word: usize) -> bool {
+    // SAFETY: the caller's promise.
+    (word..word + instruction.memory_size().size())
+        .all(|byte| unsafe { (byte as *const u8).read_volatile() } == 0)
 }
 
 fn slot(register: Register) -> usize {

@@ -13,8 +13,8 @@
 
 mod execute;
 pub mod futex;
+pub mod kept;
 mod libraries;
-pub mod retry;
 mod scan;
 mod sites;
 pub mod spinning;
@@ -22,7 +22,7 @@ mod trampoline;
 
 pub use sites::{Found, adopt, watch};
 
-use super::{commons, in_program, is_still_private, reach, solitude, trap};
+use super::{in_program, is_still_private, layout, reach, solitude, trap};
 use crate::synchronise;
 use execute::Registers;
 use iced_x86::Instruction;
@@ -52,16 +52,13 @@ fn perform(instruction: &Instruction, registers: &mut Registers) {
         return;
     }
     let word = registers.word_of(instruction);
-    let mut execute = || {
-        // SAFETY: the program was about to do just this.
-        unsafe { registers.execute(instruction, word) };
-        registers.has_failed(instruction)
-    };
-    if is_jobs(word) {
-        return if solitude::is_solitary() { _ = execute() } else { change(word, execute) };
+    let is_jobs = is_jobs(word);
+    if is_jobs && !solitude::is_solitary() {
+        return runtime::holding_handlers(|| perform_on_shared(instruction, registers, word));
     }
-    execute();
-    if is_worker() {
+    // SAFETY: the program was about to do just this.
+    unsafe { registers.execute(instruction, word) };
+    if is_worker() && !is_jobs {
         trampoline::note_private(word);
         sites::note_private(instruction);
     }
@@ -83,21 +80,22 @@ fn lock_of(word: usize) -> LockId {
     LockId(Address((word / WIDEST * WIDEST + 1) as u64))
 }
 
-/// Runs `attempt` as one atomic step on a shared word. It gives true for a compare-and-swap that has failed.
-fn change(word: usize, attempt: impl FnOnce() -> bool) {
+fn perform_on_shared(instruction: &Instruction, registers: &mut Registers, word: usize) {
     let lock = lock_of(word);
-    runtime::holding_handlers(|| {
-        let is_retry = retry::take(lock);
-        if is_retry {
-            publish()
-        } else {
-            enter(lock)
-        }
-        if !(attempt() && !is_retry && retry::keep(lock)) {
-            leave(lock);
-            publish();
-        }
-    });
+    // A spin lock that has been given back is the next thread's to take.
+    // SAFETY: the program was about to read the word.
+    let was_kept = kept::take(lock, || !unsafe { execute::is_zero(instruction, word) });
+    if was_kept {
+        publish()
+    } else {
+        enter(lock)
+    }
+    // SAFETY: the program was about to do just this.
+    let effect = unsafe { registers.execute(instruction, word) };
+    if !kept::keep(lock, effect, was_kept) {
+        leave(lock);
+        publish();
+    }
 }
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
@@ -122,10 +120,8 @@ fn leave(lock: LockId) {
 }
 
 /// Passes on what this thread has written, and shows it what others have passed on.
-///
-/// A publication saves the open sections so far, which a job that outlives its workers must never do unasked.
 fn publish() {
-    if !(runtime::welcome().outlives_workers && commons::is_in_programs_section()) {
+    if may_save() {
         synchronise(Call::Publish).expect("a publication is never refused");
     }
     refresh();
@@ -134,4 +130,11 @@ fn publish() {
 /// Shows this thread what others have published. Its own publication may not, since it may have nothing to send.
 fn refresh() {
     let _ = runtime::call(Call::Alive(super::me()));
+}
+
+/// Whether the program's open sections may be saved so far. A job that outlives its workers must never do that unasked.
+fn may_save() -> bool {
+    let is_programs =
+        |LockId(Address(name))| name % WIDEST as u64 != 1 && !layout::COMMONS.contains(&(name as usize));
+    !(runtime::welcome().outlives_workers && runtime::inspect(move |worker| worker.held().any(is_programs)))
 }

@@ -5,7 +5,7 @@
 //! made to pass on its own writes, and is shown the news. That ends the loop if the store that it awaits has been
 //! published. If the loop goes on for long, the user is told where it is.
 
-use super::{refresh, retry, sites};
+use super::{kept, refresh, sites};
 use crate::threads::{Solo, commons, image, in_program, is_alone, me, trap};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
@@ -119,7 +119,7 @@ extern "C" fn tick(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
     if !sites::is_programs_code(site) {
         return;
     }
-    retry::give_up();
+    kept::tick();
     if WATCH.with(|watch| watch.has_seen(state_of(context))) {
         pass_on_stores();
         refresh();

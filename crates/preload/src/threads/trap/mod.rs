@@ -175,7 +175,7 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         if runtime::inside() {
             return pointers::may_be_shared(call, signature).then(|| pointers::make(call, signature));
         }
-        atomics::retry::give_up();
+        atomics::kept::give_up();
         refuse_impossible(call);
         pointers::refuse_others(call, signature);
         if !only_allocates(call) {

@@ -1,0 +1,79 @@
+//! Keeps a word's lock for a little while after an instruction, in two cases.
+//!
+//! After a compare-and-swap has failed, another nearly always follows. Without the lock, each success would make all
+//! the other threads fail again, and a reduction would take a time that grows with the square of their number.
+//!
+//! After a spin lock has been taken, it is often given back by a plain store. The next holder could be shown that store
+//! ahead of the others that are published with it. Under the word's lock they all arrive together, as a section.
+//!
+//! Nobody waits long for a thread that does neither. The lock goes at its next atomic instruction, call or system call,
+//! or else after a tick or two of its timer.
+
+use super::execute::Effect;
+use super::{leave, may_save, publish, spinning};
+use crate::threads::Solo;
+use lockclock::runtime;
+use lockclock_protocol::LockId;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// The first tick may come at once, so it takes two to be sure of a whole period.
+const TICKS: u32 = 2;
+
+struct Kept {
+    lock: LockId,
+    ticks: u32,
+}
+
+static KEPT: Solo<Option<Kept>> = Solo::new(None);
+/// False only if nothing is kept. Every call and system call asks.
+static MAY_HAVE_ONE: AtomicBool = AtomicBool::new(false);
+
+/// Keeps a lock that is held, if that is of use and is allowed. False if it is still the caller's to give up.
+pub fn keep(lock: LockId, effect: Effect, was_kept: bool) -> bool {
+    match effect {
+        // A handler may return into a wait. And giving the lock up will save all that is written meanwhile.
+        _ if !spinning::is_watched() || runtime::in_handler() || !may_save() => return false,
+        // A thread that keeps failing is waiting for another to change the word.
+        Effect::Failed if !was_kept => {}
+        Effect::Seized => publish(),
+        Effect::Failed | Effect::Other => return false,
+    }
+    KEPT.with(|kept| *kept = Some(Kept { lock, ticks: 0 }));
+    MAY_HAVE_ONE.store(true, Relaxed);
+    true
+}
+
+/// Whether this lock was kept, and `is_wanted`. If so, it is now the caller's.
+pub fn take(lock: LockId, is_wanted: impl FnOnce() -> bool) -> bool {
+    take_if(|kept| kept.lock == lock && is_wanted()).is_some()
+}
+
+/// Gives up the lock that is kept, if there is one.
+pub fn give_up() {
+    give_up_if(|_| true);
+}
+
+/// To be told of each tick of the thread's timer.
+pub fn tick() {
+    give_up_if(|kept| {
+        kept.ticks += 1;
+        kept.ticks >= TICKS
+    });
+}
+
+fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool) {
+    if MAY_HAVE_ONE.load(Relaxed) {
+        runtime::holding_handlers(|| {
+            if let Some(lock) = take_if(is_due) {
+                leave(lock);
+                publish();
+            }
+        });
+    }
+}
+
+fn take_if(is_wanted: impl FnOnce(&mut Kept) -> bool) -> Option<LockId> {
+    let Kept { lock, .. } = KEPT.with(|kept| kept.take_if(is_wanted))?;
+    MAY_HAVE_ONE.store(false, Relaxed);
+    Some(lock)
+}
