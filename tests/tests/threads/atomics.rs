@@ -1,7 +1,8 @@
 //! Atomic instructions, fences and futexes, and what C++ and Rust build on them.
 
 use super::{EVERY_CONSISTENCY, Program};
-use lockclock_tests::eventually;
+use lockclock_tests::{Signal, eventually, signal};
+use std::collections::{BTreeMap, BTreeSet};
 
 #[test]
 fn every_locked_instruction_leaves_what_the_processor_would() {
@@ -10,21 +11,65 @@ fn every_locked_instruction_leaves_what_the_processor_would() {
     }
 }
 
-#[test]
-fn c11_atomics_count_exclude_and_publish() {
+/// Runs parts of `c11.c` in the ways that change how an atomic is served.
+fn compare_c11(parts: &[&str]) {
     let program = Program::with_flags("atomics/c11.c", &["-latomic"]);
-    for part in
-        "counting list spin-lock plain-unlock fences sections handlers large lent-stack no-retry child"
-            .split(' ')
-    {
-        for options in
-            ["--consistency entry", "--consistency release", "--workers-per-node 3", "--on-failure continue"]
-        {
+    for part in parts {
+        for options in ["", "--consistency release", "--workers-per-node 3", "--on-failure continue"] {
             let job = program.compare(options, part);
             assert_eq!(job.stderr, "", "{part} {options}");
             job.success();
         }
     }
+}
+
+#[test]
+fn atomics_of_any_size_lose_no_change() {
+    compare_c11(&["counting", "large", "sections", "handlers", "lent-stack"]);
+}
+
+#[test]
+fn atomics_and_fences_publish() {
+    compare_c11(&["list", "fences", "from-a-section"]);
+}
+
+#[test]
+fn spin_locks_exclude_however_they_are_given_back() {
+    compare_c11(&["spin-lock", "plain-unlock"]);
+}
+
+#[test]
+fn neither_a_failed_swap_nor_a_forked_child_holds_others_up() {
+    compare_c11(&["no-retry", "child"]);
+}
+
+#[test]
+fn no_ticket_is_drawn_twice_when_a_machine_dies() {
+    let Program { sandbox, .. } = Program::new("atomics/tickets.c");
+    let options = format!("--nodes 4 --count-main --on-failure continue --name {}", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./tickets"));
+    let draw_more = || {
+        let goal = job.stdout().lines().count() + 500;
+        eventually("more tickets", || (job.stdout().lines().count() > goal).then_some(()));
+    };
+    draw_more();
+    signal(sandbox.status().unwrap()["nodes"][1]["pid"].as_u64().unwrap() as u32, Signal::KILL);
+    eventually("the deaths", || job.stderr().contains("thread 5").then_some(()));
+    draw_more();
+    std::fs::write(sandbox.path("enough"), "").unwrap();
+
+    let output = job.finish().success();
+    let mut lines: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+    for (label, number) in output.lines().map(|line| line.split_once(' ').unwrap()) {
+        lines.entry(label).or_default().push(number.parse().unwrap());
+    }
+    let (dead, next) = (lines.remove("dead").unwrap(), lines.remove("next").unwrap()[0]);
+    assert_eq!(dead, [0, 4]);
+    assert!(lines.values().all(|drawn| drawn.is_sorted()), "{output}");
+    let drawn: BTreeSet<_> = lines.values().flatten().collect();
+    assert_eq!(drawn.len(), lines.values().flatten().count(), "{output}");
+    // A thread may have died with a ticket that it had not yet printed.
+    assert!(drawn.last() < Some(&&next) && next - drawn.len() <= dead.len(), "{output}");
 }
 
 #[test]

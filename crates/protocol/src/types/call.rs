@@ -44,6 +44,8 @@ pub enum Call {
     },
     /// Saves the open sections so far, then passes on all that the worker wrote or was shown.
     Publish,
+    /// The same, but what is written under the locks that the worker holds stays in their sections.
+    PublishAroundSections,
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
     /// with [`Refusal::Lost`] at the first page that has died with a node.
     Rewrite {

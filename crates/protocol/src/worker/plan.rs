@@ -91,6 +91,10 @@ impl Worker {
             Call::Wait { cond, lock, publishes } => self.plan_wait(cond, lock, publishes)?,
             Call::Signal { cond, all, publishes } => self.plan_signal(cond, all, publishes),
             Call::Publish => self.plan_publication(Step::Publish(None)),
+            Call::PublishAroundSections => {
+                self.plan_comparison();
+                self.then(Step::Publish(None));
+            }
             Call::Alive(worker) => self.then(Step::Send(Request::Alive(worker))),
             Call::Ask(question) => self.plan_question(question),
         }

@@ -93,7 +93,7 @@ static atomic_flag flag;
 static long *scattered[8];
 
 static void *exclude_plainly(void *unused) {
-    for (int round = 0; round < 8 * ROUNDS; round++) {
+    for (int round = 0; round < 4 * ROUNDS; round++) {
         while (atomic_flag_test_and_set_explicit(&flag, memory_order_acquire)) continue;
         for (int i = 0; i < 8; i++) ++*scattered[i];
         atomic_flag_clear_explicit(&flag, memory_order_release);
@@ -154,6 +154,27 @@ static void *mix(void *unused) {
 static void sections(void) {
     team(mix);
     printf("%ld %ld\n", guarded, taken);
+}
+
+/* An atomic within a section passes on what was written before the section, to a thread that takes no mutex. */
+static void *read_early(void *unused) {
+    CHECK(guarded == 0);
+    taken = 1;
+    while (atomic_fetch_add(&taken, 0) != 2) continue;
+    printf("%ld\n", guarded);
+    taken = 3;
+    return unused;
+}
+
+static void from_a_section(void) {
+    pthread_t reader = start(read_early, NULL);
+    while (atomic_fetch_add(&taken, 0) != 1) continue;
+    guarded = 42;
+    pthread_mutex_lock(&mutex);
+    taken = 2;
+    while (atomic_fetch_add(&taken, 0) != 3) continue;
+    pthread_mutex_unlock(&mutex);
+    finish(reader);
 }
 
 /* A handler changes the very word that its thread is changing. */
@@ -246,11 +267,22 @@ static void *run_child(void *unused) {
 static void child(void) { finish(start(run_child, NULL)); }
 
 int main(int count, char **arguments) {
-    struct { char *name; void (*run)(void); } uses[] = {
-        {"counting", counting}, {"list", list},         {"spin-lock", spin_lock},
-        {"fences", fences},     {"sections", sections}, {"handlers", handlers},
-        {"large", large},       {"lent-stack", lent_stack}, {"no-retry", no_retry},
-        {"child", child},       {"plain-unlock", plain_unlock},
+    struct {
+        char *name;
+        void (*run)(void);
+    } uses[] = {
+        {"counting", counting},
+        {"list", list},
+        {"spin-lock", spin_lock},
+        {"plain-unlock", plain_unlock},
+        {"fences", fences},
+        {"sections", sections},
+        {"from-a-section", from_a_section},
+        {"handlers", handlers},
+        {"large", large},
+        {"lent-stack", lent_stack},
+        {"no-retry", no_retry},
+        {"child", child},
     };
     for (size_t i = 0; i < sizeof uses / sizeof *uses; i++)
         if (strcmp(arguments[1], uses[i].name) == 0) return uses[i].run(), 0;

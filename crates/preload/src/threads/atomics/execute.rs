@@ -64,18 +64,15 @@ impl Registers<'_> {
     /// `word` must be the [`Self::word_of`] the instruction, which the program must have been about to execute.
     pub unsafe fn execute(&mut self, instruction: &Instruction, word: usize) -> Effect {
         // SAFETY: the caller's promise.
-        let was_zero = unsafe { is_zero(instruction, word) };
-        // SAFETY: likewise.
-        unsafe { self.operate(instruction, word) };
+        let has_left_zero = unsafe {
+            let was_zero = is_zero(instruction, word);
+            self.operate(instruction, word);
+            was_zero && !is_zero(instruction, word)
+        };
         let has_failed = self.0[REG_EFL as usize] as u64 & ZERO_FLAG == 0;
         match instruction.mnemonic() {
             Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b if has_failed => Effect::Failed,
-            // SAFETY: likewise.
-            Mnemonic::Cmpxchg | Mnemonic::Xchg | Mnemonic::Bts
-                if was_zero && !unsafe { is_zero(instruction, word) } =>
-            {
-                Effect::Seized
-            }
+            Mnemonic::Cmpxchg | Mnemonic::Xchg | Mnemonic::Bts if has_left_zero => Effect::Seized,
             _ => Effect::Other,
         }
     }

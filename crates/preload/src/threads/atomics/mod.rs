@@ -121,9 +121,8 @@ fn leave(lock: LockId) {
 
 /// Passes on what this thread has written, and shows it what others have passed on.
 fn publish() {
-    if may_save() {
-        synchronise(Call::Publish).expect("a publication is never refused");
-    }
+    let call = if may_save() { Call::Publish } else { Call::PublishAroundSections };
+    synchronise(call).expect("a publication is never refused");
     refresh();
 }
 
