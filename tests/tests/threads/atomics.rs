@@ -73,6 +73,13 @@ fn no_ticket_is_drawn_twice_when_a_machine_dies() {
 }
 
 #[test]
+fn atomics_work_in_a_library_that_threads_load() {
+    let program = Program::new("atomics/host.c");
+    program.sandbox.compile("tests/programs/threads/atomics/counter.c", &["-shared", "-fPIC"]);
+    program.compare_under(&["auto"], "./counter");
+}
+
+#[test]
 fn futexes_wait_wake_and_time_out() {
     Program::new("atomics/futex.c").compare_under(EVERY_CONSISTENCY, "");
 }
@@ -88,8 +95,9 @@ fn shared_pointers_promises_and_latches_work() {
 #[test]
 fn rusts_own_threads_locks_and_channels_work() {
     let program = Program::new("atomics/standard_threads.rs");
-    for part in ["mutex", "condvar", "channels", "others", "panics"] {
-        program.compare_under(&["auto"], part);
+    for part in ["mutex", "condvar", "channels", "bulky", "others", "panics"] {
+        program.compare("", part).success();
+        program.compare("--workers-per-node 2", part).success();
     }
 }
 

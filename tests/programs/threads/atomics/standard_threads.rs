@@ -79,6 +79,19 @@ fn channels() {
     });
 }
 
+/// A bounded channel marks a slot as full with a plain store, and these slots cover several pages.
+fn bulky_messages() {
+    let (sender, receiver) = mpsc::sync_channel(3);
+    thread::scope(|scope| {
+        for number in 0..4 {
+            let sender = sender.clone();
+            scope.spawn(move || (0..ROUNDS).for_each(|it| sender.send([1000 * number + it; 1500]).unwrap()));
+        }
+        drop(sender);
+        println!("{}", receiver.iter().flatten().sum::<usize>());
+    });
+}
+
 fn others() {
     let (pair, step, once) = (RwLock::new((0, Box::new(0))), Barrier::new(TEAM), OnceLock::new());
     let begun = AtomicUsize::new(0);
@@ -113,6 +126,7 @@ fn main() {
         Some("mutex") => mutex(),
         Some("condvar") => condvar(),
         Some("channels") => channels(),
+        Some("bulky") => bulky_messages(),
         Some("others") => others(),
         Some("panics") => panics(),
         other => panic!("there is no part {other:?}"),

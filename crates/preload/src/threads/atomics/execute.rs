@@ -2,13 +2,15 @@
 //!
 //! The processor itself runs the same operation at the same width, so every result and flag is its own.
 
-use iced_x86::{Instruction, Mnemonic, OpKind, Register};
+use iced_x86::{Code, Instruction, Mnemonic, OpKind, Register};
 use libc::*;
 use std::arch::asm;
 
 /// Carry, parity, half carry, zero, sign and overflow.
 const ARITHMETIC_FLAGS: u64 = 0x8D5;
 const ZERO_FLAG: u64 = 0x40;
+/// A queue's index moves by one, or by a lap. The bits of a floating-point sum nearly always move by more.
+const LONGEST_STEP: u64 = 1 << 24;
 /// Where the kernel saves each register, in the order of their numbers in instructions.
 const SLOTS: [c_int; 16] = [
     REG_RAX, REG_RCX, REG_RDX, REG_RBX, REG_RSP, REG_RBP, REG_RSI, REG_RDI, REG_R8, REG_R9, REG_R10, REG_R11,
@@ -19,10 +21,11 @@ const SLOTS: [c_int; 16] = [
 pub struct Registers<'a>(pub &'a mut [greg_t; 23]);
 
 /// What an instruction did, as far as that tells what its thread will do next.
+#[derive(Clone, Copy, PartialEq)]
 pub enum Effect {
     /// It was a compare-and-swap, and found another value.
     Failed,
-    /// It put something in the place of a zero, as taking a spin lock does.
+    /// It put something in the place of a zero, as taking a spin lock does, or it [claimed a slot](Registers::claims_a_slot).
     Seized,
     Other,
 }
@@ -60,9 +63,17 @@ impl Registers<'_> {
         address.wrapping_add_signed(bit.div_euclid(8 * bytes) * bytes)
     }
 
+    /// Whether an instruction is to advance a 64-bit index by compare-and-swap, as lock-free queues do.
+    pub fn claims_a_slot(&self, instruction: &Instruction) -> bool {
+        instruction.code() == Code::Cmpxchg_rm64_r64
+            && (1..LONGEST_STEP)
+                .contains(&self.get(instruction.op1_register()).wrapping_sub(self.get(Register::RAX)))
+    }
+
     /// # Safety
     /// `word` must be the [`Self::word_of`] the instruction, which the program must have been about to execute.
     pub unsafe fn execute(&mut self, instruction: &Instruction, word: usize) -> Effect {
+        let claims_a_slot = self.claims_a_slot(instruction);
         // SAFETY: the caller's promise.
         let has_left_zero = unsafe {
             let was_zero = is_zero(instruction, word);
@@ -73,6 +84,7 @@ impl Registers<'_> {
         match instruction.mnemonic() {
             Mnemonic::Cmpxchg | Mnemonic::Cmpxchg8b | Mnemonic::Cmpxchg16b if has_failed => Effect::Failed,
             Mnemonic::Cmpxchg | Mnemonic::Xchg | Mnemonic::Bts if has_left_zero => Effect::Seized,
+            _ if claims_a_slot => Effect::Seized,
             _ => Effect::Other,
         }
     }

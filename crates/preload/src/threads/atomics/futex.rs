@@ -8,6 +8,7 @@ use super::with_word;
 use crate::patience::deadline;
 use crate::threads::stop;
 use crate::threads::trap::{Emulated, SystemCall};
+use crate::{synchronise, synchronise_until};
 use libc::{c_int, timespec};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
@@ -64,7 +65,7 @@ fn wait(word: usize, expected: u32, deadline: Option<Deadline>) -> Result<usize,
         }
         let until = deadline.filter(|it| it.left() < LONGEST_WAIT).unwrap_or(Deadline::after(LONGEST_WAIT));
         let wait = Call::Wait { cond: queue_of(word), lock, publishes: false };
-        match runtime::call_until(wait, Some(until)) {
+        match synchronise_until(wait, Some(until)) {
             Err(_) if deadline.is_some_and(Deadline::has_passed) => Err(Errno::TIMEDOUT),
             Err(_) if runtime::deferred().next().is_some() => Err(Errno::INTR),
             _ => Ok(0),
@@ -74,7 +75,7 @@ fn wait(word: usize, expected: u32, deadline: Option<Deadline>) -> Result<usize,
 
 /// It does not learn how many woke, and says that none did. Callers that ask, as Rust's `RwLock` does, then wake more.
 fn wake(word: usize, all: bool) -> Result<usize, Errno> {
-    with_word(word, |_| runtime::call(Call::Signal { cond: queue_of(word), all, publishes: false }))
+    with_word(word, |_| synchronise(Call::Signal { cond: queue_of(word), all, publishes: false }))
         .expect("a signal is never refused");
     Ok(0)
 }

@@ -1,10 +1,11 @@
-//! Keeps a word's lock for a little while after an instruction, in two cases.
+//! Keeps a lock for a little while after an instruction, in two cases.
 //!
 //! After a compare-and-swap has failed, another nearly always follows. Without the lock, each success would make all
 //! the other threads fail again, and a reduction would take a time that grows with the square of their number.
 //!
-//! After a spin lock has been taken, it is often given back by a plain store. The next holder could be shown that store
-//! ahead of the others that are published with it. Under the word's lock they all arrive together, as a section.
+//! A spin lock that has been taken is often given back by a plain store, and a slot of a queue that has been claimed is
+//! marked as full by one. The next thread could be shown that store ahead of the writes that it stands for. Under a lock
+//! that the next thread takes too, they all arrive together, as a section.
 //!
 //! Nobody waits long for a thread that does neither. The lock goes at its next atomic instruction, call or system call,
 //! or else after a tick or two of its timer.
@@ -21,6 +22,7 @@ const TICKS: u32 = 2;
 
 struct Kept {
     lock: LockId,
+    effect: Effect,
     ticks: u32,
 }
 
@@ -38,14 +40,14 @@ pub fn keep(lock: LockId, effect: Effect, was_kept: bool) -> bool {
         Effect::Seized => publish(),
         Effect::Failed | Effect::Other => return false,
     }
-    KEPT.with(|kept| *kept = Some(Kept { lock, ticks: 0 }));
+    KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0 }));
     MAY_HAVE_ONE.store(true, Relaxed);
     true
 }
 
 /// Whether this lock was kept, and `is_wanted`. If so, it is now the caller's.
-pub fn take(lock: LockId, is_wanted: impl FnOnce() -> bool) -> bool {
-    take_if(|kept| kept.lock == lock && is_wanted()).is_some()
+pub fn take(lock: LockId, is_wanted: impl FnOnce(Effect) -> bool) -> bool {
+    take_if(|kept| kept.lock == lock && is_wanted(kept.effect)).is_some()
 }
 
 /// Gives up the lock that is kept, if there is one.

@@ -24,7 +24,7 @@ pub use sites::{Found, adopt, watch};
 
 use super::{in_program, is_still_private, layout, reach, solitude, trap};
 use crate::synchronise;
-use execute::Registers;
+use execute::{Effect, Registers};
 use iced_x86::Instruction;
 use libc::{REG_RIP, ucontext_t};
 use lockclock::runtime;
@@ -34,6 +34,8 @@ use lockclock_protocol::call::Call;
 
 /// The widest operand. Atomics of different widths that overlap must take the same lock.
 const WIDEST: usize = 16;
+/// So much larger than the header of a queue that hardly any header lies in two.
+const NEIGHBOURHOOD: usize = 64 << 10;
 
 /// Does the work of the instruction that has trapped, and steps over it. False if the trap is none of ours.
 pub fn serve(context: &mut ucontext_t) -> bool {
@@ -80,18 +82,27 @@ fn lock_of(word: usize) -> LockId {
     LockId(Address((word / WIDEST * WIDEST + 1) as u64))
 }
 
+/// A lock that the two ends of a queue have in common.
+fn lock_around(word: usize) -> LockId {
+    LockId(Address((word / NEIGHBOURHOOD * NEIGHBOURHOOD + 3) as u64))
+}
+
 fn perform_on_shared(instruction: &Instruction, registers: &mut Registers, word: usize) {
-    let lock = lock_of(word);
-    // A spin lock that has been given back is the next thread's to take.
+    let queue = registers.claims_a_slot(instruction).then(|| lock_around(word));
+    let lock = queue.unwrap_or(lock_of(word));
+    // A thread that has finished with a spin lock or a slot lets others have their turn before its next.
     // SAFETY: the program was about to read the word.
-    let was_kept = kept::take(lock, || !unsafe { execute::is_zero(instruction, word) });
+    let is_unfinished = || queue.is_none() && !unsafe { execute::is_zero(instruction, word) };
+    let was_kept = kept::take(lock, |effect| effect == Effect::Failed || is_unfinished());
     if was_kept {
         publish()
     } else {
         enter(lock)
     }
+
     // SAFETY: the program was about to do just this.
-    let effect = unsafe { registers.execute(instruction, word) };
+    let mut execute = || unsafe { registers.execute(instruction, word) };
+    let effect = if queue.is_some() { locked(lock_of(word), execute) } else { execute() };
     if !kept::keep(lock, effect, was_kept) {
         leave(lock);
         publish();
@@ -102,16 +113,25 @@ fn perform_on_shared(instruction: &Instruction, registers: &mut Registers, word:
 fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
     let lock = lock_of(word);
     runtime::holding_handlers(|| {
-        enter(lock);
-        let result = work(lock);
-        leave(lock);
-        result
+        publish();
+        locked(lock, || work(lock))
     })
 }
 
+fn locked<T>(lock: LockId, work: impl FnOnce() -> T) -> T {
+    acquire(lock);
+    let result = work();
+    leave(lock);
+    result
+}
+
 fn enter(lock: LockId) {
-    spinning::note_atomic();
     publish();
+    acquire(lock);
+}
+
+fn acquire(lock: LockId) {
+    spinning::note_atomic();
     synchronise(Call::Lock(lock)).expect("no handler can find it held by its own worker");
 }
 
@@ -134,6 +154,6 @@ fn refresh() {
 /// Whether the program's open sections may be saved so far. A job that outlives its workers must never do that unasked.
 fn may_save() -> bool {
     let is_programs =
-        |LockId(Address(name))| name % WIDEST as u64 != 1 && !layout::COMMONS.contains(&(name as usize));
+        |LockId(Address(name))| name.is_multiple_of(2) && !layout::COMMONS.contains(&(name as usize));
     !(runtime::welcome().outlives_workers && runtime::inspect(move |worker| worker.held().any(is_programs)))
 }

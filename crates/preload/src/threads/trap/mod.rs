@@ -175,7 +175,10 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         if runtime::inside() {
             return pointers::may_be_shared(call, signature).then(|| pointers::make(call, signature));
         }
-        atomics::kept::give_up();
+        // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
+        if call.number != libc::SYS_rt_sigreturn {
+            atomics::kept::give_up();
+        }
         refuse_impossible(call);
         pointers::refuse_others(call, signature);
         if !only_allocates(call) {
