@@ -35,7 +35,7 @@ fn atomics_and_fences_publish() {
 
 #[test]
 fn spin_locks_exclude_however_they_are_given_back() {
-    compare_c11(&["spin-lock", "plain-unlock"]);
+    compare_c11(&["spin-lock", "plain-unlock", "printing"]);
 }
 
 #[test]

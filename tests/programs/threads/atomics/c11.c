@@ -253,6 +253,18 @@ static void *fail_once(void *argument) {
 
 static void no_retry(void) { team(fail_once); }
 
+/* A stream's buffer fills while a lock is kept, and is written once. */
+static void *print_much(void *unused) {
+    for (int round = 0; round < 5; round++) {
+        while (atomic_exchange(&is_held, true)) continue;
+        for (int line = 0; line < 2000; line++) printf("%ld\n", guarded++);
+        is_held = false;
+    }
+    return unused;
+}
+
+static void printing(void) { team(print_much); }
+
 /* Between fork and exec, a child changes only its own copy. */
 static void *run_child(void *unused) {
     int status;
@@ -282,6 +294,7 @@ int main(int count, char **arguments) {
         {"large", large},
         {"lent-stack", lent_stack},
         {"no-retry", no_retry},
+        {"printing", printing},
         {"child", child},
     };
     for (size_t i = 0; i < sizeof uses / sizeof *uses; i++)

@@ -11,10 +11,12 @@
 //! or else after a tick or two of its timer.
 
 use super::execute::Effect;
-use super::{leave, may_save, publish, spinning};
-use crate::threads::Solo;
+use super::{is_worker, may_save, publish, spinning};
+use crate::synchronise;
+use crate::threads::{Solo, heap};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The first tick may come at once, so it takes two to be sure of a whole period.
@@ -50,25 +52,36 @@ pub fn take(lock: LockId, is_wanted: impl FnOnce(Effect) -> bool) -> bool {
     take_if(|kept| kept.lock == lock && is_wanted(kept.effect)).is_some()
 }
 
-/// Gives up the lock that is kept, if there is one.
+/// Gives up the lock that is kept, if there is one, as the program's own unlock would.
 pub fn give_up() {
-    give_up_if(|_| true);
+    give_up_if(|_| true, |call| _ = synchronise(call));
+}
+
+/// The same for a thread that may be in the middle of using a stream, which must then not be flushed.
+pub fn give_up_quietly() {
+    give_up_if(|_| true, call_quietly);
 }
 
 /// To be told of each tick of the thread's timer.
 pub fn tick() {
-    give_up_if(|kept| {
+    let is_due = |kept: &mut Kept| {
         kept.ticks += 1;
         kept.ticks >= TICKS
-    });
+    };
+    give_up_if(is_due, call_quietly);
 }
 
-fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool) {
-    if MAY_HAVE_ONE.load(Relaxed) {
+fn call_quietly(call: Call) {
+    heap::before(&call);
+    runtime::call(call).expect("a kept lock is held, and a publication is never refused");
+}
+
+fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool, make: fn(Call)) {
+    if MAY_HAVE_ONE.load(Relaxed) && is_worker() {
         runtime::holding_handlers(|| {
             if let Some(lock) = take_if(is_due) {
-                leave(lock);
-                publish();
+                make(Call::UnlockOwn(lock));
+                make(Call::Publish);
             }
         });
     }

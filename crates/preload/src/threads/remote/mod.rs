@@ -76,6 +76,7 @@ pub fn is_restarted() -> bool {
 }
 
 fn exchange<E: Errand>(worker: WorkerId, errand: &E, interrupts: &dyn Fn() -> bool) -> Option<E::Outcome> {
+    super::atomics::kept::give_up_quietly();
     runtime::privately(|| {
         let runner = (run_encoded::<E> as Runner as usize).to_ne_bytes().to_vec();
         let request = postcard::to_extend(errand, runner).expect("an errand can be encoded");

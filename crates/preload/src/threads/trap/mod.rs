@@ -177,7 +177,7 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         }
         // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
         if call.number != libc::SYS_rt_sigreturn {
-            atomics::kept::give_up();
+            atomics::kept::give_up_quietly();
         }
         refuse_impossible(call);
         pointers::refuse_others(call, signature);
