@@ -80,6 +80,8 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [A descriptor's number says whose it is](76-whose-descriptor.md)
 - [Atomic instructions](103-atomics.md)
 - [Threads that spin](104-threads-that-spin.md)
+- [Errands in another thread's process](105-errands.md)
+- [Streams, units and mappings that threads share](106-streams-units-and-mappings.md)
 - [Handing data over from inside another lock](77-inner-mutexes.md)
 - [Saying what happened, and no more](78-deaths-and-warnings.md)
 - [Numbers that come round again](79-wrap-arounds.md)

@@ -147,8 +147,19 @@ static void folders(void) {
     finish(start(close_folder, NULL));
 }
 
+static void *print_word(void *unused) { return printf("word\n"), unused; }
+
+static void assigned_output(void) {
+    FILE *usual = stdout;
+    stdout = tmpfile();
+    team(print_word);
+    long length = ftell(stdout);
+    stdout = usual;
+    printf("assigned %ld\n", length);
+}
+
 int main(void) {
-    lines(), positions(), failures(), folders();
+    lines(), positions(), failures(), folders(), assigned_output();
     /* Nobody closes these two, so only the job's end can flush them. */
     fputs(" and last\n", finish(start(open_and_end, NULL)));
     fputs("adopted\n", finish(start(adopt, (void *)(long)creat("adopted", 0600))));

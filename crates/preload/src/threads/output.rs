@@ -26,8 +26,9 @@ type CoutFormat = [u32; 5];
 type Method = unsafe extern "C" fn(*mut c_void);
 
 unsafe extern "C" {
-    static stdout: *mut FILE;
-    static stderr: *mut FILE;
+    static mut stdin: *mut FILE;
+    static mut stdout: *mut FILE;
+    static mut stderr: *mut FILE;
     fn __fpending(stream: *mut FILE) -> usize;
     fn __fbufsize(stream: *mut FILE) -> usize;
     fn __flbf(stream: *mut FILE) -> c_int;
@@ -99,6 +100,8 @@ pub struct Settings {
     cout_format: Option<CoutFormat>,
     /// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.
     sends_lines: bool,
+    /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
+    standard: [usize; 3],
 }
 
 fn cout_format() -> Option<*mut CoutFormat> {
@@ -111,7 +114,9 @@ impl Settings {
         let cout_format = cout_format().map(|format| unsafe { format.read() });
         // SAFETY: the standard streams last as long as the process. An unbuffered one has a buffer of one byte.
         let sends_lines = unsafe { __flbf(stdout) != 0 || __fbufsize(stdout) == 1 };
-        Self { cout_format, sends_lines }
+        // SAFETY: only this thread changes them.
+        let standard = unsafe { [stdin, stdout, stderr] }.map(<*mut FILE>::addr);
+        Self { cout_format, sends_lines, standard }
     }
 
     pub fn restore(&self) {
@@ -120,6 +125,11 @@ impl Settings {
             cout_format().zip(self.cout_format).inspect(|(place, format)| place.write(*format));
             if self.sends_lines {
                 libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
+            }
+            for (variable, stream) in
+                [&raw mut stdin, &raw mut stdout, &raw mut stderr].into_iter().zip(self.standard)
+            {
+                crate::settle(variable, stream as _);
             }
         }
     }

@@ -2,7 +2,8 @@
 
 use crate::threads::layout::{self, Plot};
 use crate::threads::remote::{self, Errand};
-use crate::threads::{Solo, in_program, plots};
+use crate::threads::trap::descriptors;
+use crate::threads::{Solo, in_program, plots, stop};
 use libc::{DIR, c_int, c_long, dirent64};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -29,9 +30,17 @@ static ENTRIES: Solo<BTreeMap<usize, Box<dirent64>>> = Solo::new(BTreeMap::new()
 
 impl Errand for Visit {
     /// What the function returned and the entry that it read, or `errno`.
-    type Outcome = Result<(c_long, ByteBuf), c_int>;
+    /// `None` if the folder was made from a third thread's descriptor.
+    type Outcome = Option<Result<(c_long, ByteBuf), c_int>>;
 
     fn run(self) -> Self::Outcome {
+        // SAFETY: the program has this folder open.
+        descriptors::is_own(unsafe { libc::dirfd(self.0 as _) }).then(|| self.apply())
+    }
+}
+
+impl Visit {
+    fn apply(self) -> Result<(c_long, ByteBuf), c_int> {
         let (folder, mut entry) = (self.0 as *mut DIR, ByteBuf::new());
         fail(0);
         // SAFETY: the program has this folder open, and an entry is as long as it says.
@@ -70,7 +79,12 @@ fn is_foreign(folder: *mut DIR) -> bool {
 }
 
 fn visit(folder: *mut DIR, operation: Operation) -> Result<(c_long, ByteBuf), c_int> {
-    remote::ask(plots::tenant_at(folder.addr()), &Visit(folder.addr(), operation)).unwrap_or(Err(libc::EBADF))
+    let outcome = remote::ask(plots::tenant_at(folder.addr()), &Visit(folder.addr(), operation));
+    outcome.unwrap_or(Some(Err(libc::EBADF))).unwrap_or_else(|| {
+        stop(format_args!(
+            "used a DIR that one thread made from another's descriptor; open both in one thread"
+        ))
+    })
 }
 
 fn apply(folder: *mut DIR, operation: Operation) -> c_long {
