@@ -52,7 +52,7 @@ between them lost an increment in two runs of three. With the section kept under
 messages of 12 KB, one in 8,000 arrived with a stale page. The receiver swaps another word than the sender, so the lock that is kept is one for
 the 64 KB around the word. The first version still failed once in 12,000: Rust installs a handler for `SIGSEGV`, our handler then
 returned through libc, and that counted as a system call which ends the keeping. The price is high: such a message took about 12 ms instead of 4 to 6.
-Since that repair only 4,000 such messages have been checked, which is too few to prove it. Five more runs of 2,000 did not finish in 40 to 100 s,
+Since that repair only 4,000 such messages have been checked, which is too few to prove it. Six more runs of 2,000 did not finish in 40 to 100 s,
 at loads of 50 to 115; the one that showed its progress took from 10 to 120 ms a message.
 
 The last two are guesses from the instruction and its values, and they cover two idioms, not release stores as such. The general cure
