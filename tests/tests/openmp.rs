@@ -163,6 +163,7 @@ fn a_program_ends_while_its_pool_lives() {
 #[test]
 fn what_cannot_work_stops_the_job_with_its_reason() {
     let program = Program::new("endings.c");
+    program.is_stopped("", "killed", "thread 2");
     program.is_stopped("", "unset", "does not hold");
     program.is_stopped("", "store", "thread-local data");
     program.is_stopped("", "detach", "`detach`");

@@ -2,6 +2,7 @@
 #include "common.h"
 
 #include <pthread.h>
+#include <signal.h>
 
 static int own;
 #pragma omp threadprivate(own)
@@ -18,6 +19,7 @@ int main(int count, char **arguments) {
 #pragma omp parallel
     if (omp_get_thread_num() == 2) {
         if (!strcmp(how, "exit")) exit(7);
+        if (!strcmp(how, "killed")) raise(SIGKILL);
         if (!strcmp(how, "unset")) omp_unset_lock(&lock);
         if (!strcmp(how, "store")) *leaders = 1;
         if (!strcmp(how, "detach")) {
