@@ -12,8 +12,7 @@ use libc::{c_int, c_void};
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Call, Question};
-use std::collections::BTreeSet;
+use lockclock_protocol::call::Call;
 
 /// The locks that have no place in the program. This library lies at the same address in every worker.
 static UNNAMED: [u64; 2] = [0; 2];
@@ -24,6 +23,7 @@ struct Held {
     /// The task that has set it, and how many times, if it is nestable.
     owner: u64,
     depth: c_int,
+    has_had_inner: bool,
 }
 
 fn named<T>(place: *const T) -> LockId {
@@ -31,16 +31,14 @@ fn named<T>(place: *const T) -> LockId {
 }
 
 fn acquire(lock: LockId, how: fn(LockId) -> Call) -> bool {
-    static PUBLISHING: Solo<BTreeSet<LockId>> = Solo::new(BTreeSet::new());
-    if PUBLISHING.with(|known| known.insert(lock)) {
-        call(Call::Ask(Question::Publishing(lock)));
-    }
+    call(Call::Publish);
     runtime::called_from(call_site());
     let taken = synchronise(how(lock)).is_ok();
     if taken {
         let owner = with_task(|task| task.serial);
         HELD.with(|held| {
-            held.push(Held { lock, owner, depth: 1 });
+            held.iter_mut().for_each(|outer| outer.has_had_inner = true);
+            held.push(Held { lock, owner, depth: 1, has_had_inner: false });
         });
     }
     taken
@@ -87,7 +85,10 @@ extern "C" fn unset(place: *const c_void) {
         held[index].depth -= 1;
         (held[index].depth == 0).then(|| held.remove(index))
     });
-    if released.is_some() {
+    if let Some(Held { has_had_inner, .. }) = released {
+        if has_had_inner {
+            call(Call::Publish);
+        }
         call(Call::UnlockOwn(lock));
     }
 }
