@@ -3,7 +3,7 @@
 //! Decoding a block's changes takes some 200 allocations, and writing those to cold memory costs more than merging
 //! them. So they stay in one buffer, and each page's diff is decoded just before it is used.
 
-use crate::{Changes, Clock, Page, PageDiff, Stamp, wire};
+use crate::{Changes, Clock, PAGE_SIZE, Page, PageDiff, Stamp, wire};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::Bytes;
@@ -57,6 +57,11 @@ impl EncodedDiff {
     /// Whether no byte has a value.
     pub fn is_empty(&self) -> bool {
         self.index.is_empty()
+    }
+
+    /// Whether every byte of each of its pages has a value.
+    pub fn is_whole(&self) -> bool {
+        self.len == self.page_count() * PAGE_SIZE
     }
 
     /// How many pages have a diff.

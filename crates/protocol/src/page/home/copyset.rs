@@ -1,7 +1,8 @@
 //! Which nodes have a block's homed pages, and so which pages one of them may claim.
 //!
 //! A node may claim a page that it has published three times with no other node writing it. In a job that outlives its
-//! workers the page could then be lost, so no other node may be using it at all.
+//! workers the page could then be lost, so no other node may be using it at all. In other jobs once is enough
+//! for pages that were published whole, as reused memory is: they are as good as new, and may not change for a long time.
 
 use crate::context::Context;
 use crate::wire::ToPageUser;
@@ -100,6 +101,7 @@ impl Copyset {
         (writer, stepper): (NodeId, Option<WorkerId>),
         changed: PageSet,
         shared: PageSet,
+        are_whole: bool,
         cx: &mut Context,
     ) -> PageSet {
         let shared = if cx.outlives_workers() { shared } else { PageSet::NONE };
@@ -114,6 +116,9 @@ impl Copyset {
                 self.streaks.len() - 1
             });
         let (streak, changed) = (&mut self.streaks[index], changed & !shared);
+        if are_whole && !cx.outlives_workers() {
+            (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed);
+        }
         planted::bug!(OwnedTooSoon => (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed));
         let thrice = streak.twice & changed;
         streak.twice |= streak.once & changed;

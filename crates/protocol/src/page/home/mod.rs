@@ -244,6 +244,7 @@ impl Pages {
                     (node, came.stepper),
                     changed & !saved,
                     shared | came.shared,
+                    write.changes.is_whole(),
                     cx,
                 );
                 Some((node, acknowledgement(block, id, offer), came.fetches))
