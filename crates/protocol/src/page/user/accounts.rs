@@ -110,6 +110,7 @@ impl PageUser {
             account.writing.insert(block);
             account.watched.insert(block);
             cached.loans.make_twins(block, pages, cx);
+            cached.loans.note_opened(pages & !had);
         }
         done.granted.extend((!(pages & !had).is_empty()).then_some((block, pages, access)));
         self.accounts.outdate(block, cached, pages & !cached.ready());

@@ -26,6 +26,9 @@ pub(super) struct Loans {
     /// The latest last.
     borrowers: SmallVec<[Borrower; 1]>,
     twins: BTreeMap<Page, Box<PageBytes>>,
+    /// Lent pages that were closed because they did not change, and those of them that have been opened again.
+    idle: PageSet,
+    reopened: PageSet,
 }
 
 impl Loans {
@@ -57,6 +60,19 @@ impl Loans {
         for page in block.pages(pages & self.lent() & !self.twinned()) {
             self.twins.insert(page, Box::new(cx.image.page(page)));
         }
+    }
+
+    /// These pages could be written for a long time, and did not change.
+    pub fn note_idle(&mut self, pages: PageSet) {
+        self.idle |= pages & self.lent();
+    }
+
+    /// A worker asks to write these pages. If they were idle, it stores the values that are already there, as it does
+    /// in a wavefield that the wave has yet to reach. Their loans, which may have come of reading ahead, would have them
+    /// compared for ever. So they count as changed once, which ends every loan but the subscribed ones.
+    pub fn note_opened(&mut self, pages: PageSet) {
+        self.reopened |= pages & self.idle;
+        self.idle &= !pages;
     }
 
     /// Those of these pages that are no longer what their borrowers have.
@@ -186,10 +202,15 @@ impl PageUser {
         let compared = || block.pages(pages).zip(now);
         let changed: PageSet =
             compared().filter(|(page, now)| *loans.twins[page] != **now).map(|(page, _)| page).collect();
+        let written = changed | (loans.reopened & pages);
+        loans.reopened &= !pages;
         let mut updates = Vec::new();
-        for borrower in loans.borrowers.iter_mut().filter(|borrower| !(borrower.pages & changed).is_empty()) {
+        for borrower in &mut loans.borrowers {
             let (sent, stale) =
-                (changed & borrower.subscribed, changed & borrower.pages & !borrower.subscribed);
+                (changed & borrower.subscribed, written & borrower.pages & !borrower.subscribed);
+            if (sent | stale).is_empty() {
+                continue;
+            }
             let mut contents = Excerpts::with_room(sent.len());
             compared()
                 .filter(|&(page, _)| sent.contains(page))

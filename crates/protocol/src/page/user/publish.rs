@@ -177,7 +177,9 @@ impl PageUser {
         reader.long_writable |= reader.writable;
         reader.publications += 1;
         if reader.publications >= cx.job.limits.idle_publications {
-            closing |= exposed & !std::mem::take(&mut reader.changed);
+            let idle = exposed & reader.writable & !std::mem::take(&mut reader.changed);
+            cached.loans.note_idle(idle);
+            closing |= idle;
             reader.publications = 0;
         }
         closing &= reader.writable;
