@@ -8,7 +8,7 @@ use lockclock_memory::{Address, Changes, Image, PageDiff, Stamp};
 use lockclock_protocol::call::{Access, Barrier, Question};
 use lockclock_protocol::job::{Exit, Job, Mode};
 use lockclock_protocol::node::engine::{Engine, Output};
-use lockclock_protocol::request::{Reply, Request, WriteBack};
+use lockclock_protocol::request::{Reply, Request, Within, WriteBack};
 use lockclock_protocol::types::view::{Copy, View};
 use lockclock_protocol::wire::{Message, PeerError};
 use lockclock_protocol::{CondId, Epoch, Limits, LockId, NodeId, WorkerId};
@@ -185,9 +185,15 @@ fn program(worker: WorkerId, step: u64) -> Request {
         3 => acquire(other, true),
         4 => release(other, written(3)),
         5 => Request::Signal { cond, all: true },
-        6 => Request::Publish(WriteBack::Used { except: None }),
+        6 => Request::Publish { write_back: WriteBack::Used { except: None }, within: Within::Anywhere },
         8 => ask(Question::Region { name: "grid".to_owned(), bytes: 4096 }),
-        _ => Request::Arrive { barrier: Barrier::All, needs_round: step % 16 == 10, passed: 0, oldest: None },
+        _ => Request::Arrive {
+            barrier: Barrier::All,
+            needs_round: step % 16 == 10,
+            passed: 0,
+            within: Within::Anywhere,
+            oldest: None,
+        },
     }
 }
 

@@ -98,6 +98,8 @@ pub struct Counters {
     pub pages_yielded: u64,
     /// Pages that it sent to their readers, as their owner or as another reader.
     pub pages_lent: u64,
+    /// Lent pages that it compared with their twins.
+    pub pages_compared: u64,
     /// Blocks that it evicted to stay within `--cache`.
     pub blocks_evicted: u64,
     /// Blocks whose entries it then forgot.

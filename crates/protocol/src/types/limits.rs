@@ -69,6 +69,10 @@ limits! {
     publishing_pages: usize = 2048, 3;
     /// Publications for which a page may be written without a change. By then, comparing has cost as much as a fault.
     idle_publications: u8 = 16, 2;
+    /// So many publications that skip a block count as one of those.
+    skips_per_comparison: u8 = 8, 2;
+    /// Comparing so many pages of a block costs more than closing it and opening it again.
+    costly_pages: usize = 16, 1;
 
     // Workers.
 

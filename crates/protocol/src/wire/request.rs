@@ -12,6 +12,9 @@ use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
+/// A worker whose writes are more scattered than this leaves it to its node to find them.
+const MAX_RUNS: usize = 256;
+
 /// From a worker to its node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -63,7 +66,12 @@ pub enum Request {
         all: bool,
     },
     /// Pass on the unlocked writes of this worker, and of those that it meets on seats.
-    Publish(WriteBack),
+    Publish {
+        /// The locks whose bytes are to go to their pages.
+        write_back: WriteBack,
+        /// Where the writes can be.
+        within: Within,
+    },
     /// Do that, and then wait at a barrier.
     Arrive {
         /// The barrier.
@@ -72,6 +80,8 @@ pub enum Request {
         needs_round: bool,
         /// The barriers that it has passed on seats since the last such request.
         passed: u32,
+        /// Where the writes can be.
+        within: Within,
         /// As in [`Request::Ask`].
         oldest: Option<Stamp>,
     },
@@ -116,7 +126,7 @@ impl Request {
 
     /// Whether it leaves the worker with no unlocked write that is still unpublished.
     pub(crate) fn ends_publication(&self) -> bool {
-        matches!(self, Self::Publish(_) | Self::Arrive { .. } | Self::Spawn { .. })
+        matches!(self, Self::Publish { .. } | Self::Arrive { .. } | Self::Spawn { .. })
     }
 
     /// Whether its pages and stamps are such as a real worker could have, so that no sum with them overflows.
@@ -132,6 +142,37 @@ impl Request {
             }
             _ => true,
         }
+    }
+}
+
+/// Where a publication must look for unlocked writes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Within {
+    /// Wherever the worker, or one that it has met on a seat, is allowed to write.
+    Anywhere,
+    /// In these ascending runs of blocks, which the worker has had open since its last publication.
+    Runs(Vec<Range<Block>>),
+}
+
+impl Within {
+    /// The runs of these ascending blocks.
+    pub fn blocks(blocks: impl Iterator<Item = Block>) -> Self {
+        let mut runs: Vec<Range<Block>> = Vec::new();
+        for block in blocks {
+            let is_full = runs.len() == MAX_RUNS;
+            match runs.last_mut() {
+                Some(run) if run.end == block => run.end = block.next(),
+                _ if is_full => return Self::Anywhere,
+                _ => runs.push(block..block.next()),
+            }
+        }
+        Self::Runs(runs)
+    }
+
+    /// Whether the publication must look there.
+    pub fn contains(&self, block: Block) -> bool {
+        let Self::Runs(runs) = self else { return true };
+        runs.get(runs.partition_point(|run| run.end <= block)).is_some_and(|run| run.start <= block)
     }
 }
 
@@ -178,6 +219,8 @@ pub struct Done {
     pub closed: Vec<(Block, PageSet)>,
     /// Pages of the image that it may use from now on.
     pub granted: Vec<(Block, PageSet, Access)>,
+    /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.
+    pub costly: Vec<Block>,
     /// Pages that this section will probably write.
     pub predicted: Vec<Page>,
     /// After a barrier: all the seats that the worker now has.
@@ -196,6 +239,7 @@ impl Default for Done {
             stale: Vec::new(),
             closed: Vec::new(),
             granted: Vec::new(),
+            costly: Vec::new(),
             predicted: Vec::new(),
             seats: Vec::new(),
             publishing: false,

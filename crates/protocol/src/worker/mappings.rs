@@ -4,6 +4,7 @@
 //! itself. A page is *open* while the program can store to it without a fault, and none is open in a section.
 
 use crate::types::call::{Access, Memory};
+use crate::wire::request::Within;
 use lockclock_memory::{Block, Page, PageSet, runs};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -27,6 +28,10 @@ pub(super) struct Mappings {
     blocks: FxHashMap<Block, Sets>,
     /// The blocks that have open pages, so that closing does not visit the others.
     open_blocks: BTreeSet<Block>,
+    /// With those, the blocks that may have been written since the last publication.
+    unpublished: BTreeSet<Block>,
+    /// The blocks that the node would rather not compare for nothing.
+    costly: BTreeSet<Block>,
     /// Faults that have opened pages since all were closed.
     openings: u32,
 }
@@ -96,6 +101,24 @@ impl Mappings {
         self.change(run, |sets, pages| (sets.mapped, sets.open) = (sets.mapped | pages, sets.open | pages));
     }
 
+    pub fn note_written(&mut self, block: Block) {
+        self.unpublished.insert(block);
+    }
+
+    pub fn note_costly(&mut self, blocks: &[Block]) {
+        self.costly.extend(blocks);
+    }
+
+    /// Gives the blocks that may have been written since the last time, and closes the costly ones. The node will
+    /// compare those now, and say again whether they are costly.
+    pub fn take_unpublished(&mut self, memory: &mut impl Memory) -> Within {
+        let closing: Vec<_> =
+            self.costly.intersection(&self.open_blocks).map(|&block| (block, PageSet::ALL)).collect();
+        closing.iter().for_each(|(block, _)| _ = self.costly.remove(block));
+        self.close(&closing, memory);
+        Within::blocks(std::mem::take(&mut self.unpublished).union(&self.open_blocks).copied())
+    }
+
     /// Closes every open page, and gives those pages.
     pub fn close_all(&mut self, memory: &mut impl Memory) -> Vec<(Block, PageSet)> {
         self.openings = 0;
@@ -124,6 +147,7 @@ impl Mappings {
         let were = Sets { mapped: sets.mapped & pages, open: sets.open & pages, ..*sets };
         sets.open &= !pages;
         if sets.open.is_empty() && !were.open.is_empty() {
+            self.unpublished.insert(block);
             self.open_blocks.remove(&block);
         }
         were
@@ -142,6 +166,7 @@ impl Mappings {
         (sets.readable, sets.writable) = (sets.readable & !pages, sets.writable & !pages);
         if sets.readable.is_empty() {
             self.blocks.remove(&block);
+            self.costly.remove(&block);
         }
     }
 

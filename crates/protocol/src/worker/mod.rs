@@ -21,7 +21,7 @@ pub use crate::barrier::seat::Arrival;
 
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question};
 use crate::types::job::{Consistency, Job};
-use crate::wire::request::{Done, Reply, Request, WriteBack};
+use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
 use lockclock_memory::{Block, PageSet, Stamp};
@@ -211,20 +211,26 @@ impl Worker {
             Step::Acquire { lock, wait, .. } => return Some(self.acquire(lock, wait, memory)),
             Step::Release { lock, keep } => return Some(self.release(lock, keep)),
             Step::SaveOuter(inner) => self.save_outer(inner),
-            Step::PayDebt if self.meetings.is_in_debt => return self.publish(WriteBack::Nothing),
+            Step::PayDebt if self.meetings.is_in_debt => return self.publish(WriteBack::Nothing, memory),
             Step::PayDebt => {}
-            Step::Publish(except) => return self.publish(WriteBack::Used { except }),
+            Step::Publish(except) => return self.publish(WriteBack::Used { except }, memory),
             Step::Meet(barrier) => self.meet(barrier, memory),
             Step::LeaveSeat(barrier) => return self.leave_seat(barrier, memory),
             Step::Arrive(barrier) => {
-                self.note_publication(Used::None);
+                let within = self.note_publication(Used::None, memory);
                 let needs_round =
                     !std::mem::replace(&mut self.meetings.has_only_stepped, !self.writes.in_section());
                 let passed = std::mem::take(&mut self.meetings.passed);
-                return Some(Request::Arrive { barrier, needs_round, passed, oldest: self.writes.oldest() });
+                return Some(Request::Arrive {
+                    barrier,
+                    needs_round,
+                    passed,
+                    within,
+                    oldest: self.writes.oldest(),
+                });
             }
             Step::Spawn(ref start) => {
-                self.note_publication(Used::None);
+                self.note_publication(Used::None, memory);
                 self.has_spawned = true;
                 return Some(Request::Spawn { start: start.clone(), oldest: self.writes.oldest() });
             }
@@ -290,21 +296,25 @@ impl Worker {
     }
 
     /// Asks for a publication, unless there is nothing to pass on.
-    fn publish(&mut self, write_back: WriteBack) -> Option<Request> {
+    fn publish(&mut self, write_back: WriteBack, memory: &mut impl Memory) -> Option<Request> {
         let left = match write_back {
             WriteBack::Nothing => self.used,
             WriteBack::Used { except } => except.map_or(Used::None, Used::One),
         };
         let writes_back = self.used != Used::None && self.used != left;
         let is_needed = writes_back || self.has_written || self.meetings.is_in_debt;
-        self.note_publication(left);
-        is_needed.then_some(Request::Publish(write_back))
+        let within = self.note_publication(left, memory);
+        is_needed.then_some(Request::Publish { write_back, within })
     }
 
     /// The node is about to publish for this worker and its teams, and to write back all locks but those `left`.
-    fn note_publication(&mut self, left: Used) {
+    /// Gives where it must look.
+    fn note_publication(&mut self, left: Used, memory: &mut impl Memory) -> Within {
+        let own = self.mappings.take_unpublished(memory);
+        let within = if self.meetings.is_in_debt { Within::Anywhere } else { own };
         self.written.clear();
         (self.used, self.has_written, self.meetings.is_in_debt) = (left, self.mappings.has_open(), false);
+        within
     }
 
     fn note_use(&mut self, lock: LockId) {

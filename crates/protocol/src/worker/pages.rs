@@ -82,6 +82,7 @@ impl Worker {
             let diff = self.writes.unlocked.remove(page).expect("the page was listed");
             memory.image().store(page, &diff);
             *self.written.entry(page.block()).or_default() |= PageSet::of(page);
+            self.mappings.note_written(page.block());
             self.has_written = true;
         }
     }
@@ -125,6 +126,7 @@ impl Worker {
             self.mappings.revoke(block, pages, memory);
             self.vacate(block, memory);
         }
+        self.mappings.note_costly(&done.costly);
         self.mappings.revoke_writes(&done.closed, memory);
         for &(block, pages, access) in &done.granted {
             self.mappings.grant(block, pages, access);

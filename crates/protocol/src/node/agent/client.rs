@@ -60,6 +60,7 @@ pub(super) struct Release {
 pub(super) struct Publication {
     pub occasion: crate::page::Occasion,
     pub write_back: crate::wire::request::WriteBack,
+    pub within: crate::wire::request::Within,
     pub sequel: Sequel,
 }
 

@@ -21,7 +21,7 @@ use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Refusal};
 use crate::types::job::Exit;
-use crate::wire::request::{Done, Reply, WriteBack};
+use crate::wire::request::{Done, Reply, Within, WriteBack};
 use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
 use crate::{Epoch, WorkerId};
 use client::{Client, Publication, Sequel, Task};
@@ -239,7 +239,12 @@ impl Agent {
                 self.abandon(worker, cx);
                 planted::bug!(DebtDiesWithItsWorker => return self.follow_publication(worker, Sequel::Burial, cx));
                 let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
-                return Continue(Task::Publish(Publication { occasion, write_back, sequel: Sequel::Burial }));
+                return Continue(Task::Publish(Publication {
+                    occasion,
+                    write_back,
+                    within: Within::Anywhere,
+                    sequel: Sequel::Burial,
+                }));
             }
             _ => return Break(Some(task)),
         };

@@ -7,7 +7,7 @@ use crate::context::{Context, Output};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
-use crate::wire::request::{Done, Request, WriteBack};
+use crate::wire::request::{Done, Request, Within, WriteBack};
 use crate::wire::{Message, ToCondHome};
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
@@ -37,8 +37,9 @@ impl Agent {
 
     fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let client = self.clients.get_mut(&worker).expect("the worker is this node's");
-        let publish =
-            |occasion, write_back, sequel| Task::Publish(Publication { occasion, write_back, sequel });
+        let publish = |occasion, write_back, sequel| {
+            Task::Publish(Publication { occasion, write_back, within: Within::Anywhere, sequel })
+        };
         let round = cx.counters.rounds;
         match request {
             Request::Fetch { page, access } => {
@@ -78,15 +79,17 @@ impl Agent {
                 client.task = Task::PendingRequests;
                 cx.send_request(worker, |id| Message::Cond(cond, id, ToCondHome::Signal { all }));
             }
-            Request::Publish(write_back) => {
-                client.task = publish(Occasion::Other, write_back, Sequel::Answer)
+            Request::Publish { write_back, within } => {
+                let (occasion, sequel) = (Occasion::Other, Sequel::Answer);
+                client.task = Task::Publish(Publication { occasion, write_back, within, sequel })
             }
-            Request::Arrive { barrier, needs_round, passed, oldest } => {
+            Request::Arrive { barrier, needs_round, passed, within, oldest } => {
                 self.barriers.unseat(worker, barrier, cx);
                 (client.oldest, client.needs_round) = (oldest, needs_round);
                 // If there are locks to write back, the barrier's round does that.
                 let sequel = Sequel::Ask(Question::Barrier(barrier));
-                client.task = publish(Occasion::Barrier { passed }, WriteBack::Nothing, sequel);
+                let (occasion, write_back) = (Occasion::Barrier { passed }, WriteBack::Nothing);
+                client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
             }
             Request::Spawn { start, oldest } => {
                 client.oldest = oldest;

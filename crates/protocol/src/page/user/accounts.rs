@@ -23,6 +23,10 @@ pub(super) struct Account {
     pub writing: BTreeSet<Block>,
     /// The blocks that its next publication must look at.
     pub watched: BTreeSet<Block>,
+    /// Those that its last found costly, of which it has yet to be told.
+    pub costly: Vec<Block>,
+    /// Counts its publications, round and round.
+    pub publications: u8,
     /// The blocks in which it may have stale pages, so that an acquire need not visit the others.
     outdated: Vec<Block>,
     /// Some were evicted, so they should go without waiting for an acquire.
@@ -122,7 +126,8 @@ impl PageUser {
     pub fn take_back(&mut self, worker: WorkerId, synchronising: bool, cx: &mut Context) -> Done {
         let account = self.accounts.of(worker);
         account.is_asleep = false;
-        let mut done = Done { closed: std::mem::take(&mut account.closing), ..Done::default() };
+        let (closed, costly) = (std::mem::take(&mut account.closing), std::mem::take(&mut account.costly));
+        let mut done = Done { closed, costly, ..Done::default() };
         if std::mem::take(&mut account.is_pressed) || synchronising {
             for block in std::mem::take(&mut account.outdated) {
                 let stale = self.take_stale(worker, block, cx);

@@ -198,6 +198,7 @@ impl PageUser {
         if pages.is_empty() {
             return;
         }
+        cx.counters.pages_compared += pages.len() as u64;
         let (loans, now) = (&mut cached.loans, cx.image.gather(block, pages, &mut self.buffer));
         let compared = || block.pages(pages).zip(now);
         let changed: PageSet =

@@ -2,12 +2,16 @@
 //!
 //! The node looks only at the pages that those workers may write and that are *exposed*: homed, or lent to another
 //! node. So the cost follows a machine's surface, and what nobody else reads is never sent.
+//!
+//! Of those it skips the blocks that the worker has kept closed since its last publication. The worker closes those
+//! that were costly to compare, so a halo is compared once for each rewrite, however many barriers lie between.
 
 use super::PageUser;
 use super::in_flight::Sent;
 use crate::context::Context;
 use crate::types::job::Mode;
 use crate::wire::RequestId;
+use crate::wire::request::Within;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
 use std::collections::BTreeSet;
@@ -38,6 +42,7 @@ pub(super) struct Publication {
     /// The workers whose writes it must find.
     team: Vec<WorkerId>,
     occasion: Occasion,
+    within: Within,
     stage: Stage,
 }
 
@@ -50,13 +55,19 @@ enum Stage {
 }
 
 impl PageUser {
-    pub fn begin_publication(&mut self, worker: WorkerId, team: Vec<WorkerId>, occasion: Occasion) {
+    pub fn begin_publication(
+        &mut self,
+        worker: WorkerId,
+        team: Vec<WorkerId>,
+        occasion: Occasion,
+        within: Within,
+    ) {
         let account = self.accounts.of(worker);
         if let Occasion::Barrier { passed } = occasion {
             account.streaks.pass_barriers(passed.saturating_add(1));
         }
         account.publication =
-            Some(Publication { team, occasion, stage: Stage::AwaitingClaims(self.in_flight.last()) });
+            Some(Publication { team, occasion, within, stage: Stage::AwaitingClaims(self.in_flight.last()) });
     }
 
     /// Takes a worker's publication as far as it can go, and tells whether it is complete. If not, the worker becomes
@@ -64,10 +75,10 @@ impl PageUser {
     pub fn advance_publication(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
         let Some(mut publication) = self.accounts.of(worker).publication.take() else { return true };
         loop {
-            let Publication { team, occasion, stage } = &mut publication;
+            let Publication { team, occasion, within, stage } = &mut publication;
             match stage {
                 Stage::AwaitingClaims(last) if self.in_flight.claims_are_done(*last) => {
-                    *stage = Stage::Comparing(self.blocks_to_compare(worker, team, *occasion, cx));
+                    *stage = Stage::Comparing(self.blocks_to_compare(worker, team, *occasion, within, cx));
                 }
                 Stage::Comparing(blocks) if self.in_flight.pages() < cx.job.limits.publishing_pages => {
                     match blocks.pop() {
@@ -89,17 +100,37 @@ impl PageUser {
         worker: WorkerId,
         team: &[WorkerId],
         occasion: Occasion,
+        within: &Within,
         cx: &Context,
     ) -> Vec<Block> {
         let mut blocks: BTreeSet<Block> =
             self.unpublished.blocks().chain(self.loose.iter().copied()).collect();
-        team.iter().for_each(|&member| blocks.extend(&self.accounts.of(member).watched));
+        for &member in team {
+            blocks.extend(self.accounts.of(member).watched.iter().filter(|&&block| within.contains(block)));
+        }
+        self.age_skipped(worker, occasion, &blocks, cx);
         match occasion {
             Occasion::Spawn => blocks.extend(&self.accounts.of(worker).writing),
             _ if occasion.sends_pages_home(cx) => blocks.extend(&self.accounts.of(worker).blocks),
             _ => {}
         }
         blocks.into_iter().rev().collect()
+    }
+
+    /// A block that is not `compared` costs nothing, so the worker keeps its right to write there for longer.
+    fn age_skipped(
+        &mut self,
+        worker: WorkerId,
+        occasion: Occasion,
+        compared: &BTreeSet<Block>,
+        cx: &Context,
+    ) {
+        let account = self.accounts.of(worker);
+        account.publications = (account.publications + 1) % cx.job.limits.skips_per_comparison;
+        if account.publications == 0 {
+            let skipped: Vec<_> = account.watched.difference(compared).copied().collect();
+            skipped.into_iter().for_each(|block| self.close_idle(worker, occasion, block, cx));
+        }
     }
 
     fn publish_block(
@@ -115,6 +146,9 @@ impl PageUser {
         let members = cached.readers.iter().filter(|reader| team.contains(&reader.worker));
         let pages = members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring);
         let abandoned = if is_loose { !cached.writers() } else { PageSet::NONE };
+        if (pages & cached.exposed()).len() >= cx.job.limits.costly_pages {
+            self.accounts.of(worker).costly.push(block);
+        }
         self.update_borrowers(block, pages | abandoned, cx);
         self.capture(block, pages, cx);
         let claimable = self.claimable(worker, occasion, block, cx);
