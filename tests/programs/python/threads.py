@@ -1,4 +1,4 @@
-"""Python's own threads, with a lock, a queue, a module that one of them imports, and a child process."""
+"""Python's own threads, with a lock, a queue, modules that are imported meanwhile, and a child process."""
 import queue
 import subprocess
 import threading
@@ -9,12 +9,13 @@ lock, total, results = threading.Lock(), 0, queue.Queue()
 
 def count(number):
     global total
+    import decimal
     import zlib
 
     for _ in range(20):
         with lock:
             total += number
-    results.put(zlib.crc32(bytes(number)))
+    results.put(zlib.crc32(bytes(number)) + decimal.Decimal(1) / 8)
 
 
 threads = [threading.Thread(target=count, args=(number,)) for number in range(4)]
@@ -25,4 +26,7 @@ for thread in threads:
     thread.join()
 with ThreadPoolExecutor(3) as pool:
     print(total, list(pool.map(lambda n: sum(range(n)), range(0, 60000, 10000))))
+import ctypes
+
+print(ctypes.CDLL(None).abs(-7))
 print(subprocess.run(["echo", "a child"], capture_output=True, text=True).stdout, end="")

@@ -97,10 +97,13 @@ pub fn claim(range: Range<usize>) {
 ///
 /// # Safety
 /// They must be readable.
-pub unsafe fn keep_private(ranges: &[Range<usize>]) {
+pub unsafe fn keep_private(ranges: Vec<Range<usize>>) {
     join::ensure();
     // SAFETY: the caller's promise.
-    with_driver(|driver| ranges.iter().for_each(|range| unsafe { driver.memory().holes.add(range) }));
+    let add = move |driver: &mut driver::Driver| {
+        ranges.iter().for_each(|range| unsafe { driver.memory().holes.add(range) })
+    };
+    on_private_stack(move || with_driver(add));
 }
 
 /// The address of something that must lie in shared memory, since that is its name in the job.

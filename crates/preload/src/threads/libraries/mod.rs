@@ -61,7 +61,7 @@ unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> b
         let kept = start..if is_first { globals.initialised_end.max(start) } else { start };
         // SAFETY: the holes are parts of the file, and the rest is the caller's promise.
         unsafe {
-            runtime::keep_private(&globals.private_parts);
+            runtime::keep_private(globals.private_parts);
             stack::share_keeping(globals.pages, kept);
         }
     }
