@@ -70,6 +70,8 @@ pub enum Bug {
     SeatIgnoresInvalidations,
     /// A worker waits on a seat for ever, while a stranger waits for it at the registry.
     SeatWaitsForEver,
+    /// A barrier ends while the changes to lent pages are still on their way.
+    BarrierOvertakesUpdates,
     /// A merge copies the whole frame into the image, over the unlocked writes that have yet to be found.
     MergeBuriesUnlockedWrite,
     /// An eviction drops the twin of a page that a worker is writing.

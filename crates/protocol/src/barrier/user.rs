@@ -5,6 +5,7 @@ use super::seating::Seating;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Barrier;
+use crate::wire::RequestId;
 use std::collections::BTreeMap;
 
 /// Barriers whose last meetings are remembered. With more, all are forgotten and learned again.
@@ -30,6 +31,8 @@ pub(crate) struct BarrierUser {
     histories: BTreeMap<Barrier, History>,
     /// Arrivals that wait for the rest of this node's members, and whether a tick has passed since the first.
     held: BTreeMap<Barrier, (Vec<WorkerId>, bool)>,
+    /// Workers that have arrived, and whose barriers wait until every update through this one is acknowledged.
+    updating: Vec<(WorkerId, RequestId)>,
 }
 
 impl BarrierUser {
@@ -46,6 +49,22 @@ impl BarrierUser {
             return Vec::new();
         }
         self.held.remove(&barrier).map(|(held, _)| held).unwrap_or_default()
+    }
+
+    pub fn await_updates(&mut self, worker: WorkerId, through: RequestId) {
+        self.updating.push((worker, through));
+    }
+
+    /// Gives the workers that no longer hold up their barriers, now that this is the first update outstanding.
+    pub fn take_updated(&mut self, first: Option<RequestId>) -> Vec<WorkerId> {
+        let is_done =
+            |&mut (_, through): &mut (WorkerId, RequestId)| first.is_none_or(|first| first > through);
+        self.updating.extract_if(.., is_done).map(|(worker, _)| worker).collect()
+    }
+
+    /// Loans end with their epoch, so their updates need no longer be waited for.
+    pub fn enter(&mut self) {
+        self.updating.clear();
     }
 
     pub fn wants_tick(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Why it is safe. If a waiter at a barrier may know of saved writes that are not in their pages, all are answered only
 //! after a round that began after that one arrived. In a round every lock writes back what it has saved, or has its
-//! delegated pages doubted. A death is logged only after a round too. The coordinator keeps nothing that matters: a new
+//! delegated pages doubted. Nor are they answered before every borrower of the pages that they wrote has heard. A death is logged only after a round too. The coordinator keeps nothing that matters: a new
 //! epoch has a new one, and agents ask again.
 
 use crate::barrier::arrivals::{Arrivals, RoundNumber};
@@ -14,7 +14,7 @@ use crate::wire::{Arrival, FromCoordinator, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::Stamp;
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tracing::info;
 
@@ -57,6 +57,10 @@ pub(crate) struct Coordinator {
     round: Option<Round>,
     next: Waiting,
     arrivals: Arrivals,
+    /// Workers at barriers whose writes have yet to reach some borrower.
+    updating: BTreeSet<WorkerId>,
+    /// The teams that the registry has let through and that may wait for those, each with the round that it needs.
+    passed: Vec<(RoundNumber, Vec<Reply>)>,
     /// Barriers that have passed since the last round began. Now and then one is run, to move the low watermark on.
     roundless: u32,
     /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
@@ -103,6 +107,10 @@ impl Coordinator {
                 let threads = starts.into_iter().map(|start| self.place(start, registry, cx)).collect();
                 self.asks.push(Ask::Spawn(creator, number, threads));
             }
+            ToCoordinator::Updated(workers) => {
+                workers.iter().for_each(|worker| _ = self.updating.remove(worker));
+                self.let_through(Vec::new(), cx);
+            }
             ToCoordinator::RoundDone { floor, time } => {
                 cx.time = cx.time.max(time);
                 self.handle_round_done(floor, cx);
@@ -141,12 +149,22 @@ impl Coordinator {
                 _ => now.push(reply),
             }
         }
-        for (needed, replies) in teams.into_values() {
-            self.roundless += 1;
-            self.waiting_for(needed.max(least)).map_or(&mut now, |round| &mut round.answers).extend(replies);
+        self.passed.extend(teams.into_values().map(|(needed, replies)| (needed.max(least), replies)));
+        self.let_through(now, cx);
+        self.advance(registry, cx);
+    }
+
+    /// Gives the answers that are due `now`, and those of the teams that wait for neither borrowers nor a round.
+    fn let_through(&mut self, mut now: Vec<Reply>, cx: &mut Context) {
+        for (needed, replies) in std::mem::take(&mut self.passed) {
+            if replies.iter().any(|(_, (worker, ..))| self.updating.contains(worker)) {
+                self.passed.push((needed, replies));
+            } else {
+                self.roundless += 1;
+                self.waiting_for(needed).map_or(&mut now, |round| &mut round.answers).extend(replies);
+            }
         }
         answer(now, cx);
-        self.advance(registry, cx);
     }
 
     /// What waits for a round, unless that round is over.
@@ -173,7 +191,9 @@ impl Coordinator {
         (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))
     }
 
-    fn arrive(&mut self, Arrival { worker, number, barrier, needs_round }: Arrival, registry: &Registry) {
+    fn arrive(&mut self, arrival: Arrival, registry: &Registry) {
+        let Arrival { worker, number, barrier, needs_round, is_updating } = arrival;
+        self.updating.extend(is_updating.then_some(worker));
         let (gathered, round) =
             self.arrivals.add(worker, barrier, if needs_round { self.begun + 1 } else { 0 });
         let count = if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };
@@ -190,7 +210,8 @@ impl Coordinator {
     fn admit(&mut self, ask: Ask, registry: &Registry, cx: &Context) {
         match ask {
             Ask::Question(worker, number, Question::Barrier(barrier)) => {
-                self.arrive(Arrival { worker, number, barrier, needs_round: true }, registry)
+                let arrival = Arrival { worker, number, barrier, needs_round: true, is_updating: false };
+                self.arrive(arrival, registry)
             }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)

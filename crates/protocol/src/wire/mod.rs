@@ -114,6 +114,8 @@ pub enum ToCoordinator {
         /// The threads, in order.
         starts: Vec<crate::types::call::Start>,
     },
+    /// What these workers published before they came has reached every borrower.
+    Updated(Vec<WorkerId>),
     /// The sender has done its part of the round.
     RoundDone {
         /// No write that it has yet to save or publish is earlier than this.
@@ -140,6 +142,8 @@ pub struct Arrival {
     pub barrier: Barrier,
     /// It may know of saved writes that are not yet in their pages.
     pub needs_round: bool,
+    /// Its node's borrowers have yet to acknowledge some changes. [`ToCoordinator::Updated`] will follow.
+    pub is_updating: bool,
 }
 
 /// From the registry's primary.

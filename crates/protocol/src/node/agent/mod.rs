@@ -147,6 +147,7 @@ impl Agent {
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         self.pages.enter(previous, cx);
         cx.resend_requests();
+        self.barriers.enter();
         self.ask_again(cx);
         self.locks.enter(cx);
         self.condvars.enter();

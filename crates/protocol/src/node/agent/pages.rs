@@ -19,6 +19,7 @@ impl Agent {
         for worker in self.pages.take_watchers() {
             self.advance(worker, cx);
         }
+        self.report_updates(cx);
     }
 
     pub(super) fn retry_faults(&mut self, block: Block, cx: &mut Context) {

@@ -75,7 +75,8 @@ impl Agent {
     }
 
     pub(super) fn send_arrivals(&mut self, workers: Vec<WorkerId>, cx: &mut Context) {
-        let mut arrivals = Vec::new();
+        let (mut arrivals, updates) = (Vec::new(), self.pages.unacknowledged_updates());
+        planted::bug!(BarrierOvertakesUpdates => let updates = updates.filter(|_| false));
         for worker in workers {
             let Client { task, asked, needs_round, .. } = self.client(worker);
             if let Task::Answer { question: Question::Barrier(barrier), sent } = task {
@@ -84,12 +85,23 @@ impl Agent {
                     number: *asked,
                     barrier: *barrier,
                     needs_round: *needs_round,
+                    is_updating: updates.is_some(),
                 });
                 *sent = true;
+                updates.iter().for_each(|updates| self.barriers.await_updates(worker, *updates.end()));
             }
         }
         if !arrivals.is_empty() {
             cx.tell_coordinator(ToCoordinator::Arrivals(arrivals));
+        }
+    }
+
+    /// Lets go the barriers that have waited for this node's borrowers.
+    pub(super) fn report_updates(&mut self, cx: &mut Context) {
+        let first = self.pages.unacknowledged_updates().map(|updates| *updates.start());
+        let workers = self.barriers.take_updated(first);
+        if !workers.is_empty() {
+            cx.tell_coordinator(ToCoordinator::Updated(workers));
         }
     }
 

@@ -8,6 +8,7 @@ use crate::context::Context;
 use crate::wire::{Claim, RequestId, Surrender, ToPageHome};
 use lockclock_memory::{Block, EncodedDiff, PageSet, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 pub(super) enum Sent {
@@ -52,6 +53,7 @@ impl Sent {
 pub(super) struct InFlight {
     requests: BTreeMap<RequestId, (Block, Sent)>,
     claims: BTreeSet<RequestId>,
+    updates: BTreeSet<RequestId>,
     by_block: BTreeSet<(Block, RequestId)>,
     last: RequestId,
     pages: usize,
@@ -66,6 +68,7 @@ impl InFlight {
         sent.send(self.last, block, cx);
         self.pages += sent.weight();
         self.claims.extend(matches!(sent, Sent::Claim(_)).then_some(self.last));
+        self.updates.extend(matches!(sent, Sent::Update).then_some(self.last));
         self.requests.insert(self.last, (block, sent));
         self.by_block.insert((block, self.last));
         self.last
@@ -86,6 +89,7 @@ impl InFlight {
     pub fn finish(&mut self, id: RequestId) -> Sent {
         let (block, sent) = self.requests.remove(&id).expect("a request is acknowledged once");
         self.claims.remove(&id);
+        self.updates.remove(&id);
         self.by_block.remove(&(block, id));
         self.pages -= sent.weight();
         self.has_progressed = true;
@@ -124,6 +128,16 @@ impl InFlight {
         self.requests.first_key_value().is_none_or(|(&id, _)| id > through)
     }
 
+    /// The same, for the requests that went to homes.
+    pub fn homes_are_done(&self, through: RequestId) -> bool {
+        self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update))
+    }
+
+    /// The first and the last update that borrowers have yet to acknowledge.
+    pub fn updates(&self) -> Option<RangeInclusive<RequestId>> {
+        Some(*self.updates.first()?..=*self.updates.last()?)
+    }
+
     pub fn claims_are_done(&self, through: RequestId) -> bool {
         self.claims.first().is_none_or(|&id| id > through)
     }
@@ -148,6 +162,7 @@ impl InFlight {
     /// Sends the requests for homes again, and gives the block of each that is void. Every loan has ended with the
     /// epoch, so no update is needed. A claim asks for nothing more: if it was granted, the pages are recalled.
     pub fn enter(&mut self, cx: &mut Context) -> Vec<Block> {
+        self.updates.clear();
         let void = self.requests.extract_if(.., |_, (_, sent)| matches!(sent, Sent::Update));
         let void = void.map(|(id, (block, _))| (block, id)).inspect(|key| _ = self.by_block.remove(key));
         let void = void.map(|(block, _)| block).collect();

@@ -15,6 +15,7 @@ use crate::wire::request::Within;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 /// What a worker publishes for.
@@ -87,6 +88,13 @@ impl PageUser {
                     }
                 }
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
+                // The barrier itself waits for the borrowers, so that their bytes and the arrivals travel together.
+                Stage::AwaitingAcknowledgements(last)
+                    if matches!(occasion, Occasion::Barrier { .. })
+                        && self.in_flight.homes_are_done(*last) =>
+                {
+                    return true;
+                }
                 _ => break,
             }
         }
@@ -279,6 +287,11 @@ impl PageUser {
             self.in_flight.watch(worker);
         }
         are_done
+    }
+
+    /// The first and the last update that borrowers have yet to acknowledge.
+    pub fn unacknowledged_updates(&self) -> Option<RangeInclusive<RequestId>> {
+        self.in_flight.updates()
     }
 
     /// The earliest stamp among the unlocked writes that are not yet at their homes.
