@@ -7,6 +7,7 @@ use super::PageUser;
 use super::block::CachedBlock;
 use super::publish::Publication;
 use super::streaks::Streaks;
+use super::strides::Strides;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
@@ -38,6 +39,7 @@ pub(super) struct Account {
     is_asleep: bool,
     pub publication: Option<Publication>,
     pub streaks: Streaks,
+    pub strides: Strides,
 }
 
 #[derive(Default)]

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::Done;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Address, Block, Page, PageDiff, PageSet, Stamp};
+use lockclock_memory::{Address, BLOCK_PAGES, Block, Page, PageDiff, PageSet, Stamp};
 use std::ops::Range;
 
 /// What a worker needs a page for.
@@ -54,6 +54,9 @@ impl PageUser {
         let mut done = self.take_back(worker, false, cx);
         let stream = self.stream(worker, fault, cx);
         self.bring(fault, stream, cx);
+        if stream.is_new() && fault.need == Need::Unlocked(Access::Read) && cx.job.cache.is_none() {
+            self.bring_next_runs(worker, fault.page, cx);
+        }
         if let Some(pages) = stream.to_expect().filter(|_| cx.job.cache.is_none()) {
             cx.image.expect(pages);
         }
@@ -122,6 +125,21 @@ impl PageUser {
                 let cached = self.block(block);
                 let doubtful = ahead & cached.valid & cached.delegations.doubtful_for(fault.round);
                 cached.delegations.check(doubtful, cx);
+            }
+        }
+    }
+
+    /// A run begins at this page. If others began at even distances before it, asks for those that will follow.
+    fn bring_next_runs(&mut self, worker: WorkerId, page: Page, cx: &mut Context) {
+        let Some(stride) = self.accounts.of(worker).strides.note(page) else { return };
+        let granted = |block| {
+            let reader = self.blocks.get(&block).and_then(|cached| cached.find_reader(worker));
+            reader.map_or(PageSet::NONE, |reader| reader.granted)
+        };
+        let width = stride.previous.run_around(BLOCK_PAGES, granted).end.0 - stride.previous.0;
+        for start in stride.next_starts() {
+            for (block, pages) in Block::covering(start..Page(start.0 + width).min(Page::END)) {
+                self.request(block, PageSet::NONE, pages, true, cx);
             }
         }
     }

@@ -21,6 +21,7 @@ mod merge;
 mod publish;
 mod read_ahead;
 mod streaks;
+mod strides;
 mod subscription;
 mod unpublished;
 

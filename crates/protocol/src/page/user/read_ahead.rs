@@ -43,6 +43,11 @@ impl Stream {
         }
     }
 
+    /// Whether the fault begins a run.
+    pub fn is_new(self) -> bool {
+        self.length == 0
+    }
+
     /// The longer the run, the smaller the share of it that is risked on its going on.
     fn window(self) -> u64 {
         let (short, long) = ((GROWTH * self.length).min(BLOCK_PAGES), (self.length / 2).min(2 * HUGE_PAGES));
