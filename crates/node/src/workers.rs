@@ -19,7 +19,7 @@ use lockclock_sys::process::Process;
 use lockclock_sys::spin::{Manner, Spinner};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::process::{Signal, WaitOptions, kill_process, waitpid};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
@@ -86,6 +86,9 @@ pub struct Workers {
     room: CoreShare,
     /// Workers that have just been granted a lock which another node waits for, and share this node's core.
     awaited: Vec<LineId>,
+    /// The workers that wait for an answer, and when the last request came.
+    waiting: FxHashSet<WorkerId>,
+    last_heard: Time,
     spinner: Spinner,
     stopping: Option<Stop>,
     next_sweep: Time,
@@ -132,6 +135,8 @@ impl Workers {
             started,
             room,
             awaited: Vec::new(),
+            waiting: FxHashSet::default(),
+            last_heard: Time(0),
             spinner: Spinner::default(),
             stopping: None,
             next_sweep: Time(0),
@@ -208,6 +213,7 @@ impl Workers {
     fn remove(&mut self, id: WorkerId) -> (Worker, Vec<Request>) {
         let worker = self.workers.remove(&id).expect("a worker is removed once");
         self.lines.remove(&worker.line);
+        self.waiting.remove(&id);
         self.switchboard.set_manner(self.room.manner(self.workers.len()));
         self.tally.handle_exit(&worker.activity, clock::now());
         if let Some(recorder) = &mut self.recorder {
@@ -220,11 +226,15 @@ impl Workers {
 
     /// The next request of any worker. One that has garbled its line is killed.
     pub fn receive(&mut self) -> Option<(WorkerId, Result<Request, Garbled>)> {
-        let (line, request) = self.switchboard.receive()?;
+        let (line, request) = self.switchboard.receive::<Request>()?;
         let id = self.lines[&line];
         let worker = self.workers.get_mut(&id).expect("every line has its worker");
         match &request {
-            Ok(request) => worker.activity.handle_request(request, clock::now()),
+            Ok(request) => {
+                self.last_heard = clock::now();
+                self.waiting.extend(request.is_answered().then_some(id));
+                worker.activity.handle_request(request, self.last_heard);
+            }
             Err(Garbled) => worker.kill(),
         }
         Some((id, request))
@@ -238,6 +248,7 @@ impl Workers {
             return;
         }
         if let Reply::Done(done) = reply {
+            self.waiting.remove(&id);
             let site = self.switchboard.hints(worker.line).site;
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
             self.awaited.extend((done.awaited && shares_core).then_some(worker.line));
@@ -266,6 +277,13 @@ impl Workers {
     /// Whether the node has a core to spin on.
     pub fn leave_room(&self) -> bool {
         self.room.fits(1)
+    }
+
+    /// Whether the workers have gone off to compute on every core. A node that spun then would hold up one of
+    /// them, and with it that one's whole team.
+    pub fn fill_the_cores(&self) -> bool {
+        !self.room.fits(self.workers.len() - self.waiting.len())
+            && clock::now() > self.last_heard + SHORT_SECTION
     }
 
     /// Whether that leaves one for each worker, and two to spare.

@@ -55,7 +55,7 @@ impl Spinner {
         }
         let mut away = Duration::ZERO;
         let came = self.wait(limit, ready, || {
-            std::thread::yield_now();
+            rustix::thread::sched_yield();
             away = last.elapsed();
             last += away;
         });

@@ -147,7 +147,8 @@ impl<'a> Daemon<'a> {
             let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
             polled && !(events.is_empty() && self.workers.are_quiet())
         };
-        let may_spin = self.workers.leave_room() && self.network.due().is_none();
+        let may_spin =
+            self.workers.leave_room() && !self.workers.fill_the_cores() && self.network.due().is_none();
         let came = match may_spin {
             // No core is idle then, so a node that slept would be woken on the core of the node that woke it.
             true if self.workers.take_turns() => self.spinner.take_turns(LONG_SPIN, has_input),
