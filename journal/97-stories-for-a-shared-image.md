@@ -35,3 +35,6 @@ Two bugs were added for races that had none: a release's bytes leave before it i
 
 The second showed that the faults came too early. Programs were let go in bursts of at most 300 calls, but a team is seated and
 a page owned only after many barriers. Some episodes now wait for up to 600 calls first, and some kill a worker on its seat.
+
+An older bug, a release that does not wait for its causes, then escaped the hunt for minutes. It needs two neighbours that pass
+a lock between them while their machine falters. With a stage that does just that, seed 324 catches it.

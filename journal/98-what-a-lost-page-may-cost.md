@@ -17,7 +17,7 @@ which anyone may read all of it. In a run of four faults, 298 pages were claimed
 A crew first took four steps in each round. That puts five barriers between two rewrites of a plot, one too many for it to be
 claimed, so it takes three.
 
-Seed 26,917 found a page that was lost after only two steps. Two workers of one node had each published it twice, and its home
+Seeds 26,917 and 37,264 each found a page that was lost after only two steps. Two workers of one node had each published it twice, and its home
 counted four rewrites. The home now counts each worker's barriers apart, and `tenure.rs` has the story.
 
 ## In other jobs

@@ -16,6 +16,15 @@ const KINDS: [(Trial, Scale); 4] = [
     (Trial::Faults, Scale::Usual),
 ];
 
+/// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
+const NEED_FAULTS: [Bug; 5] = [
+    Bug::DebtDiesWithItsWorker,
+    Bug::LeaseIgnored,
+    Bug::ReleaseBeforeItsCauses,
+    Bug::SpawnsNotAskedAgain,
+    Bug::UnsavedBytesPublished,
+];
+
 /// Prints the first case that catches each bug, and tells whether there always was one.
 pub fn catches_all(seeds: u64, options: &Options) -> bool {
     let start = Instant::now();
@@ -46,6 +55,9 @@ fn first_failure(bug: Bug, seeds: u64, options: &Options) -> Option<(Case, Strin
         let turns = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         turns.take_while(|&turn| turn < end.load(Relaxed)).find_map(|turn| {
             let (trial, scale) = KINDS[(turn % kinds) as usize];
+            if trial == Trial::Noise && NEED_FAULTS.contains(&bug) {
+                return None;
+            }
             let case = Case { seed: turn / kinds, trial, scale, bug: Some(bug) };
             let reason = case.run_quietly().err()?;
             end.fetch_min(turn, Relaxed);

@@ -149,15 +149,15 @@ fn two_steps_of_two_neighbours_are_not_three_rewrites() {
             story.gets(4, page);
         }
         let mut errands = Vec::new();
-        for worker in [2, 3] {
-            errands.push(story.blocks(worker, async move |t| {
-                if step != 3 {
+        for worker in [4, 2, 3] {
+            errands.push(story.starts(worker, async move |t| {
+                if step != 3 && worker != 4 {
                     t.set(after(page, 8 * u64::from(worker)), step).await;
                 }
                 t.ask(Question::Barrier(barrier)).await
             }));
+            story.settle();
         }
-        errands.push(story.starts(4, async move |t| t.ask(Question::Barrier(barrier)).await));
         errands.into_iter().for_each(|errand| assert!(story.finishes(errand).is_ok()));
     }
     story.crash(1);
