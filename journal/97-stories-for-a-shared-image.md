@@ -38,3 +38,6 @@ a page owned only after many barriers. Some episodes now wait for up to 600 call
 
 An older bug, a release that does not wait for its causes, then escaped the hunt for minutes. It needs two neighbours that pass
 a lock between them while their machine falters. With a stage that does just that, seed 324 catches it.
+
+All 43 bugs were then caught, in 2,060 s of processor time on a machine at a load of 45 to 80. That is twice what 29 bugs took.
+Six of the slowest do no harm until something fails, so their hunts now leave out the runs without faults. I have not timed that.

@@ -17,8 +17,9 @@ const KINDS: [(Trial, Scale); 4] = [
 ];
 
 /// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
-const NEED_FAULTS: [Bug; 5] = [
+const NEED_FAULTS: [Bug; 6] = [
     Bug::DebtDiesWithItsWorker,
+    Bug::GoesOnWithoutReleases,
     Bug::LeaseIgnored,
     Bug::ReleaseBeforeItsCauses,
     Bug::SpawnsNotAskedAgain,
