@@ -62,3 +62,11 @@ fn a_thread_that_has_left_is_joined_without_the_registry() {
     assert!(story.is_done(&join));
     assert_eq!(story.finishes(join), Ok(Answer::Joined(7)));
 }
+
+#[test]
+fn a_burst_is_held_back_but_starts_though_its_creator_makes_no_further_call() {
+    let mut story = threads_program();
+    story.does(0, async |t| create(&t, 40).await);
+    assert!(story.world.workers().count() <= 17);
+    story.until("all have started", |world| world.workers().count() == 41);
+}

@@ -26,6 +26,7 @@ use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
 use crate::{Epoch, WorkerId};
 use client::{Client, Publication, Sequel, Task};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
 use warnings::Warnings;
 
@@ -37,6 +38,8 @@ pub(crate) struct Agent {
     pages: PageUser,
     barriers: BarrierUser,
     sweep: sweep::Sweep,
+    /// Of the workers that have lately created threads.
+    paces: BTreeMap<WorkerId, spawns::Pace>,
     /// How many of the registry's facts have come, and what they said.
     facts: u32,
     /// With the value of each that has left, and did not die.
@@ -101,10 +104,11 @@ impl Agent {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.locks.wants_tick() || self.barriers.wants_tick()
+        self.locks.wants_tick() || self.barriers.wants_tick() || !self.paces.is_empty()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
+        self.end_bursts(cx);
         self.locks.submit_held_back(cx);
         let overdue = self.barriers.handle_tick();
         self.send_arrivals(overdue, cx);

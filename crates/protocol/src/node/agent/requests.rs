@@ -96,7 +96,7 @@ impl Agent {
                 client.task =
                     publish(Occasion::Spawn, WriteBack::Used { except: None }, Sequel::Spawn(start));
             }
-            Request::AwaitSpawns => client.task = Task::Spawns { most: 0 },
+            Request::AwaitSpawns => self.client(worker).task = self.await_spawns(worker, cx),
             Request::Ask { question: question @ Question::Leave { .. }, .. } => {
                 client.oldest = None;
                 client.task =
