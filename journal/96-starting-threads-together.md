@@ -38,9 +38,11 @@ a tick go at once, and the rest are held until the creator makes another call, s
 |---|---|---|---|
 | before, with the earlier page cache | 41 to 58 | 1,598, 1,903, 1,716 | 1,354, 1,573, 1,872 |
 | now, 4 to a node | 92 | 331, 308, 382 | 50, 26, 50 |
+| the same, minutes later | 60 | 607, 363, 354 | 171, 39, 19 |
 | now, 1 to a node | 92 | 293, 432, 261 | 182, 41, 68 |
 | `--on-failure continue`, before bursts were held | 41 to 58 | 841, 1,452, 1,726 | 8, 56, 65 |
 
+So the aim is not shown on this machine: the 256 processes, 64 nodes and the delay line compete with all else for its cores.
 Joins became cheap because the fact that a thread has left now carries its value, and every node hears it anyway.
 
 ## What is not faster
