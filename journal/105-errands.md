@@ -43,6 +43,8 @@ fault on shared memory, since that call would wait behind whatever the program's
   first joins the owner, which never returns if that death ends the job.
 - **`sigwait` is a forwarded call.** Signals for the whole program are pending in `main`'s process, and a deputy there waits
   for them. No table of waiters was needed.
+- A thread that unblocks a signal asks `main` whether one is pending. At first the runtime's own unblocking of a deferred signal
+  did so too, and a program with a fast timer sent 163,280 bytes of mail. It now sends 392.
 - One old test sent a signal that another thread had not blocked, and expected to take it itself. It had passed only because
   signals did not travel. Natively it is a race.
 

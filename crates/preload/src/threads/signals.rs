@@ -187,6 +187,8 @@ pub fn before_unblocking(unblocked: Signals) {
     if unblocked.0 == 0 || !in_program() || me() == MAIN {
         return;
     }
+    // The runtime unblocks a signal that it has deferred. An errand for that could outlast a fast timer, for ever.
+    let unblocked = Signals(unblocked.0 & !Signals::pending().0);
     let is_handled =
         |&signal: &c_int| unblocked.has(signal) && runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
     let handled = SIGNALS.filter(is_handled).fold(Signals(0), Signals::with);
