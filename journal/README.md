@@ -87,6 +87,12 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [Numbers that come round again](79-wrap-arounds.md)
 - [Two known traps, judged against the memory model](55-two-traps.md)
 
+## The shared image
+
+- [One image for each node](86-one-image-for-each-node.md)
+- [Pages that a node owns, lends and yields](87-owned-pages.md)
+- [One barrier](88-one-barrier.md)
+
 ## Disks
 
 - [A checksummed log, not a storage library](45-a-log-not-a-tree.md)
