@@ -21,8 +21,8 @@ That commit took 4,680 lines out of `protocol` and put 4,632 in, so the crate ha
 - **A tree between the nodes.** Not built. Each level costs a hop, and with round trips of 1 to 3 ms one message from each node is
   cheaper up to the sizes that we could rent. An empty barrier is four hops: in, to the registry's backup, back, and out.
 - **Arrive while the halos travel** (`ebe2595`). An arrival used to wait for its borrowers' acknowledgements. Now it goes at once, and the
-  coordinator holds the answers until the node says that they have come. On `wave`'s default size a step had been 2.3 to 3.3 times
-  its version by hand, and was then 1.7 to 1.8 times. Those were two rentals, each with its own rival.
+  coordinator holds the answers until the node says that they have come. On `wave`'s default size a step had been 3.3 times
+  its version by hand in the one run that was timed, and was then 1.7 and 1.8 times. Those were two rentals, each with its own rival.
 - **Sleep at a seat at once, as glibc does.** `survey --run-ahead` with 64 shots on 16 machines took 22.3 s, against 20.6 s with a
   millisecond of yielding first. One run each.
 
