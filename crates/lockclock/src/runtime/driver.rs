@@ -236,7 +236,7 @@ impl Driver {
         match call {
             Call::Ask(Question::Join(_)) => return Some(LEAST_WAIT),
             _ if !inside::holds_handlers() => {}
-            Call::Lock(_) | Call::LockWord(_) => self.asked_for_lock = Some(Instant::now()),
+            Call::Lock(_) => self.asked_for_lock = Some(Instant::now()),
             Call::Wait { .. } => {
                 let took = self.asked_for_lock.take().map_or(Duration::ZERO, |asked| asked.elapsed());
                 return Some(LEAST_WAIT.max(took * WAIT_PER_TURN));

@@ -32,7 +32,7 @@ fn state_in(call: &Call) -> State {
     match call {
         Call::Touch { page, access: Access::Read } => State::ReadFault(page.start().0),
         Call::Touch { page, access: Access::Write } => State::WriteFault(page.start().0),
-        Call::Lock(lock) | Call::LockWord(lock) | Call::TryLock(lock) => State::Acquire(lock.0.0),
+        Call::Lock(lock) | Call::TryLock(lock) => State::Acquire(lock.0.0),
         Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
         Call::Wait { cond, .. } => State::Wait(cond.0.0),
         Call::Signal { cond, .. } => State::Signal(cond.0.0),

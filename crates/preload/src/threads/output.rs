@@ -146,7 +146,7 @@ pub fn before(call: &Call) {
     }
     for index in 0..2 {
         _ = send(index, |line| match call {
-            Call::Lock(_) | Call::LockWord(_) | Call::TryLock(_) => {
+            Call::Lock(_) | Call::TryLock(_) => {
                 line.is_recent = false;
                 0
             }

@@ -66,9 +66,7 @@ pub fn elide(call: &Call) -> Option<Outcome> {
 
 fn outcome_alone(call: &Call) -> Option<Outcome> {
     match *call {
-        Call::Lock(lock) | Call::LockWord(lock) | Call::TryLock(lock) if !holds(lock) => {
-            ELIDED.with(|elided| elided.push(lock))
-        }
+        Call::Lock(lock) | Call::TryLock(lock) if !holds(lock) => ELIDED.with(|elided| elided.push(lock)),
         Call::Unlock(lock) | Call::UnlockOwn(lock) => ELIDED.with(|elided| {
             elided.iter().rposition(|&held| held == lock).map(|index| _ = elided.remove(index))
         })?,

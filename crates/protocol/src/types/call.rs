@@ -18,9 +18,6 @@ pub enum Call {
     },
     /// Takes a mutex. Gives up with [`Refusal::TimedOut`] once the worker is told of a deadline.
     Lock(LockId),
-    /// Takes the lock of the word at its address, for an atomic instruction. The section is sure of only that word's
-    /// writes: until it publishes, others may count as made outside it.
-    LockWord(LockId),
     /// Takes a mutex if it is free, else [`Refusal::Busy`].
     TryLock(LockId),
     /// Ends a section, and is done when the section is saved.

@@ -1,7 +1,7 @@
 //! Which pages of its node's image a worker may use, and which of those it has mapped.
 //!
 //! The node grants pages for reading or for writing. Within its grants the worker maps, opens and closes pages by
-//! itself. A page is *open* while the program can store to it without a fault, and none is opened in a section.
+//! itself. A page is *open* while the program can store to it without a fault, and none is open in a section.
 
 use crate::types::call::{Access, Memory};
 use crate::wire::request::Within;
@@ -125,13 +125,6 @@ impl Mappings {
         let blocks = std::mem::take(&mut self.open_blocks).into_iter();
         let open: Vec<_> = blocks.map(|block| (block, self.sets(block).open)).collect();
         self.close(&open, memory);
-        open
-    }
-
-    /// Closes some pages of a block, and gives those that were open.
-    pub fn close_some(&mut self, block: Block, pages: PageSet, memory: &mut impl Memory) -> PageSet {
-        let open = self.sets(block).open & pages;
-        self.close(&[(block, open)], memory);
         open
     }
 

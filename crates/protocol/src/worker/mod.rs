@@ -8,8 +8,6 @@
 //! page with the worker's unreleased bytes on top, so it can be dropped and made again at any moment. And each answer
 //! moves the worker's time past all that the node has seen, so a write is stamped later than whatever it overwrites.
 //!
-//! An atomic instruction's acquire closes only its word's page, since nothing else need be bound to that lock.
-//!
 //! The program does not stand still during a call: between two replies, a signal handler may write to any open page.
 
 mod copies;
@@ -66,8 +64,6 @@ pub struct Worker {
     publishing: BTreeSet<LockId>,
     /// A mutex that does not publish, if unlocking it was the last thing done.
     just_unlocked: Option<LockId>,
-    /// The lock that the call in progress is to take for a word alone.
-    word_lock: Option<LockId>,
     /// What is left of the call in progress, and how it has gone so far.
     steps: VecDeque<Step>,
     outcome: Option<Outcome>,
@@ -99,7 +95,6 @@ impl Worker {
             used: Used::None,
             publishing: BTreeSet::new(),
             just_unlocked: None,
-            word_lock: None,
             steps: VecDeque::new(),
             outcome: None,
             awaited: None,
@@ -275,10 +270,7 @@ impl Worker {
     fn acquire(&mut self, lock: LockId, wait: bool, memory: &mut impl Memory) -> Request {
         self.just_unlocked = None;
         self.meetings.has_only_stepped = false;
-        match self.word_lock.take() {
-            Some(LockId(word)) => self.close_around(word, memory),
-            None => self.close(memory),
-        }
+        self.close(memory);
         Request::Acquire { lock, wait, written: std::mem::take(&mut self.written).into_iter().collect() }
     }
 
@@ -318,10 +310,6 @@ impl Worker {
     /// The node is about to publish for this worker and its teams, and to write back all locks but those `left`.
     /// Gives where it must look.
     fn note_publication(&mut self, left: Used, memory: &mut impl Memory) -> Within {
-        if self.writes.in_section() {
-            // From here on, the section of a word is like any other.
-            self.close(memory);
-        }
         let own = self.mappings.take_unpublished(memory);
         let within = if self.meetings.is_in_debt { Within::Anywhere } else { own };
         self.written.clear();

@@ -4,9 +4,7 @@ use super::Worker;
 use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Request};
-use lockclock_memory::{Address, Block, HUGE_PAGES, Page, PageSet, runs};
-/// How far beyond its lock's name a word can end: it starts within 16 bytes, and has at most 16.
-const WORD_REACH: u64 = 32;
+use lockclock_memory::{Block, HUGE_PAGES, Page, PageSet, runs};
 
 impl Worker {
     /// Makes a page fit for an access, or asks the node for it.
@@ -93,13 +91,6 @@ impl Worker {
     pub(super) fn close(&mut self, memory: &mut impl Memory) {
         for (block, pages) in self.mappings.close_all(memory) {
             *self.written.entry(block).or_default() |= pages;
-        }
-    }
-
-    /// The same for the pages of the word that a lock is named after, which may reach into the next.
-    pub(super) fn close_around(&mut self, word: Address, memory: &mut impl Memory) {
-        for (block, pages) in Block::covering(word.page()..Address(word.0 + WORD_REACH).page().next()) {
-            *self.written.entry(block).or_default() |= self.mappings.close_some(block, pages, memory);
         }
     }
 

@@ -76,14 +76,9 @@ impl Worker {
                 self.has_written = true;
                 self.then(Step::Send(Request::Rewrite { range, after }));
             }
-            Call::Lock(lock) | Call::LockWord(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
+            Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
             Call::Lock(lock) => self.plan_lock(lock),
-            Call::LockWord(lock) => {
-                self.plan_comparison();
-                self.steps.extend([Step::PayDebt, Step::Acquire { lock, wait: true, timed: true }]);
-                self.word_lock = Some(lock);
-            }
             Call::TryLock(lock) => {
                 self.plan_comparison();
                 self.steps.extend([Step::PayDebt, Step::Acquire { lock, wait: false, timed: true }]);

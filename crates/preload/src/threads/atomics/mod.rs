@@ -132,7 +132,7 @@ fn enter(lock: LockId) {
 
 fn acquire(lock: LockId) {
     spinning::note_atomic();
-    synchronise(Call::LockWord(lock)).expect("no handler can find it held by its own worker");
+    synchronise(Call::Lock(lock)).expect("no handler can find it held by its own worker");
 }
 
 fn leave(lock: LockId) {
