@@ -73,6 +73,8 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [A heap without headers](41-the-shared-heap.md)
 - [Read-write locks from plain ones](42-read-write-locks.md)
 - [Workers' own counters beside each other](43-counters-in-the-heap.md)
+- [One thread's `dlopen`, in every thread](107-libraries-in-every-thread.md)
+- [Halos that were compared for nothing](108-halos-compared-for-nothing.md)
 - [A signal handler's lost writes](72-a-handlers-lost-writes.md)
 - [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
