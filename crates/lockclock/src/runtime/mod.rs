@@ -99,11 +99,10 @@ pub fn claim(range: Range<usize>) {
 /// They must be readable.
 pub unsafe fn keep_private(ranges: Vec<Range<usize>>) {
     join::ensure();
-    // SAFETY: the caller's promise.
-    let add = move |driver: &mut driver::Driver| {
-        ranges.iter().for_each(|range| unsafe { driver.memory().holes.add(range) })
-    };
-    on_private_stack(move || with_driver(add));
+    on_private_stack(move || {
+        // SAFETY: the caller's promise.
+        with_driver(|driver| ranges.iter().for_each(|range| unsafe { driver.memory().holes.add(range) }))
+    });
 }
 
 /// The address of something that must lie in shared memory, since that is its name in the job.
