@@ -80,6 +80,9 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
 - [A shared mapping and its file](75-mappings-and-their-files.md)
 - [A descriptor's number says whose it is](76-whose-descriptor.md)
+- [OpenMP's regions on one barrier](100-openmp-teams.md)
+- [Who runs a dynamic loop's chunks](101-dynamic-loops.md)
+- [OpenMP's locks must pass on everything](102-openmp-locks.md)
 - [Atomic instructions](103-atomics.md)
 - [Threads that spin](104-threads-that-spin.md)
 - [Errands in another thread's process](105-errands.md)
