@@ -97,6 +97,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [One image for each node](86-one-image-for-each-node.md)
 - [Pages that a node owns, lends and yields](87-owned-pages.md)
 - [One barrier](88-one-barrier.md)
+- [Teams that share cores take turns](89-teams-take-turns.md)
 
 ## Disks
 

@@ -17,7 +17,7 @@ mod pages;
 mod plan;
 mod writes;
 
-pub use crate::barrier::seat::Arrival;
+pub use crate::barrier::seat::{Arrival, Seat};
 
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question};
 use crate::types::job::{Consistency, Job};
