@@ -1,5 +1,5 @@
 /* One rank rewrites a slab, barrier after barrier, with critical sections in between: the cost of closing
- * and opening exclusive pages. It prints the median processor time of a step, in shared and in private memory.
+ * and opening owned pages. It prints the median processor time of a step, in shared and in private memory.
  *
  *     lockclock run --ranks 1 -- build/sweep MEBIBYTES SECTIONS_PER_STEP
  */

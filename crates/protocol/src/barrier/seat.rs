@@ -4,8 +4,8 @@
 //! is one that POSIX allows. Any of them, or their node, may *close* it for good. Whoever has arrived and not passed
 //! then takes its arrival to the registry, where a stranger or a death may be waiting.
 
+pub use crate::types::ids::Seat;
 use lockclock_memory::{Image, Word};
-use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering::SeqCst;
 
 /// Words from one seat to the next, so that two teams share no cache line.
@@ -18,10 +18,6 @@ const ARRIVALS: u32 = (1 << 29) - 1;
 const ODD_GENERATION: u32 = 1 << 29;
 const HAS_SLEEPERS: u32 = 1 << 30;
 const CLOSED: u32 = 1 << 31;
-
-/// A seat, by its number on its node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Seat(pub u32);
 
 /// One worker's arrival at a seat.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -84,7 +84,7 @@ pub struct Counters {
     pub lazy_grants: u64,
     /// Faults that its workers brought to it.
     pub faults: u64,
-    /// Pages that it fetched from their homes.
+    /// Pages that it fetched from their homes, or borrowed.
     pub pages_fetched: u64,
     /// Unlocked bytes that its workers published.
     pub published_bytes: u64,

@@ -51,7 +51,7 @@ pub(super) struct Token {
     successor: Option<Successor>,
     /// A token that overtook the bytes which the home sent ahead of it.
     early: Option<Box<LockUpdate>>,
-    /// The cache has the lock's bytes, or gaps for them, through `state.clock`. The changes themselves are
+    /// The node's pages have the lock's bytes, or gaps for them, through `state.clock`. The changes themselves are
     /// kept only while they may have to be passed on or submitted.
     state: LockUpdate,
     /// The home will tell this node when this clock is saved.

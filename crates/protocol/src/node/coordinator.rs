@@ -2,8 +2,9 @@
 //!
 //! Why it is safe. If a waiter at a barrier may know of saved writes that are not in their pages, all are answered only
 //! after a round that began after that one arrived. In a round every lock writes back what it has saved, or has its
-//! delegated pages doubted. Nor are they answered before every borrower of the pages that they wrote has heard. A death is logged only after a round too. The coordinator keeps nothing that matters: a new
-//! epoch has a new one, and agents ask again.
+//! delegated pages doubted. Nor are they answered before every borrower of the pages that they wrote has heard. A death
+//! is logged only after a round too. The coordinator keeps nothing that matters: a new epoch has a new one, and agents
+//! ask again.
 
 use crate::barrier::arrivals::{Arrivals, RoundNumber};
 use crate::context::{Context, TICK};

@@ -2,7 +2,7 @@
 //!
 //! Why it is safe. A lock skips a write-back only once the page's home has confirmed the delegation and every node that
 //! cached the page has had a notice. So whoever has the page knows its delegate, and after each round shows it
-//! only when it has had the lock's token or asked the lock's home (`agent::cache`). Only the delegate ends a
+//! only when it has had the lock's token or asked the lock's home (`user::delegations`). Only the delegate ends a
 //! delegation, and it writes back as it does. A delegate that forgets a delegation merely writes back again.
 //!
 //! A lock asks in a round if it was busy in an earlier one too. It also asks once when it is young, while few nodes

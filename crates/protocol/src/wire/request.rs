@@ -4,8 +4,8 @@
 //! exceptions are marked: they are never answered, and may be sent at any time. No page travels this way, since both
 //! have the image.
 
-use crate::barrier::seat::Seat;
 use crate::types::call::{Access, Answer, Barrier, Outcome, Question, Start};
+use crate::types::ids::Seat;
 use crate::wire::{Mail, Peer};
 use crate::{CondId, LockId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};

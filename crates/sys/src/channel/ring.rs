@@ -4,7 +4,7 @@ use super::Garbled;
 use std::cell::UnsafeCell;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 
-/// Bytes in a ring: enough for a worker to leave a large halo there and compute on. Only what is used takes
+/// Bytes in a ring: enough for a large section's changes to be left there at once. Only what is used takes
 /// memory. A longer message passes in pieces, while its sender keeps the rest.
 pub(super) const RING_BYTES: usize = 2 << 20;
 

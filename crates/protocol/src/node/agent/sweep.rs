@@ -1,6 +1,6 @@
 //! Keeping what a node remembers of locks and blocks within its share of `--cache`.
 //!
-//! Why it is safe. What an acquire has shown must stay readable, so a lock's bytes that are not in the cache leave
+//! Why it is safe. What an acquire has shown must stay readable, so a lock's bytes that are not in the node's pages leave
 //! gaps. Once the lock has written back, a fetch of the page brings those bytes, and any older copy has had a notice. So a
 //! sweep first has locks write back, and then forgets only the gaps and idle tokens that the write-back has covered. A node
 //! without a lock's token entry is like one that has never met the lock.

@@ -1,4 +1,4 @@
-//! One block's pages that are delegated to a lock, and so are not written back at barriers (see `home::delegations`).
+//! One block's pages that are delegated to a lock, and so are not written back at barriers (see `page::delegations`).
 //!
 //! Each round makes them doubtful. A doubt ends when the node has the lock's token, which costs nothing, or
 //! when it has asked the lock's home. A fault needs only the rounds that began before it did, so an answer
