@@ -17,7 +17,7 @@ reads it later bears witness for a writer whose record is gone.
 - Every rule argues from lines that are present. The one rule that argues from absence ("its unlock never began") runs
   only under `--complete`.
 
-**An unlock in doubt is not evidence.** The contract lets an acquirer see a release that is later lost, so long as none
+**An unlock in doubt is not evidence.** The memory model lets an acquirer see a release that is later lost, so long as none
 of its own unlocks returns. So a reading counts as proof only once an unlock or a barrier of the reader has returned.
 
 **Order comes from barriers, and from each machine's own clock.** The rival was a search for cycles in the graph of

@@ -1,7 +1,7 @@
 # The independent check
 
 Tests written beside the code share its blind spots. So [tests/independent](../tests/independent) was written from the
-contract, the README, the user's documents, the header and `--help`, without sight of the source, the other tests or
+specification (now [MEMORY_MODEL.md](../docs/MEMORY_MODEL.md)), the README, the user's documents, the header and `--help`, without sight of the source, the other tests or
 their checker.
 
 ## The last run
@@ -26,10 +26,10 @@ The short round passed too, on two cores: 156 checks.
 1.1 to 6.5 s (median 3.1), where [FAILURES.md](../docs/FAILURES.md) gives 1.05 to 1.2 s for silence. That includes the time
 that the news itself was queued. At 8b094aa it was 1.2 to 6.0 s.
 
-**Is a store of the same value a rewrite?** The contract lets a page stay with a worker that "rewrites" it barrier after barrier, and does
+**Is a store of the same value a rewrite?** The specification lets a page stay with a worker that "rewrites" it barrier after barrier, and does
 not ask that the values differ, so this reader finds the rule within it. Its remark that such a store "binds nothing" is about locks. But it
 is the wider of two readings: an array that is cleared at every step used to outlive its writer, and now does not. Rewrites four barriers apart
-also stretch the contract's words, though double buffers need some gap. A probe of 400 barriers found that limit exact, with new values
+also stretch the specification's words, though double buffers need some gap. A probe of 400 barriers found that limit exact, with new values
 and with the same: a page stored to at every fourth was lost, and at every fifth, or at nine longer periods, was kept.
 
 ## On 64 machines
@@ -55,7 +55,7 @@ another a pause that was planned; both cases were run again.
 
 **Still earlier commits** had seven jobs and 72 million sections, at up to 241,000 a second. Six showed no violation. **The threads job at 8506711 is not
 proved**: its faults came while `main` was creating threads, and 12 left no record. They were very probably dealt to machines that had just failed, which
-the contract allows if their joiner is told, but peak threw away what `pthread_join` returned. Since f2c9b98 it records that, and the checker excuses a
+the specification allows if their joiner is told, but peak threw away what `pthread_join` returned. Since f2c9b98 it records that, and the checker excuses a
 missing record only if the join gave `EOWNERDEAD` *and* nobody saw a write of that thread. 8,192 threads at 8b094aa repeated the case: 8 had no
 record, and all were so excused. (A first reduction of that old job, made 50 s before its end, gave 1,968 violations and is void.)
 
@@ -217,7 +217,7 @@ every setting that applies: 725 plays in all.
    on for two ranks on one. No answer depends on it, so no check of answers could notice, and until then none here looked at it.
    `command-addresses*` are its regression tests.
 5. **`trylock` failed on a free mutex** (fixed in 9bae8fb), while the lock was on its way to a timed waiter that had given up. Another
-   test saw it first, under load. Turns was then written from the contract: all its five jobs failed at 21f27ae, within 244 rounds, and
+   test saw it first, under load. Turns was then written from the specification: all its five jobs failed at 21f27ae, within 244 rounds, and
    pass since the fix. Earlier tests missed it because neither the simulator's oracle nor this check asked whether a try that failed had to.
 6. **A page that was seldom rewritten died with its writer** (`seldom_rewritten_page`, and stills; fixed in 0511c48). Three rewrites made
    it exclusive, even 150 barriers apart, so a checkpoint that was written unlocked could be lost. The job stopped, and showed no old data.

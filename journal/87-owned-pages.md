@@ -10,7 +10,7 @@ Every published byte went to its page's home and to that one's backup, and came 
 A page is *homed* or *owned*. An owned page has no stamps and no twin, and costs nothing until another node reads it.
 
 - In a job that ends with any of its workers, a node claims a page at its first write, without waiting for the answer.
-  In a job that outlives them, the page must have been rewritten barrier after barrier, as the contract says.
+  In a job that outlives them, the page must have been rewritten barrier after barrier, as the memory model says.
 - A reader *borrows* it from the owner. If another borrower has it, that one passes it on, so what all nodes read leaves `main`'s
   machine about once.
 - A borrower that faults on a page again after it has changed *subscribes*, and the owner then sends the new bytes at each

@@ -4,41 +4,57 @@ Mostly one entry for each decision: the problem, what was tried with its numbers
 as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is. The numbers are only names, and have gaps.
 [The glossary](../docs/GLOSSARY.md#the-journals-words) maps the older entries' words to today's.
 
+## Designs that were replaced
+
+Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The entries that it overtook are marked below.
+
+| Gone | In its place |
+|---|---|
+| each worker's own copy of every page, standing pages, and the service thread | the image, and private copies in sections |
+| pages that were exclusive to a worker, silent stores, and halos sent ahead | pages that a node owns and lends, and subscriptions |
+| lulls, circles, charters and rulings | one barrier at the registry, and seats |
+
 ## Start here
 
 - [The baseline](01-baseline.md)
 - [Reliable links, and one recovery path](02-one-recovery-path.md)
-- [The node merges; the worker only diffs](03-one-copy-of-each-page.md)
+- [The node merges; the worker only diffs](03-one-copy-of-each-page.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Patches: layers of masks over one buffer](10-patches.md)
 - [Stamps only where they matter](23-stamps-for-rivals-only.md)
 - [The field's words, and modules without cycles](80-words-and-layers.md)
 
+## The shared image
+
+- [One image for each node](86-one-image-for-each-node.md)
+- [Pages that a node owns, lends and yields](87-owned-pages.md)
+- [One barrier](88-one-barrier.md)
+
 ## Locks
 
 - [Handing on a busy lock](04-busy-locks.md)
-- [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md)
+- [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Three rivals on the wire](05-rivals-on-the-wire.md)
 - [Packets that say next to nothing](68-packets-that-say-nothing.md)
 - [Lending a page to the one lock that writes it](06-loans.md)
 - [Loans from the start, and for good](09-early-loans.md)
-- [A store that changes nothing](59-stores-that-change-nothing.md)
+- [A store that changes nothing](59-stores-that-change-nothing.md) (replaced by [86](86-one-image-for-each-node.md))
 - [A `trylock` that fails must have had to](65-tries-that-must-fail.md)
 
 ## Barriers and stencils
 
-- [What a stencil's step costs](22-halos-and-huge-pages.md)
-- [The main job is a race of small barriers](32-a-small-barrier.md)
-- [A halo need not wait for its barrier](60-halos-ahead.md)
-- [What a node spends on a page of halo](61-parcels.md)
-- [Sections between a stencil's planes](62-sections-in-a-stencil.md)
-- [A barrier in two hops](64-circles.md)
-- [Zeroes over zeroes](70-silent-stores.md)
+- [What a stencil's step costs](22-halos-and-huge-pages.md) (replaced by [87](87-owned-pages.md) and [88](88-one-barrier.md))
+- [The main job is a race of small barriers](32-a-small-barrier.md) (replaced by [88](88-one-barrier.md))
+- [A halo need not wait for its barrier](60-halos-ahead.md) (replaced by [87](87-owned-pages.md) and [88](88-one-barrier.md))
+- [What a node spends on a page of halo](61-parcels.md) (partly replaced by [87](87-owned-pages.md))
+- [Sections between a stencil's planes](62-sections-in-a-stencil.md) (partly replaced by [86](86-one-image-for-each-node.md))
+- [A barrier in two hops](64-circles.md) (replaced by [88](88-one-barrier.md))
+- [Zeroes over zeroes](70-silent-stores.md) (replaced by [87](87-owned-pages.md))
 
 ## Pages and memory
 
-- [An old copy of a page can still be written](51-old-copies.md)
-- [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md)
-- [What "barrier after barrier" means](71-barrier-after-barrier.md)
+- [An old copy of a page can still be written](51-old-copies.md) (partly replaced by [87](87-owned-pages.md))
+- [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md) (partly replaced by [87](87-owned-pages.md))
+- [What "barrier after barrier" means](71-barrier-after-barrier.md) (partly replaced by [87](87-owned-pages.md))
 - [Forgetting locks and blocks](54-forgetting.md)
 - [Fresh huge pages](58-fresh-huge-pages.md)
 
@@ -59,7 +75,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 
 - [What a wake-up costs on one machine](07-waking.md)
 - [The line between a worker and its node](20-the-line.md)
-- [Living in somebody else's process](21-faults-and-system-calls.md)
+- [Living in somebody else's process](21-faults-and-system-calls.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Starting workers without forking the node](26-starting-workers.md)
 - [One socket for a machine's output, not a pipe for each worker](27-one-output-socket.md)
 - [A launcher that is on no path, and never has the last word on safety](28-the-launcher.md)
@@ -83,6 +99,12 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [OpenMP's regions on one barrier](100-openmp-teams.md)
 - [Who runs a dynamic loop's chunks](101-dynamic-loops.md)
 - [OpenMP's locks must pass on everything](102-openmp-locks.md)
+- [Workers' own counters beside each other](43-counters-in-the-heap.md) (partly replaced by [86](86-one-image-for-each-node.md))
+- [A signal handler's lost writes](72-a-handlers-lost-writes.md) (partly replaced by [86](86-one-image-for-each-node.md))
+- [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
+- [System calls are made once, on private copies](74-system-calls-made-once.md)
+- [A shared mapping and its file](75-mappings-and-their-files.md)
+- [A descriptor's number says whose it is](76-whose-descriptor.md) (partly replaced by [105](105-errands.md))
 - [Atomic instructions](103-atomics.md)
 - [Threads that spin](104-threads-that-spin.md)
 - [Errands in another thread's process](105-errands.md)
@@ -115,7 +137,7 @@ as it then was; [ARCHITECTURE.md](../docs/ARCHITECTURE.md) describes it as it is
 - [Aiming the faults](36-aiming-faults.md)
 - [Runs of `lockclock chaos`](37-fault-runs.md)
 - [The independent check](50-independent-check.md)
-- [Reading the fast paths again](52-reading-the-fast-paths.md)
+- [Reading the fast paths again](52-reading-the-fast-paths.md) (partly replaced by [86](86-one-image-for-each-node.md) and [88](88-one-barrier.md))
 - [Stories and planted bugs for a shared image](97-stories-for-a-shared-image.md)
 - [What a lost page may cost](98-what-a-lost-page-may-cost.md)
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
