@@ -28,7 +28,7 @@ typedef struct {
     bool delivered;
 } Agenda;
 
-// Each round has fresh wavefields, since parts of the old ones may have died with their ranks.
+// Each round has fresh wavefields, since parts of the old ones may have died with their nodes.
 static Team *team_memory(const Options *options, int round, int team) {
     char name[64];
     snprintf(name, sizeof name, "round %d team %d", round, team);

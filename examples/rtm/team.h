@@ -1,7 +1,7 @@
 // A team migrates one shot after another. Its wavefields are shared: each member steps a slab of their
 // columns, reads the edges of its neighbours' slabs, and meets the others at a barrier after every step.
 //
-// The inside of a slab is used by one worker alone, so it is not replicated, and dies with that worker.
+// The inside of a slab is used by one worker alone, so it is not replicated, and dies with that worker's node.
 // A team that has lost a member is therefore given up, and its memory is never touched again.
 #pragma once
 

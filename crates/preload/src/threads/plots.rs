@@ -3,7 +3,7 @@
 //!
 //! Why it is safe. A plot changes hands under a record's lock, and only after a join of its last tenant. So no two
 //! living threads have one plot, and all that was written on the old stack is older than the new one. The plot of a
-//! thread that died is not used again, since pages of its stack may have died with it.
+//! thread that died is not used again, since pages of its stack may have died with its node.
 
 use super::commons::{Place, Record};
 use super::layout::{Site, THREAD_PLOTS};

@@ -6,7 +6,7 @@
 //! cannot see. Neither is needed for a block that was handed out since the worker last synchronised, because
 //! nobody else can know of it.
 //!
-//! A block is never handed out if it lies on a page that has died with a worker. Counting it as written finds
+//! A block is never handed out if it lies on a page that has died with a node. Counting it as written finds
 //! that out, and a page that this worker has cannot die with another.
 
 use super::class::{self, Class};
