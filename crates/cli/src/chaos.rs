@@ -2,7 +2,7 @@
 
 use clap::{Args, Subcommand};
 use lockclock_workloads::chaos::check::{Records, check_folder};
-use lockclock_workloads::chaos::{Chaos, Workload};
+use lockclock_workloads::chaos::{Chaos, Storm, Workload};
 use std::path::PathBuf;
 
 /// The whole test, or one of its pieces.
@@ -19,6 +19,8 @@ pub struct ChaosCommand {
 enum Piece {
     /// The recording workload alone, as the program of `lockclock run --ranks N --on-failure continue`
     Worker(Workload),
+    /// Run any threads program with --on-failure restart, and compare its output and files with a native run's
+    Restart(Storm),
     /// Check the records of one job, gathered from all its machines
     Check {
         /// Where they are; folders inside it are searched too
@@ -36,6 +38,7 @@ impl ChaosCommand {
         let passed = match self.piece {
             None => self.test.run(&std::env::current_exe()?)?,
             Some(Piece::Worker(workload)) => workload.work().map(|()| true)?,
+            Some(Piece::Restart(storm)) => storm.run(&std::env::current_exe()?)?,
             Some(Piece::Check { folder, complete }) => {
                 let verdict =
                     check_folder(&folder, if complete { Records::Complete } else { Records::MayBeCut })?;

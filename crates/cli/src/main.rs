@@ -78,6 +78,8 @@ enum Command {
         #[arg(last = true, required = true)]
         program: Vec<OsString>,
     },
+    #[command(name = launch::restart::head::COMMAND, hide = true)]
+    Warden,
     /// Measure a workload on a cluster, checking every answer
     Bench {
         #[command(flatten)]
@@ -108,6 +110,7 @@ impl Command {
             Self::Manual { share } => manual::write(Cli::command(), &share),
             Self::Node(options) => options.serve(),
             Self::Relay { program } => launch::nodes::relay::serve(&program),
+            Self::Warden => launch::restart::head::serve(),
             Self::Bench { bench, options } => bench::launch(&bench, options),
             Self::BenchRank { settings, json } => bench::run_rank(&settings, json),
             Self::Chaos(command) => command.execute(),

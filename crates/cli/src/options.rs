@@ -52,9 +52,12 @@ pub struct RunOptions {
     /// Let an unlock return while its save is still on the way; only where a worker's death ends the job anyway
     #[arg(long)]
     pub run_ahead: bool,
-    /// Silence after which a machine is given up [default: 1s with continue, 60s with stop]
+    /// Silence after which a machine is given up [default: 1s with continue, 5s with restart, 60s with stop]
     #[arg(long, value_name = "T", value_parser = parse_duration)]
     pub failure_timeout: Option<Duration>,
+    /// With restart: the time between checkpoints [default: so that they cost about 3%]
+    #[arg(long, value_name = "T", value_parser = parse_duration)]
+    pub checkpoint_every: Option<Duration>,
     /// The shared address space, reserved and not allocated
     #[arg(long, value_name = "SIZE", default_value = "64G", value_parser = parse_size)]
     pub memory: u64,
@@ -131,15 +134,38 @@ pub enum OnFailure {
     Stop,
     /// The others go on
     Continue,
+    /// The whole job goes back to its last checkpoint, and the program sees no error
+    Restart,
 }
 
 impl RunOptions {
+    fn check_restart(&self) -> anyhow::Result<()> {
+        let restarts = self.on_failure == OnFailure::Restart;
+        ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");
+        let given = [
+            ("--ranks", self.ranks.is_some()),
+            ("--data", self.data.is_some()),
+            ("--cache", self.cache.is_some()),
+            ("--trace", self.trace.is_some()),
+            ("--tag-output", self.tag_output),
+        ];
+        match given.into_iter().find(|&(_, is_given)| is_given && restarts) {
+            Some((option, _)) => {
+                anyhow::bail!("--on-failure restart does not work with {option}; leave one of them out")
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The settings of a job on this many machines.
     pub fn job(&self, machines: usize) -> anyhow::Result<Job> {
         let (on_failure, patience) = match self.on_failure {
             OnFailure::Stop => (job::OnFailure::Stop, Duration::from_secs(60)),
             OnFailure::Continue => (job::OnFailure::Continue, Duration::from_secs(1)),
+            // A death ends the incarnation that it happens in.
+            OnFailure::Restart => (job::OnFailure::Stop, Duration::from_secs(5)),
         };
+        self.check_restart()?;
         let failure_timeout = self.failure_timeout.unwrap_or(patience);
         let slots = machines * usize::from(self.nodes_per_host);
         ensure!(slots <= MAX_SLOTS, "a job has at most {MAX_SLOTS} nodes, and this one would have {slots}");
@@ -171,7 +197,7 @@ impl RunOptions {
                 Consistency::Release => job::Consistency::Release,
             },
             on_failure,
-            run_ahead: self.run_ahead,
+            run_ahead: self.run_ahead || self.on_failure == OnFailure::Restart,
             failure_timeout,
             memory: self.memory.next_multiple_of(4096),
             cache: self.cache,

@@ -14,6 +14,7 @@ mod image;
 mod line;
 mod mask;
 mod order;
+mod page_map;
 mod values;
 mod wire;
 
@@ -24,3 +25,4 @@ pub use encoded_diff::EncodedDiff;
 pub use excerpts::{Excerpts, changed_span};
 pub use image::{Image, WORDS, Word};
 pub use order::{Clock, Stamp};
+pub use page_map::PageMap;

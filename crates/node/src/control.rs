@@ -7,12 +7,16 @@ use crate::net::frames;
 use crate::plan::Plan;
 use crate::snapshot::Snapshot;
 use crate::trace::Sample;
+use lockclock_memory::PageMap;
+use lockclock_protocol::call::Access;
 use lockclock_protocol::job::{Death, Ending, Exit};
+use lockclock_protocol::registry::Roster;
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{Slot, WorkerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::io::{self, BufReader, Read, Write};
+use std::path::PathBuf;
 
 /// The longest control message. A longer one means that the stream is something else.
 const MAX_MESSAGE: usize = 64 << 20;
@@ -33,6 +37,23 @@ pub enum Order {
     },
     /// End the job on every node that can be reached, for a reason that the protocol cannot see.
     Stop(Ending),
+    /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
+    Chore(Chore),
+}
+
+/// What a node does, once it is a member, for a checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Chore {
+    /// Pass on all that has been written here, and have every lock written back.
+    Publish,
+    /// Make these pages of the image fit for that access.
+    Hold(PageMap, Access),
+    /// Forget those pages again.
+    LetGo,
+    /// Only answer.
+    ReadRoster,
+    /// Start a checkpoint's threads.
+    Reinstate(Roster),
 }
 
 /// From a node to its launcher.
@@ -80,10 +101,23 @@ pub enum Notice {
     Warning(String),
     /// For the user, about something on this machine.
     Trouble(String),
+    /// A [`Chore`] is done.
+    ChoreDone(Findings),
     /// The job is over.
     Ended(Ending),
     /// This node stops, though the job may go on. The text says why, after the node's name.
     Left(String),
+}
+
+/// What a node says after each [`Chore`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Findings {
+    /// Where its image can be opened.
+    pub image: PathBuf,
+    /// The job's workers, if this node is the one that knows.
+    pub roster: Option<Roster>,
+    /// Whether a thread that was created here may be missing from that.
+    pub has_unregistered_threads: bool,
 }
 
 /// Writes one message.

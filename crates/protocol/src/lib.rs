@@ -14,6 +14,7 @@ pub mod node;
 mod page;
 pub mod registry;
 mod replication;
+pub mod restart;
 mod store;
 #[cfg(test)]
 mod testing;

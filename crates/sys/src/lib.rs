@@ -13,3 +13,4 @@ pub mod process;
 pub mod source;
 pub mod spin;
 pub mod stack;
+pub mod warden;

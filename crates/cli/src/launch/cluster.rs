@@ -3,6 +3,7 @@
 use super::slurm;
 use crate::options::RunOptions;
 use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::thread;
 
@@ -10,7 +11,7 @@ use std::thread;
 const DEFAULT_MACHINES: u16 = 3;
 
 /// Which nodes this command starts, and how.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// All of them, here.
     Posing,
@@ -23,7 +24,7 @@ pub enum Role {
 }
 
 /// One machine.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Host {
     /// As the user knows it, and as ssh is given it.
     pub name: String,
@@ -33,7 +34,7 @@ pub struct Host {
 }
 
 /// The machines of a job.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Cluster {
     pub hosts: Vec<Host>,
     pub role: Role,

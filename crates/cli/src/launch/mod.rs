@@ -10,6 +10,7 @@ mod names;
 pub mod nodes;
 mod preflight;
 mod report;
+pub mod restart;
 pub mod setting;
 mod slurm;
 mod startup;
@@ -17,13 +18,13 @@ mod supervisor;
 mod trace;
 
 use crate::logging;
-use crate::options::RunOptions;
+use crate::options::{OnFailure, RunOptions};
 use crate::status::socket;
 use crate::terminal::say;
 use cluster::{Cluster, Role};
 use event::{Event, Interrupted};
 use lockclock_node::program::find_program;
-use lockclock_protocol::job::{Mode, OnFailure};
+use lockclock_protocol::job::Mode;
 use report::Report;
 use setting::Setting;
 use signal_hook::consts::{SIGINT, SIGTERM};
@@ -48,7 +49,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     match &setting.cluster.role {
         Role::Posing => drop(find_program(&program[0])?),
         Role::Task(step) if !step.is_first_task => return Ok(0),
-        Role::Task(step) if step.machine == 0 && setting.job.on_failure == OnFailure::Continue => {
+        Role::Task(step) if step.machine == 0 && options.on_failure != OnFailure::Stop => {
             step.fragility().into_iter().for_each(say);
         }
         _ => {}
@@ -60,6 +61,9 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
         preflight::inspect(&path, setting.job.on_failure)?.into_iter().for_each(say);
     }
     let report = Report::prepare(options, &setting)?;
+    if setting.checkpoints.is_some() {
+        return restart::run(setting, report);
+    }
     let trace = options.trace.as_ref().map(|path| Trace::create(path, &setting)).transpose()?;
     let trace = Arc::new(trace.unwrap_or_default());
     let (sender, events) = mpsc::channel();

@@ -1,13 +1,17 @@
 //! All that is settled about a job before any process is started.
 
 use super::cluster::{Cluster, Role};
-use crate::options::RunOptions;
+use super::restart::Checkpoints;
+use crate::options::{OnFailure, RunOptions};
 use anyhow::{Context, ensure};
 use lockclock_node::plan::{Data, Plan};
 use lockclock_node::seal::{JobKey, fingerprint, random};
 use lockclock_protocol::job::{Job, Mode};
+use lockclock_protocol::restart::Incarnation;
 use lockclock_protocol::{Slot, WorkerId};
+use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
+use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::Path;
 
@@ -15,13 +19,19 @@ use std::path::Path;
 pub const FIRST_PORTS: Range<u16> = 10_240..16_000;
 
 /// A job's name, machines, settings and secret.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Setting {
     pub name: String,
     pub cluster: Cluster,
     pub job: Job,
     pub program: Vec<OsString>,
     pub allow_deadlock: bool,
+    /// With `--on-failure restart`.
+    pub checkpoints: Option<Checkpoints>,
+    /// What workers get, if not this process's own.
+    pub environment: Option<Vec<(OsString, OsString)>>,
+    /// In a job that restarts: which incarnation this is, and where its nodes listen.
+    incarnation: Option<(u32, Vec<SocketAddr>)>,
     fill_cores: bool,
     key: JobKey,
     port: Option<u16>,
@@ -55,6 +65,10 @@ impl Setting {
         let data = path.map(|path| Data { path, resume: options.resume });
         Ok(Self {
             name,
+            checkpoints: (options.on_failure == OnFailure::Restart)
+                .then_some(Checkpoints { every: options.checkpoint_every }),
+            environment: None,
+            incarnation: None,
             fill_cores: options.workers_per_node.is_none() && !cluster.is_posed(),
             cluster,
             job,
@@ -84,7 +98,7 @@ impl Setting {
     pub fn plan(&self) -> anyhow::Result<Plan> {
         let names: Vec<_> = self.cluster.hosts.iter().map(|host| &host.network_name).collect();
         let step = if let Role::Task(step) = &self.cluster.role { step.id.as_str() } else { "" };
-        let description = format!("{:?}", (&self.name, step, names, self.port));
+        let description = format!("{:?}", (&self.name, step, names, self.port, &self.incarnation));
         // The key, the build and the job's options do not choose the port, so that a mistake in them can be reported.
         let dice = if self.is_apart() { fingerprint(description.as_bytes()) } else { random() };
         let offset = u16::from_le_bytes([dice[0], dice[1]]) % FIRST_PORTS.len() as u16;
@@ -96,13 +110,63 @@ impl Setting {
             identity: fingerprint(
                 format!("{description} {:?}", (&self.job, self.fill_cores, self.data.is_some())).as_bytes(),
             ),
-            addresses: self.cluster.addresses(self.job.nodes_per_host, port)?,
+            addresses: match &self.incarnation {
+                Some((_, addresses)) => addresses.clone(),
+                None => self.cluster.addresses(self.job.nodes_per_host, port)?,
+            },
             mtu: self.mtu,
             bind: self.bind,
             random_addresses: self.random_addresses,
             apart: self.is_apart(),
             trace: self.trace,
             data: self.data.clone(),
+        })
+    }
+
+    /// Settles the ports of a job that restarts. Where its machines are posed, they are free ones.
+    pub fn fix_port(&mut self) -> anyhow::Result<()> {
+        let may_change = self.port.is_none() && self.cluster.role == Role::Posing;
+        for _ in 0..FIRST_PORTS.len() {
+            self.port = self.port.filter(|_| !may_change);
+            self.port = Some(self.plan()?.addresses[0].port());
+            if !may_change
+                || self.all_addresses()?.into_iter().all(|address| TcpListener::bind(address).is_ok())
+            {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Machine by machine, the addresses of the nodes and then of the warden.
+    fn all_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        self.cluster.addresses(self.job.nodes_per_host + 1, self.port.expect("it has been fixed"))
+    }
+
+    /// Where each machine's warden listens.
+    pub fn wardens_addresses(&self) -> anyhow::Result<Vec<SocketAddr>> {
+        let nodes = usize::from(self.job.nodes_per_host);
+        Ok(self.all_addresses()?.into_iter().skip(nodes).step_by(nodes + 1).collect())
+    }
+
+    #[must_use]
+    pub fn with_environment(self, environment: Vec<(OsString, OsString)>) -> Self {
+        Self { environment: Some(environment), ..self }
+    }
+
+    /// The ordinary job that is one incarnation, for the member in this place. Any failure ends that, so its saved
+    /// writes need no second copy.
+    pub fn for_incarnation(&self, incarnation: &Incarnation, place: usize) -> anyhow::Result<Self> {
+        let (all, nodes) = (self.all_addresses()?, usize::from(self.job.nodes_per_host));
+        let machines = || incarnation.members.iter().map(|member| usize::from(member.machine));
+        let addresses =
+            machines().flat_map(|machine| &all[machine * (nodes + 1)..][..nodes]).copied().collect();
+        let hosts = machines().map(|machine| self.cluster.hosts[machine].clone()).collect();
+        Ok(Self {
+            cluster: Cluster { hosts, role: Role::Member(place as u16) },
+            job: Job { machines: incarnation.members.len() as u16, copies: 1, ..self.job.clone() },
+            incarnation: Some((incarnation.number, addresses)),
+            ..self.clone()
         })
     }
 

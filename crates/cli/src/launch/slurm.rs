@@ -15,7 +15,7 @@ const KEY_FILE: &str = ".config/lockclock/key";
 const FIRST_SPECIAL_STEP: u32 = 0xFFFF_FFF0;
 
 /// The `srun` that started this process.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Step {
     /// `JOB.STEP`.
     pub id: String,

@@ -38,6 +38,21 @@ pub struct Picture {
     pub worker_s: f64,
     pub waits: BTreeMap<String, WaitPicture>,
     pub counters: BTreeMap<String, u64>,
+    /// With `--on-failure restart`. All the rest is then of the time since the last restart.
+    pub restart: Option<Restarts>,
+}
+
+/// A job's restarts, and its last checkpoint.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Restarts {
+    pub restarts: u32,
+    pub checkpoints: u32,
+    pub checkpoint_age_s: Option<f64>,
+    /// How long the workers stood still for it.
+    pub checkpoint_pause_s: f64,
+    /// What was sent to other machines for it, and the size of one copy of it.
+    pub checkpoint_sent_bytes: u64,
+    pub checkpoint_bytes: u64,
 }
 
 /// One slot.

@@ -1,6 +1,6 @@
 //! A picture in words.
 
-use super::picture::{NodePicture, Picture, State, WorkerPicture};
+use super::picture::{NodePicture, Picture, Restarts, State, WorkerPicture};
 use crate::units::{show_count, show_size, show_time};
 use std::fmt;
 
@@ -21,14 +21,25 @@ impl NodePicture {
     }
 }
 
+impl fmt::Display for Restarts {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} restarts, ", self.restarts)?;
+        let Some(age) = self.checkpoint_age_s.map(show_time) else { return write!(f, "no checkpoint yet") };
+        let (pause, sent) =
+            (show_time(self.checkpoint_pause_s), show_size(self.checkpoint_sent_bytes as f64));
+        write!(f, "checkpoint {age} old (paused {pause}, sent {sent})")
+    }
+}
+
 impl Picture {
     /// The job's name, age and health, in one line.
     pub fn headline(&self) -> String {
         let up = self.nodes.iter().filter(|node| node.state == State::Up).count();
-        let copies = match self.under_replicated {
+        let copies = match (self.under_replicated, &self.restart) {
             _ if self.epoch.is_none() => "still forming".into(),
-            0 => "every copy in place".into(),
-            shards => format!("{shards} shards lack a copy"),
+            (_, Some(restarts)) => restarts.to_string(),
+            (0, _) => "every copy in place".into(),
+            (shards, _) => format!("{shards} shards lack a copy"),
         };
         let (age, workers) = (show_time(self.elapsed_s), self.activity.len());
         format!(

@@ -1,8 +1,8 @@
 //! Sees a call through, for the program or for one of the runtime's handlers.
 
 use super::driver::{Progress, Turn};
-use super::signals;
 use super::state::{on_private_stack, runtime, with_driver};
+use super::{pause, signals};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -53,10 +53,13 @@ fn lock_soon(lock: LockId, deadline: Deadline) -> Outcome {
 }
 
 fn see_through(mut turn: Turn) -> Outcome {
-    loop {
-        match with_driver(|driver| driver.advance(&mut turn)) {
-            Progress::Done(outcome) => return outcome,
-            Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
+    pause::within(1, || {
+        loop {
+            pause::take_chance();
+            match with_driver(|driver| driver.advance(&mut turn)) {
+                Progress::Done(outcome) => return outcome,
+                Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
+            }
         }
-    }
+    })
 }

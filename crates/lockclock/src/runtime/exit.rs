@@ -54,7 +54,7 @@ static LAST_DESTRUCTOR: extern "C" fn() = {
 };
 
 fn part(status: c_int) {
-    if !joined() || inside() || rustix::process::getpid() != runtime().process {
+    if !joined() || inside() || rustix::process::getpid().as_raw_pid() != runtime().process.load(Relaxed) {
         return;
     }
     // A signal handler may exit in the middle of a call that never ends.

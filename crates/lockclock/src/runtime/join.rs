@@ -8,6 +8,7 @@ use super::state::{RUNTIME, Runtime, disown};
 use super::{exit, fault, signals};
 use lockclock_protocol::job::Welcome;
 use lockclock_sys::channel::{LINE_VARIABLE, Line};
+use lockclock_sys::image::ImageFile;
 use lockclock_sys::stack::Stack;
 use rustix::process::{Signal, getpid, set_parent_process_death_signal};
 use std::io;
@@ -28,7 +29,8 @@ fn join() -> Runtime {
     set_up(&description).unwrap_or_else(|error| fatal(format_args!("cannot join the job: {error}")))
 }
 
-fn set_up(description: &str) -> io::Result<Runtime> {
+/// Takes up a line, and waits for the node's first word on it.
+pub(super) fn take_line(description: &str) -> io::Result<(Line, ImageFile, Welcome)> {
     // SAFETY: the node left those descriptors for this, and it happens once.
     let (mut line, image) = unsafe { Line::inherit(description) }?;
     // The node has asked the same for its own child, but that may be a script which started us.
@@ -40,16 +42,21 @@ fn set_up(description: &str) -> io::Result<Runtime> {
             None => ticket.wait(None),
         }
     };
+    Ok((line, image, welcome))
+}
+
+fn set_up(description: &str) -> io::Result<Runtime> {
+    let (line, image, welcome) = take_line(description)?;
     let memory = SharedMemory::new(&welcome.job, image)?;
     signals::take_over(fault::handle)?;
     exit::watch();
     // SAFETY: the handler only stores to atomics.
     unsafe { libc::pthread_atfork(None, None, Some(disown)) };
     Ok(Runtime {
-        news: line.news(),
+        news: std::ptr::from_ref(line.news()).cast_mut().into(),
         driver: Mutex::new(Driver::new(&welcome, line, memory)),
         welcome,
         stack: Stack::new()?,
-        process: getpid(),
+        process: getpid().as_raw_pid().into(),
     })
 }

@@ -35,7 +35,7 @@ pub fn send(to: Peer, mail: Mail) {
     on_private_stack(move || {
         let mut is_sent = with_driver(|driver| driver.send_mail(to, mail));
         while !is_sent {
-            let room = runtime().news.ticket();
+            let room = runtime().news().ticket();
             is_sent = with_driver(|driver| driver.sort_mail());
             if !is_sent {
                 room.wait(None);
@@ -58,7 +58,7 @@ pub fn response(deadline: Option<Deadline>) -> Option<Mail> {
         })
     };
     on_private_stack(move || {
-        let ticket = runtime().news.ticket();
+        let ticket = runtime().news().ticket();
         take().or_else(|| {
             ticket.wait(deadline);
             take()
@@ -68,12 +68,11 @@ pub fn response(deadline: Option<Deadline>) -> Option<Mail> {
 
 /// Sleeps until a [`Mail::Request`] or a [`Mail::Gone`] comes. It is for one thread, whose stack is private.
 pub fn next_request() -> (Peer, Mail) {
-    let alarm = with_driver(|driver| driver.alarm());
     loop {
-        let ticket = alarm.ticket();
-        let request = with_driver(|driver| {
+        let (ticket, request) = with_driver(|driver| {
+            let ticket = driver.alarm().ticket();
             driver.sort_mail();
-            driver.mailbox().requests.pop_front()
+            (ticket, driver.mailbox().requests.pop_front())
         });
         match request {
             Some(request) => return request,

@@ -2,7 +2,7 @@
 
 use super::holes::Holes;
 use super::space;
-use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff};
+use lockclock_memory::{Address, Block, Image, PAGE_SIZE, Page, PageBytes, PageDiff, PageMap};
 use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::job::{Job, Mode, SHARED_BASE};
 use lockclock_sys::image::ImageFile;
@@ -18,6 +18,15 @@ pub(super) struct SharedMemory {
     pages: Pages,
     pub image: ImageFile,
     pub holes: Holes,
+    /// In a job that takes checkpoints.
+    tally: Option<Written>,
+}
+
+/// The program can store only to a page that has been made writable here.
+#[derive(Default)]
+struct Written {
+    since_checkpoint: PageMap,
+    open: PageMap,
 }
 
 impl SharedMemory {
@@ -35,7 +44,47 @@ impl SharedMemory {
         let range = base..base + (job.memory as usize).next_multiple_of(PAGE_SIZE);
         pages.reserve(pages_of(&range))?;
         space::add(&range);
-        Ok(Self { pages, image, holes: Holes::default() })
+        let tally = std::env::var_os(lockclock_sys::warden::VARIABLE).map(|_| Written::default());
+        Ok(Self { pages, image, holes: Holes::default(), tally })
+    }
+
+    pub fn is_tallied(&self) -> bool {
+        self.tally.is_some()
+    }
+
+    /// The pages that may have been written since [`Self::prepare`], and those that still may be.
+    pub fn written(&self) -> (PageMap, PageMap) {
+        self.tally.as_ref().map(|it| (it.since_checkpoint.clone(), it.open.clone())).unwrap_or_default()
+    }
+
+    /// Keeps what the holes hold, begins a new tally with the pages that have `unsent` writes, and gives the ranges.
+    pub fn prepare(&mut self, mut unsent: PageMap) -> Vec<Range<usize>> {
+        let Written { since_checkpoint, open } = self.tally.get_or_insert_default();
+        for page in Vec::from_iter(self.holes.pages().filter(|&page| open.of(page.block()).contains(page))) {
+            // SAFETY: the page is open.
+            unsafe { self.holes.save(page..page.next()) };
+        }
+        unsent.add(open.blocks());
+        *since_checkpoint = unsent;
+        self.pages.ranges().iter().map(|it| it.start.start().0 as usize..it.end.start().0 as usize).collect()
+    }
+
+    /// In a copy of the process: the same memory, on another image.
+    pub fn remake(&mut self, image: ImageFile) -> io::Result<Self> {
+        // SAFETY: the copy has nothing of the shared ranges.
+        let pages = unsafe { self.pages.remake() }?;
+        Ok(Self { pages, image, holes: std::mem::take(&mut self.holes), tally: Some(Written::default()) })
+    }
+
+    fn note(&mut self, pages: &Range<Page>, is_writable: bool) {
+        match &mut self.tally {
+            Some(Written { since_checkpoint, open }) if is_writable => {
+                since_checkpoint.add(Block::covering(pages.clone()));
+                open.add(Block::covering(pages.clone()));
+            }
+            Some(Written { open, .. }) => open.remove(Block::covering(pages.clone())),
+            None => {}
+        }
     }
 
     /// # Safety
@@ -68,14 +117,17 @@ impl Memory for SharedMemory {
     }
 
     fn map(&mut self, pages: Range<Page>, access: Access) {
+        self.note(&pages, access == Access::Write);
         unsafe { self.pages.map(pages, self.image.as_fd(), access == Access::Write) }
     }
 
     fn unmap(&mut self, pages: Range<Page>) {
+        self.note(&pages, false);
         unsafe { self.pages.hide(pages) }
     }
 
     fn install(&mut self, page: Page, bytes: &PageBytes) {
+        self.note(&(page..page.next()), true);
         unsafe { self.pages.install(page, self.holes.fill(page, bytes)) }
     }
 
@@ -88,6 +140,7 @@ impl Memory for SharedMemory {
     }
 
     fn discard(&mut self, pages: Range<Page>) {
+        self.note(&pages, false);
         unsafe {
             self.holes.save(pages.clone());
             self.pages.discard(pages);
@@ -105,6 +158,7 @@ impl Memory for SharedMemory {
     }
 
     fn unmap_all(&mut self) {
+        self.tally.iter_mut().for_each(|tally| tally.open = PageMap::default());
         unsafe { self.pages.clear() }
     }
 }

@@ -29,6 +29,7 @@ static ON_FAULT: OnceLock<Handler> = OnceLock::new();
 thread_local! {
     /// The alternate stack that the program believes this thread has, if it really has the runtime's.
     pub(crate) static PROGRAMS_STACK: Cell<Option<stack_t>> = const { Cell::new(None) };
+    static RELAYED: Cell<u64> = const { Cell::new(0) };
     /// The bottom of the runtime's.
     static OWN_STACK: Cell<usize> = const { Cell::new(0) };
     /// It stays set if a handler is left by `siglongjmp`.
@@ -107,10 +108,16 @@ pub(super) fn is_handled(signal: c_int) -> bool {
     has_handler(&action_of(signal))
 }
 
+/// How many of the program's signals this thread has been sent.
+pub fn signals_relayed() -> u64 {
+    RELAYED.get()
+}
+
 extern "C" fn relay(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
+    RELAYED.set(RELAYED.get() + 1);
     if holds_handlers() {
         // The kernel may take up the sleep again, which is now to end.
-        runtime().news.wake();
+        runtime().news().wake();
     }
     if inside() || holds_handlers() {
         return defer(signal, info, context);

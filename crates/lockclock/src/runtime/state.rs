@@ -5,23 +5,37 @@ use super::fatal::fatal;
 use super::inside::privately;
 use super::space::{self, is_shared};
 use lockclock_protocol::job::Welcome;
+use lockclock_sys::channel::Line;
 use lockclock_sys::futex::Event;
 use lockclock_sys::stack::{self, Stack};
-use rustix::process::Pid;
+use rustix::process::getpid;
 use std::cell::Cell;
 use std::hint::black_box;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 
 pub(super) struct Runtime {
     pub welcome: Welcome,
     pub driver: Mutex<Driver>,
     /// What a call sleeps on.
-    pub news: &'static Event,
+    pub news: AtomicPtr<Event>,
     /// For calls made on a shared stack.
     pub stack: Stack,
     /// Tells the worker from a child of `vfork`, which has the same memory.
-    pub process: Pid,
+    pub process: AtomicI32,
+}
+
+impl Runtime {
+    pub fn news(&self) -> &'static Event {
+        // SAFETY: it is a line's, which is never unmapped.
+        unsafe { &*self.news.load(Relaxed) }
+    }
+
+    /// Says that this is now another process, with another line.
+    pub fn move_to(&self, line: &Line) {
+        self.news.store(std::ptr::from_ref(line.news()).cast_mut(), Relaxed);
+        self.process.store(getpid().as_raw_pid(), Relaxed);
+    }
 }
 
 pub(super) static RUNTIME: OnceLock<Runtime> = OnceLock::new();

@@ -1,9 +1,10 @@
 //! The event loop: one turn takes all the input that is ready, and only then sends, so that messages batch.
 
 mod monitoring;
+mod scribe;
 
 use crate::clock::now;
-use crate::control::{Notice, Order};
+use crate::control::{Chore, Notice, Order};
 use crate::disk::Disk;
 use crate::keepalive::Keepalive;
 use crate::launcher::Launcher;
@@ -23,6 +24,8 @@ use lockclock_sys::image::ImageFile;
 use lockclock_sys::spin::Spinner;
 use mio::{Events, Poll};
 use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+use std::path::PathBuf;
 use std::time::Duration;
 use tracing::{info, trace, warn};
 
@@ -67,6 +70,11 @@ pub struct Daemon<'a> {
     spinner: Spinner,
     /// When a worker last passed a barrier.
     stepped: Time,
+    /// Where the launcher can open the image.
+    image_path: PathBuf,
+    /// One that waits for this node to be a member.
+    chore: Option<Chore>,
+    gathering: Option<scribe::Gathering>,
 }
 
 impl<'a> Daemon<'a> {
@@ -79,6 +87,7 @@ impl<'a> Daemon<'a> {
         disk: Option<Disk>,
         launcher: &'a Launcher,
     ) -> Self {
+        let image_path = format!("/proc/{}/fd/{}", std::process::id(), image.as_fd().as_raw_fd()).into();
         let boot = u64::from_le_bytes(random());
         let mut node =
             Node::new(slot, plan.job.clone(), Box::new(image), boot, network.packet_limit(), now());
@@ -97,6 +106,9 @@ impl<'a> Daemon<'a> {
             phase: Phase::Running,
             spinner: Spinner::default(),
             stepped: Time(0),
+            image_path,
+            chore: None,
+            gathering: None,
         }
     }
 
@@ -112,6 +124,7 @@ impl<'a> Daemon<'a> {
             keepalive.visit(&self.node, &self.network, now());
             if self.node.view().is_some() {
                 self.network.meet_another(now());
+                self.chore.take().into_iter().for_each(|chore| self.begin_chore(chore));
             }
             self.transmit();
             self.sample_if_due();
@@ -248,6 +261,7 @@ impl<'a> Daemon<'a> {
 
     fn handle_event(&mut self, event: Event) {
         match event {
+            Event::Reply { worker: WorkerId::SCRIBE, reply } => self.answer_scribe(reply),
             Event::Reply { worker, reply } => {
                 trace!("to worker {}: {reply:?}", worker.0);
                 match &reply {
@@ -341,6 +355,7 @@ impl<'a> Daemon<'a> {
             match order {
                 Order::Survey { round, others } => self.survey(round, &others),
                 Order::Stop(ending) => self.stop(ending),
+                Order::Chore(chore) => self.chore = Some(chore),
                 Order::Bind(_) | Order::Go => {}
             }
         }

@@ -13,12 +13,14 @@
 mod key;
 mod noise;
 mod session;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod window;
 
 pub use key::{JobKey, fingerprint, random};
 pub use session::{OVERHEAD, Outlet};
+pub use stream::SealedStream;
 
 use crate::version::Version;
 use lockclock_protocol::Slot;

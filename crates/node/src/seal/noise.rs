@@ -66,13 +66,6 @@ impl Credentials {
         postcard::to_extend::<Header, _>(&(self.version, kind), start).expect("a header can be encoded")
     }
 
-    fn noise<'a>(&'a self, prologue: &'a [u8]) -> Builder<'a> {
-        let primitives = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
-        let builder =
-            Builder::with_resolver(PATTERN.parse().expect("the pattern is valid"), Box::new(primitives));
-        builder.psk(0, self.key.bytes()).and_then(|it| it.prologue(prologue)).expect("each is set once")
-    }
-
     /// Splits a packet into its kind and its Noise message.
     pub fn parse<'a>(&self, from: Slot, packet: &'a [u8]) -> Result<(Kind, &'a [u8]), Refusal> {
         let body = packet.get(size_of::<u16>()..).and_then(|rest| rest.strip_prefix(MAGIC));
@@ -88,7 +81,7 @@ impl Credentials {
     /// Begins a handshake, with a new ephemeral key.
     pub fn write_hello(&self, me: Slot, claims: &Claims) -> SentHello {
         let head = self.head(me, Kind::Hello);
-        let mut noise = self.noise(&head).build_initiator().expect("the pattern is supported");
+        let mut noise = builder(&self.key, &head).build_initiator().expect("the pattern is supported");
         let claims = postcard::to_stdvec(claims).expect("claims can be encoded");
         SentHello { packet: write(&mut noise, head, &claims), noise }
     }
@@ -97,7 +90,7 @@ impl Credentials {
     pub fn read_hello(&self, from: Slot, message: &[u8]) -> Result<ReceivedHello, Refusal> {
         let tag = *message.last_chunk().filter(|_| message.len() <= MAX_MESSAGE).ok_or(Refusal::Garbage)?;
         let head = self.head(from, Kind::Hello);
-        let mut noise = self.noise(&head).build_responder().expect("the pattern is supported");
+        let mut noise = builder(&self.key, &head).build_responder().expect("the pattern is supported");
         let mut text = [0; MAX_MESSAGE];
         let length = noise.read_message(message, &mut text).map_err(|_| Refusal::OtherKey)?;
         let claims = postcard::from_bytes(&text[..length]).map_err(|_| Refusal::OtherJob)?;
@@ -120,6 +113,13 @@ impl SentHello {
         self.noise.read_message(message, &mut []).map_err(|_| Refusal::Unreadable)?;
         Ok(Session::new(me, &mut self.noise))
     }
+}
+
+pub(super) fn builder<'a>(key: &'a JobKey, prologue: &'a [u8]) -> Builder<'a> {
+    let primitives = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
+    let builder =
+        Builder::with_resolver(PATTERN.parse().expect("the pattern is valid"), Box::new(primitives));
+    builder.psk(0, key.bytes()).and_then(|it| it.prologue(prologue)).expect("each is set once")
 }
 
 fn write(noise: &mut HandshakeState, mut head: Vec<u8>, text: &[u8]) -> Vec<u8> {

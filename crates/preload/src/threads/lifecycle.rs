@@ -6,7 +6,7 @@ use super::signals::{self, Signals};
 use super::surroundings::Surroundings;
 use super::{
     IS_PROGRAMS, MAIN, THREADED, atomics, children, exit, handles, heap, join, layout, mappings, me, output,
-    plots, program_or_libc, remote, stack, stalled, stop, streams, trap,
+    plots, program_or_libc, remote, restart, stack, stalled, stop, streams, trap,
 };
 use crate::synchronise;
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
@@ -15,6 +15,7 @@ use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
+use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use std::arch::naked_asm;
@@ -80,7 +81,8 @@ impl Launch {
 /// and destroys its thread-local data.
 pub fn run(launch: Launch) -> ! {
     let stack = stack::make(launch.whole_stack_bytes());
-    Signals(!0).without(exit::JOB_ENDED).block();
+    let blocked = Signals(!0).without(exit::JOB_ENDED);
+    if restart::is_active() { blocked.without(PAUSE_SIGNAL) } else { blocked }.block();
     let create =
         next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Routine, *const Launch) -> c_int);
     let (mut attributes, mut thread, mut value) = (MaybeUninit::uninit(), 0, null_mut());
@@ -141,6 +143,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
         surroundings.restore();
     }
     launch.blocked.block();
+    restart::start();
     entry.write(Entry {
         routine: launch.routine,
         argument: launch.argument,
@@ -162,6 +165,7 @@ fn adopt_thread() {
 pub fn disown_thread() {
     IS_PROGRAMS.set(false);
     trap::stop_watching();
+    restart::files::watch_thread();
 }
 
 /// The process stays for as long as other threads may use its files, or wait for its children.
@@ -182,6 +186,7 @@ fn leave(value: u64) -> ! {
         output::flush_all();
     }
     heap::give_back();
+    restart::leave();
     runtime::leave(value);
     trap::descriptors::await_all_closed();
     while has_children && children::are_left() {

@@ -26,6 +26,7 @@ mod private_guard;
 mod program;
 mod random;
 mod remote;
+mod restart;
 mod signals;
 pub(crate) mod solitude;
 mod stack;

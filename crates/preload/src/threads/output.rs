@@ -205,6 +205,7 @@ pub fn before_use(descriptor: c_int) {
 
 /// Another program that a thread starts writes to that thread's own stream. Says so, if that is not where `main` writes.
 pub fn before_spawn() {
+    super::restart::files::before_spawn();
     static HAS_WARNED: AtomicBool = AtomicBool::new(false);
     flush_own();
     if me() != MAIN && remote::try_ask(MAIN, &IsRedirected) == Some(true) && !HAS_WARNED.swap(true, Relaxed) {
@@ -274,6 +275,7 @@ impl Errand for Print {
         while !rest.is_empty() {
             let last_end =
                 rest.get(..ATOMIC_BYTES).and_then(|most| most.iter().rposition(|&byte| byte == b'\n'));
+            super::restart::files::before_write(libc::STDOUT_FILENO + self.index as c_int, None, rest.len());
             match rustix::io::write(stream, last_end.map_or(rest, |end| &rest[..=end])) {
                 Ok(count) => rest = &rest[count..],
                 Err(Errno::INTR) => {}

@@ -56,6 +56,15 @@ pub fn start() {
     MAINS_PROCESS.store(own_process(), Relaxed);
 }
 
+/// To be called by the program's thread, in a copy of its process.
+pub fn note_moved() {
+    PROGRAMS_THREAD.store(own_thread(), Relaxed);
+}
+
+pub fn is_programs_thread() -> bool {
+    PROGRAMS_THREAD.load(Relaxed) == own_thread()
+}
+
 pub fn mains_process() -> pid_t {
     MAINS_PROCESS.load(Relaxed)
 }

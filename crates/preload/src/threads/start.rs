@@ -43,6 +43,7 @@ unsafe extern "C" fn __libc_start_main(
 unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> c_int {
     // The usual report reads the environment, which is about to be shared, and could fault.
     std::panic::set_hook(Box::new(|report| runtime::warn(format_args!("{report}"))));
+    super::restart::greet();
     let welcome = runtime::welcome();
     let launch = if me() == MAIN {
         Launch::of_main(run_main, arguments.cast())
@@ -105,6 +106,7 @@ fn hide_from_children() {
         }
         env::remove_var(THREADS_VARIABLE);
         env::remove_var(LINE_VARIABLE);
+        env::remove_var(lockclock_sys::warden::VARIABLE);
     }
 }
 

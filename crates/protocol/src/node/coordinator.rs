@@ -118,6 +118,9 @@ impl Coordinator {
             }
             ToCoordinator::Flushed => self.handle_flushed(cx),
             ToCoordinator::Heard => self.handle_heard(cx),
+            ToCoordinator::WantRound(node) => {
+                self.next.answers.push((node, (WorkerId::SCRIBE, 0, Ok(Answer::Done))))
+            }
             ToCoordinator::Recovered => {
                 self.recovered += 1;
                 if self.recovered == cx.view.members.len() {

@@ -205,6 +205,10 @@ impl Home {
         }
     }
 
+    pub fn registry(&self) -> &crate::registry::Registry {
+        &self.chains.store(ShardId::REGISTRY).registry
+    }
+
     pub fn wants_tick(&self) -> bool {
         self.chains.wants_tick() || self.coordinator.wants_tick()
     }

@@ -282,6 +282,11 @@ impl Node {
         self.service.as_ref().map(|service| &service.engine)
     }
 
+    /// As [`Engine::reinstate`], once this node is a member.
+    pub fn reinstate(&mut self, roster: crate::registry::Roster) {
+        self.service.as_mut().expect("the node is a member").engine.reinstate(roster);
+    }
+
     /// The latest view that this node knows, once it is a member.
     pub fn view(&self) -> Option<&View> {
         self.service.as_ref().map(|_| self.membership.configuration().view())

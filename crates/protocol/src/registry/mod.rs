@@ -5,6 +5,9 @@
 //! kept, so a question that is put again after a failure gets the same answer and has no second effect.
 
 mod barriers;
+mod roster;
+
+pub use roster::Roster;
 
 use crate::types::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::types::job::{Death, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
@@ -34,6 +37,8 @@ pub enum Ask {
     Stop(String),
     /// A barrier that a death has broken has waited long enough for the survivors.
     GiveUp(Barrier),
+    /// The job goes on from a checkpoint.
+    Reinstate(Roster),
 }
 
 /// Something that every node is told, once and in order, and at once if it concerns that node.
@@ -164,7 +169,7 @@ impl Registry {
         match ask {
             Ask::Question(.., Question::Spawn { .. }) => false,
             Ask::Question(worker, ..) | Ask::Spawn(worker, ..) | Ask::Exit(worker, _) => self.knows(worker),
-            Ask::Stop(_) | Ask::GiveUp(_) => true,
+            Ask::Stop(_) | Ask::GiveUp(_) | Ask::Reinstate(_) => true,
         }
     }
 
@@ -195,6 +200,7 @@ impl Registry {
                     self.spawn(*worker, threads);
                 }
             }
+            Ask::Reinstate(roster) => self.reinstate(roster),
             Ask::GiveUp(barrier) => self.give_up_on(*barrier),
             Ask::Exit(worker, exit) => self.exit(*worker, *exit, job),
             Ask::Stop(reason) => self.end(Ending { status: Ending::FAILED, reason: Some(reason.clone()) }),

@@ -86,3 +86,8 @@ impl Sub for Time {
 /// A place in a node's image where a team of its workers meets at a barrier, by its number on that node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Seat(pub u32);
+
+impl WorkerId {
+    /// Not a worker of the program's: each node's own, by which it saves and loads pages for a checkpoint.
+    pub const SCRIBE: Self = Self(u32::MAX);
+}

@@ -129,6 +129,8 @@ pub enum ToCoordinator {
     Heard,
     /// In answer to [`FromCoordinator::Flush`].
     Flushed,
+    /// This node's scribe is to be answered after a round.
+    WantRound(crate::NodeId),
 }
 
 /// A worker's arrival at a barrier.

@@ -22,6 +22,7 @@ impl Message {
             ) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
             Self::Cond(cond, ..) => view.primary(view.shard_of_cond(*cond)) == to,
+            Self::Coordinator(super::ToCoordinator::WantRound(node)) if *node != from => false,
             Self::Coordinator(_) => view.primary(ShardId::REGISTRY) == to,
             Self::FromCoordinator(_) => view.primary(ShardId::REGISTRY) == from,
             Self::Copy(shard, message) => {

@@ -87,6 +87,13 @@ impl Copies {
         diff
     }
 
+    /// What comparing each copy would give.
+    pub fn changes(&self, memory: &impl Memory) -> impl Iterator<Item = (Page, PageDiff)> {
+        self.copies
+            .iter()
+            .map(|(&page, copy)| (page, PageDiff::diff(&copy.twin, memory.bytes(page), Stamp::ZERO)))
+    }
+
     /// Takes into a copy the bytes in which `fresh` differs from its twin. What the program has stored since the last
     /// comparison stays.
     pub fn refresh(&mut self, page: Page, fresh: &PageBytes, memory: &mut impl Memory) {

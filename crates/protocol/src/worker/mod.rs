@@ -14,10 +14,12 @@ mod copies;
 mod mappings;
 mod meetings;
 mod pages;
+mod pause;
 mod plan;
 mod writes;
 
 pub use crate::barrier::seat::{Arrival, Seat};
+pub use pause::Stance;
 
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question};
 use crate::types::job::{Consistency, Job};

@@ -113,6 +113,11 @@ impl Writes {
         self.unlocked.pages().chain(self.unreleased.pages())
     }
 
+    /// Those bytes, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = (Page, &PageDiff)> {
+        self.unlocked.iter().chain(self.unreleased.iter())
+    }
+
     /// Adds those bytes to what the image has of the page.
     pub fn overlay(&self, page: Page, bytes: &mut PageBytes) {
         self.unlocked

@@ -62,6 +62,11 @@ impl Line {
         &self.wires.alarm
     }
 
+    /// The descriptor by which the node is woken.
+    pub fn bell(&self) -> std::os::fd::RawFd {
+        std::os::fd::AsRawFd::as_raw_fd(&self.bell)
+    }
+
     /// Whether there is something to receive.
     pub fn has_news(&self) -> bool {
         self.inbox.can_fill(&self.wires.to_worker)

@@ -52,6 +52,18 @@ impl Pages {
         Ok(Self { userfault, is_inherited, ranges: Vec::new(), runs: Runs::default(), most_runs: limit / 2 })
     }
 
+    /// In a copy of this process: the same ranges, in place of whatever is mapped there, with every page absent.
+    ///
+    /// # Safety
+    /// Nothing may rely on what the ranges hold.
+    pub unsafe fn remake(&self) -> io::Result<Self> {
+        let mechanism = if self.userfault.is_some() { Mechanism::Userfaultfd } else { Mechanism::Mprotect };
+        let mut pages = Self::new(mechanism, self.is_inherited)?;
+        // SAFETY: the caller's promise.
+        self.ranges.iter().try_for_each(|range| unsafe { pages.replace(range.clone()) })?;
+        Ok(pages)
+    }
+
     /// The ranges.
     pub fn ranges(&self) -> &[Range<Page>] {
         &self.ranges

@@ -39,6 +39,8 @@ pub struct Cluster {
     name: String,
     arguments: Vec<OsString>,
     has_disks: bool,
+    /// Where all machines append their standard output, if not to their logs.
+    output: Option<File>,
     launchers: Vec<Child>,
 }
 
@@ -51,11 +53,23 @@ impl Cluster {
         arguments: Vec<OsString>,
         has_disks: bool,
     ) -> io::Result<Self> {
+        Self::start_with_output(network, lockclock, folder, arguments, has_disks, None)
+    }
+
+    /// The same, but all machines may have one standard output, as they do under Slurm.
+    pub fn start_with_output(
+        network: Rc<Network>,
+        lockclock: &Path,
+        folder: &Path,
+        arguments: Vec<OsString>,
+        has_disks: bool,
+        output: Option<File>,
+    ) -> io::Result<Self> {
         let name = format!("chaos-{:016x}", fastrand::u64(..));
         fs::write(folder.join("key"), format!("{:032x}", fastrand::u128(..)))?;
         let (lockclock, folder) = (lockclock.to_owned(), folder.to_owned());
         let mut cluster =
-            Self { network, lockclock, folder, name, arguments, has_disks, launchers: Vec::new() };
+            Self { network, lockclock, folder, name, arguments, has_disks, output, launchers: Vec::new() };
         for machine in 0..cluster.network.addresses().len() {
             let launcher = cluster.launch(machine)?;
             cluster.launchers.push(launcher);
@@ -74,7 +88,11 @@ impl Cluster {
         command.args(
             self.has_disks.then(|| [Path::new("--data").into(), self.disk(machine)]).into_iter().flatten(),
         );
-        command.args(&self.arguments).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        command
+            .args(&self.arguments)
+            .stdin(Stdio::null())
+            .stdout(self.output.as_ref().unwrap_or(&log).try_clone()?)
+            .stderr(log);
         // SAFETY: needed so that no machine outlives us. One system call is sound between fork and exec.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
         command.spawn()

@@ -3,6 +3,8 @@
 //! - The [`Workload`] runs in each rank, and writes down all that it does and sees.
 //! - The driver, [`Chaos`], runs it on posed machines and kills, pauses and cuts them off.
 //! - The [`check`]er reads the records, from here or from real machines, and judges them by the five promises.
+//!
+//! A job that restarts needs no records. A [`Storm`] compares what any program leaves with what it leaves natively.
 
 mod ambush;
 mod blackout;
@@ -17,6 +19,7 @@ mod network;
 mod options;
 pub mod record;
 mod slabs;
+mod storm;
 mod witness;
 mod workload;
 
@@ -24,5 +27,6 @@ pub use cluster::Cluster;
 pub use driver::ChaosError;
 pub use network::{Network, Starter};
 pub use options::Chaos;
+pub use storm::Storm;
 pub use witness::WorkError;
 pub use workload::Workload;

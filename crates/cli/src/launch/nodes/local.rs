@@ -22,6 +22,9 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use tracing::debug;
 
+/// How long a node may keep a long order waiting.
+const ORDER_PATIENCE: std::time::Duration = std::time::Duration::from_secs(10);
+
 /// The arguments of the hidden subcommand that is one node.
 #[derive(clap::Args)]
 pub struct NodeOptions {
@@ -50,6 +53,8 @@ impl NodeOptions {
 pub trait Sink: Send + Sync + 'static {
     fn hear(&self, slot: Slot, news: News);
     fn show(&self, stream: Stream, bytes: &[u8]);
+    /// All that was written before [`Local::flush_output`] has been shown.
+    fn note_flushed(&self) {}
 }
 
 /// Some nodes that are children of this process, and all that descends from them.
@@ -60,6 +65,8 @@ pub struct Local {
     /// Children from before the job, such as a shell's `>(tee log)`.
     strangers: Vec<Pid>,
     gatherers: Vec<JoinHandle<()>>,
+    /// The workers' end of standard output.
+    output: Option<OwnedFd>,
 }
 
 /// A job has a few descriptors for each node and each worker.
@@ -81,12 +88,13 @@ impl Local {
         raise_descriptor_limit();
         adopt_orphans();
         let (connections, pids, gatherers) = Default::default();
-        let mut local = Self { first: slots.start, connections, pids, strangers: children(), gatherers };
+        let mut local =
+            Self { first: slots.start, connections, pids, strangers: children(), gatherers, output: None };
         let tags = Arc::<Tags>::default();
         let mut gather = |stream| {
-            let audience = audience.clone();
-            let (socket, thread) =
-                output::gather(style, tags.clone(), move |bytes| audience.show(stream, bytes))?;
+            let (shown, flushed) = (audience.clone(), audience.clone());
+            let show = move |bytes: &[u8]| shown.show(stream, bytes);
+            let (socket, thread) = output::gather(style, tags.clone(), show, move || flushed.note_flushed())?;
             local.gatherers.push(thread);
             std::io::Result::Ok(OwnedFd::from(socket))
         };
@@ -108,7 +116,21 @@ impl Local {
             let (tags, audience) = (tags.clone(), audience.clone());
             thread::Builder::new().spawn(move || listen(slot, child, &ours, &tags, &*audience))?;
         }
+        local.output = Some(out);
         Ok(local)
+    }
+
+    /// Has all that the workers have written to standard output shown, even unfinished lines.
+    pub fn flush_output(&self) {
+        self.output.iter().for_each(|socket| _ = rustix::io::write(socket, b"\n"));
+    }
+
+    /// Sends an order that must not be missed. A node that takes none for a long time has failed anyway.
+    pub fn insist(&self, slot: Slot, order: &Order) {
+        let connection = &self.connections[usize::from(slot.0 - self.first)];
+        let _ = connection
+            .set_write_timeout(Some(ORDER_PATIENCE))
+            .and_then(|()| control::send(connection, order));
     }
 }
 
@@ -175,6 +197,7 @@ impl Drop for Local {
     /// Kills whatever is left, and waits until its last output has been shown.
     fn drop(&mut self) {
         end_descendants(&self.strangers);
+        self.output = None;
         for gatherer in self.gatherers.drain(..) {
             let _ = gatherer.join();
         }

@@ -2,7 +2,7 @@
 
 mod console;
 pub mod local;
-mod output;
+pub mod output;
 pub mod relay;
 pub mod ssh;
 
@@ -20,6 +20,7 @@ use lockclock_protocol::job::Mode;
 use lockclock_sys::process::MACHINES_VARIABLE;
 use output::{Stream, Style};
 use std::env;
+use std::ffi::OsString;
 use std::io::{self, IsTerminal};
 use std::process::Stdio;
 use std::sync::Arc;
@@ -52,11 +53,8 @@ pub fn start(
         merged: console::is_one_place(),
     };
     let audience = Arc::new(Here { console: Console::new(events.clone()), events, trace });
-    let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
-    let added = [(socket::VARIABLE, socket.to_owned()), (MACHINES_VARIABLE, machines.to_string())];
-    let mut environment: Vec<_> =
-        env::vars_os().chain(added.map(|(name, value)| (name.into(), value.into()))).collect();
-    environment.extend(io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into())));
+    let mut environment = environment(setting);
+    environment.push((socket::VARIABLE.into(), socket.into()));
     environment.extend(options.tag_output.then(|| (TAGGED_VARIABLE.into(), "1".into())));
     Ok(if setting.cluster.role == Role::Head {
         Box::new(ssh::Remote::start(setting, &environment, style, audience)?)
@@ -70,6 +68,19 @@ pub fn start(
             audience,
         )?)
     })
+}
+
+/// What the workers of a job are given.
+pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
+    let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
+    let terminal = io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into()));
+    let own = || {
+        env::vars_os()
+            .chain([(MACHINES_VARIABLE.into(), machines.to_string().into())])
+            .chain(terminal)
+            .collect()
+    };
+    setting.environment.clone().unwrap_or_else(own)
 }
 
 /// Where news and output end up, from nodes near and far.

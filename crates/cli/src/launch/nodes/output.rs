@@ -61,11 +61,13 @@ impl Tags {
 }
 
 /// Makes a socket for processes to write to, and a thread that hands their lines to `sink`.
-/// The thread ends when the last copy of the socket is closed.
+/// The thread ends when the last copy of the socket is closed. When this process writes a byte there itself, all that
+/// came before is handed on, and then `flushed` is called.
 pub fn gather(
     style: Style,
     tags: Arc<Tags>,
     sink: impl Fn(&[u8]) + Send + 'static,
+    flushed: impl Fn() + Send + 'static,
 ) -> io::Result<(UnixStream, JoinHandle<()>)> {
     let (reader, writer) = UnixStream::pair()?;
     sockopt::set_socket_passcred(&reader, true)?;
@@ -73,7 +75,12 @@ pub fn gather(
         let mut lines = Lines { style, tags, unfinished: BTreeMap::new() };
         let mut buffer = vec![0; CHUNK_BYTES];
         while let Some((pid, count)) = receive(&reader, &mut buffer) {
-            sink(&lines.take(pid, &buffer[..count]));
+            if pid == std::process::id() {
+                sink(&lines.finish());
+                flushed();
+            } else {
+                sink(&lines.take(pid, &buffer[..count]));
+            }
         }
         sink(&lines.finish());
     })?;
@@ -116,7 +123,7 @@ impl Lines {
     }
 
     /// The lines that were never finished, kept apart by newlines.
-    fn finish(mut self) -> Vec<u8> {
+    fn finish(&mut self) -> Vec<u8> {
         let unfinished = std::mem::take(&mut self.unfinished);
         unfinished.into_iter().map(|(pid, text)| self.tagged(pid, text)).collect::<Vec<_>>().join(&b'\n')
     }

@@ -10,7 +10,7 @@ use super::cluster::Role;
 use super::event::{Event, Interrupted, News};
 use super::nodes::Nodes;
 use super::setting::Setting;
-use crate::status::picture::{Failure, Picture};
+use crate::status::picture::{Failure, Picture, Restarts};
 use crate::status::socket;
 use crate::terminal::say;
 use forming::{Forming, Obstacle};
@@ -65,6 +65,8 @@ pub struct Supervisor<'a> {
     ending: Option<(Ending, Instant)>,
     /// Whether to leave without waiting for the nodes.
     hurried: bool,
+    /// In one incarnation of a job that restarts: what to add to each picture. The warden says how the job ends.
+    restarts: Option<&'a dyn Fn() -> Restarts>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -88,7 +90,18 @@ impl<'a> Supervisor<'a> {
             dead: BTreeSet::new(),
             ending: None,
             hurried: false,
+            restarts: None,
         }
+    }
+
+    /// For one incarnation of a job that restarts.
+    #[must_use]
+    pub fn restarting(self, restarts: &'a dyn Fn() -> Restarts) -> Self {
+        Self { restarts: Some(restarts), ..self }
+    }
+
+    fn paint(&self) -> Picture {
+        Picture { restart: self.restarts.map(|restarts| restarts()), ..self.summarizer.paint(&self.survey) }
     }
 
     /// Returns when no process of the job is left here, and all its output, and how it ended, has been shown.
@@ -109,7 +122,7 @@ impl<'a> Supervisor<'a> {
             self.advance_survey();
         }
         let ending = self.ending.take().map_or_else(|| self.bereaved(), |(ending, _)| ending);
-        let picture = self.summarizer.paint(&self.survey);
+        let picture = self.paint();
         let caveat = self.caveat();
         drop(self.nodes);
         // Output that was still on its way may have found its reader gone, or the disk full.
@@ -117,7 +130,7 @@ impl<'a> Supervisor<'a> {
             Event::Signal(signal) if ending.status == 0 => Some(Interrupted(signal).status()),
             _ => None,
         });
-        ending.reason.iter().for_each(say);
+        ending.reason.iter().filter(|_| self.restarts.is_none()).for_each(say);
         caveat.into_iter().for_each(say);
         (Ending { status: late.unwrap_or(ending.status), ..ending }, picture)
     }
@@ -194,7 +207,7 @@ impl<'a> Supervisor<'a> {
                 self.end(ending);
             }
             Notice::Left(how) => self.handle_loss(slot, how),
-            Notice::Bound | Notice::Unbound { .. } | Notice::Sample(_) => {}
+            Notice::Bound | Notice::Unbound { .. } | Notice::Sample(_) | Notice::ChoreDone(_) => {}
         }
     }
 
@@ -306,7 +319,7 @@ impl<'a> Supervisor<'a> {
         let mut orders = self.survey.poll_retry();
         if let Some(wide) = self.survey.poll_finished() {
             if !self.served.is_empty() {
-                socket::answer(std::mem::take(&mut self.served), &self.summarizer.paint(&self.survey));
+                socket::answer(std::mem::take(&mut self.served), &self.paint());
             }
             if self.ending.is_none() {
                 self.examine(wide);

@@ -67,6 +67,7 @@ impl<'a> Summarizer<'a> {
             worker_s: figures.worker_time.as_secs_f64(),
             waits: figures.waits.iter().map(|(kind, waits)| (kind.clone(), waits.into())).collect(),
             counters: figures.counters,
+            restart: None,
         }
     }
 

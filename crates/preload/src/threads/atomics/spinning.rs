@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// glibc keeps this signal for `pthread_cancel`, which is refused here. No program can block, await or handle it.
-const TICK: c_int = 32;
+pub const TICK: c_int = 32;
 /// The timer counts the thread's processor time, so it never ends a sleep.
 const TICK_NANOSECONDS: i64 = 4_000_000;
 /// A loop has several instructions, and a tick may come at any of them.
@@ -61,6 +61,13 @@ pub fn start() {
             IS_WATCHED.store(true, Relaxed);
         }
     });
+}
+
+/// Starts it again in a copy of the process, if it was running.
+pub fn restart() {
+    if IS_WATCHED.swap(false, Relaxed) {
+        start();
+    }
 }
 
 /// Whether the thread's timer is running.

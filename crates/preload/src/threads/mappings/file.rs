@@ -7,6 +7,7 @@
 use super::header::Header;
 use super::identity::Identity;
 use super::{PIECE_BYTES, bytes, copy_changed, read_in, status};
+use crate::threads::restart;
 use crate::threads::{Solo, commons, me, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
@@ -137,7 +138,16 @@ impl Header {
                 return Ok(());
             }
             let write = |file: BorrowedFd| {
-                header.store(&changed, file, keeps_twin)?;
+                runtime::pause::forbidden(|| {
+                    for piece in &changed {
+                        restart::files::before_write(
+                            file.as_raw_fd(),
+                            Some(header.offset_of(piece.start)),
+                            piece.len(),
+                        );
+                    }
+                    header.store(&changed, file, keeps_twin)
+                })?;
                 if occasion == Occasion::Syncing { rustix::fs::fdatasync(file) } else { Ok(()) }
             };
             KEPT.with(|kept| match kept.get(&header.range().start).filter(|_| header.file.keeper == me()) {

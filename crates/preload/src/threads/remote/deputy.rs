@@ -6,8 +6,9 @@
 
 use super::Runner;
 use super::pieces::{Piece, Pieces};
+use crate::threads::restart;
 use crate::threads::signals::{self, Signals};
-use crate::threads::trap::descriptors;
+use crate::threads::trap::{self, descriptors};
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
 use std::cell::Cell;
@@ -24,7 +25,7 @@ thread_local! {
 }
 
 struct Deputy {
-    pieces: Sender<Piece>,
+    pieces: Sender<(Peer, Piece)>,
     thread: Arc<OnceLock<libc::pid_t>>,
 }
 
@@ -65,22 +66,24 @@ fn deal_requests() {
             deputies.remove(&caller.worker).inspect(Deputy::interrupt);
             continue;
         };
-        let deputy = deputies.entry(caller.worker).or_insert_with(|| Deputy::hire(caller));
+        let deputy = deputies.entry(caller.worker).or_insert_with(Deputy::hire);
         match Piece::decode(bytes) {
             Piece::Interrupt => deputy.interrupt(),
-            piece => deputy.pieces.send(piece).expect("a deputy stays until it is dropped"),
+            piece => deputy.pieces.send((caller, piece)).expect("a deputy stays until it is dropped"),
         }
     }
 }
 
 impl Deputy {
-    fn hire(caller: Peer) -> Self {
+    fn hire() -> Self {
         let ((pieces, queue), thread) = (mpsc::channel(), Arc::new(OnceLock::new()));
         let own = thread.clone();
         spawn(move || {
             IS_DEPUTY.set(true);
             own.get_or_init(signals::own_thread);
-            serve(caller, queue);
+            restart::files::watch_thread();
+            serve(queue);
+            trap::stop_watching();
         });
         Self { pieces, thread }
     }
@@ -90,9 +93,9 @@ impl Deputy {
     }
 }
 
-fn serve(caller: Peer, queue: Receiver<Piece>) {
+fn serve(queue: Receiver<(Peer, Piece)>) {
     let (mut request, mut response) = (Vec::new(), Pieces::default());
-    for piece in queue {
+    for (caller, piece) in queue {
         if piece.add_to(&mut request) {
             response = Pieces::of(run(&std::mem::take(&mut request)));
         }

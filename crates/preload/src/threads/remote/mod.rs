@@ -77,7 +77,7 @@ pub fn is_restarted() -> bool {
 
 fn exchange<E: Errand>(worker: WorkerId, errand: &E, interrupts: &dyn Fn() -> bool) -> Option<E::Outcome> {
     super::atomics::kept::give_up_quietly();
-    runtime::privately(|| {
+    let exchange = || {
         let runner = (run_encoded::<E> as Runner as usize).to_ne_bytes().to_vec();
         let request = postcard::to_extend(errand, runner).expect("an errand can be encoded");
         let response = converse(locate(worker)?, request, interrupts)?;
@@ -85,7 +85,14 @@ fn exchange<E: Errand>(worker: WorkerId, errand: &E, interrupts: &dyn Fn() -> bo
             postcard::from_bytes(&response).expect("the same library wrote it");
         descriptors::release(&released);
         Some(outcome)
-    })
+    };
+    // A checkpoint has no mail in it.
+    runtime::pause::forbidden(|| runtime::privately(exchange))
+}
+
+/// Says that workers may have moved, as they do when the job restarts.
+pub fn forget_nodes() {
+    NODES.with(BTreeMap::clear);
 }
 
 /// Finding `main` takes no call, so a signal handler can print while its thread waits.

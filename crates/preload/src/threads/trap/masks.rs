@@ -1,12 +1,15 @@
 //! A trap or a fault whose signal is blocked kills the process, so no mask may hold those signals.
 
 use super::{Action, Emulated, SystemCall};
+use crate::threads::restart;
 use crate::threads::signals::{self, Signals};
 use libc::{c_int, ucontext_t};
+use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 
 fn opened(set: u64) -> u64 {
-    Signals(set).without(libc::SIGSYS).without(libc::SIGBUS).without(libc::SIGSEGV).0
+    let set = Signals(set).without(libc::SIGSYS).without(libc::SIGBUS).without(libc::SIGSEGV);
+    if restart::is_active() { set.without(PAUSE_SIGNAL).0 } else { set.0 }
 }
 
 /// # Safety
@@ -15,6 +18,9 @@ pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated 
     let [first, second, third, fourth, fifth, _] = call.arguments;
     let set = match call.number {
         libc::SYS_rt_sigaction if first == libc::SIGSYS as usize => return Some(Ok(0)),
+        libc::SYS_rt_sigaction if first == PAUSE_SIGNAL as usize && restart::is_active() => {
+            return Some(Ok(0));
+        }
         libc::SYS_rt_sigaction if second != 0 => second + std::mem::offset_of!(Action, blocked),
         libc::SYS_rt_sigsuspend if first != 0 => {
             // SAFETY: the caller's promise.

@@ -20,6 +20,7 @@ mod stubs;
 
 use super::atomics::spinning;
 use super::libraries::loader;
+use super::restart::files;
 use super::signals::{self, Signals};
 use super::{atomics, children, image, mappings, output, stop, streams};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
@@ -117,6 +118,15 @@ impl SystemCall {
     /// # Safety
     /// As the kernel asks.
     pub unsafe fn make(self) -> Result<usize, Errno> {
+        // SAFETY: the caller's promise.
+        unsafe { if files::concerns(self) { files::make(self) } else { self.make_raw() } }
+    }
+
+    /// The same, without a word to the warden of a job that restarts.
+    ///
+    /// # Safety
+    /// As the kernel asks.
+    pub unsafe fn make_raw(self) -> Result<usize, Errno> {
         let ([a, b, c, d, e, f], result): (_, isize);
         [a, b, c, d, e, f] = self.arguments;
         // SAFETY: the caller's promise.
@@ -146,14 +156,17 @@ extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t)
         [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
     let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
     let call = SystemCall { number, arguments };
-    if number == libc::SYS_sched_yield && atomics::is_worker() {
+    if number == libc::SYS_sched_yield && !files::is_watched() && atomics::is_worker() {
         spinning::note_yield(context);
     }
     // SAFETY: the program owes the kernel good pointers.
     let emulated = unsafe {
-        masks::keep_open(call, context)
-            .or_else(|| loader::steer(call, site as usize))
-            .or_else(|| consider(call))
+        match files::is_watched() {
+            true => files::concerns(call).then(|| call.make()),
+            false => masks::keep_open(call, context)
+                .or_else(|| loader::steer(call, site as usize))
+                .or_else(|| consider(call)),
+        }
     };
     let registers = &mut context.uc_mcontext.gregs;
     match emulated {
@@ -173,7 +186,7 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         }
         let signature = call.signature();
         if runtime::inside() {
-            return pointers::may_be_shared(call, signature).then(|| pointers::make(call, signature));
+            return needs_making(call, signature).then(|| pointers::make(call, signature));
         }
         // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
         if call.number != libc::SYS_rt_sigreturn {
@@ -192,6 +205,11 @@ unsafe fn consider(call: SystemCall) -> Emulated {
     }
 }
 
+/// Whether a stub will not do, whoever makes the call.
+fn needs_making(call: SystemCall, signature: Signature) -> bool {
+    files::concerns(call) || pointers::may_be_shared(call, signature)
+}
+
 /// libc makes these in the middle of a `fprintf`, which must not be cut in two.
 fn only_allocates(call: SystemCall) -> bool {
     [libc::SYS_brk, libc::SYS_mmap, libc::SYS_munmap, libc::SYS_mprotect].contains(&call.number)
@@ -203,15 +221,13 @@ unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
     unsafe {
         let (opens, mapped) = (Opens::of(call), mappings::transfers::before(call));
         let hears = channels::before(call);
-        (opens.is_some() || mapped.is_some() || hears || pointers::may_be_shared(call, signature)).then(
-            || {
-                let result = pointers::make(call, signature);
-                hears.then(channels::refresh);
-                let result = result?;
-                mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
-                opens.map_or(Ok(result), |opens| opens.renumber(super::me(), result))
-            },
-        )
+        (opens.is_some() || mapped.is_some() || hears || needs_making(call, signature)).then(|| {
+            let result = pointers::make(call, signature);
+            hears.then(channels::refresh);
+            let result = result?;
+            mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
+            opens.map_or(Ok(result), |opens| opens.renumber(super::me(), result))
+        })
     }
 }
 

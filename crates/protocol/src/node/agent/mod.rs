@@ -9,6 +9,7 @@ mod locks;
 mod pages;
 mod questions;
 mod requests;
+mod scribe;
 mod spawns;
 mod sweep;
 mod warnings;
@@ -46,6 +47,8 @@ pub(crate) struct Agent {
     retired: FxHashMap<WorkerId, Option<u64>>,
     warnings: Warnings,
     begun: bool,
+    /// The job goes on from a checkpoint, so only the registry knows all the threads that a worker has created.
+    is_reinstated: bool,
     ended: bool,
 }
 
@@ -116,6 +119,9 @@ impl Agent {
 
     /// What a dead worker had begun to save or publish is finished. All else that it wanted is dropped.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit, cx: &mut Context) {
+        if worker == WorkerId::SCRIBE {
+            return self.dismiss_scribe(cx);
+        }
         let Some(client) = self.living_client(worker) else { return };
         client.exit = Some(exit);
         match std::mem::take(&mut client.task) {
@@ -264,6 +270,7 @@ impl Agent {
         cx: &mut Context,
     ) -> ControlFlow<Option<Task>, Task> {
         match sequel {
+            Sequel::Answer if worker == WorkerId::SCRIBE => self.ask_for_round(cx),
             Sequel::Answer => return Continue(Task::PendingRequests),
             Sequel::Ask(question) => return Continue(Task::Question(question)),
             Sequel::Spawn(start) => return Continue(self.spawn(worker, start, cx)),

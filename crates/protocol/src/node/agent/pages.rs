@@ -48,12 +48,7 @@ impl Agent {
         publication: Publication,
         cx: &mut Context,
     ) -> Sequel {
-        self.pages.begin_publication(
-            worker,
-            self.barriers.team_of(worker),
-            publication.occasion,
-            publication.within,
-        );
+        self.pages.begin_publication(worker, self.team_of(worker), publication.occasion, publication.within);
         if cx.job.run_ahead && matches!(publication.occasion, Occasion::Barrier { .. }) {
             // They then travel beside the arrival, and not after its round has begun.
             self.locks.submit_held_back(cx);

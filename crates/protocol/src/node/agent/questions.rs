@@ -66,9 +66,15 @@ impl Agent {
     /// The answer to a question, if the registry has told this node already. It could never give another.
     fn recall(&self, question: &Question) -> Option<Answer> {
         match *question {
-            Question::Child(parent, index) => {
-                self.clients.get(&parent)?.spawns.children.get(index as usize).copied().map(Answer::Spawned)
-            }
+            Question::Child(parent, index) => self
+                .clients
+                .get(&parent)
+                .filter(|_| !self.is_reinstated)?
+                .spawns
+                .children
+                .get(index as usize)
+                .copied()
+                .map(Answer::Spawned),
             Question::Join(thread) => self.retired.get(&thread)?.map(Answer::Joined),
             _ => None,
         }

@@ -15,6 +15,9 @@ const SIGSYS: i32 = 31;
 
 impl Agent {
     pub fn handle_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
+        if worker == WorkerId::SCRIBE {
+            self.hire_scribe(cx);
+        }
         if self.living_client(worker).is_none() {
             return;
         }

@@ -13,6 +13,7 @@ use super::post::Post;
 use crate::context::Context;
 pub use crate::context::{Counters, Output, TICK};
 pub use crate::lock::LockStatus;
+use crate::registry::Roster;
 use crate::replication::Startup;
 use crate::types::job::{Ending, Exit, Job};
 use crate::types::view::View;
@@ -99,6 +100,23 @@ impl Engine {
             self.agent.handle_exit(worker, exit, &mut self.cx);
             self.run();
         }
+    }
+
+    /// What a checkpoint keeps of the registry, if this node is its primary.
+    pub fn roster(&self) -> Option<Roster> {
+        let is_primary = self.cx.view.primary(ShardId::REGISTRY) == self.cx.me;
+        is_primary.then(|| self.home.registry().roster())
+    }
+
+    /// Whether a worker here has created a thread that the registry may not know yet.
+    pub fn has_unregistered_threads(&self) -> bool {
+        self.agent.has_unregistered_threads()
+    }
+
+    /// Has a job that has just been formed go on with the threads of a checkpoint. Every node must be told.
+    pub fn reinstate(&mut self, roster: Roster) {
+        self.agent.reinstate(roster, &mut self.cx);
+        self.run();
     }
 
     /// Whether [`Self::handle_tick`] should be called within [`TICK`].

@@ -4,6 +4,8 @@
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up. A join is given up
 //! for that, and made again by its owner; any other wait must end by itself.
 
+mod rejoin;
+
 use super::fatal::warn;
 use super::mail::Mailbox;
 use super::marks::Marks;
@@ -17,7 +19,8 @@ use lockclock_protocol::worker::{Arrival, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Line, State};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
-use std::collections::VecDeque;
+use lockclock_sys::warden::BarrierName;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 /// How long a worker may look for its answer before it sleeps: a few hops on one machine.
@@ -47,6 +50,8 @@ pub(super) struct Driver {
     current: Option<Current>,
     /// Outcomes not yet picked up: at most one for each interrupted call.
     finished: Vec<(u64, Outcome)>,
+    /// As in a [`Tally`](lockclock_sys::warden::Tally).
+    passes: BTreeMap<BarrierName, u32>,
     has_complained: bool,
     /// When the last lock was asked for with handlers held back.
     asked_for_lock: Option<Instant>,
@@ -58,6 +63,7 @@ pub(super) struct Driver {
 struct Current {
     deadline: Option<Deadline>,
     is_barrier: bool,
+    barrier: Option<BarrierName>,
     /// The earliest moment at which it may be given up for a signal's handler, if it may be at all.
     yields_from: Option<Deadline>,
     /// When to say that a handler is waiting for it.
@@ -102,6 +108,7 @@ impl Driver {
             begun: 0,
             current: None,
             finished: Vec::new(),
+            passes: BTreeMap::new(),
             has_complained: false,
             asked_for_lock: None,
             spinner: Spinner::default(),
@@ -221,6 +228,7 @@ impl Driver {
         self.current = Some(Current {
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
+            barrier: rejoin::barrier_of(&call).filter(|_| self.memory.is_tallied()),
             yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,
             impatience: None,
@@ -304,7 +312,9 @@ impl Driver {
             if let Some(marks) = &mut self.marks {
                 self.line.mark(marks.end(&outcome));
             }
-            self.current = None;
+            if let Some(barrier) = self.current.take().and_then(|call| call.barrier) {
+                self.note_pass(barrier);
+            }
             self.finished.push((self.begun, outcome));
         }
         Ok(())

@@ -1,0 +1,309 @@
+//! Putting files back as they were at a checkpoint.
+//!
+//! Before a worker changes anything, its warden records what was there, and every member keeps that record. The log
+//! holds states and not operations, so going back can be interrupted and begun again, and a change that was recorded
+//! need never have been made. Of the records since a checkpoint, the earliest is the one that counts.
+
+use lockclock_protocol::restart::{CheckpointId, Peer};
+use lockclock_sys::warden::{Change, Name};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::fs::{self, File, OpenOptions, Permissions};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+/// Files are recorded in pieces of this size.
+const PIECE_BYTES: u64 = 64 << 10;
+/// The most that one machine records between two checkpoints. Beyond that, the job cannot go back until the next.
+const MAX_BYTES: u64 = 1 << 30;
+/// The kinds of file system that every machine sees alike: NFS, Lustre, GPFS, Ceph, BeeGFS, PanFS, WekaFS and SMB.
+const SHARED_KINDS: [i64; 9] = [
+    0x6969,
+    0x0bd0_0bd0,
+    0x4750_4653,
+    0x00c3_6400,
+    0x1983_0326,
+    0xaad7_aaea,
+    0x1803_1977,
+    0xff53_4d42,
+    0xfe53_4d42,
+];
+
+/// A name, and whose disks it is on, unless it is on a shared file system.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    disks: Option<u64>,
+    path: OsString,
+}
+
+/// What lay under a name.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Was {
+    Nothing,
+    Directory { mode: u32 },
+    Link(OsString),
+    File { length: u64, mode: u32 },
+}
+
+/// One entry of the log.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Record {
+    Name(Place, Was),
+    Bytes(Place, u64, ByteBuf),
+    /// As in [`Change::Irreversible`].
+    Irreversible(String),
+}
+
+/// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct UndoLog(Vec<(CheckpointId, Record)>);
+
+impl Place {
+    fn path(&self) -> &Path {
+        self.path.as_ref()
+    }
+}
+
+impl UndoLog {
+    pub fn add(&mut self, interval: CheckpointId, records: Vec<Record>) {
+        self.0.extend(records.into_iter().map(|record| (interval, record)));
+    }
+
+    pub fn forget_before(&mut self, checkpoint: CheckpointId) {
+        self.0.retain(|(interval, _)| *interval >= checkpoint);
+    }
+
+    fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
+        self.0.iter().map(|(_, record)| record)
+    }
+
+    /// What the program has done that cannot be undone.
+    pub fn irreversible(&self) -> Option<&str> {
+        self.records()
+            .find_map(|record| if let Record::Irreversible(what) = record { Some(&**what) } else { None })
+    }
+
+    /// What lay under each name at the checkpoint.
+    fn earliest(&self) -> BTreeMap<&Place, &Was> {
+        let names = self.records().rev().filter_map(|record| match record {
+            Record::Name(place, was) => Some((place, was)),
+            _ => None,
+        });
+        names.collect()
+    }
+
+    /// The names that have been changed.
+    pub fn places(&self) -> Vec<Place> {
+        self.earliest().into_keys().cloned().collect()
+    }
+
+    /// Puts back what falls to `me`: a machine's disks fall to the first member that has them. `written` are the files
+    /// that the job had made by the checkpoint.
+    pub fn undo(&self, written: &BTreeSet<Place>, me: Peer, members: &[Peer]) -> Result<(), String> {
+        if let Some(what) = self.irreversible() {
+            return Err(format!("the program {what} since then, which cannot be undone"));
+        }
+        let keeper =
+            |place: &Place| members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks));
+        let mut earliest = self.earliest();
+        let existed =
+            earliest.iter().filter(|(_, was)| !matches!(was, Was::Nothing)).map(|(&place, _)| place);
+        if let Some(place) = written.iter().chain(existed).find(|place| keeper(place).is_none()) {
+            return Err(format!(
+                "{} is on a lost machine's own disk; write to a shared file system",
+                place.path().display()
+            ));
+        }
+        earliest.retain(|place, _| keeper(place) == Some(&me));
+        let explain =
+            |place: &Place, error| format!("{} cannot be put back: {error}", place.path().display());
+        for (place, was) in earliest.iter().rev() {
+            clear(place.path(), was).map_err(|error| explain(place, error))?;
+        }
+        for (place, was) in &earliest {
+            remake(place.path(), was).map_err(|error| explain(place, error))?;
+        }
+        for record in self.records().rev() {
+            let (Record::Name(place, _) | Record::Bytes(place, ..)) = record else { continue };
+            if let Some(Was::File { .. }) = earliest.get(place) {
+                refill(place.path(), record).map_err(|error| explain(place, error))?;
+            }
+        }
+        earliest
+            .iter()
+            .try_for_each(|(place, was)| seal(place.path(), was).map_err(|error| explain(place, error)))
+    }
+}
+
+/// Removes what is under a name, unless it is of the kind that was there.
+fn clear(path: &Path, was: &Was) -> io::Result<()> {
+    match (fs::symlink_metadata(path), was) {
+        (Err(_), _) => Ok(()),
+        (Ok(now), Was::File { .. }) if now.is_file() => Ok(()),
+        (Ok(now), Was::Directory { .. }) if now.is_dir() => Ok(()),
+        (Ok(now), _) if now.is_dir() => fs::remove_dir(path),
+        (Ok(_), _) => fs::remove_file(path),
+    }
+}
+
+fn remake(path: &Path, was: &Was) -> io::Result<()> {
+    match (was, fs::symlink_metadata(path)) {
+        (Was::Directory { .. }, Err(_)) => fs::create_dir(path),
+        (Was::Link(target), _) => std::os::unix::fs::symlink(target, path),
+        (Was::File { .. }, Err(_)) => File::create(path).map(drop),
+        (Was::File { .. }, Ok(now)) if now.permissions().readonly() => {
+            fs::set_permissions(path, Permissions::from_mode(0o600))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn refill(path: &Path, record: &Record) -> io::Result<()> {
+    let file = OpenOptions::new().write(true).open(path)?;
+    match record {
+        Record::Name(_, Was::File { length, .. }) => file.set_len(*length),
+        Record::Bytes(_, offset, bytes) => file.write_all_at(bytes, *offset),
+        _ => Ok(()),
+    }
+}
+
+fn seal(path: &Path, was: &Was) -> io::Result<()> {
+    match *was {
+        Was::File { mode, .. } | Was::Directory { mode } if fs::metadata(path)?.mode() != mode => {
+            fs::set_permissions(path, Permissions::from_mode(mode))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Those of these names that are on these disks, and exist. Any on a shared file system are flushed to it.
+pub fn on_own_disks(places: impl IntoIterator<Item = Place>, disks: u64) -> BTreeSet<Place> {
+    let is_kept = |place: &Place| {
+        if place.disks.is_none() && place.path().is_file() {
+            let _ = File::open(place.path()).and_then(|file| file.sync_data());
+        }
+        place.disks == Some(disks) && fs::symlink_metadata(place.path()).is_ok()
+    };
+    places.into_iter().filter(is_kept).collect()
+}
+
+/// Finds what must be recorded before each change on one machine, between two attempts at a checkpoint.
+#[derive(Default)]
+pub struct Recorder {
+    pub interval: CheckpointId,
+    pub disks: u64,
+    /// For each name that has been recorded: the length of its file then, and the pieces that have been too.
+    known: BTreeMap<PathBuf, (Place, u64, BTreeSet<u64>)>,
+    bytes: u64,
+    has_given_up: bool,
+    records: Vec<Record>,
+}
+
+impl Recorder {
+    pub fn new(interval: CheckpointId, disks: u64) -> Self {
+        Self { interval, disks, ..Self::default() }
+    }
+
+    /// The records that a change by this process needs.
+    pub fn prepare(&mut self, pid: u32, change: Change) -> Vec<Record> {
+        if !self.has_given_up
+            && let Err(what) = self.record(pid, change)
+        {
+            self.has_given_up = true;
+            self.records = vec![Record::Irreversible(what)];
+        }
+        std::mem::take(&mut self.records)
+    }
+
+    fn record(&mut self, pid: u32, change: Change) -> Result<(), String> {
+        // A call on a name that cannot be resolved is about to fail.
+        match change {
+            Change::Irreversible(what) => Err(what),
+            Change::Bytes(file, bytes) => {
+                fs::read_link(format!("/proc/{pid}/fd/{file}")).map_or(Ok(()), |path| self.save(&path, bytes))
+            }
+            Change::Creation(name) => resolve(pid, &name).map_or(Ok(()), |path| self.save(&path, 0..0)),
+            Change::Removal(name) => resolve(pid, &name).map_or(Ok(()), |path| self.save(&path, 0..u64::MAX)),
+            Change::Move(from, to) => resolve(pid, &from)
+                .zip(resolve(pid, &to))
+                .map_or(Ok(()), |(from, to)| self.save_both(&from, &to)),
+        }
+    }
+
+    fn save_both(&mut self, from: &Path, to: &Path) -> Result<(), String> {
+        self.save(from, 0..u64::MAX)?;
+        self.save(to, 0..u64::MAX)?;
+        let entries = fs::read_dir(from).into_iter().filter(|_| !from.is_symlink()).flatten().flatten();
+        entries.into_iter().try_for_each(|entry| self.save_both(&entry.path(), &to.join(entry.file_name())))
+    }
+
+    fn save(&mut self, path: &Path, bytes: Range<u64>) -> Result<(), String> {
+        let explain =
+            |error| format!("changed {}, of which no copy could be made ({error}),", path.display());
+        if !self.known.contains_key(path) {
+            let Some(was) = look_at(path).map_err(explain)? else { return Ok(()) };
+            let is_shared = |it: rustix::fs::StatFs| SHARED_KINDS.contains(&it.f_type);
+            let is_shared =
+                path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).is_some_and(is_shared);
+            let place = Place { disks: (!is_shared).then_some(self.disks), path: path.into() };
+            let length = if let Was::File { length, .. } = was { length } else { 0 };
+            self.known.insert(path.into(), (place.clone(), length, BTreeSet::new()));
+            self.records.push(Record::Name(place, was));
+        }
+        let (place, length, saved) = self.known.get_mut(path).expect("it has been recorded");
+        let bytes = bytes.start..bytes.end.min(*length);
+        let pieces =
+            (bytes.start / PIECE_BYTES..bytes.end.div_ceil(PIECE_BYTES)).filter(|_| !bytes.is_empty());
+        for offset in pieces.filter(|&piece| saved.insert(piece)).map(|piece| piece * PIECE_BYTES) {
+            let mut piece = vec![0; PIECE_BYTES.min(*length - offset) as usize];
+            // What another machine has cut off or removed meanwhile, it has recorded first.
+            match File::open(path).and_then(|file| file.read_at(&mut piece, offset)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => break,
+                count => piece.truncate(count.map_err(explain)?),
+            }
+            self.bytes += piece.len() as u64;
+            if self.bytes > MAX_BYTES {
+                return Err(format!("overwrote or removed more than {} MB of files", MAX_BYTES >> 20));
+            }
+            self.records.push(Record::Bytes(place.clone(), offset, piece.into()));
+        }
+        Ok(())
+    }
+}
+
+/// What is under a name, unless it is a device or the like, which holds nothing to put back.
+fn look_at(path: &Path) -> io::Result<Option<Was>> {
+    Ok(match fs::symlink_metadata(path) {
+        _ if path.starts_with("/proc") || path.starts_with("/sys") => None,
+        Err(_) => Some(Was::Nothing),
+        Ok(now) if now.is_file() => Some(Was::File { length: now.len(), mode: now.mode() }),
+        Ok(now) if now.is_dir() => Some(Was::Directory { mode: now.mode() }),
+        Ok(now) if now.is_symlink() => Some(Was::Link(fs::read_link(path)?.into())),
+        Ok(_) => None,
+    })
+}
+
+/// The one absolute form of a process's name for something, which need not exist.
+fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
+    /// Linux follows no more.
+    const MAX_LINKS: usize = 40;
+    let start = if name.directory < 0 {
+        format!("/proc/{pid}/cwd")
+    } else {
+        format!("/proc/{pid}/fd/{}", name.directory)
+    };
+    let mut path = Path::new(&start).join(&name.path);
+    for _ in 0..MAX_LINKS {
+        let parent = path.parent()?.canonicalize().ok()?;
+        path = parent.join(path.file_name()?);
+        match fs::read_link(&path) {
+            Ok(target) if name.follows && !path.starts_with("/proc") => path = parent.join(target),
+            _ => return Some(path),
+        }
+    }
+    None
+}

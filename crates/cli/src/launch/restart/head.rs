@@ -1,0 +1,185 @@
+//! The command that starts every warden, here or over ssh. It keeps nothing but its place in the job's output.
+//!
+//! Each piece of output says where it belongs, so one that a new conductor sends again is shown only once.
+
+use super::input;
+use super::state::Warden;
+use super::warden::{self, Streams};
+use crate::launch::cluster::Role;
+use crate::launch::event::Interrupted;
+use crate::launch::nodes::relay::GREETING;
+use crate::launch::nodes::{self, ssh};
+use crate::launch::setting::Setting;
+use crate::status::picture::Picture;
+use anyhow::{Context, bail};
+use lockclock_node::control;
+use lockclock_protocol::job::Ending;
+use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
+use lockclock_sys::warden::receive;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use signal_hook::consts::{SIGINT, SIGPIPE, SIGTERM};
+use signal_hook::iterator::Signals;
+use std::ffi::OsString;
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::time::Duration;
+use std::{env, thread};
+
+/// The hidden subcommand that is a warden.
+pub const COMMAND: &str = "warden";
+/// The most input or output in one message.
+pub const PIECE_BYTES: usize = 1 << 20;
+/// How long the other wardens get to leave, once one has reported the end.
+const CLOSING_PATIENCE: Duration = Duration::from_millis(300);
+
+/// The head's first message to a warden.
+#[derive(Serialize, Deserialize)]
+struct Start {
+    setting: Setting,
+    directory: PathBuf,
+    environment: Vec<(OsString, OsString)>,
+}
+
+/// Its later ones.
+#[derive(Clone, Serialize, Deserialize)]
+enum Down {
+    Input(usize, ByteBuf, bool),
+    Shown(u64),
+}
+
+/// From a warden to the head.
+#[derive(Serialize, Deserialize)]
+pub enum Up {
+    /// Output, from this offset on.
+    Output(u64, ByteBuf),
+    /// With the job's last picture, as JSON.
+    Ended(Ending, Option<String>),
+}
+
+enum Event {
+    Up(Up),
+    Gone { host: String, had_begun: bool },
+    Signal(i32),
+}
+
+/// Runs the job to its end.
+pub fn run(setting: &Setting) -> anyhow::Result<(Ending, Option<Picture>)> {
+    adopt_orphans();
+    let (strangers, (sender, events)) = (children(), mpsc::channel());
+    let (mut signals, signalled) = (Signals::new([SIGINT, SIGTERM])?, sender.clone());
+    thread::spawn(move || signals.forever().try_for_each(|signal| signalled.send(Event::Signal(signal))));
+    let wardens = (0..setting.job.machines).map(|machine| start(setting, machine, sender.clone()));
+    let outcome = wardens.collect::<anyhow::Result<Vec<_>>>().and_then(|wardens| follow(wardens, &events));
+    end_descendants(&strangers);
+    outcome
+}
+
+fn follow(
+    wardens: Vec<Sender<Down>>,
+    events: &mpsc::Receiver<Event>,
+) -> anyhow::Result<(Ending, Option<Picture>)> {
+    let (mut shown, mut living, wardens) = (0, wardens.len(), Arc::new(wardens));
+    let tell_all =
+        |wardens: &[Sender<Down>], down: Down| wardens.iter().for_each(|it| drop(it.send(down.clone())));
+    let readers = wardens.clone();
+    input::read(move |offset, bytes, is_whole| {
+        tell_all(&readers, Down::Input(offset, bytes.to_vec().into(), is_whole))
+    });
+    let by_signal = |signal| (Ending { status: Interrupted(signal).status(), reason: None }, None);
+    let mut end: Option<(Ending, Option<Picture>)> = None;
+    while living > 0 {
+        let Ok(event) = events.recv_timeout(if end.is_some() { CLOSING_PATIENCE } else { Duration::MAX })
+        else {
+            break;
+        };
+        match event {
+            Event::Up(Up::Output(offset, bytes)) => {
+                let rest = bytes.get(shown.max(offset).abs_diff(offset) as usize..).unwrap_or_default();
+                if io::stdout().write_all(rest).and_then(|()| io::stdout().flush()).is_err() {
+                    return Ok(by_signal(SIGPIPE));
+                }
+                shown += rest.len() as u64;
+                tell_all(&wardens, Down::Shown(shown));
+            }
+            Event::Up(Up::Ended(ending, json)) => {
+                let pictures = json.and_then(|json| serde_json::from_str(&json).ok()).into_iter();
+                let (ending, other) = end.take().unwrap_or((ending, None));
+                end = Some((ending, pictures.chain(other).max_by_key(|it: &Picture| it.nodes_reporting)));
+            }
+            Event::Gone { host, had_begun: false } => bail!("the job cannot start without {host}"),
+            Event::Gone { .. } => living -= 1,
+            Event::Signal(signal) => return Ok(by_signal(signal)),
+        }
+    }
+    let reason = Some("every machine is gone, and the job's checkpoint is lost with them".into());
+    Ok(end.unwrap_or((Ending { status: Ending::FAILED, reason }, None)))
+}
+
+fn start(setting: &Setting, machine: u16, events: Sender<Event>) -> anyhow::Result<Sender<Down>> {
+    let host = setting.cluster.hosts[usize::from(machine)].name.clone();
+    let mut child = spawn(&host, &setting.cluster.role)?;
+    let (mut stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
+    child.stderr.take().map(|mut stderr| thread::spawn(move || io::copy(&mut stderr, &mut io::stderr())));
+    let mut own = setting.clone();
+    own.cluster.role = Role::Member(machine);
+    let directory = env::current_dir().context("the working directory is gone")?;
+    let start = Start { setting: own, directory, environment: nodes::environment(setting) };
+    let (sender, downs) = mpsc::channel::<Down>();
+    thread::spawn(move || {
+        control::send(&mut stdin, &start)?;
+        downs.iter().try_for_each(|down| control::send(&mut stdin, &down))
+    });
+    thread::spawn(move || {
+        let heard = ssh::messages(stdout).try_fold(false, |_, up| events.send(Event::Up(up)).map(|()| true));
+        events.send(Event::Gone { host, had_begun: heard? })
+    });
+    Ok(sender)
+}
+
+fn spawn(host: &str, role: &Role) -> anyhow::Result<Child> {
+    if *role == Role::Head {
+        return ssh::start(host, &[COMMAND.into()]);
+    }
+    let mut command = Command::new(env::current_exe()?);
+    command.arg(COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped());
+    command.spawn().context("cannot start a machine's warden; check `ulimit -u` and `ulimit -n`")
+}
+
+/// Is a warden for the head at the other end of standard input and output.
+pub fn serve() -> anyhow::Result<u8> {
+    io::stdout().write_all(GREETING.as_bytes())?;
+    let Start { setting, directory, environment } =
+        receive(io::stdin()).context("a warden is started by `lockclock run`")?;
+    env::set_current_dir(&directory).with_context(|| {
+        format!("the working directory must exist on every machine, and {} does not", directory.display())
+    })?;
+    crate::logging::start(format!("warden {}", setting.cluster.own_machine().unwrap_or(0)))?;
+    let (ending, picture) = warden::run(setting.with_environment(environment), Streams::Heads)?;
+    tell(&Up::Ended(ending, picture.map(|picture| serde_json::to_string(&picture)).transpose()?));
+    Ok(0)
+}
+
+/// Tells the head something.
+pub fn tell(message: &Up) {
+    let _ = control::send(io::stdout().lock(), message);
+}
+
+/// Tells the head that this warden listens, and takes its messages from now on. When it hangs up, all ends.
+pub fn obey(warden: &Arc<Warden>) {
+    tell(&Up::Output(0, ByteBuf::new()));
+    let warden = warden.clone();
+    thread::spawn(move || {
+        for down in control::messages(io::stdin()) {
+            warden.with(|state| match down {
+                Down::Input(offset, bytes, is_whole) => state.input.add(offset, &bytes, is_whole),
+                Down::Shown(bytes) => state.agreement.note_shown(bytes),
+            });
+        }
+        end_descendants(&[]);
+        std::process::exit(1);
+    });
+}

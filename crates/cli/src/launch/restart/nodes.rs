@@ -1,0 +1,237 @@
+//! This machine's nodes in one incarnation, which are those of an ordinary job that a failure would end.
+//!
+//! The usual supervisor answers `status` for them, and finds deadlocks. It is not told of failures: at the first sign
+//! of one, the incarnation is over.
+
+use super::input;
+use super::notes::Note;
+use super::state::{Over, Term, Warden};
+use super::workers::Door;
+use crate::launch::event::{Event, News};
+use crate::launch::nodes::local::{Local, Sink};
+use crate::launch::nodes::output::{Stream, Style};
+use crate::launch::nodes::{self, Nodes};
+use crate::launch::setting::Setting;
+use crate::launch::startup;
+use crate::launch::supervisor::Supervisor;
+use crate::status::picture::{Picture, Restarts};
+use crate::status::socket;
+use lockclock_node::control::{Chore, Findings, Notice, Order};
+use lockclock_protocol::job::{Ending, Exit};
+use lockclock_protocol::{Slot, WorkerId};
+use lockclock_sys::warden;
+use signal_hook::consts::{SIGKILL, SIGTERM};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::process::Stdio;
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+
+/// What has been heard from the nodes.
+#[derive(Default)]
+pub struct NodeState {
+    /// Which worker each process is.
+    pub workers: BTreeMap<u32, WorkerId>,
+    pub ending: Option<Ending>,
+    ended: BTreeSet<Slot>,
+    chores_done: Vec<Findings>,
+    is_flushed: bool,
+    is_gone: bool,
+    supervisor: Option<Sender<Event>>,
+}
+
+/// The running nodes.
+pub struct Running {
+    term: Term,
+    setting: Setting,
+    local: Arc<Mutex<Option<Local>>>,
+    events: Sender<Event>,
+    supervisor: Option<JoinHandle<Picture>>,
+    _door: Door,
+}
+
+/// Has `status` answered by the supervisor of the moment, and gives the socket's name.
+pub fn listen_for_status(warden: &Arc<Warden>) -> io::Result<String> {
+    let asked = warden.clone();
+    socket::listen(&warden.setting.name, move |asker| {
+        asked.with(|state| drop(state.run.nodes.supervisor.as_ref().map(|it| it.send(Event::Query(asker)))));
+    })
+}
+
+impl Running {
+    /// Starts them. `main` is to read standard input from `input_read` on.
+    pub fn start(term: &Term, status: &str, input_read: usize) -> anyhow::Result<Self> {
+        let setting = term.warden.setting.for_incarnation(&term.incarnation, term.place())?;
+        let (door, (sender, events)) = (Door::open(term)?, mpsc::channel());
+        let mut environment = nodes::environment(&term.warden.setting);
+        environment.extend(
+            [(socket::VARIABLE, status), (warden::VARIABLE, &door.name)].map(|it| (it.0.into(), it.1.into())),
+        );
+        let input = if term.place() == 0 { input::pipe(term, input_read)?.into() } else { Stdio::null() };
+        let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
+        let mut local =
+            Local::start(setting.own_slots(), &setting.program, environment, Style::default(), input, tap)?;
+        let plan = startup::start(&setting, &mut local, &events, true)?;
+        let _ = term.with(|state| state.run.nodes.supervisor = Some(sender.clone()));
+        let local = Arc::new(Mutex::new(Some(local)));
+        let (own, borrowed, watched) = (setting.clone(), Borrowed(local.clone()), term.clone());
+        let supervisor = Some(thread::spawn(move || {
+            let supervisor = Supervisor::new(&own, plan.addresses, Box::new(borrowed));
+            let (ending, picture) = supervisor.restarting(&|| restarts(&watched)).run(&events);
+            let _ = watched.with(|state| {
+                state.run.nodes.ending.get_or_insert(ending);
+                state.run.nodes.is_gone = true;
+            });
+            picture
+        }));
+        Ok(Self { term: term.clone(), setting, local, events: sender, supervisor, _door: door })
+    }
+
+    pub fn slots(&self) -> impl Iterator<Item = Slot> + use<> {
+        self.setting.own_slots().map(Slot)
+    }
+
+    /// Waits for something that may never come if the job ends. It gives nothing then.
+    pub fn wait<T>(
+        &self,
+        mut look: impl FnMut(&mut super::state::Run) -> Option<T>,
+    ) -> Result<Option<T>, Over> {
+        self.term
+            .wait(|state| look(&mut state.run).map(Some).or(state.run.nodes.ending.as_ref().map(|_| None)))
+    }
+
+    /// Has the first `count` nodes do a chore, and gives what each has found, unless the job ends.
+    pub fn send(&self, count: usize, chore: &Chore) -> Result<Option<Vec<Findings>>, Over> {
+        let count = self.slots().take(count).count();
+        let order = Order::Chore(chore.clone());
+        self.slots()
+            .take(count)
+            .for_each(|slot| Borrowed::with(&self.local, |local| local.insist(slot, &order)));
+        self.wait(|run| {
+            (run.nodes.chores_done.len() == count).then(|| std::mem::take(&mut run.nodes.chores_done))
+        })
+    }
+
+    /// Returns once all that the workers have written has been passed to the conductor.
+    pub fn flush_output(&self) -> Result<(), Over> {
+        Borrowed::with(&self.local, |local| local.flush_output());
+        self.wait(|run| std::mem::take(&mut run.nodes.is_flushed).then_some(())).map(drop)
+    }
+
+    /// Returns once the job has ended here, and the same is true.
+    pub fn await_end(&self) -> Result<(), Over> {
+        self.term.wait(|state| state.run.nodes.is_gone.then_some(()))
+    }
+
+    /// Kills the nodes and their workers, and gives the last picture of them.
+    pub fn kill(mut self) -> Option<Picture> {
+        let _ = self.events.send(Event::Signal(SIGTERM));
+        self.supervisor.take()?.join().ok()
+    }
+}
+
+fn restarts(term: &Term) -> Restarts {
+    let cost =
+        term.warden.with(|state| state.heritage.as_ref().map(|it| it.manifest.cost)).unwrap_or_default();
+    Restarts {
+        restarts: term.incarnation.number,
+        checkpoints: cost.count,
+        checkpoint_age_s: cost.taken.map(|taken| taken.elapsed().unwrap_or_default().as_secs_f64()),
+        checkpoint_pause_s: cost.pause.as_secs_f64(),
+        checkpoint_sent_bytes: cost.bytes_sent,
+        checkpoint_bytes: cost.bytes_kept,
+    }
+}
+
+/// The nodes, as the supervisor has them. It kills them by dropping this.
+struct Borrowed(Arc<Mutex<Option<Local>>>);
+
+impl Borrowed {
+    fn with(local: &Mutex<Option<Local>>, work: impl FnOnce(&mut Local)) {
+        local.lock().expect("a panic aborts").as_mut().map(work);
+    }
+}
+
+impl Nodes for Borrowed {
+    fn order(&mut self, slot: Slot, order: &Order) {
+        // While a member insists on an order to a node that is stopped, the supervisor must still get to kill it.
+        self.0
+            .try_lock()
+            .iter_mut()
+            .flat_map(|local| local.as_mut())
+            .for_each(|local| local.order(slot, order));
+    }
+
+    fn tidy(&mut self) {
+        self.0.try_lock().iter_mut().flat_map(|local| local.as_mut()).for_each(Local::tidy);
+    }
+}
+
+impl Drop for Borrowed {
+    fn drop(&mut self) {
+        let local = self.0.lock().expect("a panic aborts").take();
+        drop(local);
+    }
+}
+
+/// Hears the nodes before the supervisor does.
+struct Tap {
+    term: Term,
+    setting: Setting,
+    events: Sender<Event>,
+}
+
+impl Tap {
+    /// What has failed, if this is news of a failure. Only `SIGKILL` is never a program's own way to crash.
+    fn failure(&self, slot: Slot, news: &News, nodes: &NodeState) -> Option<String> {
+        let (setting, host) = (&self.setting, self.setting.host(slot));
+        match news {
+            News::Notice(Notice::Changed { lost, .. }) => {
+                Some(format!("a node on {} went silent", setting.host(lost.first()?.slot)))
+            }
+            _ if nodes.ended.contains(&slot) => None,
+            News::Gone(how) | News::Notice(Notice::Left(how)) => Some(format!("the node on {host} {how}")),
+            News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGKILL), died: true }) => {
+                Some(format!("{} on {host} {exit}", setting.worker(*worker)))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Sink for Tap {
+    fn hear(&self, slot: Slot, news: News) {
+        let failure = self.term.with(|state| {
+            let nodes = &mut state.run.nodes;
+            match &news {
+                News::Notice(Notice::Started { worker, pid }) => _ = nodes.workers.insert(*pid, *worker),
+                News::Notice(Notice::Exited { worker, .. }) => nodes.workers.retain(|_, it| it != worker),
+                News::Notice(Notice::ChoreDone(findings)) => nodes.chores_done.push(findings.clone()),
+                News::Notice(Notice::Ended(ending)) => {
+                    nodes.ended.insert(slot);
+                    nodes.ending.get_or_insert(ending.clone());
+                }
+                _ => {}
+            }
+            self.failure(slot, &news, nodes)
+        });
+        match failure {
+            Ok(None) => return drop(self.events.send(Event::News(slot, news))),
+            Ok(Some(cause)) => self.term.fail(cause),
+            Err(Over) => {}
+        }
+        let _ = self.events.send(Event::Signal(SIGTERM));
+    }
+
+    fn show(&self, stream: Stream, bytes: &[u8]) {
+        match stream {
+            Stream::Out => drop(self.term.send(self.term.conductor(), Note::Output(bytes.to_vec().into()))),
+            Stream::Err => drop(io::stderr().write_all(bytes)),
+        }
+    }
+
+    fn note_flushed(&self) {
+        let _ = self.term.with(|state| state.run.nodes.is_flushed = true);
+    }
+}

@@ -1,0 +1,103 @@
+//! Reading the private memory of a worker that stands still, as a debugger would: its warden is its ancestor.
+
+use super::shares::Share;
+use lockclock_memory::{Address, PAGE_SIZE, Page, runs};
+use lockclock_node::seal::fingerprint;
+use lockclock_protocol::WorkerId;
+use lockclock_sys::warden::{Backing, Blueprint, Mapping, NODES_FILES};
+use rustix::mm::ProtFlags;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Mutex;
+
+/// The bits of an entry in `/proc/PID/pagemap`.
+const PRESENT: u64 = 1 << 63;
+const SWAPPED: u64 = 1 << 62;
+const OF_FILE: u64 = 1 << 61;
+
+/// A hash of a program or library. It is worked out once for each version of the file.
+pub fn hash_of(path: &std::ffi::OsStr) -> io::Result<[u8; 32]> {
+    static KNOWN: Mutex<BTreeMap<[i64; 5], [u8; 32]>> = Mutex::new(BTreeMap::new());
+    let it = fs::metadata(path)?;
+    let version = [it.dev() as i64, it.ino() as i64, it.len() as i64, it.ctime(), it.ctime_nsec()];
+    let mut known = KNOWN.lock().expect("a panic aborts");
+    let hash =
+        known.get(&version).copied().map_or_else(|| fs::read(path).map(|bytes| fingerprint(&bytes)), Ok)?;
+    known.insert(version, hash);
+    Ok(hash)
+}
+
+/// Adds a worker's process to a share. Its `shared` ranges are left out.
+pub fn read(
+    worker: WorkerId,
+    pid: u32,
+    shared: &[Range<usize>],
+    share: &mut Share,
+    earlier: &Share,
+) -> io::Result<()> {
+    let open = |name| File::open(format!("/proc/{pid}/{name}"));
+    let (pagemap, memory, mut mappings) = (open("pagemap")?, open("mem")?, Vec::new());
+    for line in fs::read_to_string(format!("/proc/{pid}/maps"))?.lines() {
+        let fields: Vec<&str> = line.splitn(6, ' ').map(str::trim).collect();
+        let number = |text: &str| usize::from_str_radix(text, 16).map_err(io::Error::other);
+        let (start, end) = fields[0].split_once('-').ok_or(io::ErrorKind::InvalidData)?;
+        let (whole, access, name) = (number(start)?..number(end)?, fields[1], *fields.get(5).unwrap_or(&""));
+        for range in outside(whole.clone(), shared) {
+            if name.starts_with(NODES_FILES) {
+                // A thread may be asleep on a word there. It must find that the word has changed.
+                mappings.push(blank(range, ProtFlags::READ | ProtFlags::WRITE));
+                continue;
+            }
+            let backing = backing(name, access, (number(fields[2])? + range.start - whole.start) as u64)?;
+            let written = if backing == Backing::Kernel { Vec::new() } else { written(&range, &pagemap)? };
+            written.iter().try_for_each(|run| share.read(Some(worker), run.clone(), &memory, earlier))?;
+            let allowed =
+                [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)].into_iter();
+            let protection = allowed.filter(|it| access.contains(it.0)).map(|it| it.1.bits() as i32).sum();
+            let runs =
+                written.iter().map(|run| run.start.start().0 as usize..run.end.start().0 as usize).collect();
+            mappings.push(Mapping { range, protection, backing, runs });
+        }
+    }
+    mappings.extend(shared.iter().map(|range| blank(range.clone(), ProtFlags::empty())));
+    share.processes.insert(worker, Blueprint { mappings });
+    Ok(())
+}
+
+fn blank(range: Range<usize>, protection: ProtFlags) -> Mapping {
+    Mapping { range, protection: protection.bits() as i32, backing: Backing::Nothing, runs: Vec::new() }
+}
+
+fn backing(name: &str, access: &str, offset: u64) -> io::Result<Backing> {
+    let refusal = |what| Err(io::Error::other(format!("it has mapped {name}, which {what}")));
+    match name {
+        _ if access.contains('s') && access.contains('w') => refusal("other processes may write"),
+        _ if name.ends_with(" (deleted)") => refusal("has been replaced or removed"),
+        _ if name.starts_with('/') => Ok(Backing::File(name.into(), offset, hash_of(name.as_ref())?)),
+        "[heap]" => Ok(Backing::Break),
+        "[stack]" => Ok(Backing::Stack),
+        _ if name.is_empty() || name.starts_with("[anon") => Ok(Backing::Nothing),
+        _ => Ok(Backing::Kernel),
+    }
+}
+
+/// The parts of `range` that none of the `others` covers.
+fn outside(range: Range<usize>, others: &[Range<usize>]) -> Vec<Range<usize>> {
+    others.iter().fold(vec![range], |parts, other| {
+        let cut =
+            |part: Range<usize>| [part.start..part.end.min(other.start), part.start.max(other.end)..part.end];
+        parts.into_iter().flat_map(cut).filter(|part| !part.is_empty()).collect()
+    })
+}
+
+/// The runs of pages that the process has a copy of its own of.
+fn written(range: &Range<usize>, pagemap: &File) -> io::Result<Vec<Range<Page>>> {
+    let (first, mut entries) = (Address(range.start as u64).page().0, vec![[0; 8]; range.len() / PAGE_SIZE]);
+    pagemap.read_exact_at(entries.as_flattened_mut(), first * 8)?;
+    let is_own = |entry: u64| entry & (PRESENT | SWAPPED) != 0 && entry & OF_FILE == 0;
+    Ok(runs((first..).zip(entries).filter(|it| is_own(u64::from_ne_bytes(it.1))).map(|it| Page(it.0)))
+        .collect())
+}

@@ -1,0 +1,130 @@
+//! The shares of checkpoints that this machine keeps in its memory.
+//!
+//! A share holds some of the shared pages, and the private memory of one machine's workers. It has in common with the
+//! share before it every page that did not change, so only the others take room and are sent. A page of zeroes in
+//! shared memory is left out.
+
+use lockclock_memory::{PAGE_SIZE, Page, PageBytes};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{CheckpointId, ShareId};
+use lockclock_sys::warden::Blueprint;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+/// Pages that are sent together, and that are read together.
+const PIECE_PAGES: usize = 1024;
+const READ_PAGES: usize = 64;
+
+/// A page of one worker's own memory, or else of shared memory.
+pub type Key = (Option<WorkerId>, Page);
+
+/// One machine's part of a checkpoint.
+#[derive(Clone, Default)]
+pub struct Share {
+    pub pages: BTreeMap<Key, Arc<PageBytes>>,
+    pub processes: BTreeMap<WorkerId, Blueprint>,
+}
+
+/// Part of the difference between a share and the one before it.
+#[derive(Serialize, Deserialize)]
+pub struct Piece {
+    id: ShareId,
+    base: Option<ShareId>,
+    keys: Vec<Key>,
+    bytes: ByteBuf,
+    /// In the last piece: the pages that are gone, and the processes.
+    rest: Option<(Vec<Key>, BTreeMap<WorkerId, Blueprint>)>,
+}
+
+#[derive(Default)]
+pub struct Shares {
+    whole: BTreeMap<ShareId, Arc<Share>>,
+    partial: BTreeMap<ShareId, Share>,
+}
+
+impl Share {
+    /// Reads a run of pages from a file in which each lies at its address. One that is as it was in `earlier` is shared
+    /// with that.
+    pub fn read(
+        &mut self,
+        owner: Option<WorkerId>,
+        pages: Range<Page>,
+        file: &File,
+        earlier: &Self,
+    ) -> io::Result<()> {
+        let mut buffer = vec![[0; PAGE_SIZE]; READ_PAGES.min((pages.end.0 - pages.start.0) as usize)];
+        for first in (pages.start.0..pages.end.0).step_by(READ_PAGES) {
+            let buffer = &mut buffer[..READ_PAGES.min((pages.end.0 - first) as usize)];
+            file.read_exact_at(buffer.as_flattened_mut(), Page(first).start().0)?;
+            for (key, bytes) in (first..).map(|page| (owner, Page(page))).zip(&*buffer) {
+                match earlier.pages.get(&key) {
+                    Some(known) if **known == *bytes => self.pages.insert(key, known.clone()),
+                    _ if owner.is_none() && *bytes == [0; PAGE_SIZE] => None,
+                    _ => self.pages.insert(key, Arc::new(*bytes)),
+                };
+            }
+        }
+        Ok(())
+    }
+
+    /// The pages of one owner, in order.
+    pub fn of(&self, owner: Option<WorkerId>) -> impl Iterator<Item = (Page, &Arc<PageBytes>)> {
+        self.pages.range((owner, Page(0))..(owner, Page(u64::MAX))).map(|(key, bytes)| (key.1, bytes))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        (self.pages.len() * PAGE_SIZE) as u64
+    }
+
+    /// What makes this share of `base`, for a machine that has that. Gives the bytes in those pieces too.
+    pub fn pieces(&self, id: ShareId, base: Option<(ShareId, &Self)>) -> (impl Iterator<Item = Piece>, u64) {
+        let earlier = base.map(|(_, share)| &share.pages);
+        let is_new =
+            |key, bytes| earlier.and_then(|it| it.get(key)).is_none_or(|known| !Arc::ptr_eq(known, bytes));
+        let new: Vec<_> = self.pages.iter().filter(|&(key, bytes)| is_new(key, bytes)).collect();
+        let gone = earlier.into_iter().flat_map(BTreeMap::keys).filter(|key| !self.pages.contains_key(key));
+        let (mut rest, base) = (Some((gone.copied().collect(), self.processes.clone())), base.map(|it| it.0));
+        let (last, bytes) = (new.len() / PIECE_PAGES, (new.len() * PAGE_SIZE) as u64);
+        let pieces = (0..=last).map(move |index| {
+            let pages = new[index * PIECE_PAGES..].iter().take(PIECE_PAGES);
+            let (keys, bytes): (_, Vec<&[u8]>) = pages.map(|&(key, bytes)| (*key, &bytes[..])).unzip();
+            Piece { id, base, keys, bytes: bytes.concat().into(), rest: rest.take_if(|_| index == last) }
+        });
+        (pieces, bytes)
+    }
+}
+
+impl Shares {
+    pub fn whole(&self) -> Vec<ShareId> {
+        self.whole.keys().copied().collect()
+    }
+
+    pub fn get(&self, id: ShareId) -> Option<Arc<Share>> {
+        self.whole.get(&id).cloned()
+    }
+
+    pub fn insert(&mut self, id: ShareId, share: Arc<Share>) {
+        self.whole.insert(id, share);
+    }
+
+    pub fn keep_only(&mut self, checkpoint: Option<CheckpointId>) {
+        self.whole.retain(|id, _| Some(id.0) == checkpoint);
+        self.partial.clear();
+    }
+
+    /// Takes the next piece of a share.
+    pub fn take(&mut self, Piece { id, base, keys, bytes, rest }: Piece) {
+        let base = || base.map_or_else(Share::default, |base| Share::clone(&self.whole[&base]));
+        let mut share = self.partial.remove(&id).unwrap_or_else(base);
+        share.pages.extend(keys.into_iter().zip(bytes.as_chunks().0.iter().map(|bytes| Arc::new(*bytes))));
+        let Some((gone, processes)) = rest else { return drop(self.partial.insert(id, share)) };
+        gone.iter().for_each(|key| drop(share.pages.remove(key)));
+        self.insert(id, Arc::new(Share { processes, ..share }));
+    }
+}

@@ -1,0 +1,203 @@
+//! A warden's life: it beats, serves in each incarnation that it is a member of, and votes when that fails.
+//!
+//! One that is no member waits as a spare, and is taken into the next.
+
+use super::head::{self, Up};
+use super::member::Member;
+use super::network::{Message, Network};
+use super::state::{Term, Warden};
+use super::{input, nodes};
+use crate::launch::event::Interrupted;
+use crate::launch::setting::Setting;
+use crate::status::picture::Picture;
+use crate::terminal::say;
+use anyhow::Context;
+use lockclock_node::seal::{fingerprint, random};
+use lockclock_protocol::job::Ending;
+use lockclock_protocol::restart::{Beat, Peer};
+use serde_bytes::ByteBuf;
+use signal_hook::consts::SIGPIPE;
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+/// Beats in each failure timeout, and the longest time between two.
+const BEATS: u32 = 10;
+const MAX_BEAT_GAP: Duration = Duration::from_millis(250);
+/// How long the machines may take to start.
+const FORMING_PATIENCE: Duration = Duration::from_secs(60);
+const FORMING_REMARK: Duration = Duration::from_secs(8);
+/// How long a warden goes on after it has lost the majority.
+const MAJORITY_PATIENCE: Duration = Duration::from_secs(30);
+/// How long it stays to tell the others of the job's end.
+const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
+const LAST_BEAT_TIME: Duration = Duration::from_millis(20);
+/// How long a port is tried that a warden which was killed may still hold.
+const PORT_PATIENCE: Duration = Duration::from_secs(3);
+
+/// Whose standard input and output are the job's.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Streams {
+    /// The input of the first machine's first warden, and the output of whichever warden conducts.
+    Own,
+    /// Those of the head, which speaks over this warden's.
+    Heads,
+}
+
+/// Serves until the job has ended. Gives how, and the last picture of it that was taken here.
+pub fn run(setting: Setting, streams: Streams) -> anyhow::Result<(Ending, Option<Picture>)> {
+    let warden = start(setting, streams)?;
+    let (mut served, mut picture) = (None, None);
+    let status = nodes::listen_for_status(&warden)?;
+    let ending = loop {
+        let number = |state: &super::state::State| state.run.incarnation.as_ref().map(|it| it.number);
+        let next = warden.wait(Duration::MAX, |state| match state.agreement.ending() {
+            None => (number(state) != served).then_some(None),
+            ending => Some(ending.cloned()),
+        });
+        if let Some(ending) = next.flatten() {
+            break ending;
+        }
+        let term = warden.term().expect("there is a new one");
+        if served.is_none() && streams == Streams::Own && term.incarnation.founder == warden.me {
+            input::keep_own(&warden);
+        }
+        served = Some(term.incarnation.number);
+        if term.incarnation.place_of(warden.me).is_some() {
+            picture = Member::serve(term.clone(), &status).or(picture);
+            vote(&term);
+        } else if streams == Streams::Own {
+            say("the job is running without this machine, and will take it in at its next restart");
+        }
+    };
+    warden.wait(FAREWELL_PATIENCE, |state| state.agreement.is_end_known(warden.now()).then_some(()));
+    thread::sleep(LAST_BEAT_TIME);
+    Ok((ending, picture))
+}
+
+fn start(setting: Setting, streams: Streams) -> anyhow::Result<Arc<Warden>> {
+    let machine = setting.cluster.own_machine().expect("a warden is one machine's");
+    let plan = setting.plan()?;
+    let (addresses, timeout) = (setting.wardens_addresses()?, setting.job.failure_timeout);
+    let address = addresses[usize::from(machine)];
+    let identity =
+        fingerprint(format!("{:?} {}", plan.identity, lockclock_node::version::Version::own()).as_bytes());
+    let me = Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks() };
+    let warden =
+        Arc::new(Warden::new(setting, me, Network { addresses, key: plan.key, identity, timeout }, streams));
+    let listen = || {
+        let listener = warden.clone();
+        warden.network.listen(machine, move |messages| hear(&listener, messages))
+    };
+    while let Err(error) = listen() {
+        if error.kind() != io::ErrorKind::AddrInUse || warden.now() > PORT_PATIENCE {
+            return Err(error)
+                .with_context(|| format!("cannot listen at {address}; check --hosts and --port"));
+        }
+        thread::sleep(MAX_BEAT_GAP);
+    }
+    if streams == Streams::Heads {
+        head::obey(&warden);
+    }
+    let beater = warden.clone();
+    thread::spawn(move || beat(&beater));
+    Ok(warden)
+}
+
+/// The same for all processes under one running kernel. A disk that has lost power may have lost writes too.
+fn name_of_disks() -> u64 {
+    let read =
+        |name| std::fs::read(format!("/proc/sys/kernel/{name}")).unwrap_or_else(|_| random::<8>().into());
+    let hash = fingerprint(&[read("random/boot_id"), read("hostname")].concat());
+    u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
+}
+
+fn vote(term: &Term) {
+    term.warden.with(|state| {
+        if term.is_current(state) && state.agreement.ending().is_none() {
+            state.agreement.vote(state.run.cause.clone(), state.holding(), term.warden.now());
+        }
+    });
+}
+
+/// Takes what comes over one connection.
+fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
+    let mut sender: Option<(Peer, Term)> = None;
+    for message in messages {
+        match (message, &sender) {
+            (Message::Beat(beat), _) => {
+                let (from, number) = (beat.from, Beat::incarnation(&beat));
+                warden.with(|state| state.agreement.handle_beat(*beat, warden.now()));
+                let is_its = |term: &Term| {
+                    Some(term.incarnation.number) == number && term.incarnation.place_of(from).is_some()
+                };
+                sender = warden.term().filter(is_its).map(|term| (from, term));
+            }
+            (Message::Note(note), Some((from, term))) => _ = term.with(|state| term.take(state, *from, note)),
+            (Message::Note(_), None) => return,
+        }
+    }
+}
+
+/// Beats for ever, and gives up when too few machines answer.
+fn beat(warden: &Warden) {
+    let (network, timeout) = (&warden.network, warden.network.timeout);
+    let others = (0..warden.setting.job.machines).filter(|&machine| machine != warden.me.machine);
+    let links: Vec<_> = others.map(|machine| (machine, network.beats_to(machine))).collect();
+    let (mut deadline, mut has_remarked) = (Instant::now() + FORMING_PATIENCE, false);
+    loop {
+        let (news, is_formed) = warden.with(|state| {
+            let (agreement, now) = (&mut state.agreement, warden.now());
+            agreement.advance(now);
+            links.iter().for_each(|(machine, link)| drop(link.send(agreement.beat_for(*machine, now))));
+            let hosts = &warden.setting.cluster.hosts;
+            let missing = || {
+                Vec::from_iter(agreement.missing(now).into_iter().map(|it| &*hosts[usize::from(it)].name))
+                    .join(", ")
+            };
+            if agreement.hears_majority(now) {
+                deadline = Instant::now() + MAJORITY_PATIENCE;
+            } else if Instant::now() > deadline {
+                let reason = format!("giving up, since too many machines do not answer: {}", missing());
+                agreement.give_up(Ending { status: Ending::FAILED, reason: Some(reason) });
+            } else if agreement.current().is_none()
+                && now > FORMING_REMARK
+                && !std::mem::replace(&mut has_remarked, true)
+            {
+                say(format_args!(
+                    "still waiting for {}: check that the same command and key are used there",
+                    missing()
+                ));
+            }
+            (agreement.news(), agreement.current().is_some())
+        });
+        let gap = if is_formed { (timeout / BEATS).min(MAX_BEAT_GAP) } else { LAST_BEAT_TIME };
+        warden.wait(gap, |state| (state.agreement.news() != news).then_some(()));
+    }
+}
+
+impl Term {
+    /// Shows what is left of output that begins at `offset`, and is final. Returns once it is known to be out.
+    pub fn show(&self, offset: u64, output: &[u8]) -> Result<(), super::state::Over> {
+        let end = offset + output.len() as u64;
+        let start = self.with(|state| state.agreement.shown())?.clamp(offset, end);
+        let rest = &output[(start - offset) as usize..];
+        match self.warden.streams {
+            Streams::Heads => {
+                let pieces = (start..).step_by(head::PIECE_BYTES).zip(rest.chunks(head::PIECE_BYTES));
+                pieces.for_each(|(offset, piece)| head::tell(&Up::Output(offset, ByteBuf::from(piece))));
+            }
+            Streams::Own => {
+                let written = io::stdout().write_all(rest).and_then(|()| io::stdout().flush());
+                self.warden.with(|state| match written {
+                    Ok(()) => state.agreement.note_shown(end),
+                    Err(_) => {
+                        state.agreement.end(Ending { status: Interrupted(SIGPIPE).status(), reason: None })
+                    }
+                });
+            }
+        }
+        self.wait(|state| (state.agreement.shown() >= end).then_some(()))
+    }
+}

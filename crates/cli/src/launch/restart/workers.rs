@@ -1,0 +1,183 @@
+//! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
+
+use super::files::Recorder;
+use super::input::Feed;
+use super::notes::Note;
+use super::process::hash_of;
+use super::shares::Share;
+use super::state::{Over, Term};
+use lockclock_node::seal::random;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{Census, Claim};
+use lockclock_sys::warden::{
+    self, Backing, Change, FromWorker, Preparation, Standing, Tally, ToWorker, encode,
+};
+use rustix::net::sockopt::socket_peercred;
+use std::collections::BTreeMap;
+use std::io;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
+use std::sync::{Arc, Mutex};
+use std::thread;
+
+/// What a worker is doing.
+pub enum Phase {
+    /// It is to become the process that this share has.
+    Unborn(Arc<Share>),
+    Running,
+    /// It has been asked something, and stands still.
+    Asked,
+    Paused(Standing),
+    Prepared(Preparation),
+    Restored,
+}
+
+/// A worker that has not left.
+pub struct Worker {
+    pub phase: Phase,
+    /// Its process and its socket, once it has said hello.
+    pub line: Option<(u32, Arc<UnixStream>)>,
+    /// Its program's thread, once that can be asked to pause.
+    pub thread: Option<i32>,
+}
+
+/// One incarnation's workers on this machine.
+#[derive(Default)]
+pub struct WorkerState {
+    pub all: BTreeMap<WorkerId, Worker>,
+    pub may_revive: bool,
+    pub is_pausing: bool,
+    /// The passes of those that have left.
+    pub departed: Census,
+    /// What has been written since the last attempt at a checkpoint, by those that have left or prepared.
+    pub claim: Claim,
+    pub feed: Feed,
+    pub recorder: Arc<Mutex<Recorder>>,
+}
+
+impl Worker {
+    /// Gives an order to a worker that stands still. If it has died, its node says so.
+    pub fn order(&mut self, order: &ToWorker, phase: Phase) {
+        self.line.iter().for_each(|(_, socket)| drop(warden::send(socket, &encode(order))));
+        self.phase = phase;
+    }
+}
+
+/// Adds what a worker has written to its machine's claim.
+pub fn add_to_claim(claim: &mut Claim, worker: WorkerId, tally: &Tally) {
+    let is_main = worker == WorkerId(0);
+    claim[usize::from(is_main)].add(tally.open.blocks());
+    claim[1 + usize::from(is_main)].add(tally.written.blocks());
+}
+
+/// Where one incarnation's workers find their warden. Dropping this closes it.
+pub struct Door {
+    pub name: String,
+    listener: UnixListener,
+}
+
+impl Door {
+    pub fn open(term: &Term) -> io::Result<Self> {
+        let name = format!("lockclock-warden/{:016x}", u64::from_le_bytes(random()));
+        let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
+        let (term, accepting) = (term.clone(), listener.try_clone()?);
+        thread::spawn(move || {
+            for socket in accepting.incoming().map_while(Result::ok) {
+                let term = term.clone();
+                thread::spawn(move || serve(&term, &Arc::new(socket)));
+            }
+        });
+        Ok(Self { name, listener })
+    }
+}
+
+impl Drop for Door {
+    fn drop(&mut self) {
+        let _ = rustix::net::shutdown(&self.listener, rustix::net::Shutdown::Both);
+    }
+}
+
+fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
+    let peer =
+        socket_peercred(socket).ok().filter(|peer| peer.uid == rustix::process::geteuid()).ok_or(Over)?;
+    let pid = peer.pid.as_raw_pid() as u32;
+    let id = term.wait(|state| state.run.nodes.workers.get(&pid).copied())?;
+    let go = || warden::send(socket, &encode(&ToWorker::Go)).map_err(|_| Over);
+    let enter =
+        |phase| term.with(|state| state.run.workers.all.get_mut(&id).map(|it| it.phase = phase)).map(drop);
+    loop {
+        match warden::receive(socket).map_err(|_| Over)? {
+            FromWorker::Hello => greet(term, id, pid, socket)?,
+            FromWorker::Change(change) => record(term, pid, change).and_then(|()| go())?,
+            FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
+            FromWorker::Paused(standing) => term.with(|state| {
+                let WorkerState { all, is_pausing, .. } = &mut state.run.workers;
+                match all.get_mut(&id) {
+                    Some(worker) if *is_pausing => worker.phase = Phase::Paused(standing),
+                    _ => drop(go()),
+                }
+            })?,
+            FromWorker::Prepared(outcome) => enter(Phase::Prepared(outcome))?,
+            FromWorker::Running(thread) => term.with(|state| {
+                let worker = state.run.workers.all.get_mut(&id).expect("it has said hello");
+                worker.thread = Some(thread);
+                match worker.phase {
+                    Phase::Unborn(_) => worker.phase = Phase::Restored,
+                    _ => drop(go()),
+                }
+            })?,
+            FromWorker::Leaving(tally) => {
+                term.with(|state| {
+                    let workers = &mut state.run.workers;
+                    workers.all.remove(&id);
+                    workers.departed.add_passes(&tally.passes);
+                    add_to_claim(&mut workers.claim, id, &tally);
+                })?;
+                go()?;
+            }
+        }
+    }
+}
+
+/// Lets a new worker begin, or sends it the process that it is to become.
+fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Result<(), Over> {
+    let share = term.wait(|state| {
+        let WorkerState { all, may_revive, .. } = &mut state.run.workers;
+        let worker = all.entry(id).or_insert(Worker { phase: Phase::Running, line: None, thread: None });
+        worker.line = Some((pid, socket.clone()));
+        if let Phase::Unborn(share) = &worker.phase {
+            may_revive.then(|| Some(share.clone()))
+        } else {
+            Some(None)
+        }
+    })?;
+    let send = |bytes: &[u8]| warden::send(socket, bytes).map_err(|_| Over);
+    let Some(share) = share else { return send(&encode(&ToWorker::Go)) };
+    let blueprint = &share.processes[&id];
+    for mapping in &blueprint.mappings {
+        if let Backing::File(path, _, hash) = &mapping.backing
+            && hash_of(path).ok() != Some(*hash)
+        {
+            let host = term.host(term.warden.me);
+            return Err(term.stop(format!(
+                "the job cannot go back to its checkpoint: {} has changed on {host}",
+                path.display()
+            )));
+        }
+    }
+    send(&encode(&ToWorker::Become(blueprint.clone())))?;
+    share.of(Some(id)).try_for_each(|(_, bytes)| send(&bytes[..]))
+}
+
+/// Returns once every member could undo a change, and no other incarnation can have begun.
+fn record(term: &Term, pid: u32, change: Change) -> Result<(), Over> {
+    let (me, recorder) = (term.warden.me, term.with(|state| state.run.workers.recorder.clone())?);
+    let mut recorder = recorder.lock().expect("a panic aborts");
+    let records = recorder.prepare(pid, change);
+    if !records.is_empty() {
+        term.with(|state| state.run.noted = 0)?;
+        term.send(term.conductor(), Note::Undo(me, recorder.interval, records))?;
+        term.wait(|state| (state.run.noted == term.incarnation.members.len()).then_some(()))?;
+    }
+    term.wait(|state| state.agreement.has_lease(term.warden.now()).then_some(()))
+}

@@ -1,0 +1,116 @@
+//! Standing still for a checkpoint, and joining a new job as the same worker.
+//!
+//! A pause begins between calls, or where the program's one call is about to look for its answer. No ticket for a sleep
+//! is held there, so nothing refers to the line or to the image, and both can be replaced.
+
+use super::calls;
+use super::fatal::fatal;
+use super::inside::inside;
+use super::state::{runtime, with_driver};
+use lockclock_protocol::call::Call;
+use lockclock_sys::futex::Deadline;
+use lockclock_sys::warden::{Standing, Tally};
+use std::cell::Cell;
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::sync::OnceLock;
+use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
+use std::time::Duration;
+
+/// The longest that a call which must first get further sleeps, since a seat does not wake the line.
+const SETTLING_PACE: Duration = Duration::from_millis(1);
+
+static ON_PAUSE: OnceLock<fn()> = OnceLock::new();
+
+thread_local! {
+    static IS_WANTED: Cell<bool> = const { Cell::new(false) };
+    /// The calls that this thread is in, and two for each thing that a pause must not cut in two.
+    static DEPTH: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Has `stand_still` called for each pause, on a private stack, by the thread that was asked.
+pub fn on_pause(stand_still: fn()) {
+    ON_PAUSE.get_or_init(|| stand_still);
+}
+
+/// For a signal's handler: pauses now, or at the thread's next chance within a call. Ask again if there is none.
+pub fn request() {
+    IS_WANTED.set(true);
+    if DEPTH.get() == 0 && !inside() {
+        within(1, take_chance);
+    } else {
+        runtime().news().wake();
+    }
+}
+
+/// Runs `work` with no pause in it.
+pub fn forbidden<T>(work: impl FnOnce() -> T) -> T {
+    within(2, work)
+}
+
+pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
+    DEPTH.set(DEPTH.get() + depth);
+    compiler_fence(SeqCst);
+    let result = work();
+    compiler_fence(SeqCst);
+    DEPTH.set(DEPTH.get() - depth);
+    result
+}
+
+pub(super) fn take_chance() {
+    if IS_WANTED.get() && DEPTH.get() == 1 {
+        ON_PAUSE.get().inspect(|stand_still| forbidden(stand_still));
+        IS_WANTED.set(false);
+    }
+}
+
+/// Takes the call in progress to its end, or to where it only waits for another worker.
+pub fn settle() -> Standing {
+    loop {
+        let ticket = runtime().news().ticket();
+        match with_driver(|driver| driver.standing()) {
+            Some(standing) => return standing,
+            None => ticket.wait(Some(Deadline::after(SETTLING_PACE))),
+        }
+    }
+}
+
+/// What the worker has done, for when it leaves.
+pub fn tally() -> Tally {
+    super::on_private_stack(|| with_driver(|driver| driver.tally()))
+}
+
+/// The descriptor by which the node is woken.
+pub fn bell() -> RawFd {
+    with_driver(|driver| driver.bell())
+}
+
+/// Runs `wait`, which is given the shared ranges, while no thread can use the line. The worker must have [`settle`]d.
+///
+/// If the process is a copy by the time that `wait` returns, that must give the description of its new line. The worker
+/// then joins that job, and takes its locks and makes its unsent writes again. After `await_others`, it is back in the
+/// call that it was blocked in.
+pub fn freeze(wait: impl FnOnce(Vec<Range<usize>>) -> Option<String>, await_others: impl FnOnce()) {
+    let resumption = with_driver(|driver| {
+        let (resumption, ranges) = driver.prepare();
+        let line = wait(ranges)?;
+        if let Err(error) = driver.rejoin(&line) {
+            fatal(format_args!("cannot join the job again: {error}"));
+        }
+        Some(resumption)
+    });
+    let Some(resumption) = resumption else { return };
+    for &lock in &resumption.held {
+        calls::make(Call::Lock(lock), None).expect("no other worker held it");
+    }
+    for (page, diff) in &resumption.unsent {
+        for (offset, bytes) in diff.runs() {
+            // SAFETY: the program stored these bytes there, and the page faults in as it did then.
+            unsafe {
+                (page.start().0 as *mut u8).add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
+            };
+        }
+    }
+    await_others();
+    with_driver(|driver| driver.resume(resumption));
+}

@@ -1,0 +1,50 @@
+//! Sets of pages from all over the address space.
+
+use crate::{Block, Page, PageSet};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Any set of pages, with one bit for each page of the blocks that it reaches.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageMap(BTreeMap<Block, PageSet>);
+
+impl PageMap {
+    /// Adds some pages of each block.
+    pub fn add(&mut self, blocks: impl IntoIterator<Item = (Block, PageSet)>) {
+        for (block, pages) in blocks.into_iter().filter(|(_, pages)| !pages.is_empty()) {
+            *self.0.entry(block).or_default() |= pages;
+        }
+    }
+
+    /// Removes some pages of each block.
+    pub fn remove(&mut self, blocks: impl IntoIterator<Item = (Block, PageSet)>) {
+        for (block, pages) in blocks {
+            let left = self.of(block) & !pages;
+            self.0.remove(&block);
+            self.add([(block, left)]);
+        }
+    }
+
+    /// Its pages in one block.
+    pub fn of(&self, block: Block) -> PageSet {
+        self.0.get(&block).copied().unwrap_or_default()
+    }
+
+    /// Its pages, block by block.
+    pub fn blocks(&self) -> impl Iterator<Item = (Block, PageSet)> {
+        self.0.iter().map(|(&block, &pages)| (block, pages))
+    }
+
+    /// Its pages, in order.
+    pub fn pages(&self) -> impl Iterator<Item = Page> {
+        self.blocks().flat_map(|(block, pages)| block.pages(pages))
+    }
+}
+
+impl FromIterator<Page> for PageMap {
+    fn from_iter<I: IntoIterator<Item = Page>>(pages: I) -> Self {
+        let mut map = Self::default();
+        map.add(pages.into_iter().map(|page| (page.block(), PageSet::of(page))));
+        map
+    }
+}

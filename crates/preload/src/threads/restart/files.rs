@@ -1,0 +1,244 @@
+//! The system calls that a job which restarts must see: those that change files, and sleeps that a pause would end.
+//!
+//! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
+
+use super::{REQUESTS, ask, borrow, connect, is_active, or_wait};
+use crate::threads::trap::{self, SystemCall, child, pointers};
+use libc::*;
+use lockclock::runtime::{self, pause};
+use lockclock_sys::warden::{self, Change, FromWorker, Name, encode};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
+use rustix::io::Errno;
+use std::cell::Cell;
+use std::ffi::{CStr, OsStr};
+use std::os::fd::RawFd;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+
+const CHANGES: [i64; 34] = [
+    SYS_write,
+    SYS_writev,
+    SYS_pwrite64,
+    SYS_pwritev,
+    SYS_pwritev2,
+    SYS_sendfile,
+    SYS_copy_file_range,
+    SYS_splice,
+    SYS_ftruncate,
+    SYS_fallocate,
+    SYS_truncate,
+    SYS_open,
+    SYS_openat,
+    SYS_openat2,
+    SYS_creat,
+    SYS_unlink,
+    SYS_unlinkat,
+    SYS_rmdir,
+    SYS_rename,
+    SYS_renameat,
+    SYS_renameat2,
+    SYS_mkdir,
+    SYS_mkdirat,
+    SYS_symlink,
+    SYS_symlinkat,
+    SYS_link,
+    SYS_linkat,
+    SYS_mknod,
+    SYS_mknodat,
+    SYS_chmod,
+    SYS_fchmodat,
+    SYS_fchmod,
+    SYS_socket,
+    SYS_io_uring_setup,
+];
+/// The kernel makes none of these again after a handler.
+const SLEEPS: [i64; 12] = [
+    SYS_nanosleep,
+    SYS_clock_nanosleep,
+    SYS_poll,
+    SYS_ppoll,
+    SYS_select,
+    SYS_pselect6,
+    SYS_epoll_wait,
+    SYS_epoll_pwait,
+    SYS_pause,
+    SYS_rt_sigsuspend,
+    SYS_rt_sigtimedwait,
+    SYS_futex,
+];
+
+/// The connection on which any thread tells of changes, once there is one.
+static SOCKET: Mutex<RawFd> = Mutex::new(-1);
+
+thread_local! {
+    static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
+}
+
+pub(super) fn socket() -> RawFd {
+    *SOCKET.lock().expect("never poisoned")
+}
+
+pub(super) fn forget_socket() {
+    *SOCKET.lock().expect("never poisoned") = -1;
+}
+
+/// Traps the calls of a thread that is not the program's, if the job restarts.
+pub fn watch_thread() {
+    IS_WATCHED.set(is_active());
+    watch_again();
+}
+
+pub(super) fn watch_again() {
+    if IS_WATCHED.get() {
+        trap::start().expect("the program's thread could be watched");
+    }
+}
+
+/// Whether the calling thread's calls are trapped only for [`make`].
+pub fn is_watched() -> bool {
+    IS_WATCHED.get()
+}
+
+/// Whether a call must be made by [`make`].
+pub fn concerns(call: SystemCall) -> bool {
+    let is_input = || [SYS_read, SYS_readv].contains(&call.number) && call.arguments[0] == 0;
+    let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
+    is_active()
+        && (CHANGES.contains(&call.number) || SLEEPS.contains(&call.number) && is_timed() || is_input())
+        && !child::is_child()
+}
+
+/// Makes a call that [`concerns`] the warden.
+///
+/// # Safety
+/// The call's pointers must be null, or good and private.
+pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
+    // SAFETY: the caller's promise.
+    unsafe {
+        if SLEEPS.contains(&call.number) {
+            return sleep(call);
+        } else if !CHANGES.contains(&call.number) {
+            runtime::privately(|| {
+                with_socket(|socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Starving))))
+            });
+            return call.make_raw();
+        }
+        // A pause would begin a new interval of the log, which knows nothing of this change.
+        pause::forbidden(|| {
+            runtime::privately(|| change_of(call).into_iter().for_each(announce));
+            call.make_raw()
+        })
+    }
+}
+
+/// To be told before the runtime itself stores these bytes of a file, or at its offset. No pause may come between.
+pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
+    if is_active() {
+        runtime::on_private_stack(move || {
+            runtime::privately(|| bytes(file, offset, length as u64).into_iter().for_each(announce))
+        });
+    }
+}
+
+/// To be told before the program starts another.
+pub fn before_spawn() {
+    if is_active() {
+        runtime::privately(|| announce(Change::Irreversible("ran another program".into())));
+    }
+}
+
+fn with_socket(work: impl FnOnce(RawFd)) {
+    let mut socket = SOCKET.lock().expect("never poisoned");
+    if *socket < 0 {
+        *socket = connect();
+    }
+    work(*socket);
+}
+
+fn announce(change: Change) {
+    with_socket(|socket| drop(ask(socket, &encode(&FromWorker::Change(change)))));
+}
+
+/// Makes it again for as long as only a pause ends it. A sleep of a given length goes on with what is left.
+unsafe fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
+    let mut left = timespec { tv_sec: 0, tv_nsec: 0 };
+    let is_relative = call.number == SYS_clock_nanosleep && call.arguments[1] == 0;
+    let length =
+        [(call.number == SYS_nanosleep, 0), (is_relative, 2)].into_iter().find(|it| it.0).map(|it| it.1);
+    if let Some(index) = length.filter(|index| call.arguments[index + 1] == 0) {
+        call.arguments[index + 1] = &raw mut left as usize;
+    }
+    loop {
+        let before = (REQUESTS.load(Relaxed), runtime::signals_relayed());
+        // SAFETY: the caller's promise.
+        let result = unsafe { call.make_raw() };
+        if result != Err(Errno::INTR)
+            || REQUESTS.load(Relaxed) == before.0
+            || runtime::signals_relayed() != before.1
+        {
+            return result;
+        }
+        length.inspect(|&index| call.arguments[index] = call.arguments[index + 1]);
+    }
+}
+
+/// The change that writing so many bytes makes, if the descriptor is that of a file with a name.
+fn bytes(file: RawFd, offset: Option<u64>, length: u64) -> Option<Change> {
+    let status = fstat(borrow(Some(file).filter(|&file| file >= 0)?)).ok()?;
+    (FileType::from_raw_mode(status.st_mode) == FileType::RegularFile && status.st_nlink > 0).then_some(())?;
+    let appends = fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) && length != u64::MAX;
+    let start = if appends { status.st_size as u64 } else { offset.or_else(|| tell(borrow(file)).ok())? };
+    Some(Change::Bytes(file, start..start.saturating_add(length)))
+}
+
+#[allow(non_upper_case_globals)]
+unsafe fn change_of(call: SystemCall) -> Option<Change> {
+    let [a, b, c, d, e, _] = call.arguments;
+    // SAFETY: the caller's pointers are null or good.
+    let name = |directory: usize, path: usize, follows| unsafe {
+        let path = OsStr::from_bytes(CStr::from_ptr((path as *const c_char).as_ref()?).to_bytes()).into();
+        Some(Name { directory: directory as RawFd, path, follows })
+    };
+    // SAFETY: as above.
+    let (total, word) = (
+        || unsafe { pointers::vectors(b, c) }.map(|it| it.iov_len as u64).sum(),
+        |at: usize| unsafe { (at as *const u64).as_ref().copied() },
+    );
+    let open = |name: Option<Name>, flags: usize| match flags as c_int {
+        flags if flags & O_TRUNC != 0 => name.map(Change::Removal),
+        flags => name.filter(|_| flags & O_CREAT != 0).map(Change::Creation),
+    };
+    let (here, file) = (AT_FDCWD as usize, a as RawFd);
+    match call.number {
+        SYS_write => bytes(file, None, c as u64),
+        SYS_writev => bytes(file, None, total()),
+        SYS_pwrite64 => bytes(file, Some(d as u64), c as u64),
+        SYS_pwritev | SYS_pwritev2 => bytes(file, (d != usize::MAX).then_some(d as u64), total()),
+        SYS_sendfile => bytes(file, None, d as u64),
+        SYS_copy_file_range | SYS_splice => bytes(c as RawFd, word(d), e as u64),
+        SYS_ftruncate => bytes(file, Some(b as u64), u64::MAX),
+        SYS_fallocate if b as c_int & !FALLOC_FL_KEEP_SIZE != 0 => bytes(file, Some(c as u64), u64::MAX),
+        SYS_fallocate | SYS_fchmod => bytes(file, Some(0), 0),
+        SYS_open => open(name(here, a, true), b),
+        SYS_openat => open(name(a, b, true), c),
+        SYS_openat2 => open(name(a, b, true), word(c)? as usize),
+        SYS_creat | SYS_truncate => name(here, a, true).map(Change::Removal),
+        SYS_unlink | SYS_rmdir => name(here, a, false).map(Change::Removal),
+        SYS_unlinkat => name(a, b, false).map(Change::Removal),
+        SYS_rename => Some(Change::Move(name(here, a, false)?, name(here, b, false)?)),
+        SYS_renameat | SYS_renameat2 if call.number == SYS_renameat || e as c_uint & RENAME_EXCHANGE == 0 => {
+            Some(Change::Move(name(a, b, false)?, name(c, d, false)?))
+        }
+        SYS_mkdir | SYS_mknod | SYS_chmod => name(here, a, call.number == SYS_chmod).map(Change::Creation),
+        SYS_mkdirat | SYS_mknodat | SYS_fchmodat => {
+            name(a, b, call.number == SYS_fchmodat).map(Change::Creation)
+        }
+        SYS_symlink => name(here, b, false).map(Change::Creation),
+        SYS_symlinkat => name(b, c, false).map(Change::Creation),
+        SYS_socket if ![AF_INET, AF_INET6].contains(&(a as c_int)) => None,
+        SYS_socket => Some(Change::Irreversible("used the network".into())),
+        SYS_io_uring_setup => Some(Change::Irreversible("used io_uring".into())),
+        _ => Some(Change::Irreversible("made a hard link, or exchanged two names,".into())),
+    }
+}

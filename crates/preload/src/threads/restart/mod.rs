@@ -1,0 +1,177 @@
+//! A worker's part in `--on-failure restart`: standing still for its warden, and coming back as a copy of itself.
+//!
+//! The warden reads the private memory of a process that stands still. So the worker first puts there all that only
+//! the kernel knows: its `threads`' registers, its `descriptors`, and the rest of its `surroundings`. A new process,
+//! which has loaded the same files at the same addresses, overwrites itself with that memory by a `script`, and carries
+//! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to `files` before it is made.
+
+mod descriptors;
+pub mod files;
+mod script;
+mod surroundings;
+mod threads;
+
+use super::{in_program, remote, signals, trap};
+use descriptors::Descriptors;
+use libc::{c_int, siginfo_t, ucontext_t};
+use lockclock::runtime::{self, pause};
+use lockclock_sys::channel::LINE_VARIABLE;
+use lockclock_sys::descriptor::out_of_the_way;
+use lockclock_sys::warden::{self, FromWorker, PAUSE_SIGNAL, ToWorker, encode};
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use std::ops::Range;
+use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed};
+use std::{env, io};
+use surroundings::Surroundings;
+
+static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
+/// The name of the warden's socket, and the connection on which the program's thread speaks to it.
+static DOOR: Mutex<String> = Mutex::new(String::new());
+static CONTROL: AtomicI32 = AtomicI32::new(-1);
+/// How often the program's thread has been asked to pause.
+static REQUESTS: AtomicU64 = AtomicU64::new(0);
+
+/// Whether the job restarts.
+pub fn is_active() -> bool {
+    IS_ACTIVE.load(Relaxed)
+}
+
+/// The warden kills its workers before it goes, so only a process that is about to die can find it gone.
+fn or_wait<T>(result: io::Result<T>) -> T {
+    result.unwrap_or_else(|_| {
+        loop {
+            rustix::event::pause();
+        }
+    })
+}
+
+fn connect() -> RawFd {
+    let attempt = || {
+        let address = SocketAddrUnix::new_abstract_name(DOOR.lock().expect("never poisoned").as_bytes())?;
+        let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        Ok((out_of_the_way(socket), address))
+    };
+    let (socket, address) = attempt()
+        .unwrap_or_else(|error: io::Error| runtime::fatal(format_args!("cannot reach the warden: {error}")));
+    or_wait(rustix::io::retry_on_intr(|| net::connect(&socket, &address)).map_err(Into::into));
+    socket.into_raw_fd()
+}
+
+fn borrow(socket: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: the callers' descriptors are open, or else the call on them only fails.
+    unsafe { BorrowedFd::borrow_raw(socket) }
+}
+
+/// Sends a message that has been encoded, and waits for the answer.
+fn ask(socket: RawFd, message: &[u8]) -> ToWorker {
+    or_wait(warden::send(borrow(socket), message).and_then(|()| warden::receive(borrow(socket))))
+}
+
+fn ask_control(message: &FromWorker) -> ToWorker {
+    ask(CONTROL.load(Relaxed), &encode(message))
+}
+
+/// To be called before the process joins the job. It does not return if it is to be a worker of a checkpoint.
+pub fn greet() {
+    let Ok(door) = env::var(warden::VARIABLE) else { return };
+    *DOOR.lock().expect("never poisoned") = door.clone();
+    CONTROL.store(connect(), Relaxed);
+    if let ToWorker::Become(blueprint) = ask_control(&FromWorker::Hello) {
+        let handover = (CONTROL.load(Relaxed), door, env::var(LINE_VARIABLE).unwrap_or_default());
+        let Err(error) = script::run(&blueprint, handover.0, &encode(&handover));
+        runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
+    }
+    descriptors::note_inherited();
+    IS_ACTIVE.store(true, Relaxed);
+}
+
+/// To be called by the program's thread, before it runs.
+pub fn start() {
+    if is_active() {
+        pause::on_pause(stand_still);
+        trap::keep_signal(PAUSE_SIGNAL, handle, libc::SA_RESTART);
+        signals::Signals::blocked().without(PAUSE_SIGNAL).block();
+        runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
+    }
+}
+
+/// To be called when the worker will write no more shared memory. It never pauses after that.
+pub fn leave() {
+    if is_active() {
+        let tally = pause::tally();
+        runtime::privately(|| ask_control(&FromWorker::Leaving(tally)));
+    }
+}
+
+extern "C" fn handle(_: c_int, _: &siginfo_t, _: &mut ucontext_t) {
+    if !signals::is_programs_thread() {
+        return threads::halt();
+    }
+    REQUESTS.fetch_add(1, Relaxed);
+    // Once its routine has returned, libc is taking the thread apart.
+    if in_program() || runtime::inside() {
+        pause::request();
+    }
+}
+
+/// Does what the warden says, until it says go.
+fn stand_still() {
+    runtime::privately(|| {
+        let blocked = surroundings::block(surroundings::ALL_BUT_TRAPS);
+        let mut order = ToWorker::LookAgain;
+        while let ToWorker::LookAgain = order {
+            order = ask_control(&FromWorker::Paused(pause::settle()));
+        }
+        if let ToWorker::Prepare = order {
+            prepare();
+        }
+        surroundings::block(blocked);
+    });
+}
+
+/// Returns when the warden says go: in this process, or in a copy of it.
+fn prepare() {
+    let own = [CONTROL.load(Relaxed), files::socket(), pause::bell()];
+    let kept = Surroundings::capture().and_then(|it| Ok((it, Descriptors::capture(&own)?)));
+    let wait = |ranges: Vec<Range<usize>>| {
+        let outcome = kept.and_then(|kept| {
+            let message = encode(&FromWorker::Prepared(Ok(ranges)));
+            let is_copy = threads::suspend_all(&mut || {
+                script::forget();
+                drop(ask(CONTROL.load(Relaxed), &message));
+            })?;
+            Ok(is_copy.then_some(kept))
+        });
+        let refuse = |obstacle| drop(ask_control(&FromWorker::Prepared(Err(obstacle))));
+        outcome
+            .map_err(refuse)
+            .ok()?
+            .map(|(surroundings, descriptors)| come_back(&surroundings, &descriptors))
+    };
+    pause::freeze(wait, || {
+        signals::note_moved();
+        remote::forget_nodes();
+        super::atomics::spinning::restart();
+        drop(ask_control(&FromWorker::Running(signals::own_thread())));
+    });
+}
+
+/// In the copy: tells the kernel all that it knew of the original. Gives the description of the new line.
+fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
+    surroundings.restore_signals();
+    threads::release();
+    let (control, door, line): (RawFd, String, String) = script::take_handover();
+    let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
+    // The first number in a line's description is no descriptor.
+    let restored = descriptors.restore(&mut numbers[1..]).and_then(|()| surroundings.restore());
+    if let Err(error) = restored {
+        runtime::fatal(format_args!("a worker of the checkpoint cannot go on: {error}"));
+    }
+    *DOOR.lock().expect("never poisoned") = door;
+    CONTROL.store(numbers.pop().expect("it was added"), Relaxed);
+    files::forget_socket();
+    trap::start().expect("it could be started before");
+    numbers.iter().map(RawFd::to_string).collect::<Vec<_>>().join(",")
+}

@@ -1,0 +1,207 @@
+//! Stopping a process's threads so that their registers lie in its memory, and starting them again in a copy.
+//!
+//! The program's thread signals each of the others, whose handler then waits. The kernel has put that thread's
+//! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
+
+use crate::threads::signals;
+use lockclock::runtime::Deadline;
+use lockclock_sys::warden::PAUSE_SIGNAL;
+use rustix::fs::{Mode, OFlags, RawDir};
+use rustix::thread::futex;
+use std::arch::{asm, naked_asm};
+use std::mem::MaybeUninit;
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+/// The most threads in a process that is saved: it has a deputy for each worker that uses its files.
+const MAX_THREADS: usize = 1 << 14;
+/// How long the other threads get to stop, and how often they are counted.
+const PATIENCE: Duration = Duration::from_millis(500);
+const PACE: Duration = Duration::from_micros(20);
+/// How far into its record of a thread libc may keep the thread's id.
+const RECORD_WORDS: usize = 512;
+
+/// A thread that stands still.
+#[repr(C)]
+struct Thread {
+    stack: AtomicUsize,
+    /// Where libc keeps its record and its thread-local data, and its id within that.
+    record: AtomicUsize,
+    id_word: AtomicUsize,
+    /// Set last.
+    id: AtomicI32,
+}
+
+// SAFETY: all its fields are integers.
+static THREADS: [Thread; MAX_THREADS] = unsafe { std::mem::zeroed() };
+static COUNT: AtomicUsize = AtomicUsize::new(0);
+/// Odd while threads are to stand still.
+static ROUND: AtomicU32 = AtomicU32::new(0);
+
+fn listed() -> &'static [Thread] {
+    &THREADS[..COUNT.load(SeqCst).min(MAX_THREADS)]
+}
+
+fn own_record() -> usize {
+    let record;
+    // SAFETY: the first word of a thread's record is its address.
+    unsafe { asm!("mov {}, fs:0", out(reg) record, options(nostack, readonly)) };
+    record
+}
+
+/// Lists the calling thread, and runs `wait`. True if it has returned in a copy of the process.
+fn suspend(wait: &mut dyn FnMut()) -> bool {
+    extern "C" fn run(work: &mut &mut dyn FnMut()) {
+        work();
+    }
+    let (Some(thread), record, id) =
+        (THREADS.get(COUNT.fetch_add(1, SeqCst)), own_record(), signals::own_thread())
+    else {
+        return false;
+    };
+    // SAFETY: the record is longer than that.
+    let id_word =
+        (0..RECORD_WORDS).map(|index| record + 4 * index).find(|&at| unsafe { *(at as *const i32) } == id);
+    thread.record.store(record, SeqCst);
+    thread.id_word.store(id_word.expect("libc keeps each thread's id"), SeqCst);
+    let mut work = || {
+        thread.id.store(id, SeqCst);
+        wait();
+    };
+    // SAFETY: it calls `run` with the last argument.
+    unsafe { switch(thread, run, &mut (&mut work as &mut dyn FnMut())) }
+}
+
+/// Pushes the registers that a call must keep, stores the stack pointer, and calls `run`. Gives false, unless it
+/// returns by [`resume`].
+#[unsafe(naked)]
+#[allow(improper_ctypes_definitions)]
+unsafe extern "C" fn switch(
+    thread: &Thread,
+    run: extern "C" fn(&mut &mut dyn FnMut()),
+    work: &mut &mut dyn FnMut(),
+) -> bool {
+    naked_asm!(
+        "push rbp",
+        "push rbx",
+        "push r12",
+        "push r13",
+        "push r14",
+        "push r15",
+        "sub rsp, 8",
+        "stmxcsr [rsp]",
+        "fnstcw [rsp + 4]",
+        "mov [rdi], rsp",
+        "mov rdi, rdx",
+        "call rsi",
+        "add rsp, 56",
+        "xor eax, eax",
+        "ret",
+    )
+}
+
+/// Returns from the [`switch`] that left this stack.
+#[unsafe(naked)]
+unsafe extern "C" fn resume(stack: usize) -> ! {
+    naked_asm!(
+        "mov rsp, rdi",
+        "ldmxcsr [rsp]",
+        "fldcw [rsp + 4]",
+        "add rsp, 8",
+        "pop r15",
+        "pop r14",
+        "pop r13",
+        "pop r12",
+        "pop rbx",
+        "pop rbp",
+        "mov eax, 1",
+        "ret",
+    )
+}
+
+/// For the signal's handler in a thread of the runtime's: waits until [`release`].
+pub fn halt() {
+    let round = ROUND.load(SeqCst);
+    let mut wait = || {
+        while ROUND.load(SeqCst) == round {
+            let _ = futex::wait(&ROUND, futex::Flags::PRIVATE, round, None);
+        }
+    };
+    if round % 2 == 1 && suspend(&mut wait) {
+        wait();
+        super::files::watch_again();
+    }
+}
+
+/// Lets the other threads go on.
+pub fn release() {
+    ROUND.fetch_add(1, SeqCst);
+    let _ = futex::wake(&ROUND, futex::Flags::PRIVATE, i32::MAX as u32);
+}
+
+/// Runs `wait` while every thread stands still. It must not allocate, since another may be doing so. True if this has
+/// returned in a copy of the process, whose caller must then [`release`] the others.
+pub fn suspend_all(wait: &mut dyn FnMut()) -> Result<bool, String> {
+    listed().iter().for_each(|thread| thread.id.store(0, SeqCst));
+    COUNT.store(0, SeqCst);
+    ROUND.fetch_add(1, SeqCst);
+    let deadline = Deadline::after(PATIENCE);
+    while signal_others() != Ok(0) || listed().len() == MAX_THREADS {
+        if deadline.has_passed() {
+            release();
+            return Err("has a thread of the runtime's that does not stand still".into());
+        }
+        let _ = rustix::thread::nanosleep(&PACE.try_into().expect("it is short"));
+    }
+    let is_copy = suspend(wait);
+    if !is_copy {
+        release();
+    }
+    Ok(is_copy)
+}
+
+/// Signals the threads that do not yet stand still, and counts them.
+fn signal_others() -> rustix::io::Result<usize> {
+    let tasks = rustix::fs::open(c"/proc/self/task", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let (mut buffer, mut count) = ([MaybeUninit::uninit(); 4096], 0);
+    let (mut entries, own) = (RawDir::new(tasks, &mut buffer), signals::own_thread());
+    while let Some(entry) = entries.next().transpose()? {
+        let id = entry.file_name().to_str().ok().and_then(|name| name.parse().ok());
+        if let Some(id) = id.filter(|&id| id != own && listed().iter().all(|it| it.id.load(SeqCst) != id)) {
+            signals::send_here(id, PAUSE_SIGNAL);
+            count += 1;
+        }
+    }
+    Ok(count)
+}
+
+/// Where a copy begins, as the first thread, with all signals blocked. It starts every other thread, and then becomes
+/// the one whose record it has.
+pub extern "C" fn revive() -> ! {
+    use libc::*;
+    const FLAGS: c_int = CLONE_VM
+        | CLONE_FS
+        | CLONE_FILES
+        | CLONE_SIGHAND
+        | CLONE_THREAD
+        | CLONE_SYSVSEM
+        | CLONE_SETTLS
+        | CLONE_PARENT_SETTID
+        | CLONE_CHILD_CLEARTID;
+    let is_first = |thread: &&Thread| thread.record.load(SeqCst) == own_record();
+    let first = listed().iter().find(is_first).expect("the first thread's record lies where it did");
+    // SAFETY: each thread goes on where it stood, with its own stack and record, and libc's note of its id is renewed.
+    unsafe {
+        *(first.id_word.load(SeqCst) as *mut i32) = signals::own_thread();
+        for thread in listed().iter().filter(|thread| !is_first(thread)) {
+            let (id_word, mut result) = (thread.id_word.load(SeqCst), SYS_clone);
+            asm!(
+                "syscall", "test rax, rax", "jnz 2f", "mov rdi, rsp", "jmp {resume}", "2:",
+                resume = sym resume, inout("rax") result, in("rdi") FLAGS as usize, in("rsi") thread.stack.load(SeqCst),
+                in("rdx") id_word, in("r10") id_word, in("r8") thread.record.load(SeqCst), out("rcx") _, out("r11") _,
+            );
+            assert!(result > 0, "cannot start a thread; raise `ulimit -u`");
+        }
+        resume(first.stack.load(SeqCst))
+    }
+}

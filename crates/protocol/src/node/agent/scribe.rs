@@ -1,0 +1,55 @@
+//! The scribe: a worker without a process, by which a node's driver saves and loads pages for a checkpoint.
+//!
+//! Why it is safe. The scribe is used only while every real worker of the job stands still. Its publication covers all
+//! the node's workers and ends with a round. Once every node's has ended, the scribe is therefore granted just what a
+//! worker would be after a barrier of all. The registry does not know it, so nothing ever waits for it.
+
+use super::Agent;
+use super::client::{Client, Task};
+use crate::context::Context;
+use crate::registry::{Ask, Roster};
+use crate::types::call::Question;
+use crate::wire::ToCoordinator;
+use crate::{ShardId, WorkerId};
+
+impl Agent {
+    pub(super) fn hire_scribe(&mut self, cx: &Context) {
+        self.clients
+            .entry(WorkerId::SCRIBE)
+            .or_insert_with(|| Client { floor: cx.time, ..Client::default() });
+    }
+
+    /// It must have been answered.
+    pub(super) fn dismiss_scribe(&mut self, cx: &mut Context) {
+        self.pages.forget_worker(WorkerId::SCRIBE, cx);
+        self.barriers.forget_worker(WorkerId::SCRIBE, cx);
+        self.locks.forget_worker(WorkerId::SCRIBE);
+        self.clients.remove(&WorkerId::SCRIBE);
+    }
+
+    /// The workers whose writes a publication of this one must find.
+    pub(super) fn team_of(&self, worker: WorkerId) -> Vec<WorkerId> {
+        if worker != WorkerId::SCRIBE {
+            return self.barriers.team_of(worker);
+        }
+        self.clients.iter().filter(|(_, client)| !client.exit_sent).map(|(&worker, _)| worker).collect()
+    }
+
+    pub(super) fn ask_for_round(&mut self, cx: &mut Context) {
+        let scribe = self.client(WorkerId::SCRIBE);
+        scribe.task = Task::Answer { question: Question::Frontier, sent: false };
+        cx.tell_coordinator(ToCoordinator::WantRound(cx.me));
+    }
+
+    pub fn reinstate(&mut self, roster: Roster, cx: &mut Context) {
+        self.is_reinstated = true;
+        if cx.view.primary(ShardId::REGISTRY) == cx.me {
+            cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Reinstate(roster)]));
+        }
+    }
+
+    /// Whether a worker here has created a thread that the registry may not know yet.
+    pub fn has_unregistered_threads(&self) -> bool {
+        self.clients.values().any(|client| client.spawns.unregistered() > 0)
+    }
+}

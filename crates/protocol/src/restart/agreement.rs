@@ -1,0 +1,350 @@
+//! How wardens agree on the next incarnation: one decree of Paxos, among the members of the last.
+//!
+//! There is one message, the [`Beat`], which holds all of its sender's state and is repeated. So any may be lost.
+//!
+//! Why it is safe. A member is one run of a process, so no acceptor ever forgets a promise. A member *votes* only after
+//! it has killed its workers, and from then on it confirms no checkpoint and renews no lease. A successor is composed
+//! from the votes of a majority, so it starts from any checkpoint that all had confirmed. And it is composed only when
+//! each member has voted, or has been silent at a majority for longer than a lease lasts.
+
+use super::{Holding, Incarnation, Peer};
+use crate::types::job::Ending;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// The part of the failure timeout for which a lease lasts, so that clocks may run at different rates.
+const LEASE_SHARE: f64 = 0.8;
+/// How long a ballot is left alone, for each member that could have begun it sooner.
+const BALLOT_PATIENCE: Duration = Duration::from_millis(300);
+
+/// A round, and the machine that began it.
+type Ballot = (u32, u16);
+
+/// A stopped member's part in choosing the successor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Vote {
+    /// What it saw go wrong, if it was not only following others.
+    cause: Option<String>,
+    holding: Holding,
+    /// The members that it has not heard for the whole failure timeout.
+    silent: Vec<Peer>,
+    promised: Option<Ballot>,
+    accepted: Option<(Ballot, Incarnation)>,
+}
+
+/// What a warden tells every other, several times in each failure timeout.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Beat {
+    /// Its sender.
+    pub from: Peer,
+    /// By the sender's clock.
+    sent: Duration,
+    /// When the last beat that it has from the receiver was sent. This renews the receiver's lease.
+    echo: Option<Duration>,
+    /// The one warden that may count it into a first incarnation.
+    pledge: Option<Peer>,
+    current: Option<Incarnation>,
+    vote: Option<Vote>,
+    /// Bytes of the job's output that are known to have been shown.
+    shown: u64,
+    ending: Option<Ending>,
+}
+
+impl Beat {
+    /// The number of the incarnation in which it was sent.
+    pub fn incarnation(&self) -> Option<u32> {
+        self.current.as_ref().map(|it| it.number)
+    }
+}
+
+/// One warden's side.
+pub struct Agreement {
+    own: Beat,
+    machines: u16,
+    copies: usize,
+    timeout: Duration,
+    /// The last beat of each, and when it came.
+    heard: BTreeMap<Peer, (Beat, Duration)>,
+    /// When the current incarnation was learned of, and when the promised ballot last changed.
+    entered: Duration,
+    balloted: Option<Duration>,
+    /// How this warden ends, if the job may go on without it.
+    given_up: Option<Ending>,
+}
+
+impl Agreement {
+    /// A warden that has just started, at time zero. It cannot know whether the job has begun.
+    pub fn new(me: Peer, machines: u16, copies: usize, timeout: Duration) -> Self {
+        let (sent, pledge) = (Duration::ZERO, (me.machine == 0).then_some(me));
+        let own =
+            Beat { from: me, sent, echo: None, pledge, current: None, vote: None, shown: 0, ending: None };
+        Self {
+            own,
+            machines,
+            copies,
+            timeout,
+            heard: BTreeMap::new(),
+            entered: sent,
+            balloted: None,
+            given_up: None,
+        }
+    }
+
+    /// The latest incarnation that is known to have been chosen.
+    pub fn current(&self) -> Option<&Incarnation> {
+        self.own.current.as_ref()
+    }
+
+    /// How the job ended, if it has.
+    pub fn ending(&self) -> Option<&Ending> {
+        self.own.ending.as_ref().or(self.given_up.as_ref())
+    }
+
+    /// Ends this warden's part, and tells nobody.
+    pub fn give_up(&mut self, ending: Ending) {
+        self.given_up.get_or_insert(ending);
+    }
+
+    /// Ends the job everywhere.
+    pub fn end(&mut self, ending: Ending) {
+        self.own.ending.get_or_insert(ending);
+    }
+
+    /// Bytes of the job's output that are known to have been shown.
+    pub fn shown(&self) -> u64 {
+        self.own.shown
+    }
+
+    /// Notes that so many have.
+    pub fn note_shown(&mut self, bytes: u64) {
+        self.own.shown = self.own.shown.max(bytes);
+    }
+
+    /// Changes whenever the others should be told something at once.
+    pub fn news(&self) -> impl PartialEq + use<> {
+        let Beat { pledge, current, vote, shown, ending, .. } = &self.own;
+        (*pledge, current.as_ref().map(|it| it.number), vote.clone(), *shown, ending.is_some())
+    }
+
+    /// What to send to a machine.
+    pub fn beat_for(&self, machine: u16, now: Duration) -> Beat {
+        let receiver = self.members().iter().find(|member| member.machine == machine);
+        let last = receiver.filter(|_| self.own.vote.is_none()).and_then(|peer| self.heard.get(peer));
+        Beat { sent: now, echo: last.map(|(beat, _)| beat.sent), ..self.own.clone() }
+    }
+
+    /// Takes another warden's beat.
+    pub fn handle_beat(&mut self, beat: Beat, now: Duration) {
+        let is_other_job = match (&self.own.current, &beat.current) {
+            (Some(ours), Some(theirs)) => ours.founder != theirs.founder,
+            (None, _) => beat.ending.is_some(),
+            _ => false,
+        };
+        if is_other_job || self.heard.get(&beat.from).is_some_and(|(last, _)| last.sent > beat.sent) {
+            return;
+        }
+        if beat.from.machine == 0 {
+            self.own.pledge.get_or_insert(beat.from);
+        }
+        if let Some(theirs) = &beat.current {
+            self.enter(theirs, now);
+            self.note_shown(beat.shown);
+            beat.ending.iter().for_each(|ending| self.end(ending.clone()));
+        }
+        self.heard.insert(beat.from, (beat, now));
+        self.advance(now);
+    }
+
+    /// Whether this member must stop, and vote.
+    pub fn must_stop(&self, now: Duration) -> bool {
+        self.votes().next().is_some() || !self.silent(now).is_empty()
+    }
+
+    /// Says that this member's workers are dead, and that it will hold just this until there is a successor.
+    pub fn vote(&mut self, cause: Option<String>, holding: Holding, now: Duration) {
+        self.own.vote.get_or_insert(Vote {
+            cause,
+            holding,
+            silent: Vec::new(),
+            promised: None,
+            accepted: None,
+        });
+        self.advance(now);
+    }
+
+    /// Whether no successor can have been chosen yet.
+    pub fn has_lease(&self, now: Duration) -> bool {
+        let is_fresh = |sent| now < sent + self.timeout.mul_f64(LEASE_SHARE);
+        let renewals =
+            self.colleagues().filter(|beat| beat.from != self.own.from && beat.echo.is_some_and(is_fresh));
+        self.own.vote.is_none() && self.is_majority(renewals.count() + 1)
+    }
+
+    /// The machines that have not been heard lately.
+    pub fn missing(&self, now: Duration) -> Vec<u16> {
+        let is_heard = |machine| {
+            machine == self.own.from.machine || self.recent(now).any(|it| it.from.machine == machine)
+        };
+        (0..self.machines).filter(|&machine| !is_heard(machine)).collect()
+    }
+
+    /// Whether a majority of the members can be heard.
+    pub fn hears_majority(&self, now: Duration) -> bool {
+        self.current().is_some() && self.is_majority(self.members().len() - self.silent(now).len())
+    }
+
+    /// Whether all who can be heard know of the job's end.
+    pub fn is_end_known(&self, now: Duration) -> bool {
+        self.recent(now).all(|beat| beat.ending.is_some())
+    }
+
+    /// Does what is due.
+    pub fn advance(&mut self, now: Duration) {
+        if self.own.current.is_none() {
+            return self.found(now);
+        }
+        let silent = self.silent(now);
+        let promised = self.votes().filter_map(|(_, vote)| vote.promised).max();
+        let accepted = self.votes().filter_map(|(_, vote)| vote.accepted.clone()).max_by_key(|it| it.0);
+        if let Some(vote) = &mut self.own.vote {
+            vote.silent = silent;
+            if std::mem::replace(&mut vote.promised, promised) != promised {
+                self.balloted = Some(now);
+            }
+            if accepted.as_ref().is_some_and(|(ballot, _)| Some(*ballot) == promised) {
+                vote.accepted = accepted.clone();
+            }
+            self.propose(accepted, now);
+        }
+        let ballot_of = |vote: &Vote| vote.accepted.as_ref().map(|it| it.0);
+        let is_chosen = |vote: &&Vote| {
+            self.is_majority(self.votes().filter(|it| ballot_of(it.1) == ballot_of(vote)).count())
+        };
+        let chosen = self.votes().map(|it| it.1).filter(is_chosen).find_map(|vote| vote.accepted.clone());
+        if let Some((_, next)) = chosen {
+            self.enter(&next, now);
+        }
+    }
+
+    fn found(&mut self, now: Duration) {
+        let pledged = |machine| {
+            let mut beats = self.recent(now).chain([&self.own]);
+            beats
+                .find(|beat| beat.from.machine == machine && beat.pledge == Some(self.own.from))
+                .map(|beat| beat.from)
+        };
+        if let Some(members) = (0..self.machines).map(pledged).collect() {
+            self.enter(&Incarnation::first(members), now);
+        }
+    }
+
+    fn enter(&mut self, incarnation: &Incarnation, now: Duration) {
+        if self.current().is_none_or(|current| current.number < incarnation.number) {
+            (self.own.current, self.own.vote) = (Some(incarnation.clone()), None);
+            (self.entered, self.balloted) = (now, None);
+            self.own.pledge = Some(incarnation.founder);
+            self.heard.retain(|_, (_, came)| now < *came + self.timeout);
+        }
+    }
+
+    /// Begins a ballot when it is this member's turn, and gives it a value once a majority has promised.
+    fn propose(&mut self, highest: Option<(Ballot, Incarnation)>, now: Duration) {
+        let Some(own) = self.own.vote.as_ref() else { return };
+        let Some(next) = highest.map(|it| it.1).or_else(|| self.compose(now)) else { return };
+        let me = self.own.from;
+        let ahead =
+            self.members().iter().take_while(|&&it| it != me).filter(|it| !own.silent.contains(it)).count()
+                as u32;
+        let promises = self.votes().filter(|(_, vote)| vote.promised == own.promised).count();
+        let is_promised = self.is_majority(promises);
+        let vote = self.own.vote.as_mut().expect("it has voted");
+        let since = *self.balloted.get_or_insert(now);
+        match vote.promised {
+            Some(ballot) if ballot.1 == me.machine => {
+                let is_due = is_promised && vote.accepted.as_ref().is_none_or(|it| it.0 != ballot);
+                vote.accepted = is_due.then_some((ballot, next)).or(vote.accepted.take());
+            }
+            promised if now >= since + BALLOT_PATIENCE * (ahead + u32::from(promised.is_some())) => {
+                vote.promised = Some((promised.map_or(0, |it| it.0 + 1), me.machine));
+            }
+            _ => {}
+        }
+    }
+
+    /// The successor, once no member can be running any more.
+    fn compose(&self, now: Duration) -> Option<Incarnation> {
+        let (current, votes) = (self.current()?, self.votes().collect::<BTreeMap<_, _>>());
+        let is_expired =
+            |peer: &Peer| self.is_majority(votes.values().filter(|it| it.silent.contains(peer)).count());
+        if !self.is_majority(votes.len())
+            || !current.members.iter().all(|it| votes.contains_key(it) || is_expired(it))
+        {
+            return None;
+        }
+        let mut voters: Vec<Peer> = votes.keys().copied().filter(|peer| !is_expired(peer)).collect();
+        voters.sort_by_key(|peer| (votes[peer].silent.len(), current.place_of(*peer)));
+        let mut machines: Vec<(Peer, Holding)> = Vec::new();
+        for peer in voters {
+            let is_cut =
+                |other: &Peer| votes[other].silent.contains(&peer) || votes[&peer].silent.contains(other);
+            if !machines.iter().any(|(other, _)| is_cut(other)) {
+                machines.push((peer, votes[&peer].holding.clone()));
+            }
+        }
+        // Too few hear each other. The network may heal.
+        self.is_majority(machines.len()).then_some(())?;
+        machines.sort_by_key(|(peer, _)| current.place_of(*peer));
+        let is_spare =
+            |beat: &&Beat| current.place_of(beat.from).is_none() && beat.current.as_ref() == Some(current);
+        let mut spares: Vec<_> = self
+            .heard
+            .values()
+            .filter(|(beat, came)| is_spare(&beat) && now < *came + self.timeout / 2)
+            .collect();
+        spares.sort_by_key(|(_, came)| std::cmp::Reverse(*came));
+        for (Beat { from, .. }, _) in spares {
+            if machines.iter().all(|(peer, _)| peer.machine != from.machine) {
+                machines.push((*from, Holding::default()));
+            }
+        }
+        let checkpoint = votes.values().filter_map(|vote| vote.holding.checkpoint).max();
+        let mut next = current.successor(&machines, checkpoint, self.copies);
+        next.silent = current.members.iter().copied().filter(|&it| next.place_of(it).is_none()).collect();
+        next.cause = votes.values().filter_map(|vote| vote.cause.clone()).max().unwrap_or_default();
+        Some(next)
+    }
+
+    fn members(&self) -> &[Peer] {
+        self.current().map_or(&[], |current| &current.members)
+    }
+
+    fn is_majority(&self, count: usize) -> bool {
+        2 * count > self.members().len()
+    }
+
+    fn recent(&self, now: Duration) -> impl Iterator<Item = &Beat> {
+        self.heard.values().filter(move |(_, came)| now < *came + self.timeout).map(|(beat, _)| beat)
+    }
+
+    /// The last beats of the members, this one included, that were sent in the current incarnation.
+    fn colleagues(&self) -> impl Iterator<Item = &Beat> {
+        let last = |peer: &Peer| {
+            if *peer == self.own.from { Some(&self.own) } else { Some(&self.heard.get(peer)?.0) }
+        };
+        self.members().iter().filter_map(last).filter(|beat| beat.incarnation() == self.own.incarnation())
+    }
+
+    fn votes(&self) -> impl Iterator<Item = (Peer, &Vote)> {
+        self.colleagues().filter_map(|beat| Some((beat.from, beat.vote.as_ref()?)))
+    }
+
+    fn silent(&self, now: Duration) -> Vec<Peer> {
+        let came = |peer| self.heard.get(peer).map_or(self.entered, |(_, came)| self.entered.max(*came));
+        self.members()
+            .iter()
+            .filter(|&peer| *peer != self.own.from && now >= came(peer) + self.timeout)
+            .copied()
+            .collect()
+    }
+}

@@ -1,0 +1,85 @@
+//! Whether the workers stand where a checkpoint can be taken, and who is to save which pages.
+//!
+//! Why it is safe. Workers that stand still make no call, so if two censuses in a row find every living worker
+//! standing, no thread is being born or leaving. That leaves barriers. Each lets its waiters go in groups of its count.
+//! So if the passes that workers have noticed are a multiple of the count, then so are those that they have not, and if
+//! fewer than the count are waiting, there are none.
+
+use crate::WorkerId;
+use crate::registry::Roster;
+use lockclock_memory::PageMap;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A barrier's address, and its count.
+type BarrierName = (u64, u32);
+
+/// What one machine finds, or all of them together.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Census {
+    /// The workers that stand still, each with the barrier that it waits at.
+    pub standing: BTreeMap<WorkerId, Option<BarrierName>>,
+    /// The passes of those, and of the workers that have left, modulo each barrier's count.
+    pub passes: BTreeMap<BarrierName, u32>,
+    /// What the registry says, as read during this census.
+    pub roster: Option<Roster>,
+    /// Whether a worker has created a thread that may be missing there.
+    pub has_unregistered_threads: bool,
+}
+
+impl Census {
+    /// Counts more passes.
+    pub fn add_passes(&mut self, passes: &BTreeMap<BarrierName, u32>) {
+        for (&barrier, &more) in passes {
+            let sum = (self.passes.remove(&barrier).unwrap_or(0) + more) % barrier.1;
+            self.passes.extend((sum > 0).then_some((barrier, sum)));
+        }
+    }
+
+    /// Adds another machine's.
+    #[must_use]
+    pub fn join(mut self, other: Self) -> Self {
+        self.add_passes(&other.passes);
+        self.has_unregistered_threads |= other.has_unregistered_threads;
+        self.standing.extend(other.standing);
+        Self { roster: self.roster.or(other.roster), ..self }
+    }
+
+    /// The first living worker that does not stand still.
+    pub fn straggler(&self) -> Option<WorkerId> {
+        let mut living = self.roster.iter().flat_map(Roster::living).map(|(worker, _)| worker);
+        living.find(|worker| !self.standing.contains_key(worker))
+    }
+
+    fn is_complete(&self) -> bool {
+        !self.has_unregistered_threads
+            && self.straggler().is_none()
+            && self.roster.as_ref().is_some_and(|it| it.living().count() == self.standing.len())
+    }
+}
+
+/// Whether a checkpoint may be taken after these two censuses of the whole job, which did not overlap.
+pub fn is_consistent(earlier: &Census, later: &Census) -> bool {
+    let barriers: BTreeSet<_> = later.standing.values().flatten().collect();
+    let waiting = |barrier| later.standing.values().filter(|&&at| at == Some(barrier)).count();
+    earlier.is_complete()
+        && later.is_complete()
+        && earlier.standing.len() == later.standing.len()
+        && barriers.into_iter().all(|&it| !later.passes.contains_key(&it) && waiting(it) < it.1 as usize)
+}
+
+/// The pages that one machine's workers may have written since the last checkpoint, by how likely it is that the
+/// machine still has them: those that a thread can still write, those that a thread has written, and `main`'s.
+pub type Claim = [PageMap; 3];
+
+/// Deals each page that any machine claims to one of them.
+pub fn deal_pages(claims: &[Claim]) -> Vec<PageMap> {
+    let (mut taken, mut dealt) = (PageMap::default(), vec![PageMap::default(); claims.len()]);
+    for rank in 0..3 {
+        for (claim, own) in claims.iter().zip(&mut dealt) {
+            own.add(claim[rank].blocks().map(|(block, pages)| (block, pages & !taken.of(block))));
+            taken.add(claim[rank].blocks());
+        }
+    }
+    dealt
+}

@@ -1,0 +1,172 @@
+//! What an incarnation is, and what the next should be, given what its machines hold.
+
+use serde::{Deserialize, Serialize};
+
+/// Restarts in a row that may go back to one checkpoint although no machine was lost.
+const MAX_FUTILE: u8 = 10;
+
+/// One run of one machine's warden. It remembers nothing of any other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    /// Its place in the host list.
+    pub machine: u16,
+    /// Differs for each start.
+    pub boot: u64,
+    /// The same for wardens that see the same local disks.
+    pub disks: u64,
+}
+
+/// Later checkpoints are greater. The default is the job's start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CheckpointId {
+    /// The incarnation in which it was taken.
+    pub incarnation: u32,
+    /// Counts that incarnation's attempts.
+    pub attempt: u32,
+}
+
+impl CheckpointId {
+    /// The attempt that stands for the program's end. Such a checkpoint has no shares.
+    pub const END: u32 = u32::MAX;
+}
+
+/// The part of a checkpoint that one member saved, by its place among the members. The first has `main`.
+pub type ShareId = (CheckpointId, usize);
+
+/// What a member has, once it has stopped.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    /// The last checkpoint that it knows to be whole.
+    pub checkpoint: Option<CheckpointId>,
+    /// The shares of which it has a whole copy.
+    pub shares: Vec<ShareId>,
+}
+
+/// Who is to have one share, before an incarnation begins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keeping {
+    /// A member that has it.
+    pub source: Peer,
+    /// The member that runs its workers.
+    pub runner: Peer,
+    /// The members that must be sent it.
+    pub lacking: Vec<Peer>,
+}
+
+/// One attempt to run the job to its end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// The first is 0.
+    pub number: u32,
+    /// The first runs `main`, and leads the checkpoints.
+    pub members: Vec<Peer>,
+    /// The warden that led the first incarnation, which names the job.
+    pub founder: Peer,
+    /// Where it begins.
+    pub checkpoint: CheckpointId,
+    /// A member that knows that checkpoint.
+    pub source: Peer,
+    /// One for each of its shares.
+    pub shares: Vec<Keeping>,
+    /// The members of the one before that were left out.
+    pub silent: Vec<Peer>,
+    /// What else went wrong in that one.
+    pub cause: String,
+    /// Why the job cannot go on after all.
+    pub obstacle: Option<String>,
+    futile: u8,
+}
+
+impl Incarnation {
+    /// The first, on every machine.
+    pub fn first(members: Vec<Peer>) -> Self {
+        let (founder, (checkpoint, shares, silent, cause)) = (members[0], Default::default());
+        Self {
+            number: 0,
+            members,
+            founder,
+            checkpoint,
+            source: founder,
+            shares,
+            silent,
+            cause,
+            obstacle: None,
+            futile: 0,
+        }
+    }
+
+    /// A member's place.
+    pub fn place_of(&self, peer: Peer) -> Option<usize> {
+        self.members.iter().position(|&member| member == peer)
+    }
+
+    /// The members that keep the share of the one in this place, which is first.
+    pub fn keepers(&self, place: usize, copies: usize) -> impl Iterator<Item = Peer> {
+        self.members.iter().copied().cycle().skip(place).take(copies.min(self.members.len()))
+    }
+
+    /// The next, on these machines. `checkpoint` is the latest that any of a majority knows.
+    pub(super) fn successor(
+        &self,
+        machines: &[(Peer, Holding)],
+        checkpoint: Option<CheckpointId>,
+        copies: usize,
+    ) -> Self {
+        let members: Vec<Peer> = machines.iter().map(|(peer, _)| *peer).collect();
+        let is_futile =
+            checkpoint == Some(self.checkpoint) && self.members.iter().all(|it| members.contains(it));
+        let source = machines.iter().find(|(_, has)| checkpoint.is_some() && has.checkpoint == checkpoint);
+        let checkpoint = checkpoint.unwrap_or_default();
+        let shares = self.deal_shares(machines, checkpoint, copies);
+        let mut next = Self {
+            number: self.number + 1,
+            founder: self.founder,
+            checkpoint,
+            futile: if is_futile { self.futile + 1 } else { 0 },
+            ..Self::first(members)
+        };
+        match (source, shares) {
+            _ if next.futile >= MAX_FUTILE => {
+                next.obstacle = Some(format!("it has failed {MAX_FUTILE} times since its last checkpoint"));
+            }
+            (Some(&(source, _)), Some(shares)) => (next.source, next.shares) = (source, shares),
+            _ => {
+                next.obstacle =
+                    Some("every copy of a part of its checkpoint was lost; use a larger --copies".into())
+            }
+        }
+        let mains = next.shares.first().map(|share| share.runner);
+        next.members.sort_by_key(|&member| Some(member) != mains);
+        next
+    }
+
+    /// Each share stays with the machine that ran it. The rest go to those that have least to run.
+    fn deal_shares(
+        &self,
+        machines: &[(Peer, Holding)],
+        checkpoint: CheckpointId,
+        copies: usize,
+    ) -> Option<Vec<Keeping>> {
+        let earlier: Vec<Peer> = match checkpoint == self.checkpoint {
+            true => self.shares.iter().map(|share| share.runner).collect(),
+            false if checkpoint.attempt == CheckpointId::END => Vec::new(),
+            false => self.members.clone(),
+        };
+        let (mut runners, mut shares) = (earlier.clone(), Vec::new());
+        for (index, earlier) in earlier.into_iter().enumerate() {
+            let has = |peer: &Peer| {
+                machines.iter().any(|(it, has)| it == peer && has.shares.contains(&(checkpoint, index)))
+            };
+            let mut order: Vec<Peer> = machines.iter().map(|(peer, _)| *peer).collect();
+            let source = order.iter().copied().find(has)?;
+            let load = |peer: &Peer| runners.iter().filter(|&runner| runner == peer).count();
+            order.sort_by_key(|peer| (*peer != earlier, load(peer), !has(peer)));
+            let runner = order[0];
+            runners[index] = runner;
+            order[1..].sort_by_key(|peer| !has(peer));
+            let lacking = order.into_iter().take(copies).filter(|peer| !has(peer)).collect();
+            shares.push(Keeping { source, runner, lacking });
+        }
+        Some(shares)
+    }
+}

@@ -1,0 +1,199 @@
+//! Wardens on a network that loses, delays and reorders their beats, while they die, come back and are cut off.
+//!
+//! Checkpoints are taken as the conductor takes them, though with no contents. `RESTART_SEEDS` sets how many seeds run.
+
+use super::*;
+use fastrand::Rng;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const TIMEOUT: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(50);
+const COPIES: usize = 2;
+
+struct Warden {
+    me: Peer,
+    born: Duration,
+    agreement: Agreement,
+    holding: Holding,
+    /// The incarnation that it has acted on, and whether it still works for that.
+    number: Option<u32>,
+    is_running: bool,
+}
+
+struct World {
+    dice: Rng,
+    now: Duration,
+    wardens: Vec<Option<Warden>>,
+    flying: Vec<(Duration, usize, Beat)>,
+    /// Until when packets from one machine to another are lost.
+    cuts: BTreeMap<(usize, usize), Duration>,
+    chosen: BTreeMap<u32, Incarnation>,
+    /// The checkpoint being committed, with the members that have it; and the last whose output was shown.
+    committing: (CheckpointId, Vec<Peer>),
+    shown: CheckpointId,
+}
+
+impl World {
+    fn boot(&mut self, machine: usize) {
+        let me = Peer { machine: machine as u16, boot: self.dice.u64(..), disks: 0 };
+        let agreement = Agreement::new(me, self.wardens.len() as u16, COPIES, TIMEOUT);
+        let holding = Holding { checkpoint: Some(CheckpointId::default()), shares: Vec::new() };
+        self.wardens[machine] =
+            Some(Warden { me, born: self.now, agreement, holding, number: None, is_running: false });
+    }
+
+    fn strike(&mut self) {
+        let (count, until) = (self.wardens.len(), self.now + STEP * self.dice.u32(1..60));
+        let (one, other) = (self.dice.usize(..count), self.dice.usize(..count));
+        match self.dice.u8(..6) {
+            0 => self.wardens[one] = None,
+            1 => self.boot(one),
+            2 => self.cuts.extend((0..count).flat_map(|it| [((one, it), until), ((it, one), until)])),
+            3 => self.cuts.extend((0..count).map(|it| ((it, one), until))),
+            4 => self.cuts.extend([((one, other), until)]),
+            _ => self.wardens[one].iter_mut().for_each(|it| it.stop(self.now)),
+        }
+    }
+
+    fn step(&mut self, loss: u8) {
+        self.now += STEP;
+        self.dice.shuffle(&mut self.flying);
+        for (_, to, beat) in self.flying.extract_if(.., |it| it.0 <= self.now) {
+            if let Some(warden) = &mut self.wardens[to] {
+                warden.agreement.handle_beat(beat, self.now - warden.born);
+            }
+        }
+        let count = self.wardens.len();
+        for (from, warden) in
+            self.wardens.iter_mut().enumerate().filter_map(|(from, it)| Some((from, it.as_mut()?)))
+        {
+            warden.follow(self.now);
+            for to in (0..count).filter(|&to| to != from && self.cuts.get(&(from, to)) < Some(&self.now)) {
+                let (beat, delay) =
+                    (warden.agreement.beat_for(to as u16, self.now - warden.born), self.dice.u32(0..4));
+                self.flying.extend((self.dice.u8(..100) >= loss).then_some((
+                    self.now + STEP * delay,
+                    to,
+                    beat,
+                )));
+            }
+        }
+        self.check();
+        self.commit();
+    }
+
+    /// Has one more member take the latest incarnation's next checkpoint.
+    fn commit(&mut self) {
+        let Some(latest) = self.chosen.values().next_back().filter(|it| it.obstacle.is_none()) else {
+            return;
+        };
+        let mut members =
+            self.wardens.iter_mut().flatten().filter(|it| it.is_running && it.number == Some(latest.number));
+        let mut members: Vec<_> = members.by_ref().collect();
+        let (id, have) = &mut self.committing;
+        if id.incarnation != latest.number || id.attempt == 0 || have.len() == latest.members.len() {
+            if members.len() < latest.members.len() {
+                return;
+            }
+            (*id, *have) = (CheckpointId { incarnation: latest.number, attempt: id.attempt + 1 }, Vec::new());
+            for place in 0..latest.members.len() {
+                let keepers: Vec<_> = latest.keepers(place, COPIES).collect();
+                members
+                    .iter_mut()
+                    .filter(|it| keepers.contains(&it.me))
+                    .for_each(|it| it.holding.shares.push((*id, place)));
+            }
+        }
+        if let Some(member) =
+            members.into_iter().filter(|it| !have.contains(&it.me)).nth(self.dice.usize(..2))
+        {
+            member.holding.checkpoint = Some(*id);
+            member.holding.shares.retain(|share| share.0 == *id);
+            have.push(member.me);
+        }
+        self.shown = if have.len() == latest.members.len() { *id } else { self.shown };
+    }
+
+    fn check(&mut self) {
+        for current in self.wardens.iter().flatten().filter_map(|it| it.agreement.current()) {
+            let is_new = !self.chosen.contains_key(&current.number);
+            assert_eq!(
+                self.chosen.entry(current.number).or_insert_with(|| current.clone()),
+                current,
+                "two were chosen"
+            );
+            assert!(
+                !is_new || current.obstacle.is_some() || current.checkpoint >= self.shown,
+                "shown output is undone"
+            );
+        }
+        let latest = self.chosen.keys().next_back().copied();
+        for warden in self.wardens.iter().flatten().filter(|it| it.is_running && it.number != latest) {
+            assert!(
+                !warden.agreement.has_lease(self.now - warden.born),
+                "a replaced member may still change files"
+            );
+        }
+    }
+}
+
+impl Warden {
+    fn stop(&mut self, now: Duration) {
+        if std::mem::take(&mut self.is_running) {
+            self.agreement.vote(None, self.holding.clone(), now - self.born);
+        }
+    }
+
+    fn follow(&mut self, now: Duration) {
+        self.agreement.advance(now - self.born);
+        if let Some(current) = self.agreement.current().filter(|it| Some(it.number) != self.number) {
+            (self.number, self.is_running) = (Some(current.number), current.place_of(self.me).is_some());
+            self.holding.checkpoint.take_if(|it| *it != current.checkpoint || !self.is_running);
+            self.holding.shares.retain(|it| it.0 == current.checkpoint && self.is_running);
+        }
+        if self.agreement.must_stop(now - self.born) {
+            self.stop(now);
+        }
+    }
+}
+
+fn run(seed: u64) {
+    let (mut dice, (now, flying, cuts, chosen, committing, shown)) =
+        (Rng::with_seed(seed), Default::default());
+    let (count, loss) = (dice.usize(3..=7), dice.u8(..30));
+    let mut world = World {
+        dice,
+        now,
+        wardens: (0..count).map(|_| None).collect(),
+        flying,
+        cuts,
+        chosen,
+        committing,
+        shown,
+    };
+    (0..count).for_each(|machine| world.boot(machine));
+    (0..30).for_each(|_| world.step(0));
+    for _ in 0..200 {
+        (world.dice.u8(..25) == 0).then(|| world.strike());
+        world.step(loss);
+    }
+    (0..200).for_each(|_| world.step(0));
+    let latest = world.chosen.values().next_back().expect("the job was formed");
+    let living: Vec<_> =
+        world.wardens.iter().flatten().filter(|it| latest.place_of(it.me).is_some()).collect();
+    if 2 * living.len() > latest.members.len() {
+        assert!(
+            living.len() == latest.members.len() && living.iter().all(|it| it.is_running),
+            "a majority is stuck"
+        );
+    }
+}
+
+#[test]
+fn wardens_agree_and_never_go_back_behind_what_was_shown() {
+    for seed in 0..std::env::var("RESTART_SEEDS").map_or(300, |count| count.parse().unwrap()) {
+        println!("seed {seed}");
+        run(seed);
+    }
+}

@@ -1,0 +1,181 @@
+//! What a worker and its machine's *warden* say to each other, under `--on-failure restart`.
+//!
+//! The warden is the process that outlives failures, and keeps checkpoints. Each worker has one socket to it, on which
+//! the worker speaks first.
+
+use lockclock_memory::PageMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ffi::{OsString, c_int};
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, RawFd};
+
+/// Names the warden's socket, in the abstract namespace.
+pub const VARIABLE: &str = "LOCKCLOCK_WARDEN";
+/// Asks a worker to stand still. Linux never raises this one, and several that are pending count as one.
+pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
+/// How the names of the memory files begin that a worker shares with its node.
+pub const NODES_FILES: &str = "/memfd:lockclock";
+
+/// Sends [`PAUSE_SIGNAL`] to a thread of a process.
+pub fn ask_to_pause(process: u32, thread: i32) {
+    // SAFETY: it takes no pointer.
+    unsafe { libc::syscall(libc::SYS_tgkill, process, thread, PAUSE_SIGNAL) };
+}
+
+/// A barrier's address, and the number of workers that fill it.
+pub type BarrierName = (u64, u32);
+
+/// The shared ranges of a worker's memory, or what it has that no checkpoint can keep.
+pub type Preparation = Result<Vec<Range<usize>>, String>;
+
+/// From a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FromWorker {
+    /// It has not yet joined the job. Answered by [`ToWorker::Go`] or [`ToWorker::Become`].
+    Hello,
+    /// It is about to do this, once it is told to go.
+    Change(Change),
+    /// Not answered: it is about to wait for standard input.
+    Starving,
+    /// It stands still, and takes orders until it is told to go.
+    Paused(Standing),
+    /// Its memory may now be read.
+    Prepared(Preparation),
+    /// This thread is about to run the program, once it is told to go. If the worker has been brought back, it holds
+    /// its locks again.
+    Running(i32),
+    /// It writes no more, and is about to leave the job.
+    Leaving(Tally),
+}
+
+/// To a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    /// Carry on.
+    Go,
+    /// Take whatever answer has come for your call, and say again where you stand.
+    LookAgain,
+    /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].
+    Prepare,
+    /// Become the process of a checkpoint. The bytes of its mappings' runs follow, in order.
+    Become(Blueprint),
+}
+
+/// Where a worker stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// The barrier at which it waits.
+    pub barrier: Option<BarrierName>,
+    /// What it has done.
+    pub tally: Tally,
+}
+
+/// What a worker has done that a checkpoint must know.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// How often it has passed each barrier, modulo the number that fill it.
+    pub passes: BTreeMap<BarrierName, u32>,
+    /// The shared pages that it may have written since it last prepared.
+    pub written: PageMap,
+    /// Those of them that it can still write.
+    pub open: PageMap,
+}
+
+/// Something outside the job's memory that a worker is about to change.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// These bytes of an open file, and its length.
+    Bytes(RawFd, Range<u64>),
+    /// Whether something exists under a name.
+    Creation(Name),
+    /// All that lies under a name.
+    Removal(Name),
+    /// Both of those, for a thing that gets another name.
+    Move(Name, Name),
+    /// Something that cannot be put back. The text follows "the program".
+    Irreversible(String),
+}
+
+/// A path as a system call takes it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Name {
+    /// What a relative path starts from.
+    pub directory: RawFd,
+    /// The path.
+    pub path: OsString,
+    /// Whether a symbolic link at its end is followed.
+    pub follows: bool,
+}
+
+/// A process's private address space.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Blueprint {
+    /// Its mappings, in order.
+    pub mappings: Vec<Mapping>,
+}
+
+/// One private mapping.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Mapping {
+    /// Its addresses.
+    pub range: Range<usize>,
+    /// As `mmap` takes it.
+    pub protection: c_int,
+    /// What it shows where it has not been written.
+    pub backing: Backing,
+    /// Where it has been.
+    pub runs: Vec<Range<usize>>,
+}
+
+/// What lies behind a mapping.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Backing {
+    /// Zeroes.
+    Nothing,
+    /// A file, from an offset on, with a hash of its contents.
+    File(OsString, u64, [u8; 32]),
+    /// Zeroes, up to the program break.
+    Break,
+    /// The first thread's stack, which grows by itself.
+    Stack,
+    /// The kernel's own code, which cannot be moved.
+    Kernel,
+}
+
+/// A message as it is sent.
+pub fn encode(message: &impl Serialize) -> Vec<u8> {
+    let mut bytes = postcard::to_extend(message, vec![0; 4]).expect("a vector has room for any message");
+    let length = bytes.len() as u32 - 4;
+    bytes[..4].copy_from_slice(&length.to_le_bytes());
+    bytes
+}
+
+/// Sends all the bytes, without libc.
+pub fn send(socket: impl AsFd, mut bytes: &[u8]) -> io::Result<()> {
+    while !bytes.is_empty() {
+        let send = || rustix::net::send(&socket, bytes, rustix::net::SendFlags::NOSIGNAL);
+        bytes = &bytes[rustix::io::retry_on_intr(send)?..];
+    }
+    Ok(())
+}
+
+/// Receives one message and not a byte more. It allocates nothing until that has begun to come.
+pub fn receive<M: DeserializeOwned>(socket: impl AsFd) -> io::Result<M> {
+    let fill = |mut buffer: &mut [u8]| {
+        while !buffer.is_empty() {
+            match rustix::io::retry_on_intr(|| rustix::io::read(&socket, &mut *buffer))? {
+                0 => return Err(io::Error::from(io::ErrorKind::UnexpectedEof)),
+                count => buffer = &mut buffer[count..],
+            }
+        }
+        Ok(())
+    };
+    let mut length = [0; 4];
+    fill(&mut length)?;
+    let mut bytes = vec![0; u32::from_le_bytes(length) as usize];
+    fill(&mut bytes)?;
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
+}

@@ -1,0 +1,16 @@
+// Does one thing that a restart cannot put back, says so, and then takes its time.
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+int main(int count, char **arguments) {
+    int ends[2];
+    if (count != 2) return 1;
+    if (!strcmp(arguments[1], "pipe") && pipe(ends)) return 1;
+    if (!strcmp(arguments[1], "child") && system("echo once >> log")) return 1;
+    fputs("ready\n", stderr);
+    if (!strcmp(arguments[1], "input")) return getchar() == EOF;
+    puts("begun"), fflush(stdout);
+    return sleep(3) || puts("done") < 0;
+}

@@ -1,0 +1,132 @@
+//! `--on-failure restart`: programs with no handling of failure end as they do natively, though machines die.
+
+use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, signal};
+use serde_json::Value;
+use std::fs;
+
+const RESTART: &str = "--on-failure restart --failure-timeout 2s";
+/// Far enough apart that none is taken.
+const NO_CHECKPOINTS: &str = "--checkpoint-every 1h";
+const CHECKPOINTS: &str = "--checkpoint-every 200ms";
+
+fn parent(pid: u32) -> u32 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap().parse().unwrap()
+}
+
+fn await_status(sandbox: &Sandbox, what: &str, is_so: impl Fn(&Value) -> bool) -> Value {
+    let has_main = |status: &Value| status["nodes"][0]["workers"][0].is_u64();
+    eventually(what, || sandbox.status().filter(|status| has_main(status) && is_so(&status["restart"])))
+}
+
+/// Kills the warden of `main`'s machine, and with it all that the machine had.
+fn kill_mains_machine(status: &Value) {
+    signal(parent(status["nodes"][0]["pid"].as_u64().unwrap() as u32), Signal::KILL);
+}
+
+/// Runs `unwary` natively, and starts it on four machines. Both begin with files that it will change.
+fn start_unwary(sandbox: &Sandbox, options: &str, arguments: &str) -> Running {
+    sandbox.compile("tests/programs/unwary.c", &[]);
+    let native = format!(
+        "seq 99999 > input; mkdir native cluster; for to in native cluster; do cp input $to/table; echo old > $to/log; done
+         cd native; ../unwary {arguments} < ../input > output || true"
+    );
+    sandbox.shell(&native).finish().success();
+    let run = format!("../lockclock run --nodes 4 --name {} {RESTART} {options}", sandbox.job_name());
+    sandbox.shell(&format!("cd cluster; cat ../input | {run} -- ../unwary {arguments} > output"))
+}
+
+/// Gives what the job said.
+fn assert_as_native(sandbox: &Sandbox, job: Running, status: i32) -> String {
+    let finished = job.finish();
+    assert_eq!(finished.status.code(), Some(status), "{finished:?}");
+    sandbox.shell("diff -r native cluster").finish().success();
+    finished.stderr
+}
+
+#[test]
+fn a_job_without_a_checkpoint_goes_back_to_its_start() {
+    let sandbox = Sandbox::new();
+    let job = start_unwary(&sandbox, NO_CHECKPOINTS, "40");
+    let status = await_status(&sandbox, "main to run", |_| true);
+    eventually("files to change", || sandbox.path("cluster/latest").exists().then_some(()));
+    assert_eq!(fs::read_to_string(sandbox.path("cluster/output")).unwrap(), "");
+    kill_mains_machine(&status);
+    let said = assert_as_native(&sandbox, job, 3);
+    assert!(said.contains("restart 1: 127.0.0.1 was lost; going back to the start"), "{said}");
+}
+
+#[test]
+fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
+    let sandbox = Sandbox::new();
+    let job = start_unwary(&sandbox, CHECKPOINTS, "150");
+    let first = await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(2));
+    kill_mains_machine(&first);
+    kill_mains_machine(&await_status(&sandbox, "a restart", |it| it["restarts"] == 1));
+    let said = assert_as_native(&sandbox, job, 3);
+    assert!(said.contains("restart 2: ") && said.contains("going back to checkpoint"), "{said}");
+}
+
+#[test]
+fn a_crash_of_the_programs_own_ends_the_job_with_all_its_output() {
+    let sandbox = Sandbox::new();
+    let finished = start_unwary(&sandbox, CHECKPOINTS, "40 10").finish();
+    assert_eq!(finished.status.code(), Some(139), "{finished:?}");
+    assert!(finished.stderr.contains("SIGSEGV") && !finished.stderr.contains("restart"), "{finished:?}");
+    sandbox.shell("diff <(grep -v thread native/output) <(grep -v thread cluster/output)").finish().success();
+}
+
+fn start_tethered(sandbox: &Sandbox, options: &str, what: &str) -> (Running, Value) {
+    sandbox.compile("tests/programs/tethered.c", &[]);
+    let job =
+        sandbox.start(&format!("run --name {} {RESTART} {options} -- ./tethered {what}", sandbox.job_name()));
+    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    (job, await_status(sandbox, "main to run", |_| true))
+}
+
+#[test]
+fn a_pipe_puts_checkpoints_off_and_pauses_do_not_end_a_sleep() {
+    let finished = start_tethered(&Sandbox::new(), CHECKPOINTS, "pipe").0.finish();
+    assert!(finished.stderr.contains("put off, since the main thread has a pipe open"), "{finished:?}");
+    assert_eq!(finished.success(), "begun\ndone\n");
+}
+
+#[test]
+fn what_another_program_did_is_never_done_twice() {
+    let sandbox = Sandbox::new();
+    let (job, status) = start_tethered(&sandbox, NO_CHECKPOINTS, "child");
+    kill_mains_machine(&status);
+    assert!(job.finish().failure().contains("ran another program since then, which cannot be undone"));
+    assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "once\n");
+}
+
+#[test]
+fn a_program_that_has_changed_is_not_gone_on_with() {
+    let sandbox = Sandbox::new();
+    let (job, _) = start_tethered(&sandbox, CHECKPOINTS, "nothing");
+    let status = await_status(&sandbox, "a checkpoint", |it| it["checkpoints"].as_u64() >= Some(1));
+    sandbox.shell("cp tethered other; echo >> other; mv other tethered").finish().success();
+    kill_mains_machine(&status);
+    assert!(job.finish().failure().contains("tethered has changed"));
+}
+
+fn weathers(sandbox: &Sandbox, options: &str) {
+    let report = sandbox.run(&format!("chaos restart --failure-timeout 2s --machines 5 {options}")).success();
+    assert!(report.contains("PASSED"), "{report}");
+}
+
+#[test]
+fn threads_weather_kills_pauses_and_cuts() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/unwary.c", &[]);
+    weathers(&sandbox, "--seed 1 --faults 3 --workers-per-node 2 ./unwary 150");
+}
+
+#[test]
+fn openmp_in_fortran_weathers_them_too() {
+    if installed(&["gfortran"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("examples/openmp/quake.f90", &["-fopenmp"]);
+        weathers(&sandbox, "--seed 2 --faults 2 ./quake 1536");
+    }
+}
