@@ -145,3 +145,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
 - [Keeping neighbours together, and forming a job sooner](95-placing-workers.md)
 - [Starting threads together](96-starting-threads-together.md)
+- [Going back, from outside the job](120-going-back.md)
+- [What a checkpoint is](121-a-checkpoint.md)
+- [Files, input and output, when the job goes back](122-files-and-streams.md)
