@@ -28,7 +28,7 @@ int lockclock_alive(int rank);
 void *lockclock_region(const char *name, size_t bytes);
 
 /* Like lockclock_region, with names of its own, but a job started with --resume finds it zeroed again, at a
- * new address. It suits pages that one rank rewrites barrier after barrier, which are not saved. */
+ * new address. It suits pages that one node's ranks rewrite barrier after barrier, which are not saved. */
 void *lockclock_scratch(const char *name, size_t bytes);
 
 /* Waits for all living ranks. Returns 0, or EOWNERDEAD for all if a rank died since the last one. */

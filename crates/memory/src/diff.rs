@@ -93,11 +93,6 @@ impl PageDiff {
         self.layers.first().map(|layer| layer.stamp)
     }
 
-    /// The stamps of its bytes, in order.
-    pub fn stamps(&self) -> impl Iterator<Item = Stamp> {
-        self.layers.iter().map(|layer| layer.stamp)
-    }
-
     /// The greatest clock, or zero.
     pub fn clock(&self) -> Clock {
         self.clock
@@ -191,12 +186,6 @@ impl PageDiff {
     #[must_use]
     pub fn stamped_after(&self, stamp: Stamp) -> Self {
         self.part(self.layers[self.layers.partition_point(|layer| layer.stamp <= stamp)..].to_vec())
-    }
-
-    /// The bytes whose stamp is chosen.
-    #[must_use]
-    pub fn stamped(&self, is_chosen: impl Fn(Stamp) -> bool) -> Self {
-        self.part(self.layers.iter().filter(|layer| is_chosen(layer.stamp)).cloned().collect())
     }
 
     /// Drops the bytes for which `by` has a stamp at least as late.

@@ -275,7 +275,7 @@ impl Workers {
     }
 
     /// Teams that share cores equally finish their steps together, and then all wait for the network together. So
-    /// each stands back for those that were seated before it, and computes while they wait.
+    /// each stands back for those that were ranked before it, and computes while they wait.
     fn rank_team(&mut self, id: WorkerId, seat: Seat) {
         let Some(Worker { is_ranked: false, process: Some(Process { pid, .. }), .. }) = self.workers.get(&id)
         else {
