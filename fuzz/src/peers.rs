@@ -174,8 +174,14 @@ fn program(worker: WorkerId, step: u64) -> Request {
             .collect()
     };
     let acquire = |lock, wait| Request::Acquire { lock, wait, written: Vec::new() };
-    let release =
-        |lock, changes| Request::Release { lock, changes, opened: Vec::new(), keep: false, withheld: false };
+    let release = |lock, changes| Request::Release {
+        lock,
+        changes,
+        opened: Vec::new(),
+        keep: false,
+        withheld: false,
+        is_posted: false,
+    };
     let ask = |question| Request::Ask { question, oldest: None };
     match step % 16 {
         0 => acquire(lock, true),

@@ -68,11 +68,14 @@ impl Activity {
         self.requests += 1;
         let wait = match *request {
             Request::Acquire { lock, .. } => Wait::Lock(lock),
-            Request::Release { lock, ref changes, keep, .. } => {
-                self.releasing = (!keep).then(|| changes.len() as u64);
+            Request::Release { lock, ref changes, keep, is_posted, .. } => {
+                self.releasing = (!keep && !is_posted).then(|| changes.len() as u64);
                 // The next holder may start before this section is saved.
                 if !keep && let Some(index) = self.holds.iter().rposition(|&held| held == lock) {
                     self.holds.swap_remove(index);
+                }
+                if is_posted {
+                    return;
                 }
                 Wait::Save(lock)
             }
@@ -112,6 +115,14 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// Counts a section that ends without an answer.
+    pub fn handle_request(&mut self, request: &Request) {
+        if let Request::Release { changes, is_posted: true, .. } = request {
+            self.sections += 1;
+            self.changed_bytes += changes.len() as u64;
+        }
+    }
+
     pub fn handle_answer(&mut self, worker: &mut Activity, outcome: Outcome, site: i32, now: Time) {
         let Some((wait, since)) = worker.waits.take() else { return };
         self.waits[wait.kind()].record(now - since);

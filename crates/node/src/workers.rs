@@ -244,6 +244,7 @@ impl Workers {
                 self.last_heard = clock::now();
                 self.waiting.extend(request.is_answered().then_some(id));
                 worker.activity.handle_request(request, self.last_heard);
+                self.tally.handle_request(request);
             }
             Err(Garbled) => worker.kill(),
         }

@@ -94,4 +94,14 @@ pub enum Bug {
     GoesOnWithoutReleases,
     /// A token that is passed on leaves out all that is saved, and not only what is written back.
     PassForgetsSavedBytes,
+    /// A worker takes a biased lock though it has unlocked writes that its node must stamp first.
+    BiasLeavesWritesUnstamped,
+    /// A worker maps or copies a page that still lacks the bytes that it has posted.
+    PostedBytesForgotten,
+    /// An unlocked write goes to the image before the posted bytes that it replaces.
+    StoreOvertakesPostedBytes,
+    /// A flush does not wait for the releases that workers have posted.
+    FlushMissesPostedReleases,
+    /// A worker keeps its bias though its pages have become stale.
+    BiasHidesStalePages,
 }

@@ -6,6 +6,7 @@ use crate::disk::LogWriter;
 use crate::registry::Ask;
 use crate::store::BYGONE;
 use crate::transport::piggybacks::Piggybacks;
+use crate::types::bias::BiasWord;
 use crate::types::job::{Death, Ending, Job, OnFailure};
 use crate::types::view::View;
 use crate::wire::request::Reply;
@@ -14,7 +15,7 @@ use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 /// The engine's one unit of time, for all that waits in the hope of company.
@@ -129,6 +130,8 @@ pub(crate) struct Context {
     pub loopback: VecDeque<Message>,
     pub piggybacks: Piggybacks,
     pub pending: PendingRequests,
+    /// A worker keeps its bias word for life, since it may look there at any time.
+    pub bias_words: BTreeMap<WorkerId, BiasWord>,
 }
 
 impl Context {
@@ -147,6 +150,7 @@ impl Context {
             loopback: VecDeque::new(),
             piggybacks: Piggybacks::default(),
             pending: PendingRequests::default(),
+            bias_words: BTreeMap::new(),
         }
     }
 
@@ -159,6 +163,11 @@ impl Context {
     pub fn next_stamp(&mut self) -> Stamp {
         self.time = self.time.next(!self.me.0);
         self.time
+    }
+
+    /// Some pages are about to stop being owned here. Whoever writes them after that must have the node stamp it.
+    pub fn freeze_biases(&self) {
+        self.bias_words.values().for_each(|word| word.freeze(&*self.image));
     }
 
     pub fn emit(&mut self, output: Output) {

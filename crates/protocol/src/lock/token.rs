@@ -62,6 +62,8 @@ pub(super) struct Token {
     /// Bytes in the last section seen here.
     section: usize,
     pub holder: Option<WorkerId>,
+    /// The lock is biased to its holder, which may or may not be in a section.
+    pub is_biased: bool,
     pub waiters: VecDeque<WorkerId>,
     pub tries: Tries,
     /// Workers that wait for a clock to be saved.
@@ -90,6 +92,18 @@ impl Token {
     /// Whether a worker here holds the lock or waits for it, so that a try must fail.
     pub fn is_in_demand(&self) -> bool {
         self.holder.is_some() || !self.waiters.is_empty()
+    }
+
+    /// Whether it would stay here with nobody wanting it, if the holder unlocked now.
+    pub fn is_unwanted(&self) -> bool {
+        self.successor.is_none()
+            && self.waiters.is_empty()
+            && self.tries.is_empty()
+            && self.tries.parked.is_empty()
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.keep
     }
 
     pub fn has_successor(&self) -> bool {
@@ -443,6 +457,9 @@ impl Token {
 
     pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
         let Probe { trier, visit, is_first } = probe;
+        if self.is_biased {
+            return self.tries.parked.push(probe);
+        }
         let is_busy = self.is_in_demand();
         planted::bug!(TryRefusedByAPlace
             => let is_busy = is_busy || (self.is_current(visit) && self.is_coming()));

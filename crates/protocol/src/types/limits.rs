@@ -76,6 +76,10 @@ limits! {
 
     // Workers.
 
+    /// Releases that a worker posts under one bias. The next is answered, so that the node never falls far behind.
+    posted_releases: u32 = 64, 3;
+    /// Pages that a worker writes in private copies between two sections, before it opens pages of the image.
+    copies_between_sections: usize = 2, 1;
     /// Private copies that a worker keeps from one section to the next.
     kept_copies: usize = 16, 3;
     /// With so many private copies, a section maps the pages that it reads.

@@ -4,6 +4,7 @@
 //! exceptions are marked: they are never answered, and may be sent at any time. No page travels this way, since both
 //! have the image.
 
+use crate::types::bias::Bias;
 use crate::types::call::{Access, Answer, Barrier, Outcome, Question, Start};
 use crate::types::ids::Seat;
 use crate::wire::{Mail, Peer};
@@ -53,6 +54,8 @@ pub enum Request {
         keep: bool,
         /// The worker has unlocked writes that this release does not pass on.
         withheld: bool,
+        /// The lock is biased to the worker, which does not wait for an answer.
+        is_posted: bool,
     },
     /// Put me in a condition variable's queue.
     Enqueue(CondId),
@@ -103,7 +106,7 @@ pub enum Request {
     },
     /// Is that worker alive?
     Alive(WorkerId),
-    /// I have passed a barrier on a seat. Which of my pages are stale?
+    /// Which of my pages are stale? The answer also shows that all that I have posted is taken in.
     Refresh,
     /// Not answered: carry this to another worker.
     Mail(Peer, Mail),
@@ -121,7 +124,12 @@ pub enum Request {
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
-        !matches!(self, Self::Cancel | Self::Mail(..) | Self::HeldBack { .. })
+        !(self.is_posted() || matches!(self, Self::Cancel | Self::Mail(..) | Self::HeldBack { .. }))
+    }
+
+    /// Whether it can wait until the node wakes for some other reason.
+    pub fn is_posted(&self) -> bool {
+        matches!(self, Self::Release { is_posted: true, .. })
     }
 
     /// Whether it leaves the worker with no unlocked write that is still unpublished.
@@ -225,6 +233,8 @@ pub struct Done {
     pub predicted: Vec<Page>,
     /// After a barrier: all the seats that the worker now has.
     pub seats: Vec<(Barrier, Seat)>,
+    /// The lock granted is biased to the worker.
+    pub bias: Option<Bias>,
     /// The lock granted is a publishing mutex.
     pub publishing: bool,
     /// Another node waits for the lock granted.
@@ -242,6 +252,7 @@ impl Default for Done {
             costly: Vec::new(),
             predicted: Vec::new(),
             seats: Vec::new(),
+            bias: None,
             publishing: false,
             awaited: false,
         }

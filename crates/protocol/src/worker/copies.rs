@@ -2,7 +2,8 @@
 //!
 //! A section writes only such copies, so that its writes can be bound to its locks, and are never seen if it dies.
 //! Comparing a copy with its twin costs a fraction of making it again. So a few copies stay from one section to the
-//! next, and are brought up to date from the image at each synchronisation.
+//! next, and are brought up to date from the image at each synchronisation. A worker that goes quickly from section to
+//! section also writes copies in between, since an open page would have to be closed and opened again each time.
 
 use crate::Limits;
 use crate::types::call::Memory;
@@ -14,6 +15,9 @@ use std::ops::Range;
 const SPARE_TWINS: usize = 64;
 /// The most unlocks and publications that a copy outlasts without a change. It earns one with each change.
 const MOST_PATIENCE: u8 = 8;
+/// The same for one that was made for a store between two sections. Such stores often change nothing, as when a buffer
+/// is cleared, and opening the page for each would cost more than so many comparisons.
+const UNLOCKED_PATIENCE: u8 = 16;
 
 struct Copy {
     twin: Box<PageBytes>,
@@ -35,6 +39,10 @@ pub(super) struct Idle {
 pub(super) struct Copies {
     copies: BTreeMap<Page, Copy>,
     spare: Vec<Box<PageBytes>>,
+    /// Faults outside sections since the last acquire, unless a publication has come since.
+    faults: Option<usize>,
+    /// The same between the last two acquires.
+    earlier_faults: Option<usize>,
 }
 
 impl Copies {
@@ -67,6 +75,27 @@ impl Copies {
         (2 * run.count() as u32).max(1)
     }
 
+    /// A section begins.
+    pub fn end_interval(&mut self) {
+        self.earlier_faults = self.faults.replace(0);
+    }
+
+    pub fn note_publication(&mut self) {
+        self.faults = None;
+        self.copies.values_mut().for_each(|copy| copy.patience = copy.patience.min(copy.changes));
+    }
+
+    pub fn note_fault(&mut self, in_section: bool) {
+        self.faults = self.faults.map(|faults| faults + usize::from(!in_section));
+    }
+
+    /// Whether a store outside any section will probably be one of a few before the next.
+    pub fn suit_unlocked_store(&self, limits: &Limits) -> bool {
+        let most = limits.copies_between_sections;
+        self.faults.is_some_and(|faults| faults < most)
+            && self.earlier_faults.is_some_and(|faults| faults <= most)
+    }
+
     /// Makes an absent page a copy.
     pub fn make(&mut self, page: Page, bytes: &PageBytes, is_for_load: bool, memory: &mut impl Memory) {
         let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; _]));
@@ -75,14 +104,19 @@ impl Copies {
         self.copies.insert(page, Copy { twin, changes: 0, patience: 0, is_for_load });
     }
 
+    /// A copy has been made for a store outside any section.
+    pub fn note_unlocked_store(&mut self, page: Page) {
+        self.copies.entry(page).and_modify(|copy| copy.patience = UNLOCKED_PATIENCE);
+    }
+
     /// Gives what the program has changed in a copy since the last comparison.
     pub fn compare(&mut self, page: Page, stamp: Stamp, in_section: bool, memory: &impl Memory) -> PageDiff {
         let copy = self.copies.get_mut(&page).expect("the page is a copy");
         let diff = PageDiff::diff(&copy.twin, memory.bytes(page), stamp);
         diff.write_to(&mut copy.twin);
-        if in_section && !diff.is_empty() {
+        if (in_section || self.faults.is_some()) && !diff.is_empty() {
             copy.changes = copy.changes.saturating_add(1);
-            copy.patience = copy.changes.min(MOST_PATIENCE);
+            copy.patience = copy.patience.max(copy.changes.min(MOST_PATIENCE));
         }
         diff
     }

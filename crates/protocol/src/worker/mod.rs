@@ -10,6 +10,7 @@
 //!
 //! The program does not stand still during a call: between two replies, a signal handler may write to any open page.
 
+mod bias;
 mod copies;
 mod mappings;
 mod meetings;
@@ -21,12 +22,12 @@ mod writes;
 pub use crate::barrier::seat::{Arrival, Seat};
 pub use pause::Stance;
 
-use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question};
+use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
 use crate::types::job::{Consistency, Job};
 use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
-use lockclock_memory::{Block, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
 use plan::Step;
@@ -57,6 +58,7 @@ pub struct Worker {
     copies: Copies,
     writes: Writes,
     meetings: Meetings,
+    bias: Option<bias::Granted>,
     /// The closed pages of the image that it may have written since its last acquire or publication.
     written: BTreeMap<Block, PageSet>,
     /// Whether it may have written outside a section since its last publication.
@@ -92,6 +94,7 @@ impl Worker {
             copies: Copies::default(),
             writes: Writes::default(),
             meetings: Meetings::default(),
+            bias: None,
             written: BTreeMap::new(),
             has_written: false,
             used: Used::None,
@@ -210,8 +213,9 @@ impl Worker {
             Step::Compare => self.compare(self.copies.pages(), memory),
             Step::AgeCopies => self.age_copies(memory),
             Step::StoreUnlocked => return self.store_unlocked(memory),
-            Step::Acquire { lock, wait, .. } => return Some(self.acquire(lock, wait, memory)),
-            Step::Release { lock, keep } => return Some(self.release(lock, keep)),
+            Step::Acquire { lock, wait, .. } => return self.acquire(lock, wait, memory),
+            Step::Release { lock, keep } => return self.release(lock, keep, memory),
+            Step::Rest => self.rest(memory),
             Step::SaveOuter(inner) => self.save_outer(inner),
             Step::PayDebt if self.meetings.is_in_debt => return self.publish(WriteBack::Nothing, memory),
             Step::PayDebt => {}
@@ -246,13 +250,18 @@ impl Worker {
         None
     }
 
-    fn finish(&mut self, step: &Step, done: Done, memory: &mut impl Memory) {
+    fn finish(&mut self, step: &Step, mut done: Done, memory: &mut impl Memory) {
         self.time = self.time.max(done.time);
+        // A refusal does not say which pages the posted releases have made stale.
+        if !matches!(done.outcome, Err(Refusal::Busy | Refusal::TimedOut)) {
+            self.writes.posted = Changes::default();
+        }
         if let (&Step::Acquire { lock, .. }, Ok(_)) = (step, done.outcome) {
             self.writes.enter(lock, done.publishing);
             self.publishing
                 .extend((done.publishing && self.consistency == Consistency::Auto).then_some(lock));
             self.note_use(lock);
+            self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
         }
         if let Step::Arrive(_) = step {
             self.meetings.set_seats(&done.seats);
@@ -269,21 +278,39 @@ impl Worker {
         }
     }
 
-    fn acquire(&mut self, lock: LockId, wait: bool, memory: &mut impl Memory) -> Request {
+    fn acquire(&mut self, lock: LockId, wait: bool, memory: &mut impl Memory) -> Option<Request> {
         self.just_unlocked = None;
         self.meetings.has_only_stepped = false;
         self.close(memory);
-        Request::Acquire { lock, wait, written: std::mem::take(&mut self.written).into_iter().collect() }
+        self.copies.end_interval();
+        if self.take_biased(lock, memory) {
+            return None;
+        }
+        Some(Request::Acquire {
+            lock,
+            wait,
+            written: std::mem::take(&mut self.written).into_iter().collect(),
+        })
     }
 
-    fn release(&mut self, lock: LockId, keep: bool) -> Request {
+    fn release(&mut self, lock: LockId, keep: bool, memory: &mut impl Memory) -> Option<Request> {
+        let is_posted = !keep && self.may_post(lock, memory);
         let (changes, opened) = self.writes.take_section(lock);
         if !keep {
             self.writes.leave(lock);
         }
         self.note_use(lock);
         let withheld = self.consistency == Consistency::Auto && self.has_written;
-        Request::Release { lock, changes, opened, keep, withheld }
+        if is_posted {
+            self.writes.posted.merge(&changes);
+            self.steps.push_front(Step::Rest);
+        }
+        let request = Request::Release { lock, changes, opened, keep, withheld, is_posted };
+        if !is_posted {
+            return Some(request);
+        }
+        self.requests.push_back(request);
+        None
     }
 
     /// POSIX hands on all of a thread's writes with any unlock. Here that would save part of a section, which is
@@ -315,6 +342,7 @@ impl Worker {
         let own = self.mappings.take_unpublished(memory);
         let within = if self.meetings.is_in_debt { Within::Anywhere } else { own };
         self.written.clear();
+        self.copies.note_publication();
         (self.used, self.has_written, self.meetings.is_in_debt) = (left, self.mappings.has_open(), false);
         within
     }

@@ -19,8 +19,13 @@ impl Worker {
         }
         self.shed_if_crowded(memory);
         if needs_copy {
-            let count = if access == Access::Write { self.copies.write_ahead(page) } else { 1 };
+            let is_section_store = access == Access::Write && self.writes.in_section();
+            self.copies.note_fault(self.writes.in_section());
+            let count = if is_section_store { self.copies.write_ahead(page) } else { 1 };
             page.block().pages(PageSet::run(page, count)).for_each(|page| self.copy(page, access, memory));
+            if access == Access::Write && !is_section_store {
+                self.copies.note_unlocked_store(page);
+            }
             return None;
         }
         let own: Vec<Page> = self.writes.pages().chain(memory.unshareable()).collect();
@@ -38,7 +43,10 @@ impl Worker {
             Access::Read => self.mappings.map(page, eligible, memory),
             Access::Write => self.mappings.open(page, eligible, memory),
         }
-        self.has_written |= access == Access::Write;
+        if access == Access::Write {
+            self.has_written = true;
+            self.copies.note_fault(false);
+        }
         None
     }
 
@@ -48,6 +56,7 @@ impl Worker {
             || !self.mappings.is_only_read(page) && self.copies.len() < self.limits.copies_for_loads;
         self.writes.lies_on(page)
             || memory.unshareable().any(|unshareable| unshareable == page)
+            || access == Access::Write && self.copies.suit_unlocked_store(&self.limits)
             || self.writes.in_section() && (access == Access::Write || may_write())
     }
 
@@ -75,7 +84,9 @@ impl Worker {
     pub(super) fn store_unlocked(&mut self, memory: &mut impl Memory) -> Option<Request> {
         loop {
             let page = self.writes.unlocked.pages().next()?;
-            if !self.mappings.allows(page, Access::Write) {
+            let is_posted = self.writes.posted.get(page).is_some();
+            planted::bug!(StoreOvertakesPostedBytes => let is_posted = false);
+            if is_posted || !self.mappings.allows(page, Access::Write) {
                 self.steps.push_front(Step::StoreUnlocked);
                 return Some(Request::Fetch { page, access: Access::Write });
             }

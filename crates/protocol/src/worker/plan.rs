@@ -29,6 +29,8 @@ pub(super) enum Step {
         lock: LockId,
         keep: bool,
     },
+    /// Follows a release that was posted.
+    Rest,
     /// Saves what was written under other locks and not under this publishing mutex, if the job allows that.
     SaveOuter(LockId),
     /// Publishes what barriers on seats have shown only to this node.

@@ -24,6 +24,8 @@ pub(super) struct Writes {
     unreleased: Changes,
     /// Bytes written outside any section, which go to the image as soon as the node allows it.
     pub unlocked: Changes,
+    /// The bytes of releases that the node may not have taken in yet.
+    pub posted: Changes,
 }
 
 impl Writes {
@@ -103,14 +105,20 @@ impl Writes {
         completions
     }
 
+    /// The worker's bytes that the image lacks, the oldest first.
+    fn layers(&self) -> impl Iterator<Item = &Changes> {
+        planted::bug!(PostedBytesForgotten => return [&self.unlocked, &self.unlocked, &self.unreleased].into_iter());
+        [&self.posted, &self.unlocked, &self.unreleased].into_iter()
+    }
+
     /// Whether the image lacks some of the worker's bytes on a page.
     pub fn lies_on(&self, page: Page) -> bool {
-        self.unlocked.get(page).or(self.unreleased.get(page)).is_some()
+        self.layers().any(|layer| layer.get(page).is_some())
     }
 
     /// The pages of which that is true.
     pub fn pages(&self) -> impl Iterator<Item = Page> {
-        self.unlocked.pages().chain(self.unreleased.pages())
+        self.layers().flat_map(Changes::pages)
     }
 
     /// Those bytes, oldest first.
@@ -120,11 +128,7 @@ impl Writes {
 
     /// Adds those bytes to what the image has of the page.
     pub fn overlay(&self, page: Page, bytes: &mut PageBytes) {
-        self.unlocked
-            .get(page)
-            .into_iter()
-            .chain(self.unreleased.get(page))
-            .for_each(|diff| diff.write_to(bytes));
+        self.layers().filter_map(|layer| layer.get(page)).for_each(|diff| diff.write_to(bytes));
     }
 
     /// The earliest stamp of any byte that a release has yet to take.

@@ -18,6 +18,8 @@ enum Move {
     Transfer,
     /// A section on the lock that no other worker wants.
     OwnSection,
+    /// Sections on one lock in quick succession, with other uses of memory in between.
+    Run,
     Lock,
     TryLock,
     TimedLock,
@@ -47,7 +49,7 @@ impl Habits {
     pub fn draw(dice: &mut Dice) -> Self {
         use Move::*;
         let mut moves = vec![Section, Section, Use, Use, Unlock];
-        let common = [Section, Transfer, Lock, Use, Look].map(|it| (it, 6));
+        let common = [Section, Run, Transfer, Lock, Use, Look].map(|it| (it, 6));
         let rare = [OwnSection, TryLock, TimedLock, Regroup, Free, Reuse, Publish, AskAlive, Compute]
             .map(|it| (it, 2));
         for (it, most) in common.into_iter().chain(rare) {
@@ -105,6 +107,7 @@ impl<'a> Mix<'a> {
                 self.use_field().await;
                 thread.unlock(lock).await;
             }
+            Move::Run => self.run_of_sections(in_order.collect()).await?,
             Move::Transfer => self.transfer(in_order.collect()).await?,
             Move::Lock => thread.lock(self.dice.any(in_order)?).await,
             Move::TryLock => thread.just(Call::TryLock(self.dice.any(free)?)).await,
@@ -126,6 +129,26 @@ impl<'a> Mix<'a> {
                 thread.just(Call::Alive(WorkerId(self.dice.index(thread.id.0 as usize + 1) as u32))).await
             }
             Move::Compute => thread.compute(brief).await,
+        }
+        Some(())
+    }
+
+    async fn run_of_sections(&mut self, locks: Vec<LockId>) -> Option<()> {
+        let (lock, own) = (self.dice.any(locks)?, Guard::Worker(self.thread.id));
+        for _ in 0..self.dice.roll(2..=6) {
+            self.thread.lock(lock).await;
+            self.use_field().await;
+            // Data passes between the worker and the lock, as an item does that is put in a queue or taken from it.
+            if let Some(field) = self.usable_field().filter(|_| self.dice.chance(30)) {
+                field.guard.set(self.dice.pick(&[own, Guard::Lock(lock)]));
+            }
+            self.thread.unlock(lock).await;
+            if self.dice.chance(60) {
+                self.use_field().await;
+            }
+            if self.dice.chance(10) {
+                self.thread.compute(self.dice.up_to(Duration::from_millis(3))).await;
+            }
         }
         Some(())
     }

@@ -107,6 +107,17 @@ impl Line {
         Ok(self.outbox.is_empty())
     }
 
+    /// The same, but a node that sleeps is left to find it when it next wakes, unless it has to make room.
+    pub fn flush_quietly(&mut self) -> Result<(), Garbled> {
+        self.outbox.flush(&self.wires.to_node)?;
+        if self.outbox.is_empty() {
+            self.board.call(self.index)
+        } else {
+            self.call_node()
+        }
+        Ok(())
+    }
+
     /// The next message, if all of it has come.
     pub fn receive<M: DeserializeOwned>(&mut self) -> Result<Option<M>, Garbled> {
         loop {

@@ -6,6 +6,7 @@
 //! With `--run-ahead` nobody waits for that ([`ahead`]).
 
 mod ahead;
+mod bias;
 mod write_back;
 
 use super::sections::Sections;
@@ -174,7 +175,7 @@ impl LockUser {
         let token = self.tokens.entry(lock).or_default();
         if wait {
             token.waiters.push_back(worker);
-        } else if token.is_in_demand() {
+        } else if token.is_in_demand() && !token.is_biased {
             return None;
         } else {
             token.tries.add(worker);
@@ -289,7 +290,7 @@ impl LockUser {
         if cx.job.run_ahead && !token.is_saved(clock) {
             self.ahead.locks.insert(lock);
         }
-        if !keep {
+        if !keep && !token.is_biased {
             token.holder = None;
         }
         clock

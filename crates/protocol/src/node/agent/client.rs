@@ -6,7 +6,9 @@ use crate::page::Fault;
 use crate::types::call::{Question, Start};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
-use lockclock_memory::{Address, Changes, Clock, Page, Stamp};
+use crate::wire::request::Request;
+use lockclock_memory::{Address, Block, Changes, Clock, Page, Stamp};
+use std::collections::VecDeque;
 use std::ops::Range;
 
 /// What a worker is waiting for.
@@ -25,6 +27,8 @@ pub(super) enum Task {
     Acquire(LockId),
     Release(Release),
     Save(LockId, Clock),
+    /// The same for a release that was posted, and is not answered.
+    SavePosted(LockId, Clock),
     /// For what it was shown under the locks that it holds to be saved, before its publication may begin.
     Publish(Publication),
     /// For that publication, and its write-backs.
@@ -53,6 +57,7 @@ pub(super) struct Release {
     pub changes: Changes,
     pub opened: Vec<Page>,
     pub keep: bool,
+    pub is_posted: bool,
     /// The last of the node's requests about pages that it waits for.
     pub after: RequestId,
 }
@@ -82,6 +87,10 @@ pub(super) enum Sequel {
 #[derive(Default)]
 pub(super) struct Client {
     pub task: Task,
+    /// The requests that have come behind a posted release which has had to wait.
+    pub backlog: VecDeque<Request>,
+    /// A few of the blocks that it wrote before its last acquire.
+    pub wrote_in: Vec<Block>,
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
@@ -98,6 +107,11 @@ pub(super) struct Client {
 }
 
 impl Client {
+    /// Whether a release that its worker has posted must be seen through before the next request.
+    pub fn is_behind(&self) -> bool {
+        matches!(self.task, Task::Release(Release { is_posted: true, .. }) | Task::SavePosted(..))
+    }
+
     /// The entry of a worker that [has departed](super::Agent::forget_departed). How it ended no longer matters.
     pub fn departed() -> Self {
         Self { retired: true, exit: Some(Exit::Status(0)), exit_sent: true, ..Self::default() }

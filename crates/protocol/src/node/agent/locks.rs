@@ -59,20 +59,24 @@ impl Agent {
         self.advance_lock(lock, cx);
     }
 
-    fn refuse(&mut self, triers: impl IntoIterator<Item = WorkerId>, cx: &mut Context) {
+    pub(super) fn refuse(&mut self, triers: impl IntoIterator<Item = WorkerId>, cx: &mut Context) {
         for worker in triers {
             self.reply(worker, Err(Refusal::Busy), Done::default(), cx);
         }
     }
 
     /// Answers the lock's next holder, if it has one now.
-    fn advance_lock(&mut self, lock: LockId, cx: &mut Context) {
+    pub(super) fn advance_lock(&mut self, lock: LockId, cx: &mut Context) {
+        if let Some(worker) = self.locks.bias_in_the_way(lock) {
+            return self.revoke_bias(worker, cx);
+        }
         let Some(Grant { holder, refused, predicted, awaited, publishing }) = self.locks.advance(lock, cx)
         else {
             return;
         };
         let pages = self.pages.begin_section(holder, lock, &predicted, cx);
-        self.reply(holder, Ok(Answer::Done), Done { predicted, awaited, publishing, ..pages }, cx);
+        let bias = if publishing { None } else { self.grant_bias(holder, lock, cx) };
+        self.reply(holder, Ok(Answer::Done), Done { predicted, bias, awaited, publishing, ..pages }, cx);
         for worker in self.locks.coming_up(lock) {
             cx.emit(Output::Reply { worker, reply: Reply::Next });
         }
@@ -81,7 +85,7 @@ impl Agent {
 
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
-        let Release { lock, changes, opened, keep, after } = &mut release;
+        let Release { lock, changes, opened, keep, after, .. } = &mut release;
         *after = self.pages.prepare_release(*lock, changes, opened, cx);
         self.locks.note_release(*lock, changes, *keep, cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
@@ -110,6 +114,17 @@ impl Agent {
             self.advance_lock(lock, cx);
         }
         clock
+    }
+
+    /// Whether a worker may go on from its release. If not, it is advanced again when more of the lock is saved.
+    pub(super) fn may_return(
+        &mut self,
+        worker: WorkerId,
+        lock: LockId,
+        clock: Clock,
+        cx: &mut Context,
+    ) -> bool {
+        self.locks.may_run_ahead(lock, cx) || self.locks.await_saved(worker, lock, clock, cx)
     }
 
     /// Frees the locks of a worker that will never unlock them.

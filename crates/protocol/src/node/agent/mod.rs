@@ -3,6 +3,7 @@
 //! Locks, pages and barriers each keep their own state, and know nothing of each other. The agent connects them:
 //! it turns each of a worker's `requests` into a [`Task`], and [`Agent::advance`] takes that as far as it can go.
 
+mod biases;
 mod client;
 mod expects;
 mod locks;
@@ -22,10 +23,10 @@ use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Refusal};
 use crate::types::job::Exit;
-use crate::wire::request::{Done, Reply, Within, WriteBack};
+use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
 use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
 use crate::{Epoch, WorkerId};
-use client::{Client, Publication, Sequel, Task};
+use client::{Client, Publication, Release, Sequel, Task};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -35,6 +36,7 @@ use warnings::Warnings;
 pub(crate) struct Agent {
     clients: FxHashMap<WorkerId, Client>,
     locks: LockUser,
+    biases: biases::Biases,
     condvars: CondWaiters,
     pages: PageUser,
     barriers: BarrierUser,
@@ -126,9 +128,11 @@ impl Agent {
         client.exit = Some(exit);
         match std::mem::take(&mut client.task) {
             Task::Acquire(lock) => self.locks.withdraw(worker, lock),
-            task @ (Task::Release(_) | Task::Save(..)) => client.task = task,
+            task @ (Task::Release(_) | Task::Save(..) | Task::SavePosted(..)) => client.task = task,
             _ => {}
         }
+        self.client(worker).backlog.retain(Request::is_posted);
+        self.revoke_bias(worker, cx);
         self.condvars.dequeue(worker, cx);
         self.barriers.handle_exit(worker, cx);
         self.warnings.forget(worker);
@@ -160,6 +164,7 @@ impl Agent {
         self.barriers.enter();
         self.ask_again(cx);
         self.locks.enter(cx);
+        self.enter_biases(cx);
         self.condvars.enter();
         self.advance_all(cx);
     }
@@ -178,8 +183,17 @@ impl Agent {
         self.advance(worker, cx);
     }
 
-    /// Takes a worker's task as far as it can go.
+    /// Takes a worker's task as far as it can go, and then the requests behind it.
     fn advance(&mut self, worker: WorkerId, cx: &mut Context) {
+        self.advance_task(worker, cx);
+        while let Some(client) = self.clients.get_mut(&worker).filter(|client| !client.is_behind())
+            && let Some(request) = client.backlog.pop_front()
+        {
+            self.take_request(worker, request, cx);
+        }
+    }
+
+    fn advance_task(&mut self, worker: WorkerId, cx: &mut Context) {
         let mut task = std::mem::take(&mut self.client(worker).task);
         loop {
             match self.step(worker, task, cx) {
@@ -216,13 +230,20 @@ impl Agent {
             Task::Rewrite { range, .. } if range.is_empty() => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
+            Task::Release(release @ Release { is_posted: true, .. }) => {
+                let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
+                self.pages.press(worker);
+                self.count_posted(worker, cx);
+                return Continue(task);
+            }
+            Task::SavePosted(lock, clock) if self.may_return(worker, lock, clock, cx) => {
+                return Continue(Task::Idle);
+            }
             Task::Release(release) => {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
             // The release may have made a page stale, which then lacks the worker's own bytes.
-            Task::Save(lock, clock)
-                if self.locks.may_run_ahead(lock, cx) || self.locks.await_saved(worker, lock, clock, cx) =>
-            {
+            Task::Save(lock, clock) if self.may_return(worker, lock, clock, cx) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
             Task::Publish(publication) if self.locks.await_shown_saved(worker, None, cx) => {
@@ -246,7 +267,9 @@ impl Agent {
             Task::Spawns { most } if unregistered <= most => {
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
-            Task::Idle if exit.is_some() && !exit_sent && unregistered == 0 => {
+            Task::Idle
+                if exit.is_some() && !exit_sent && self.has_taken_all_from(worker) && unregistered == 0 =>
+            {
                 self.abandon(worker, cx);
                 planted::bug!(DebtDiesWithItsWorker => return self.follow_publication(worker, Sequel::Burial, cx));
                 let (occasion, write_back) = (Occasion::Other, WriteBack::Nothing);
@@ -285,6 +308,7 @@ impl Agent {
     fn bury(&mut self, worker: WorkerId, cx: &mut Context) {
         self.pages.forget_worker(worker, cx);
         self.barriers.forget_worker(worker, cx);
+        cx.bias_words.remove(&worker);
         let client = self.client(worker);
         client.exit_sent = true;
         if let Some(exit) = client.exit.filter(|_| !client.retired) {

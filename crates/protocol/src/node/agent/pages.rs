@@ -12,6 +12,9 @@ use lockclock_memory::{Block, Page};
 
 impl Agent {
     pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
+        if let ToPageUser::Update(_) = message {
+            self.revoke_biases(cx);
+        }
         match self.pages.handle_message(from, block, message, cx) {
             PageEvent::Progressed => self.retry_faults(block, cx),
             PageEvent::Lost(page, owner) => self.handle_lost(page, owner, cx),
@@ -48,6 +51,7 @@ impl Agent {
         publication: Publication,
         cx: &mut Context,
     ) -> Sequel {
+        self.revoke_biases(cx);
         self.pages.begin_publication(worker, self.team_of(worker), publication.occasion, publication.within);
         if cx.job.run_ahead && matches!(publication.occasion, Occasion::Barrier { .. }) {
             // They then travel beside the arrival, and not after its round has begun.
@@ -59,8 +63,12 @@ impl Agent {
         publication.sequel
     }
 
-    /// Tells the workers that have seats of their stale pages, before anything that follows from those leaves the node.
-    pub fn announce_stale_pages(&mut self, cx: &Context) {
-        self.pages.take_outdated().into_iter().for_each(|worker| self.barriers.note_stale_pages(worker, cx));
+    /// Tells the workers that have seats or biases of their stale pages, before anything that follows from those leaves the node.
+    pub fn announce_stale_pages(&mut self, cx: &mut Context) {
+        while let Some(worker) = self.pages.take_outdated() {
+            self.barriers.note_stale_pages(worker, cx);
+            planted::bug!(BiasHidesStalePages => continue);
+            self.revoke_bias(worker, cx);
+        }
     }
 }

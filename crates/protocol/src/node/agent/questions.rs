@@ -18,10 +18,6 @@ impl Agent {
         self.facts
     }
 
-    pub fn begin_flush(&mut self, cx: &mut Context) {
-        self.locks.begin_flush(cx);
-    }
-
     pub fn begin_round(&mut self) {
         self.pages.doubt_delegations();
     }
@@ -181,6 +177,7 @@ impl Agent {
             }
             Fact::Publishing(lock) => {
                 self.locks.make_publishing(lock);
+                self.revoke_biases(cx);
                 self.warnings.handle_publishing(lock, cx);
             }
             Fact::Scratch(region) => {

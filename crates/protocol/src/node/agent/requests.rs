@@ -18,15 +18,34 @@ impl Agent {
         if worker == WorkerId::SCRIBE {
             self.hire_scribe(cx);
         }
-        if self.living_client(worker).is_none() {
-            return;
+        let Some(client) = self.living_client(worker) else { return };
+        if !client.is_behind() {
+            return self.take_request(worker, request, cx);
         }
-        if !self.may_send(worker, &request) {
-            cx.emit(Output::Warning(format!(
-                "{} broke the protocol, and counts as dead",
-                cx.job.name_of(worker)
-            )));
-            return self.handle_exit(worker, Exit::Signal(SIGSYS), cx);
+        client.backlog.push_back(request);
+        // After the posted releases can come one request, a warning and a cancelling.
+        if client.backlog.len() > cx.job.limits.posted_releases as usize + 3 {
+            self.expel(worker, cx);
+        }
+    }
+
+    /// Whether nothing that a worker has posted is still to be committed.
+    pub(super) fn has_taken_all_from(&mut self, worker: WorkerId) -> bool {
+        self.client(worker).backlog.is_empty() && self.biases.lock_of(worker).is_none()
+    }
+
+    fn expel(&mut self, worker: WorkerId, cx: &mut Context) {
+        cx.emit(Output::Warning(format!(
+            "{} broke the protocol, and counts as dead",
+            cx.job.name_of(worker)
+        )));
+        self.handle_exit(worker, Exit::Signal(SIGSYS), cx);
+    }
+
+    pub(super) fn take_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
+        self.reconcile_bias(worker, &request, cx);
+        if !self.may_send(worker, &request, cx) {
+            return self.expel(worker, cx);
         }
         if request.is_answered() {
             self.pages.note_request(worker, self.locks.holds_any(worker), cx);
@@ -35,7 +54,7 @@ impl Agent {
             self.warnings.forget(worker);
         }
         self.begin_task(worker, request, cx);
-        self.advance(worker, cx);
+        self.advance_task(worker, cx);
     }
 
     fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
@@ -59,11 +78,13 @@ impl Agent {
             Request::Acquire { lock, wait, written } if !self.pages.stamp_writes(&written, cx) => {
                 client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
-            Request::Acquire { lock, wait, .. } => {
+            Request::Acquire { lock, wait, written } => {
+                client.wrote_in =
+                    written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
                 self.sweep_if_due(worker, cx);
                 self.acquire(worker, lock, wait, cx);
             }
-            Request::Release { lock, changes, opened, keep, withheld } => {
+            Request::Release { lock, changes, opened, keep, withheld, is_posted } => {
                 if withheld && !keep {
                     self.warnings.note_withheld(worker, lock);
                     // A signal made just after an unlock can find the next section begun.
@@ -71,7 +92,11 @@ impl Agent {
                         self.warnings.handle_publishing(lock, cx);
                     }
                 }
-                self.release(worker, Release { lock, changes, opened, keep, after: Default::default() }, cx);
+                self.release(
+                    worker,
+                    Release { lock, changes, opened, keep, is_posted, after: Default::default() },
+                    cx,
+                );
             }
             Request::Enqueue(cond) => {
                 client.task = Task::PendingRequests;
@@ -143,7 +168,7 @@ impl Agent {
     }
 
     /// Whether a sound worker could send this now. A program can scribble on its worker's memory.
-    fn may_send(&self, worker: WorkerId, request: &Request) -> bool {
+    fn may_send(&self, worker: WorkerId, request: &Request, cx: &Context) -> bool {
         let holds = |lock| self.locks.held_by(worker).any(|held| held == lock);
         match request {
             _ if !request.is_in_range() => false,
@@ -156,6 +181,7 @@ impl Agent {
             _ if self.clients[&worker].spawns.unregistered() > 0 => false,
             Request::Ask { question: Question::Spawn { .. }, .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
+            Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.run_ahead => false,
             Request::Release { lock, .. } => holds(*lock),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),
             Request::Sleep => self.condvars.is_waiting(worker),

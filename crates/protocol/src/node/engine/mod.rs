@@ -234,7 +234,7 @@ impl Engine {
             if self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
             }
-            self.agent.announce_stale_pages(&self.cx);
+            self.agent.announce_stale_pages(&mut self.cx);
             let Some(message) = self.cx.loopback.pop_front() else { return };
             self.dispatch(self.cx.me, message);
         }

@@ -86,8 +86,8 @@ impl Accounts {
         self.of(worker).is_pressed = true;
     }
 
-    pub fn take_outdated(&mut self) -> Vec<WorkerId> {
-        std::mem::take(&mut self.newly_outdated)
+    pub fn take_outdated(&mut self) -> Option<WorkerId> {
+        self.newly_outdated.pop()
     }
 }
 

@@ -54,6 +54,10 @@ impl Ownership {
 }
 
 impl PageUser {
+    pub fn owned(&self, block: Block) -> PageSet {
+        self.blocks.get(&block).map_or(PageSet::NONE, |cached| cached.ownership.owned)
+    }
+
     /// Claims those of these pages that nobody seems ever to have written. Their writer need not wait for the answer.
     pub(super) fn claim_unwritten(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         if !cx.outlives_workers() {
@@ -129,6 +133,7 @@ impl PageUser {
         }
         let (owned, changed) =
             (pages & cached.ownership.owned, pages & (cached.ownership.owned | cached.ownership.in_doubt()));
+        cx.freeze_biases();
         let mut contents = Excerpts::with_room(changed.len());
         for (page, now) in block.pages(changed).zip(cx.image.gather(block, changed, &mut self.buffer)) {
             if owned.contains(page) {
@@ -147,6 +152,7 @@ impl PageUser {
     /// Gives another node those of the pages that it has just as they are here.
     pub(super) fn handle_yield(&mut self, block: Block, transfer: Transfer, cx: &mut Context) {
         let cached = self.blocks.entry(block).or_default();
+        cx.freeze_biases();
         let is_quiet = !self.in_flight.is_updating(block);
         let pages =
             if is_quiet { transfer.pages & cached.loans.lent_to(transfer.heir) } else { PageSet::NONE };
