@@ -87,6 +87,7 @@ impl Agent {
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
         let Release { lock, changes, opened, keep, after, .. } = &mut release;
         *after = self.pages.prepare_release(*lock, changes, opened, cx);
+        self.pages.note_section(worker, changes.pages());
         self.locks.note_release(*lock, changes, *keep, cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
         self.locks.write_back_handovers(worker, *lock, lies_beneath, cx);

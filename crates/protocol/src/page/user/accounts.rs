@@ -12,8 +12,9 @@ use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::Done;
-use lockclock_memory::{Block, PageSet};
+use lockclock_memory::{Block, Page, PageSet};
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 use std::collections::BTreeSet;
 
 /// One worker, as a user of pages.
@@ -39,6 +40,8 @@ pub(super) struct Account {
     is_asleep: bool,
     pub publication: Option<Publication>,
     pub streaks: Streaks,
+    /// The first few pages that its latest section changed.
+    pub latest_section: SmallVec<[Page; 4]>,
     pub strides: Strides,
 }
 
@@ -56,6 +59,13 @@ impl Accounts {
 
     pub fn is_asleep(&self, worker: WorkerId) -> bool {
         self.accounts.get(&worker).is_some_and(|account| account.is_asleep)
+    }
+
+    /// The pages of a block that workers are going from section to section on.
+    pub fn in_sections(&self, block: Block, cached: &CachedBlock) -> PageSet {
+        let accounts = cached.readers.iter().filter_map(|reader| self.accounts.get(&reader.worker));
+        let pages = accounts.flat_map(|account| &account.latest_section);
+        pages.copied().filter(|page| page.block() == block).collect()
     }
 
     /// Has every worker that has some of these pages look at their block when it next synchronises.
@@ -189,7 +199,9 @@ impl PageUser {
 
     /// A worker that holds no lock has begun to wait for the registry.
     pub fn note_sleep(&mut self, worker: WorkerId) {
-        self.accounts.of(worker).is_asleep = true;
+        let account = self.accounts.of(worker);
+        account.is_asleep = true;
+        account.latest_section.clear();
     }
 
     /// Forgets a worker whose process has ended, and whose writes have been published.

@@ -33,6 +33,11 @@ impl Fault {
         if self.need == Need::Unlocked(Access::Write) { Access::Write } else { Access::Read }
     }
 
+    /// A page that a section writes has to go home in any case.
+    fn may_borrow(&self) -> bool {
+        self.need != Need::InSection(Access::Write)
+    }
+
     /// The pages of a block that could be granted for it now.
     fn can_have(&self, cached: &CachedBlock) -> PageSet {
         let plain = if self.access() == Access::Write { cached.ownership.owned } else { cached.plain() };
@@ -54,8 +59,8 @@ impl PageUser {
         let mut done = self.take_back(worker, false, cx);
         let stream = self.stream(worker, fault, cx);
         self.bring(fault, stream, cx);
-        if stream.is_new() && fault.need == Need::Unlocked(Access::Read) && cx.job.cache.is_none() {
-            self.bring_next_runs(worker, fault.page, cx);
+        if stream.is_new() && fault.access() == Access::Read && cx.job.cache.is_none() {
+            self.bring_next_runs(worker, fault, cx);
         }
         if let Some(pages) = stream.to_expect().filter(|_| cx.job.cache.is_none()) {
             cx.image.expect(pages);
@@ -117,7 +122,7 @@ impl PageUser {
                 (false, false) => window & !cached.subscription.expired,
             };
             let need = if block == home_block { page & !fault.can_have(cached) } else { PageSet::NONE };
-            self.request(block, need, ahead, fault.need != Need::InSection(Access::Write), cx);
+            self.request(block, need, ahead, fault.may_borrow(), cx);
             if fault.access() == Access::Write {
                 self.claim_borrowed(block, need | ahead, cx);
             }
@@ -130,8 +135,8 @@ impl PageUser {
     }
 
     /// A run begins at this page. If others began at even distances before it, asks for those that will follow.
-    fn bring_next_runs(&mut self, worker: WorkerId, page: Page, cx: &mut Context) {
-        let Some(stride) = self.accounts.of(worker).strides.note(page) else { return };
+    fn bring_next_runs(&mut self, worker: WorkerId, fault: &Fault, cx: &mut Context) {
+        let Some(stride) = self.accounts.of(worker).strides.note(fault.page) else { return };
         let granted = |block| {
             let reader = self.blocks.get(&block).and_then(|cached| cached.find_reader(worker));
             reader.map_or(PageSet::NONE, |reader| reader.granted)
@@ -139,7 +144,7 @@ impl PageUser {
         let width = stride.previous.run_around(BLOCK_PAGES, granted).end.0 - stride.previous.0;
         for start in stride.next_starts() {
             for (block, pages) in Block::covering(start..Page(start.0 + width).min(Page::END)) {
-                self.request(block, PageSet::NONE, pages, true, cx);
+                self.request(block, PageSet::NONE, pages, fault.may_borrow(), cx);
             }
         }
     }
@@ -175,6 +180,12 @@ impl PageUser {
         if fault.access() == Access::Write {
             self.claim_unwritten(block, pages, cx);
         }
+    }
+
+    /// A worker's section has changed these pages, and its next will probably change them too.
+    pub fn note_section(&mut self, worker: WorkerId, pages: impl Iterator<Item = Page>) {
+        let latest = &mut self.accounts.of(worker).latest_section;
+        *latest = pages.take(latest.inline_size()).collect();
     }
 
     /// Starts to fetch a page that a section will probably write. Some of the runtime's locks are on no real page.

@@ -137,7 +137,10 @@ impl PageUser {
         let Some(cached) = self.blocks.get_mut(&block) else { return };
         cached.ownership.yielded &= !pages;
         cached.borrowed.spoil(pages & cached.fetching);
+        // A round that some other team has begun writes this node's sections back too. They should not wait for that.
+        let in_sections = pages & self.accounts.in_sections(block, cached);
         self.expire(block, pages, cx);
+        self.request(block, PageSet::NONE, in_sections, false, cx);
     }
 
     /// Another node has changed these pages. Those that are still being read are fetched again at once.
