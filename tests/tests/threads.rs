@@ -404,3 +404,22 @@ fn programs_that_cannot_work_are_refused() {
     fs::set_permissions(setuid.sandbox.path("many"), fs::Permissions::from_mode(0o4755)).unwrap();
     setuid.is_stopped("1", "setuid");
 }
+
+#[test]
+fn programs_cannot_tell_that_their_unlocks_run_ahead() {
+    for source in ["locks.c", "list.c", "rwlock.c"] {
+        let program = Program::new(source);
+        for options in ["--run-ahead", "--run-ahead --workers-per-node 3 --shrunk-limits"] {
+            program.compare(options, "").success();
+        }
+    }
+}
+
+#[test]
+fn running_ahead_is_refused_where_saved_writes_are_relied_on() {
+    let sandbox = Sandbox::new();
+    for options in ["--on-failure continue", "--ranks 2 --data saved"] {
+        let complaint = sandbox.run(&format!("run --run-ahead {options} -- /bin/true")).failure();
+        assert!(complaint.contains("--run-ahead lets an unlock return"), "{complaint}");
+    }
+}

@@ -1,5 +1,6 @@
 //! Worlds driven by hand: stories of failures, and golden traces of the common paths.
 
+mod ahead;
 mod delegations;
 mod detours;
 mod failures;

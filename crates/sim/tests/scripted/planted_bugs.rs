@@ -11,12 +11,15 @@ macro_rules! catches {
     )*};
 }
 
+use crate::ahead::*;
 use crate::loans::*;
 use crate::neighbours::*;
 use crate::races::*;
 use crate::seats::*;
 
 catches! {
+    stale_bias: BiasHidesStalePages by an_acquire_of_a_biased_lock_shows_what_has_been_published,
+    missed_post: FlushMissesPostedReleases by a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home,
     early_release: ReleaseBeforeItsCauses by a_release_waits_for_the_unsaved_one_that_its_maker_was_shown,
     unpaid_debt: DebtNotPaid by what_a_seat_has_shown_is_published_before_a_lock_leaves_the_node,
     partly_paid_debt: DebtOnlyForOwnWrites by what_a_seat_has_shown_is_published_before_a_lock_leaves_the_node,

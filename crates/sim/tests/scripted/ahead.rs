@@ -1,0 +1,114 @@
+//! Unlocks that run ahead, locks that are biased to a worker, and tokens that are asked for on a guess.
+//!
+//! Workers 2 and 3 are on machine 1. A packet takes 100 µs, and nothing else takes any time.
+
+use crate::story::{Story, after, write};
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::call::{Call, Refusal};
+use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::{LockId, Machine};
+use lockclock_sim::program::Patience;
+use std::time::Duration;
+
+const ROUND_TRIP: Duration = Duration::from_micros(200);
+const WHILE: Duration = Duration::from_millis(100);
+
+/// Worker 2 has a bias on the lock, which guards the word at the address.
+fn with_a_bias() -> (Story, LockId, Address) {
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.run_ahead = true);
+    let x = story.page_at(&[2]);
+    let lock = story.lock_at(&[2, 0], x);
+    (1..=5).for_each(|value| story.writes(2, lock, x, value));
+    story.settle();
+    (story, lock, x)
+}
+
+#[test]
+fn sections_under_a_biased_lock_go_on_while_the_node_stands_still() {
+    let (mut story, lock, x) = with_a_bias();
+    story.world.pause(Machine(1), WHILE, false);
+    let start = story.world.now();
+    (6..=20).for_each(|value| story.writes(2, lock, x, value));
+
+    assert_eq!(story.world.now(), start);
+    assert_eq!(story.reads(4, lock, x), 20);
+}
+
+#[test]
+fn a_bias_is_revoked_without_its_worker_s_help() {
+    let (mut story, lock, x) = with_a_bias();
+    story.world.pause_worker(lockclock_protocol::WorkerId(2), 5 * WHILE);
+    let start = story.world.now();
+
+    assert_eq!(story.reads(3, lock, x), 5);
+    assert!(story.world.now() - start < WHILE);
+}
+
+#[test]
+fn a_try_fails_only_while_a_biased_lock_is_held() {
+    let tries = |story: &mut Story, worker, lock| {
+        story.does(worker, async move |t| t.call(Call::TryLock(lock), Patience::Endless).await)
+    };
+    for trier in [3, 4] {
+        let (mut story, lock, _) = with_a_bias();
+        assert!(tries(&mut story, trier, lock).is_ok());
+
+        let (mut story, lock, _) = with_a_bias();
+        story.does(2, async move |t| t.lock(lock).await);
+        assert_eq!(tries(&mut story, trier, lock), Err(Refusal::Busy));
+    }
+}
+
+#[test]
+pub fn an_acquire_of_a_biased_lock_shows_what_has_been_published() {
+    let (mut story, lock, _) = with_a_bias();
+    let y = story.page_at(&[3]);
+    assert_eq!(story.reads(2, lock, y), 0);
+    story.sets(4, y, 7);
+    story.does(4, async |t| t.just(Call::Publish).await);
+
+    assert_eq!(story.reads(2, lock, y), 7);
+}
+
+#[test]
+pub fn a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home() {
+    let (mut story, lock, x) = with_a_bias();
+    let y = story.page_at(&[3, 4]);
+    story.sets(2, y, 1);
+    story.settle();
+    story.writes(2, lock, x, 6);
+    story.settle();
+    story.world.pause(Machine(3), WHILE, true);
+    story.writes(2, lock, y, 2);
+    story.meet_with_round(&[0, 1]);
+
+    assert_eq!(story.gets(0, y), 2);
+}
+
+#[test]
+fn a_machine_that_dies_with_a_release_stops_the_job_before_its_lock_is_granted() {
+    let (mut story, lock, x) = with_a_bias();
+    story.writes(2, lock, x, 6);
+    story.crash(1);
+    let reader = story.starts(4, async move |t| t.lock(lock).await);
+
+    assert!(story.stops().contains("rank 2"));
+    assert!(!story.is_done(&reader));
+}
+
+/// Eight rows of an array, each with sixteen locks of eight records. Four rows have the same locks.
+#[test]
+fn a_tile_of_a_thousand_sections_waits_for_few_round_trips() {
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.run_ahead = true);
+    let locks = story.page_at(&[2]);
+    let start = story.world.now();
+    story.does(2, async move |t| {
+        for (row, record) in (0..8).flat_map(|row| (0..128).map(move |record| (row, record))) {
+            let lock = LockId(after(locks, (row / 4 * 144 + record / 8) * 48));
+            write(&t, lock, after(locks, (100 + row * 90) * PAGE_SIZE as u64 + record * 320), 1).await;
+        }
+    });
+
+    let round_trips = (story.world.now() - start).div_duration_f32(ROUND_TRIP);
+    assert!(round_trips <= 20.0, "{round_trips}");
+}
