@@ -54,9 +54,12 @@ impl Worker {
     fn needs_copy(&self, page: Page, access: Access, memory: &impl Memory) -> bool {
         let may_write =
             || !self.mappings.is_only_read(page) && self.copies.len() < self.limits.copies_for_loads;
+        // A section could store to any copy. In a job that outlives its workers, its node must then send that page home.
+        let is_between_sections =
+            || !self.sections_stay_whole && self.copies.suit_unlocked_store(&self.limits);
         self.writes.lies_on(page)
             || memory.unshareable().any(|unshareable| unshareable == page)
-            || access == Access::Write && self.copies.suit_unlocked_store(&self.limits)
+            || access == Access::Write && is_between_sections()
             || self.writes.in_section() && (access == Access::Write || may_write())
     }
 
