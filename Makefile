@@ -18,7 +18,7 @@ all:
 quick:
 	$(CARGO) build --profile quick --workspace
 
-demo: build/rtm_threads
+demo: build/rtm_openmp
 	$(CARGO) build --profile quick -p lockclock-cli -p lockclock-preload
 	@examples/demo.sh
 
@@ -89,6 +89,9 @@ build:
 
 build/rtm: examples/rtm.c $(wildcard examples/rtm/*.h) | all build
 	$(CC) $(CFLAGS) -Iinclude -o $@ $< -L$(RELEASE) -llockclock -lm
+
+build/rtm_openmp: examples/rtm_openmp.c $(wildcard examples/rtm/*.h) | build
+	$(CC) $(CFLAGS) -Wno-unused-function -fopenmp -o $@ $< -lm
 
 build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm

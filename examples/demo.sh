@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# What `make demo` runs: one threads program, first natively, then on a cluster that loses a machine.
+# What `make demo` runs: one OpenMP program, first natively, then on a cluster that loses the machine of its main.
 set -euo pipefail
 cd "$(dirname "$0")/../build"
 
 lockclock=../target/quick/lockclock
 name=demo$$
-machines=4 victim=2 shots=24
-job=(./rtm_threads --threads 8 --shots "$shots" --progress)
+machines=4 shots=24
+job=(./rtm_openmp --threads 4 --shots "$shots" --progress)
 
 # Passes the job's messages on. On a terminal, its progress bar is redrawn in place.
 show() {
@@ -16,29 +16,32 @@ show() {
     fi >&2
 }
 
+# A posed machine is its node's parent, with all that descends from that. It strikes only once.
 kill_machine() {
-    local pid
-    pid=$("$lockclock" status --name "$name" --json | grep -o '"pid": *[0-9]*' | sed -n "$((victim + 1))s/.*: *//p")
-    show "Killing machine $victim and the threads on it: kill -9 $pid"
-    kill -9 "$pid"
+    [[ -z ${victim:-} ]] || return 0
+    local node
+    node=$("$lockclock" status --name "$name" --json | grep -o '"pid": *[0-9]*' | sed -n '1s/.*: *//p')
+    victim=$(sed -n 's/^PPid:\s*//p' "/proc/$node/status")
+    show "Killing the machine that runs main, with its threads and its part of the checkpoint: kill -9 $victim"
+    kill -9 "$victim"
 }
 
-# follow [COMMAND]: shows the job's messages, and runs COMMAND when a third of the shots are done.
+# follow [COMMAND]: shows the job's messages, and runs COMMAND when half of the shots are done.
 follow() {
     while IFS= read -r line; do
         show "$line"
-        if [[ $line == *" $((shots / 3))/$shots "* ]]; then "$@"; fi
+        if [[ $line == *" $((shots / 2))/$shots "* ]]; then "$@"; fi
     done
 }
 
-echo "examples/rtm_threads.c pictures the rock under a sea floor from $shots seismic shots."
-echo "It is a plain POSIX threads program, built without lockclock."
+echo "examples/rtm_openmp.c pictures the rock under a sea floor from $shots seismic shots."
+echo "It is a plain OpenMP program, built without lockclock, and does nothing about failures."
 echo
 echo "1. Natively: ${job[*]}"
 "${job[@]}" --out native.png 2>&1 >native.txt | follow
 echo "  $(<native.txt)"
 echo
-cluster=(run --nodes "$machines" --on-failure continue --name "$name")
+cluster=(run --nodes "$machines" --on-failure restart --checkpoint-every 500ms --failure-timeout 1s --name "$name")
 echo "2. The same binary on $machines machines, posed on this one: lockclock ${cluster[*]} -- ${job[0]} ..."
 "$lockclock" "${cluster[@]}" -- "${job[@]}" --out rtm.png 2>&1 >cluster.txt | follow kill_machine
 echo "  $(<cluster.txt)"
