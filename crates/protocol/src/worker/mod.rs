@@ -12,6 +12,7 @@
 
 mod bias;
 mod copies;
+mod footprint;
 mod mappings;
 mod meetings;
 mod pages;
@@ -27,6 +28,7 @@ use crate::types::job::{Consistency, Job};
 use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
+use footprint::Footprint;
 use lockclock_memory::{Block, Changes, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
@@ -57,6 +59,7 @@ pub struct Worker {
     mappings: Mappings,
     copies: Copies,
     writes: Writes,
+    footprint: Footprint,
     meetings: Meetings,
     bias: Option<bias::Granted>,
     /// The closed pages of the image that it may have written since its last acquire or publication.
@@ -93,6 +96,7 @@ impl Worker {
             mappings: Mappings::default(),
             copies: Copies::default(),
             writes: Writes::default(),
+            footprint: Footprint::new(job),
             meetings: Meetings::default(),
             bias: None,
             written: BTreeMap::new(),
@@ -211,6 +215,7 @@ impl Worker {
         match *step {
             Step::Touch { page, access } => return self.touch(page, access, memory),
             Step::Compare => self.compare(self.copies.pages(), memory),
+            Step::Undo(ref pages) => self.copies.undo(pages.clone(), memory),
             Step::AgeCopies => self.age_copies(memory),
             Step::StoreUnlocked => return self.store_unlocked(memory),
             Step::Acquire { lock, wait, .. } => return self.acquire(lock, wait, memory),

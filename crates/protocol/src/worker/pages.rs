@@ -41,7 +41,7 @@ impl Worker {
         };
         match access {
             Access::Read => self.mappings.map(page, eligible, memory),
-            Access::Write => self.mappings.open(page, eligible, memory),
+            Access::Write => self.footprint.add(self.mappings.open(page, eligible, memory)),
         }
         if access == Access::Write {
             self.has_written = true;
@@ -79,6 +79,9 @@ impl Worker {
         self.time = self.time.next(self.id.0);
         for page in pages {
             let diff = self.copies.compare(page, self.time, self.writes.in_section(), memory);
+            if !diff.is_empty() {
+                self.footprint.add(page..page.next());
+            }
             self.writes.bind(page, diff);
         }
     }

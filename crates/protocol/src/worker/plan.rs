@@ -6,6 +6,7 @@ use crate::types::job::Consistency;
 use crate::wire::request::Request;
 use crate::{CondId, LockId};
 use lockclock_memory::Page;
+use std::ops::Range;
 
 /// One step of a call, which needs at most one request.
 #[derive(Clone, Debug)]
@@ -16,6 +17,7 @@ pub(super) enum Step {
     },
     /// Binds what has been written in private copies to the locks now held, or to none.
     Compare,
+    Undo(Range<Page>),
     /// Takes what is bound to none to the image.
     StoreUnlocked,
     /// Must follow a comparison at once: during any wait, a signal handler may write to a copy.
@@ -78,6 +80,7 @@ impl Worker {
                 self.has_written = true;
                 self.then(Step::Send(Request::Rewrite { range, after }));
             }
+            Call::Undo(pages) => self.then(Step::Undo(pages)),
             Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
             Call::Lock(lock) => self.plan_lock(lock),
@@ -106,7 +109,7 @@ impl Worker {
     /// Whether another worker could learn through this call of the threads that this one has created.
     fn may_be_heard(&self, call: &Call) -> bool {
         match call {
-            Call::Touch { .. } | Call::Rewrite { .. } => false,
+            Call::Touch { .. } | Call::Rewrite { .. } | Call::Undo(_) => false,
             Call::Ask(Question::Spawn { .. }) => self.writes.in_section(),
             _ => true,
         }

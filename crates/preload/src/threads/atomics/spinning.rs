@@ -114,6 +114,7 @@ pub fn note_yield(context: &ucontext_t) {
 /// For a thread that is about to wait for others, who may be polling for what it has written.
 fn pass_on_stores() {
     if !is_alone() && !commons::is_in_programs_section() {
+        crate::threads::heap::before(&Call::Publish);
         runtime::call(Call::Publish).expect("a publication is never refused");
     }
 }

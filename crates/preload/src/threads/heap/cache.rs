@@ -11,6 +11,7 @@
 
 use super::class::{self, Class};
 use super::depot::{self, Batch};
+use super::unshared::Unshared;
 use crate::rewrite;
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
@@ -55,6 +56,7 @@ pub struct Cache {
     /// The pages that it has found lost, and the bytes given up for that of which the depot has not heard.
     lost: BTreeSet<Page>,
     written_off: usize,
+    pub unshared: Unshared,
 }
 
 /// What a block that is handed out holds.
@@ -78,6 +80,7 @@ impl Cache {
             waiting: Vec::new(),
             lost: BTreeSet::new(),
             written_off: 0,
+            unshared: Unshared::new(),
         }
     }
 
@@ -86,12 +89,13 @@ impl Cache {
         loop {
             let (block, is_fresh) = self.stocks[class.0].take(class, &mut self.written_off)?;
             let (bytes, was_recent) = (block..block + class.size(), self.mark(block));
+            self.unshared.hand_out(bytes.clone(), is_fresh);
             let usable = if is_fresh {
                 self.has_sound_ends(bytes).then_some(Contents::Zeroes)
             } else if was_recent {
                 Some(Contents::Own)
             } else {
-                self.rewrite(bytes).then_some(Contents::Unknown)
+                self.unshared.written(bytes).all(|part| self.rewrite(part)).then_some(Contents::Unknown)
             };
             match usable {
                 Some(contents) => return Some((block, contents)),
@@ -132,6 +136,7 @@ impl Cache {
     pub fn free(&mut self, block: usize) {
         self.settle();
         if (block, self.generation) == *self.recent(block) {
+            self.unshared.free(block);
             return self.restock(block);
         }
         let held = self.held.get_or_insert_with(|| runtime::inspect(|worker| worker.held().collect()));
@@ -146,6 +151,7 @@ impl Cache {
     pub fn before(&mut self, call: &Call) {
         self.generation += 1;
         self.held = None;
+        self.unshared.note_synchronisation();
         if let Call::Unlock(saved) | Call::UnlockOwn(saved) | Call::Wait { lock: saved, .. } = call {
             self.waiting.iter_mut().for_each(|waiting| waiting.locks.retain(|lock| lock != saved));
         }
@@ -159,6 +165,7 @@ impl Cache {
             runs.extend(stock.take_used(Class(index), 0));
             runs.extend(Some(std::mem::take(&mut stock.fresh)).filter(|fresh| !fresh.is_empty()));
         }
+        self.unshared.give_back(&runs);
         if runs.iter().map(Range::len).sum::<usize>() > NEGLIGIBLE_BYTES {
             depot::give_back(&runs);
         }
@@ -185,6 +192,7 @@ impl Cache {
             let runs = stock.take_used(class, stock.used.len() / 2);
             // Another worker may now use them, and they may come back within this generation.
             self.generation += 1;
+            self.unshared.give_back(&runs);
             depot::give_back(&runs);
         }
     }

@@ -6,6 +6,7 @@ mod depot;
 mod handed;
 mod libcs;
 mod malloc;
+mod unshared;
 
 pub(crate) use handed::variadic;
 pub use libcs::STREAM_AREA;
@@ -25,14 +26,23 @@ static CACHE: Solo<Cache> = Solo::new(Cache::new());
 /// A block of at least `size` bytes, or `None` if the job's memory is exhausted.
 pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
     let Some(class) = Class::fitting(size, alignment) else {
-        return (alignment <= class::LARGEST).then(|| depot::take_vast(size)).flatten();
+        let block = (alignment <= class::LARGEST).then(|| depot::take_vast(size)).flatten()?;
+        CACHE.with(|cache| cache.unshared.hand_out(block..block + size, true));
+        return Some(block);
     };
     let (block, contents) = CACHE.with(|cache| cache.take(class))?;
     if zeroed && contents != Contents::Zeroes {
-        // SAFETY: the block is ours, and at least that long.
-        unsafe { (block as *mut u8).write_bytes(0, size) };
+        for part in written(block..block + size) {
+            // SAFETY: the block is ours, and at least that long.
+            unsafe { (part.start as *mut u8).write_bytes(0, part.len()) };
+        }
     }
     Some(block)
+}
+
+/// The parts of some shared bytes that may ever have been written. The rest is zero.
+pub fn written(bytes: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+    CACHE.with(|cache| cache.unshared.written(bytes))
 }
 
 pub fn free(block: usize) {
@@ -47,7 +57,9 @@ pub fn free(block: usize) {
 
 /// The block that holds an address of the heap.
 pub fn block_around(address: usize) -> Option<Range<usize>> {
-    let Some(class) = Class::at(address) else { return depot::vast_around(address) };
+    let Some(class) = Class::at(address) else {
+        return CACHE.with(|cache| cache.unshared.around(address)).or_else(|| depot::vast_around(address));
+    };
     let start = class.block_around(address);
     Some(start..start + class.size())
 }

@@ -13,7 +13,7 @@ pub mod transfers;
 pub use file::before_leaving;
 
 use super::trap::descriptors;
-use super::{commons, in_program, is_alone, layout, stop};
+use super::{commons, heap, in_program, is_alone, layout, stop};
 use file::Occasion;
 use header::{Header, Kind};
 use libc::{MAP_FAILED, c_int, c_void, off_t};
@@ -127,6 +127,8 @@ fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
     read_in(file, offset, unsafe { bytes(header.range()) })?;
     if let Kind::SharedFile { .. } = header.kind {
         header.tie_to(file, offset)?;
+        // Other threads can find the block in the list.
+        heap::before(&Call::Publish);
         transfers::list(header)?;
     }
     Ok(())
@@ -328,8 +330,10 @@ pub unsafe fn advise(number: i64, range: Range<usize>, advice: c_int) {
             if advice == libc::MADV_DONTNEED
                 && mapping().is_none_or(|header| header.kind == Kind::PrivateZeroes) =>
         {
-            // SAFETY: the caller's promise.
-            clear(unsafe { bytes(range.start..range.end.next_multiple_of(PAGE_SIZE)) });
+            for part in heap::written(range.start..range.end.next_multiple_of(PAGE_SIZE)) {
+                // SAFETY: the caller's promise.
+                clear(unsafe { bytes(part) });
+            }
         }
         _ => {}
     }

@@ -58,6 +58,7 @@ pub fn publish() {
         if in_program() {
             output::before(&Call::Publish);
         }
+        crate::threads::heap::before(&Call::Publish);
         runtime::call(Call::Publish).expect("a publication is never refused");
     }
 }
