@@ -2,6 +2,7 @@
 
 use super::guesses::Guesses;
 use crate::LockId;
+use crate::types::shared::{Shared, change_all};
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
@@ -13,7 +14,7 @@ pub(super) struct Held {
     pub shown: Clock,
     /// Bytes that were saved through other locks while this one was held. If the worker dies, this lock's
     /// next holder must see them all the same.
-    pub owed: Changes,
+    pub owed: Shared<Changes>,
 }
 
 #[derive(Default)]
@@ -26,6 +27,8 @@ pub(super) struct Sections {
     used_publishing: BTreeSet<LockId>,
     /// Locks being written back for it, and the clocks that the write-back is sure to cover.
     pub writing_back: Vec<(LockId, Clock)>,
+    /// Those are all the locks that it has used.
+    is_writing_back_all: bool,
 }
 
 impl Sections {
@@ -34,18 +37,16 @@ impl Sections {
     }
 
     pub fn begin(&mut self, lock: LockId, shown: Clock, publishing: bool) {
-        self.held.push(Held { lock, shown, owed: Changes::default() });
+        self.held.push(Held { lock, shown, owed: None });
         self.used.insert(lock);
         self.used_publishing.extend(publishing.then_some(lock));
     }
 
     /// Notes a release, which ends the section unless the worker is to `keep` the lock. True if it is nested in another.
     pub fn release(&mut self, lock: LockId, changes: &Changes, keep: bool) -> bool {
-        let mut nested = false;
-        for other in self.held.iter_mut().filter(|held| held.lock != lock) {
-            other.owed.merge(changes);
-            nested = true;
-        }
+        let nested = self.held.iter().any(|held| held.lock != lock);
+        let others = self.held.iter_mut().filter(|held| held.lock != lock);
+        change_all(others.map(|other| &mut other.owed), |owed| owed.merge(changes));
         self.used.insert(lock);
         self.held.retain(|held| keep || held.lock != lock);
         nested
@@ -60,12 +61,20 @@ impl Sections {
     /// Gives the locks that a publication must write back. A publishing mutex that is being unlocked carries its
     /// own bytes, so it is the exception.
     pub fn take_used(&mut self, except: Option<LockId>) -> FxHashSet<LockId> {
+        self.is_writing_back_all = except.is_none();
         let mut locks = std::mem::take(&mut self.used);
         self.used.extend(except.and_then(|lock| locks.take(&lock)));
         let held = &self.held;
         self.used_publishing
             .retain(|&lock| Some(lock) == except || held.iter().any(|held| held.lock == lock));
         locks
+    }
+
+    /// No write-back is under way any more. If all its releases are now in their pages, no lock is owed any.
+    pub fn end_write_backs(&mut self) {
+        if std::mem::take(&mut self.is_writing_back_all) {
+            self.held.iter_mut().for_each(|held| held.owed = None);
+        }
     }
 
     /// A barrier has written back every lock.

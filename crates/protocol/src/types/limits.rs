@@ -80,6 +80,8 @@ limits! {
     posted_releases: u32 = 64, 3;
     /// Pages that a worker writes in private copies between two sections, before it opens pages of the image.
     copies_between_sections: usize = 2, 1;
+    /// If a worker's other sections would send a release's bytes again, and so many in all, it publishes them instead.
+    repeated_bytes: usize = 1 << 20, 24;
     /// Private copies that a worker keeps from one section to the next.
     kept_copies: usize = 16, 3;
     /// With so many private copies, a section maps the pages that it reads.

@@ -222,6 +222,7 @@ impl Worker {
             Step::Release { lock, keep } => return self.release(lock, keep, memory),
             Step::Rest => self.rest(memory),
             Step::SaveOuter(inner) => self.save_outer(inner),
+            Step::ForgetRepeated => self.writes.forget_repeated(),
             Step::PayDebt if self.meetings.is_in_debt => return self.publish(WriteBack::Nothing, memory),
             Step::PayDebt => {}
             Step::Publish(except) => return self.publish(WriteBack::Used { except }, memory),
@@ -301,6 +302,10 @@ impl Worker {
     fn release(&mut self, lock: LockId, keep: bool, memory: &mut impl Memory) -> Option<Request> {
         let is_posted = !keep && self.may_post(lock, memory);
         let (changes, opened) = self.writes.take_section(lock);
+        if self.writes.would_repeat(self.limits.repeated_bytes) {
+            self.steps.push_front(Step::ForgetRepeated);
+            self.steps.push_front(Step::Publish(None));
+        }
         if !keep {
             self.writes.leave(lock);
         }

@@ -35,6 +35,8 @@ pub(super) enum Step {
     Rest,
     /// Saves what was written under other locks and not under this publishing mutex, if the job allows that.
     SaveOuter(LockId),
+    /// Follows the publication that spares other sections the bytes of a large release.
+    ForgetRepeated,
     /// Publishes what barriers on seats have shown only to this node.
     PayDebt,
     /// With the publishing mutex that is being unlocked, if any.

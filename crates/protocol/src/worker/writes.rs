@@ -1,10 +1,15 @@
 //! The bytes that a worker has written in private copies, and the locks that they are bound to.
 //!
 //! They stay in the worker until a release, so a worker that dies takes them with it.
+//!
+//! Bytes that are bound to several locks go with the release of each, so that each lock's next holder is shown them. If
+//! that would be many, the worker publishes after the first release instead, which shows them to everybody.
 
 use crate::LockId;
+use crate::types::shared::{Shared, are_same, change_all};
 use lockclock_memory::{Changes, Page, PageBytes, PageDiff};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 /// A lock that is held.
 pub(super) struct Section {
@@ -12,16 +17,20 @@ pub(super) struct Section {
     pub publishing: bool,
     /// Something was written while this was the innermost section, and no release has saved it.
     has_unsaved: bool,
-    changes: Changes,
-    /// The pages that it could have stored to. A twin cannot see a store of the value that was already there.
-    opened: BTreeSet<Page>,
+    pages: Pages,
 }
+
+/// The pages that a section could have stored to, with its changes. A twin cannot see a store of the value that was
+/// already there.
+type Pages = BTreeMap<Page, Shared<PageDiff>>;
 
 #[derive(Default)]
 pub(super) struct Writes {
     pub sections: Vec<Section>,
     /// The bytes of the open sections that no release has taken to the image.
     unreleased: Changes,
+    /// The diffs of the last release that other sections have too, while they are being published.
+    repeated: Pages,
     /// Bytes written outside any section, which go to the image as soon as the node allows it.
     pub unlocked: Changes,
     /// The bytes of releases that the node may not have taken in yet.
@@ -38,8 +47,7 @@ impl Writes {
     }
 
     pub fn enter(&mut self, lock: LockId, publishing: bool) {
-        let (changes, opened) = Default::default();
-        self.sections.push(Section { lock, publishing, has_unsaved: false, changes, opened });
+        self.sections.push(Section { lock, publishing, has_unsaved: false, pages: Pages::new() });
     }
 
     pub fn leave(&mut self, lock: LockId) {
@@ -55,12 +63,11 @@ impl Writes {
     pub fn bind(&mut self, page: Page, diff: PageDiff) {
         let Some(innermost) = self.sections.last_mut() else { return self.unlocked.absorb(page, diff) };
         innermost.has_unsaved |= !diff.is_empty();
-        for section in &mut self.sections {
-            section.opened.insert(page);
-            if !diff.is_empty() {
-                section.changes.add(page, &diff);
-            }
+        let diffs = self.sections.iter_mut().map(|section| section.pages.entry(page).or_default());
+        if diff.is_empty() {
+            return diffs.for_each(drop);
         }
+        change_all(diffs, |earlier| _ = earlier.merge(&diff));
         self.unreleased.absorb(page, diff);
     }
 
@@ -79,25 +86,51 @@ impl Writes {
         for within in self.sections.iter_mut().skip_while(|section| section.lock != lock) {
             within.has_unsaved = false;
         }
-        let section = self.section(lock).expect("the lock is held");
-        let (mut changes, opened) =
-            (std::mem::take(&mut section.changes), std::mem::take(&mut section.opened));
+        let pages = std::mem::take(&mut self.section(lock).expect("the lock is held").pages);
+        let (opened, completions) = (pages.keys().copied().collect(), self.completions(&pages));
+        let is_repeated = |(_, diff): &(&Page, &Shared<PageDiff>)| {
+            diff.as_ref().is_some_and(|diff| Arc::strong_count(diff) > 1)
+        };
+        self.repeated = pages.iter().filter(is_repeated).map(|(&page, diff)| (page, diff.clone())).collect();
+        let mut changes: Changes =
+            pages.into_iter().filter_map(|(page, diff)| Some((page, Arc::unwrap_or_clone(diff?)))).collect();
         if self.sections.len() == 1 {
             self.unreleased = Changes::default();
         } else {
-            let completions = self.completions(&changes);
             planted::bug!(TornWord => let completions = Changes::default());
             changes.extend(completions);
             self.unreleased.drop_covered(&changes);
         }
-        (changes, opened.into_iter().collect())
+        (changes, opened)
     }
 
-    fn completions(&self, changes: &Changes) -> Changes {
+    /// Whether the other sections would send more than `most` of the last release's bytes again. If so, a publication
+    /// must follow that release.
+    pub fn would_repeat(&mut self, most: usize) -> bool {
+        let repeats = self.repeated.values().flatten().map(|diff| diff.len() * (Arc::strong_count(diff) - 1));
+        if repeats.sum::<usize>() <= most {
+            self.repeated.clear();
+        }
+        !self.repeated.is_empty()
+    }
+
+    /// That publication is done, so the other sections need not have those bytes.
+    pub fn forget_repeated(&mut self) {
+        let published = std::mem::take(&mut self.repeated);
+        for section in &mut self.sections {
+            section
+                .pages
+                .retain(|page, diff| published.get(page).is_none_or(|published| !are_same(diff, published)));
+        }
+    }
+
+    fn completions(&self, pages: &Pages) -> Changes {
         let mut completions = Changes::default();
-        for other in self.sections.iter().filter(|other| !other.changes.is_empty()) {
-            for (page, diff) in changes.iter() {
-                if let Some(outer) = other.changes.get(page) {
+        for other in self.sections.iter().filter(|other| !other.pages.is_empty()) {
+            for (&page, diff) in pages {
+                if let (Some(diff), Some(Some(outer))) = (diff, other.pages.get(&page))
+                    && !Arc::ptr_eq(diff, outer)
+                {
                     completions.add(page, &outer.in_words_of(diff));
                 }
             }
@@ -133,6 +166,10 @@ impl Writes {
 
     /// The earliest stamp of any byte that a release has yet to take.
     pub fn oldest(&self) -> Option<lockclock_memory::Stamp> {
-        self.sections.iter().filter_map(|section| section.changes.oldest()).min()
+        self.sections
+            .iter()
+            .flat_map(|section| section.pages.values().flatten())
+            .filter_map(|diff| diff.oldest())
+            .min()
     }
 }

@@ -19,6 +19,7 @@ use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::sync::Arc;
 
 /// Who holds a lock and who waits for it, among one node's workers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -307,7 +308,7 @@ impl LockUser {
         let token = self.tokens.get_mut(&held.lock).expect("the lock is held");
         token.holder = None;
         // These bytes are saved already, so nobody need wait for this release.
-        token.commit(held.lock, held.owed, false, &mut merge, cx);
+        token.commit(held.lock, Arc::unwrap_or_clone(held.owed.unwrap_or_default()), false, &mut merge, cx);
         token.submit(held.lock, cx);
         Some(held.lock)
     }

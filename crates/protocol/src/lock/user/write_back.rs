@@ -12,6 +12,9 @@ impl LockUser {
     pub fn write_back_used(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) {
         let locks = self.sections(worker).take_used(except);
         self.write_back(worker, locks, cx);
+        if self.sections(worker).writing_back.is_empty() {
+            self.sections(worker).end_write_backs();
+        }
     }
 
     /// Writes back the publishing mutexes whose bytes lie beneath a release of `lock`.
@@ -68,6 +71,7 @@ impl LockUser {
     /// Every write-back that was asked for this worker is complete.
     pub fn finish_write_backs(&mut self, worker: WorkerId) {
         let Some(sections) = self.sections.get_mut(&worker) else { return };
+        sections.end_write_backs();
         for (lock, clock) in std::mem::take(&mut sections.writing_back) {
             let token = self.token(lock);
             token.written_back = token.written_back.max(clock);
