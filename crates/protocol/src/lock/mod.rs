@@ -7,6 +7,7 @@
 //! or a [`Grant`]. The node passes them on.
 
 mod condvars;
+mod front;
 mod guesses;
 mod home;
 mod sections;

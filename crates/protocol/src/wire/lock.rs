@@ -103,7 +103,7 @@ pub enum ToLockUser {
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),
-    /// You are in line for a lock that is new to you. Its sections have been writing these pages.
+    /// You are in line for a lock, and your sections will probably want these pages.
     Expect(Vec<Page>),
     /// Pass the token of this visit on when you are done.
     Follow(Visit, Successor),

@@ -36,7 +36,7 @@ pub struct LockStatus {
 pub(crate) enum LockEvent {
     /// The token has come, or more of the lock's releases are saved.
     Progressed,
-    /// The lock is new to this node, and its sections have been writing these pages.
+    /// This node is in line, and its sections will probably want these pages.
     Expected(Vec<Page>),
     /// These workers' tries have failed.
     Refused(Vec<WorkerId>),

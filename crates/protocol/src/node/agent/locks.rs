@@ -25,7 +25,7 @@ impl Agent {
         match event {
             LockEvent::Progressed => {}
             LockEvent::Expected(pages) => {
-                pages.into_iter().chain([lock.0.page()]).for_each(|page| self.pages.prefetch(page, cx));
+                self.pages.make_ready(pages.into_iter().chain([lock.0.page()]), cx);
             }
             LockEvent::Refused(workers) => self.refuse(workers, cx),
             LockEvent::Checked { page, round, changes } => {

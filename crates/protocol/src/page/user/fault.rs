@@ -195,6 +195,16 @@ impl PageUser {
         }
     }
 
+    /// The same for several pages, and for the bytes that lazy grants have left out of them.
+    pub fn make_ready(&mut self, pages: impl Iterator<Item = Page>, cx: &mut Context) {
+        let pages: Vec<Page> = pages.filter(|&page| page < Page::END).collect();
+        for near in pages.chunk_by(|one, other| one.block() == other.block()) {
+            let (block, pages) = (near[0].block(), near.iter().copied().collect());
+            self.request(block, PageSet::NONE, pages, false, cx);
+            self.read_gaps(block, pages, PageSet::NONE, cx);
+        }
+    }
+
     /// The pages' part of the answer to an acquire: what the worker must give up, and what it is `predicted` to write.
     pub fn begin_section(
         &mut self,

@@ -154,6 +154,12 @@ impl PageUser {
         }
         let cached = self.block(block);
         cached.delegations.check(need & cached.valid, cx);
+        self.read_gaps(block, need, ahead, cx);
+    }
+
+    /// Asks locks' homes for what their grants left out of the pages that are needed, and with that of those `ahead`.
+    pub(super) fn read_gaps(&mut self, block: Block, need: PageSet, ahead: PageSet, cx: &mut Context) {
+        let cached = self.block(block);
         for gap in cached.gaps.iter_mut().filter(|gap| !(need & gap.pages & !gap.reading).is_empty()) {
             let pages = (need | ahead) & gap.pages & !gap.reading;
             cx.tell_lock_home(
