@@ -96,7 +96,7 @@ build/rtm_openmp: examples/rtm_openmp.c $(wildcard examples/rtm/*.h) | build
 build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
 
-$(YARDSTICKS) build/far_apart: build/%: benchmarks/%.c benchmarks/common.h | build
+$(YARDSTICKS) build/cliffs build/far_apart: build/%: benchmarks/%.c benchmarks/common.h | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
 
 build/wire_floor: benchmarks/wire_floor.c | build

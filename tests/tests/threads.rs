@@ -423,3 +423,17 @@ fn running_ahead_is_refused_where_saved_writes_are_relied_on() {
         assert!(complaint.contains("--run-ahead lets an unlock return"), "{complaint}");
     }
 }
+
+#[test]
+fn many_locks_freed_scratch_and_large_blocks_send_about_what_is_kept() {
+    let program = Program::new("cliffs.c");
+    for (pattern, most_megabytes) in [("lock_all", 60), ("freed_scratch", 20), ("large_blocks", 20)] {
+        for on_failure in ["stop", "continue"] {
+            program.compare(&format!("--on-failure {on_failure} --report report.json"), pattern).success();
+            let report = fs::read(program.sandbox.path("report.json")).unwrap();
+            let sent =
+                serde_json::from_slice::<serde_json::Value>(&report).unwrap()["wire_bytes"].as_u64().unwrap();
+            assert!(sent < most_megabytes << 20, "{pattern} with {on_failure} sent {sent} bytes");
+        }
+    }
+}

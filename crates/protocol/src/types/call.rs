@@ -54,6 +54,8 @@ pub enum Call {
         /// The time of the worker that gave them up.
         after: Stamp,
     },
+    /// Has the worker keep its [footprint](crate::worker::Worker::footprint) from now on.
+    KeepFootprint,
     /// These pages have been freed. Takes back what was stored to private copies of them since the last comparison.
     Undo(Range<Page>),
     /// Answered by [`Answer::Alive`], without a message between nodes.

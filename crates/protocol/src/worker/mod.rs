@@ -96,7 +96,7 @@ impl Worker {
             mappings: Mappings::default(),
             copies: Copies::default(),
             writes: Writes::default(),
-            footprint: Footprint::new(job),
+            footprint: Footprint::default(),
             meetings: Meetings::default(),
             bias: None,
             written: BTreeMap::new(),
@@ -215,6 +215,7 @@ impl Worker {
         match *step {
             Step::Touch { page, access } => return self.touch(page, access, memory),
             Step::Compare => self.compare(self.copies.pages(), memory),
+            Step::KeepFootprint => self.keep_footprint(memory),
             Step::Undo(ref pages) => self.copies.undo(pages.clone(), memory),
             Step::AgeCopies => self.age_copies(memory),
             Step::StoreUnlocked => return self.store_unlocked(memory),

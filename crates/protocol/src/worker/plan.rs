@@ -17,6 +17,7 @@ pub(super) enum Step {
     },
     /// Binds what has been written in private copies to the locks now held, or to none.
     Compare,
+    KeepFootprint,
     Undo(Range<Page>),
     /// Takes what is bound to none to the image.
     StoreUnlocked,
@@ -82,6 +83,7 @@ impl Worker {
                 self.has_written = true;
                 self.then(Step::Send(Request::Rewrite { range, after }));
             }
+            Call::KeepFootprint => self.then(Step::KeepFootprint),
             Call::Undo(pages) => self.then(Step::Undo(pages)),
             Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
@@ -111,7 +113,7 @@ impl Worker {
     /// Whether another worker could learn through this call of the threads that this one has created.
     fn may_be_heard(&self, call: &Call) -> bool {
         match call {
-            Call::Touch { .. } | Call::Rewrite { .. } | Call::Undo(_) => false,
+            Call::Touch { .. } | Call::Rewrite { .. } | Call::KeepFootprint | Call::Undo(_) => false,
             Call::Ask(Question::Spawn { .. }) => self.writes.in_section(),
             _ => true,
         }

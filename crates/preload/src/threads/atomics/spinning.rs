@@ -6,7 +6,7 @@
 //! published. If the loop goes on for long, the user is told where it is.
 
 use super::{kept, refresh, sites};
-use crate::threads::{Solo, commons, image, in_program, is_alone, me, trap};
+use crate::threads::{Solo, commons, heap, image, in_program, is_alone, me, trap};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
@@ -114,7 +114,7 @@ pub fn note_yield(context: &ucontext_t) {
 /// For a thread that is about to wait for others, who may be polling for what it has written.
 fn pass_on_stores() {
     if !is_alone() && !commons::is_in_programs_section() {
-        crate::threads::heap::before(&Call::Publish);
+        heap::before(&Call::Publish);
         runtime::call(Call::Publish).expect("a publication is never refused");
     }
 }

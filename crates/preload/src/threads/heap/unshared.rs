@@ -18,6 +18,7 @@ pub struct Unshared {
     handed: BTreeMap<usize, usize>,
     /// Those that are in the worker's stock.
     spare: BTreeSet<usize>,
+    has_asked_for_footprint: bool,
 }
 
 fn pages(bytes: &Range<usize>) -> Range<Page> {
@@ -26,11 +27,14 @@ fn pages(bytes: &Range<usize>) -> Range<Page> {
 
 impl Unshared {
     pub const fn new() -> Self {
-        Self { handed: BTreeMap::new(), spare: BTreeSet::new() }
+        Self { handed: BTreeMap::new(), spare: BTreeSet::new(), has_asked_for_footprint: false }
     }
 
     pub fn hand_out(&mut self, block: Range<usize>, is_fresh: bool) {
         if block.len() >= LEAST_BYTES && (is_fresh || self.spare.remove(&block.start)) {
+            if !std::mem::replace(&mut self.has_asked_for_footprint, true) {
+                runtime::call(Call::KeepFootprint).expect("that is never refused");
+            }
             self.handed.insert(block.start, block.end);
         }
     }

@@ -2,7 +2,7 @@
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
 use super::SystemCall;
-use crate::threads::{commons, in_program, is_alone, me, output, solitude};
+use crate::threads::{commons, heap, in_program, is_alone, me, output, solitude};
 use libc::*;
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -57,8 +57,8 @@ pub fn publish() {
     if !runtime::in_handler() && !solitude::is_solitary() && commons::may_publish() {
         if in_program() {
             output::before(&Call::Publish);
+            heap::before(&Call::Publish);
         }
-        crate::threads::heap::before(&Call::Publish);
         runtime::call(Call::Publish).expect("a publication is never refused");
     }
 }
