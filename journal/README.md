@@ -148,3 +148,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Going back, from outside the job](120-going-back.md)
 - [What a checkpoint is](121-a-checkpoint.md)
 - [Files, input and output, when the job goes back](122-files-and-streams.md)
+- [Unlocks that run ahead](110-running-ahead.md)
+- [Keeping tokens, and asking ahead](111-asking-ahead.md)
+- [Biased locks](112-biased-locks.md)
