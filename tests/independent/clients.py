@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
+from chores import Chores
 from history import History, load
 from machines import Violation
 
@@ -20,7 +21,7 @@ DIGEST = [sys.executable, Path(__file__).with_name("digest.py")]
 class Client:
     name: str
     arguments: Callable  # of the records' folder, the first worker's number, and the number of workers
-    judge: Callable  # of the folder: returns figures, or raises Violation
+    judge: Callable  # of the folder, and whether the job finished: returns figures, or raises Violation
     aimed: float  # the share of faults that wait for a worker to be in a section
 
 
@@ -29,10 +30,11 @@ def named_arguments(settings, folder, first, workers):
     return [f"{name}={value}" for name, value in settings.items()]
 
 
-def judge_history(folder):
+def judge_history(folder, finished=True):
     history = History(load(folder))
-    if history.violations:
-        raise Violation("\n".join(f"promise {promise}: {evidence}" for promise, evidence in history.violations[:10]))
+    violations = [(promise, evidence) for promise, evidence in history.violations if finished or promise != "progress"]
+    if violations:
+        raise Violation("\n".join(f"promise {promise}: {evidence}" for promise, evidence in violations[:10]))
     return history.figures()
 
 
@@ -45,7 +47,7 @@ def judge_digest(folder):
     return Counter(json.loads(verdict.stdout.splitlines()[-1]))
 
 
-def judge_complaints(folder):
+def judge_complaints(folder, finished=True):
     """For clients that check all they read on the spot. They count their work in lines `K what how_many`."""
     figures, results = Counter(), {}
     for path in folder.glob("*.record"):
@@ -60,20 +62,31 @@ def judge_complaints(folder):
             if kind == "K":
                 figures[words[0]] += int(words[1])
         figures.update(workers=1, workers_ended_early=kind != "E", died_in_a_barrier=kind == "U")
-    if not figures["audits"]:
+    if finished and not figures["audits"]:
         raise Violation("promise progress: no worker finished the final audit")
     return figures + Counter(barriers=len(results))
 
 
-def judge_flood(folder):
+def judge_flood(folder, finished=True):
     """A machine that is started again while the job forms must not run a rank a second time."""
     for path in folder.glob("*.record"):
         if "\nW " in path.read_text():
             raise Violation(f"promise rejoin: worker {path.stem} ran twice")
-    return judge_complaints(folder)
+    return judge_complaints(folder, finished)
 
 
-LEDGER = Client("ledger", partial(named_arguments, {}), judge_history, aimed=0.7)
+def judge_chores(folder, finished=True):
+    figures, chores = judge_complaints(folder, finished), Chores(folder, finished)
+    if chores.violations:
+        raise Violation("\n".join(f"promise {promise}: {evidence}" for promise, evidence in chores.violations[:10]))
+    return figures + chores.figures
+
+
+def ledger(**settings):
+    return Client("ledger", partial(named_arguments, settings), judge_history, aimed=0.7)
+
+
+LEDGER = ledger()
 
 
 def peak(**settings):
@@ -104,3 +117,15 @@ def turns(**settings):
 
 def parcels(**settings):
     return Client("parcels", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def relay(**settings):
+    return Client("relay", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def chores(**settings):
+    return Client("chores", partial(named_arguments, settings), judge_chores, aimed=0)
+
+
+def crew(**settings):
+    return Client("crew", partial(named_arguments, settings), judge_complaints, aimed=0)

@@ -34,6 +34,9 @@ BAD_OPTIONS = (
     "--key-file /no/such/file",
     "--key-file /dev/null",
     "--resume",
+    "--workers-per-node 0",
+    "--run-ahead --on-failure continue",
+    "--run-ahead --ranks 2 --data data",
     "--no-such-option",
 )
 
@@ -136,6 +139,24 @@ def disk_refusals(build, folder):
     refused("--ranks", 3, "--resume")
 
 
+def placement(build, folder):
+    """Consecutive workers stay together, and main is not counted."""
+    for style, program, wanted in ((["--ranks", "7"], "relay", [3, 3, 1]), ([], "relay_threads", [4, 3, 1])):
+        name, records = f"{os.getpid()}-{program}", folder / program
+        records.mkdir()
+        command = [LOCKCLOCK, "run", "--name", name, "--workers-per-node", "3", *style, "--", build / program]
+        with subprocess.Popen([*command, "threads=7", "team=7", "gap=1"], cwd=records) as job:
+            wait_until("all have met", lambda: (path := records / "6.record").exists() and "B -2" in path.read_text())
+            counts = [len(node["workers"]) for node in status(name)["nodes"]]
+            (records / "stop").touch()
+        require(counts == wanted and job.returncode == 0, (counts, job))
+
+
+def openmp_needs_all_its_threads(build, folder):
+    job = lockclock(folder, "run", "--on-failure", "continue", "--", build / "crew_threads", "seconds=0")
+    require(job.returncode != 0 and "OpenMP" in job.stderr and not os.listdir(folder), job)
+
+
 def port_in_use(_build, folder):
     """As if a node that was killed kept its port for another second."""
     with socket.create_server(("", 0)) as holder:
@@ -153,6 +174,7 @@ def bench(workload, _build, folder):
 
 def checks(build, full):
     found = {check.__name__: check for check in (streams_and_statuses, bad_input, report, disk_refusals)}
+    found |= {check.__name__: check for check in (placement, openmp_needs_all_its_threads)}
     found |= {number.name: partial(ended_by, number) for number in (signal.SIGINT, signal.SIGKILL)}
     workloads = (
         "records --skew 1 --barrier-ms 50",

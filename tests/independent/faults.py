@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import shutil
 import signal
 import time
@@ -57,6 +58,9 @@ class Scenario:
     dither_s: float = 0  # each fault waits for up to this long, so as to fall anywhere in a long step
     cores: int = 0  # all machines share so few
     own_cores: int = 0  # each machine keeps to so many, which are its own if there are enough
+    per_node: int = 1  # consecutive workers that stay together
+    on_failure: str = "continue"
+    fatal: str = None  # a last fault, which must end a job that does not outlive its workers
 
 
 class Job:
@@ -74,7 +78,8 @@ class Job:
     def start(self, machine):
         scenario = self.scenario
         options = ["--hosts", ",".join(each.address for each in self.machines), "--name", self.name]
-        options += ["--key-file", self.folder / "key", "--on-failure", "continue", *scenario.options]
+        options += ["--key-file", self.folder / "key", "--on-failure", scenario.on_failure]
+        options += ["--workers-per-node", scenario.per_node, *scenario.options]
         options += ["--failure-timeout", f"{scenario.timeout_s}s"]
         options += [] if scenario.threads else ["--ranks", scenario.workers]
         options += ["--data", machine.disk] if scenario.blackouts else []
@@ -104,6 +109,7 @@ class Job:
             for machine in self.machines:
                 if not machine.running() and machine not in self.spared:
                     self.tally["rejoin"] += 1
+                    self.note(f"rejoin {machine.index}, which had exited with {machine.launcher.returncode}")
                     self.start(machine)
             return self.nodes()
 
@@ -293,7 +299,29 @@ class Job:
                 ways.get(kind, self.inflict)(kind)
             if state:
                 self.black_out(state)
-        self.finish()
+        self.strike(self.scenario.fatal, isolated) if self.scenario.fatal else self.finish()
+
+    def strike(self, kind, isolated):
+        """The fault lasts until the job has ended, which must be with an error that names a worker."""
+        victim = self.random.choice([machine for machine in self.machines if machine not in self.spared])
+        self.note(f"{kind} {victim.index}, for good")
+        time.sleep(self.random.uniform(0, self.scenario.dither_s))
+
+        def await_the_end():
+            wait_until("the job ends", lambda: not any(machine.running() for machine in self.spared))
+
+        if kind in CUTS and isolated:
+            self.cut(kind, victim, None, 0, [], await_the_end)
+        elif kind in (*CUTS, "pause"):
+            send(victim.processes(), signal.SIGSTOP)
+        else:
+            self.kill(kind, victim, [])
+        await_the_end()
+        statuses = [machine.launcher.returncode for machine in self.spared]
+        said = "".join(machine.log.read_text() for machine in self.machines)
+        if not all(statuses) or not re.search(r"(rank|thread)s? \d|lost", said):
+            raise Violation(f"after a death the launchers exited with {statuses}, and said: {said}")
+        self.tally[f"fatal-{kind}"] += 1
 
     def finish(self):
         (self.folder / "stop").touch()
@@ -310,6 +338,8 @@ class Job:
         return (self.folder / "0.rash").exists() and not self.scenario.harmless and "lost" in said
 
     def judge(self):
+        if self.scenario.fatal:
+            return self.scenario.client.judge(self.folder, finished=False) + self.tally
         figures = self.scenario.client.judge(self.folder)
         if self.scenario.harmless and figures["workers_ended_early"]:
             raise Violation("workers were lost to faults that were shorter than the timeout")

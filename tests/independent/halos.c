@@ -1,6 +1,6 @@
 /* A client that steps like a stencil: it rewrites its slab unlocked, meets its team, and checks its neighbours' edges.
  *
- *     halos edge=8192 interior=0 team=0 gap=1 outsiders=0 locks=0 rest_ms=0 recall=0
+ *     halos edge=8192 interior=0 team=0 gap=1 outsiders=0 locks=0 rest_ms=0 recall=0 nodes=256 per_node=1
  *
  * A worker has two slabs, used in turn, of `edge` bytes that others read and `interior` bytes that they do not,
  * unless `recall`. Workers `gap` apart sit side by side, in teams with a barrier each; with team=0 all ranks are
@@ -8,7 +8,8 @@
  * steps, unless `rest_ms` makes those writes rare.
  *
  * In the end every edge is audited, the dead's too, by workers that never had a copy of it. A resumed
- * job, whose `first` is not 0, starts with that audit of the run before it.
+ * job, whose `first` is not 0, starts with that audit of the run before it. An edge whose steady reader is on its
+ * own node, by `nodes` and `per_node`, may be lost with that node. Those are read last, once "0.rash" has been made.
  *
  * Progress is told through the lengths of files, which publish nothing, so all workers need the same folder.
  * U in the record means that the worker enters a barrier.
@@ -22,22 +23,35 @@ static struct stage {
     pthread_barrier_t everyone, teams[MOST];
     pthread_mutex_t lock;
     _Alignas(PAGE) uint8_t wishes[2][MOST];
+    _Alignas(PAGE) uint64_t known[2][MOST]; /* the entries that each seat had been shown when it entered a barrier */
     _Alignas(PAGE) uint64_t entries, diary[DIARY_WORDS]; /* under `lock`, and each entry written once */
 } *stage;
 
 struct member {
     struct worker worker;
     int seat, first_seat, passed, told;
+    uint64_t known;
     long last_met[MOST]; /* for the dead, the last step at which they were surely alive; else -1 */
 };
 
 static uint64_t *slabs;
 static long edge, words;
-static int present_run, team, gap, seats, one_team, locks, rest_ms, recall;
+static int present_run, team, gap, seats, one_team, locks, rest_ms, recall, nodes, per_node;
+
+#ifdef THREADS
+static int deaths[MOST]; /* known to main, once it has joined them */
+static int alive(int index) { return !deaths[index]; }
+#else
+static int alive(int index) { return lockclock_alive(index); }
+#endif
 
 static int seat_of(int index) { return index % gap * (workers / gap) + index / gap; }
 static uint64_t *slab(int seat, long step) { return slabs + (2 * seat + (step & 1)) * words; }
 static enum phase phase(long step) { return step / PHASE_STEPS % PHASES; }
+
+static int index_of(int seat) { return seat % (workers / gap) * gap + seat / (workers / gap); }
+static int node_of(int seat) { return (index_of(seat) + !RANKS) / per_node % nodes; }
+static int read_elsewhere(int seat) { return node_of(seat) != node_of(seat / team * team + (seat + team - 1) % team); }
 
 static int changes(int seat, long at, long step) {
     if (phase(step) == SOME_PAGES) return mix(mix(seat, at / PAGE_WORDS), step) % 4 == 0;
@@ -84,6 +98,7 @@ static void write_diary(struct member *me) {
     acquire(&me->worker, &stage->lock);
     int room = stage->entries < DIARY_WORDS;
     if (room) stage->diary[stage->entries] = mix(1, stage->entries), stage->entries++;
+    me->known = stage->entries;
     release(&me->worker, &stage->lock);
     if (room) notch(me->told);
 }
@@ -126,16 +141,22 @@ static void mourn(struct member *me, long step) {
     for (int index = 0; index < workers; index++) {
         int seat = seat_of(index);
         if (seat / team != me->seat / team || me->last_met[seat] >= 0) continue;
-#ifndef THREADS
-        if (one_team && lockclock_alive(index)) continue;
-#endif
+        if (one_team && alive(index)) continue;
         me->last_met[seat] = step - 1;
-        if (!draw(&me->worker, 3)) expect_remains(&me->worker, seat, steps_passed(me, seat));
+        if (!draw(&me->worker, 3) && read_elsewhere(seat)) expect_remains(&me->worker, seat, steps_passed(me, seat));
     }
 }
 
 static pthread_barrier_t *team_barrier(const struct member *me) {
     return one_team ? NULL : &stage->teams[me->seat / team];
+}
+
+/* A barrier of all shows whatever was `saved` before it, and one of some only what one of them had been shown. */
+static long owed(const struct member *me, long step, long saved) {
+    uint64_t most = 0;
+    for (int seat = me->first_seat; locks && team < workers && seat < me->first_seat + team; seat++)
+        if (stage->known[step & 1][seat] > most) most = stage->known[step & 1][seat];
+    return team < workers ? (long)most : saved;
 }
 
 /* Returns whether the team goes on. */
@@ -144,12 +165,13 @@ static int take_step(struct member *me, long step) {
     rewrite(me, step);
     if (tick(&me->worker)) wishes[me->seat] = 1;
     long saved = locks ? length(me->told) : 0;
+    if (locks && team < workers) stage->known[step & 1][me->seat] = me->known;
     record(&me->worker, "U\n");
     int died = meet(&me->worker, team_barrier(me), step * MOST + me->first_seat);
     if (!died || one_team) notch(me->passed);
     if (died) mourn(me, step);
     if (died && !one_team) return 0;
-    read_diary(me, saved);
+    read_diary(me, owed(me, step, saved));
     read_halos(me, step);
     return died || !memchr(wishes + me->first_seat, 1, team);
 }
@@ -178,14 +200,26 @@ static void turn_to(int run) {
     slabs = shared(name, 2 * seats * words * sizeof *slabs, 1);
 }
 
-static void audit_slabs(struct member *me) {
-    for (int seat = 0; seat < seats; seat++) expect_remains(&me->worker, seat, steps_passed(me, seat));
+/* Nothing that follows from the barriers of a team within one node has left it, so they may die with it. */
+static int died_unheard(int seat) {
+    for (int other = seat / team * team; other < (seat / team + 1) * team; other++)
+        if (node_of(other) != node_of(seat) || alive(index_of(other))) return 0;
+    return 1;
+}
+
+static void audit_slabs(struct member *me, int safe) {
+    for (int seat = 0; seat < seats; seat++) {
+        if (read_elsewhere(seat) != safe || died_unheard(seat)) continue;
+        if (!safe) close(tally("rash", 0));
+        expect_remains(&me->worker, seat, steps_passed(me, seat));
+    }
 }
 
 static void audit(struct member *me) {
-    audit_slabs(me);
+    audit_slabs(me, 1);
     read_diary(me, length(me->told));
     record(&me->worker, "K audits 1\nE\n");
+    audit_slabs(me, 0);
 }
 
 static void set_stage(void) {
@@ -207,12 +241,12 @@ static void run(struct member *me) {
     *me = (struct member){.worker = enrol(workers), .told = tally("told", present_run)};
     set_stage();
     for (int i = 0; i < workers; i++) threads[i] = start(&me->worker, thread, i);
-    for (int i = 0; i < workers; i++) pthread_join(threads[i], NULL);
+    for (int i = 0; i < workers; i++) deaths[i] = pthread_join(threads[i], NULL);
 }
 #else
 static void run(struct member *me) {
     join_in(me, lockclock_rank());
-    if (first_worker) turn_to(first_worker - workers), audit_slabs(me), turn_to(first_worker);
+    if (first_worker) turn_to(first_worker - workers), audit_slabs(me, 1), turn_to(first_worker);
     if (lockclock_rank() == 0) set_stage();
     meet(&me->worker, NULL, -1);
     work(me);
@@ -227,6 +261,7 @@ int main(int count, char **arguments) {
     gap = atoi(setting("gap", "1")), seats = workers - atoi(setting("outsiders", "0"));
     locks = atoi(setting("locks", "0")), rest_ms = atoi(setting("rest_ms", "0"));
     recall = atoi(setting("recall", "0"));
+    nodes = atoi(setting("nodes", "256")), per_node = atoi(setting("per_node", "1"));
     if (workers > MOST || workers % gap || seats % team || team < 2) return fputs("the teams do not fit\n", stderr), 2;
     stage = shared("stage", sizeof *stage, 0);
     turn_to(first_worker);

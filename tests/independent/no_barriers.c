@@ -2,3 +2,5 @@
 #include <pthread.h>
 
 int pthread_barrier_wait(pthread_barrier_t *barrier) { return (void)barrier, 0; }
+
+void GOMP_barrier(void) {}

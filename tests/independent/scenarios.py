@@ -1,6 +1,6 @@
 """The jobs of the short and the full round: a client, a cluster, and the faults that it suffers."""
 
-from clients import atlas, flood, halos, parcels, peak, stills, turns
+from clients import atlas, chores, crew, flood, halos, parcels, peak, relay, stills, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -46,7 +46,7 @@ LOADS = {
     "halos-cache": {"client": halos(edge=1 << 20, interior=2 << 20, locks=1), "workers": 6, "options": SMALL_CACHE},
     "halos-pairs": {"client": halos(edge=16384, interior=65536, team=2), "workers": 12},
     "halos-trios": {"client": halos(edge=3000, team=3), "workers": 12, "options": PAIRS},
-    "halos-one-node": {"client": halos(edge=8192, team=2, gap=6), "workers": 12},
+    "halos-one-node": {"client": halos(edge=8192, team=2, gap=6, nodes=6), "workers": 12},
     "halos-outsiders": {"client": halos(edge=8192, team=3, outsiders=6, locks=1)},
     "halos-threads": {"client": halos(edge=12288, interior=32768, team=2), "workers": 12, "threads": True},
     "halos-threads-large": {"client": halos(edge=2 << 20, team=2, locks=1), "workers": 6, "threads": True},
@@ -165,4 +165,48 @@ SHORT += [
     Scenario("short-turns", 6, ("stall", CALM), harmless=True, timeout_s=10, client=turns(), machines=4, workers=6),
     Scenario("short-peak", 4, ("stall", "kill"), client=peak(locks=50, stride=320), **LIGHT),
     Scenario("short-halos", 5, ("loss", "kill"), client=halos(edge=8192, team=2), **LIGHT),
+]
+
+TOGETHER = {  # neighbours share a node, and so its image
+    "ledger": {"workers": 24, "per_node": 4},
+    "ledger-threads": {"workers": 23, "per_node": 4, "threads": True},
+    "peak": {"client": peak(locks=200, stride=328, round_ms=20, margin_every=3), "workers": 24, "per_node": 4},
+    "atlas": {"client": atlas(kilobytes=3000, dabs=8, locks=3, barriers=1), "per_node": 3},
+    "halos": {"client": halos(edge=8192, interior=65536, locks=1, per_node=3), "per_node": 3},
+    "halos-teams": {"client": halos(edge=10000, team=3, locks=1, per_node=2), "workers": 12, "per_node": 2},
+    "parcels": {"client": parcels(), "workers": 17, "per_node": 3, "threads": True},
+    "relay": {"client": relay(), "per_node": 3},
+    "relay-threads": {"client": relay(), "workers": 12, "per_node": 2, "threads": True},
+    "chores": {"client": chores(), "workers": 11, "per_node": 2, "threads": True},
+    "atomics": {"client": chores(only="te"), "workers": 17, "per_node": 3, "threads": True},
+}
+STOPPING = {**TOGETHER, "crew": {"client": crew(), "workers": 12, "per_node": 2, "threads": True}}
+AHEAD, ENDINGS = ("--run-ahead",), ("kill", "cut", "pause", "mute", "kill-worker", "deafen", "kill-node")
+SQUALL = {**STORM, "faults": (*WEATHERS, "hiccup", "blink"), "timeout_s": 5, "on_failure": "stop"}
+for number, (name, load) in enumerate(TOGETHER.items()):
+    for turn in range(2):
+        drops = [DROPS[(number + 4 * turn + at) % len(DROPS)] for at in range(2)]
+        faults = (WEATHERS[(number + turn) % len(WEATHERS)], "kill-worker", *drops, "hiccup", "kill")
+        FULL.append(Scenario(f"together-{name}-{turn}", 400 + 2 * number + turn, faults, **load))
+    if not load.get("threads"):
+        FULL.append(Scenario(f"together-{name}-disks", 430 + number, ("hiccup",), ("old", "empty"), **load))
+for number, (name, load) in enumerate(STOPPING.items()):
+    for turn, (mode, options) in enumerate({"stop": (), "ahead": AHEAD}.items()):
+        seed, fatal = 450 + 4 * number + 2 * turn, ENDINGS[(number + 3 * turn) % len(ENDINGS)]
+        FULL.append(Scenario(f"{mode}-{name}-storm", seed, **SQUALL, **load, options=options))
+        if name != "peak":  # Its proof needs the final audit.
+            ending = {"on_failure": "stop", "fatal": fatal, "timeout_s": 3, "dither_s": 1, "options": options}
+            FULL.append(Scenario(f"{mode}-{name}-{fatal}", seed + 1, (CALM,) * 3, **ending, **load))
+for number, fatal in enumerate(ENDINGS):  # busy locks, whose saves are surely on their way
+    ending = {"on_failure": "stop", "fatal": fatal, "timeout_s": 2, "dither_s": 1, "options": AHEAD, "per_node": 2}
+    client = atlas(kilobytes=4, looks=30, naps=0, locks=24)
+    FULL.append(Scenario(f"ahead-looks-{fatal}", 510 + number, (CALM,), client=client, workers=12, **ending))
+HICCUPS = {"faults": ("hiccup",) * 12, "harmless": True, "timeout_s": 5}
+FULL.append(Scenario("together-hiccups", 520, **HICCUPS, **LOADS["halos-one-node"]))
+PAIRED = {**LIGHT, "per_node": 2}
+SHORT += [
+    Scenario("short-relay", 7, ("stall", "kill"), client=relay(team=2, gap=4), **PAIRED),
+    Scenario("short-chores", 8, ("kill-worker", "kill"), client=chores(), threads=True, **PAIRED),
+    Scenario("short-crew", 9, ("stall", CALM), client=crew(), threads=True, on_failure="stop", fatal="kill", **PAIRED),
+    Scenario("short-ahead", 10, ("stall",), on_failure="stop", options=AHEAD, fatal="cut", **PAIRED),
 ]

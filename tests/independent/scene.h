@@ -36,7 +36,7 @@ struct entry { const char *name; scene *play; };
 #define SCENE(name) \
     static scene name; \
     __attribute__((used, section("scenes"), aligned(16))) static const struct entry name##_entry = {#name, name}; \
-    static void name(int role)
+    static void name(__attribute__((unused)) int role)
 #define EXPECT(got, wanted) expect((long)(got), (long)(wanted), #got, __FILE__, __LINE__)
 #define UNDER(which, ...) do { lock(which); __VA_ARGS__; unlock(which); } while (0)
 

@@ -17,6 +17,9 @@ LAYOUTS = {
     "one-node": ("--nodes", "1", "--copies", "1"),
     "two-nodes": ("--nodes", "2"),
     "small-cache": ("--cache", "2M"),
+    "pairs": ("--workers-per-node", "2"),
+    "together": ("--workers-per-node", "3"),
+    "run-ahead": ("--run-ahead",),
 }
 STOPPED, NOT_ZERO = 70, -1
 
@@ -31,8 +34,10 @@ class Rule:
     says: str = ""
     warns: str = ""
     slow: bool = False
+    apart: bool = False  # it injures the node of a role, so each role needs its own
 
 
+SOON = ("--failure-timeout", "3s")
 GO_ON = ("--on-failure", "continue", "--failure-timeout", "2s")
 RULES = {
     "hand_made_queue": Rule(("auto", "release")),
@@ -54,17 +59,35 @@ RULES = {
     "steps_outlive_two_machines": Rule(options=(*GO_ON, "--nodes", "5", "--copies", "3")),
     "paused_holder_is_fenced": Rule(options=GO_ON),
     "free_in_a_dead_section": Rule(options=GO_ON),
-    "lost_pages_are_not_dealt_again": Rule(options=GO_ON),
+    "lost_pages_are_not_dealt_again": Rule(options=GO_ON, apart=True),
     "create_saves_the_section_so_far": Rule(options=GO_ON),
     "writer_of_a_rwlock_dies": Rule(options=GO_ON),
     "once_is_run_again": Rule(options=GO_ON),
     "cancel_is_refused": Rule(ends=NOT_ZERO, says="pthread_cancel"),
     "fork_is_refused": Rule(ends=NOT_ZERO, says="fork"),
-    "mains_machine_dies": Rule(options=GO_ON, ends=NOT_ZERO, says="main"),
+    "mains_machine_dies": Rule(options=GO_ON, ends=NOT_ZERO, says="main", apart=True),
     "thread_calls_exit": Rule(ends=42, says="last words"),
+    "team_hears_through_a_death": Rule(options=GO_ON),
+    "inner_mutex_saves_the_outer_section": Rule(("release",)),
+    "early_unlock_is_never_missed": Rule(options=("--run-ahead", *SOON), ends=NOT_ZERO, says="rank|thread", apart=True),
+    "atomic_outlives_its_machine": Rule(options=GO_ON, apart=True),
+    "atomic_in_a_dead_section": Rule(options=GO_ON),
+    "dies_just_after_a_failed_swap": Rule(options=GO_ON),
+    "files_die_with_their_opener": Rule(options=GO_ON),
+    "reader_is_freed_when_the_openers_machine_dies": Rule(options=GO_ON, apart=True),
+    "dead_reader_takes_nothing": Rule(options=GO_ON, apart=True),
+    "stream_is_unlocked_by_a_death": Rule(options=GO_ON),
+    "dead_section_never_reaches_the_file": Rule(options=GO_ON),
+    "output_follows_the_locks": Rule(warns="".join(f"line {number}\n" for number in range(60))),
+    "deaths_are_named": Rule(options=GO_ON, warns=r"(?s)thread 1.*(KILL|signal 9).*only if the program handles deaths"),
+    "ended_threads_machine_dies": Rule(options=SOON, may_stop=True, says="lost", apart=True),
 }
 BOTH = ("ranks", "threads")
-FILES = {**dict.fromkeys(("sharing", "deaths", "steps", "stills"), BOTH), "ranks": ("ranks",), "threads": ("threads",)}
+FILES = {
+    **dict.fromkeys(("sharing", "deaths", "steps", "stills", "teams"), BOTH),
+    **dict.fromkeys(("threads", "atomics", "processes"), ("threads",)),
+    "ranks": ("ranks",),
+}
 
 
 def injure(folder, name, nodes):
@@ -117,7 +140,7 @@ def judge(rule, code, folder):
     if (folder / "failed").exists():
         raise Violation((folder / "failed").read_text())
     if rule.ends is None and not (rule.may_stop and code == STOPPED):
-        good = code == rule.finishes_with and (folder / "done").exists() and rule.warns in said
+        good = code == rule.finishes_with and (folder / "done").exists() and re.search(rule.warns, said)
     else:
         good = code != 0 and rule.ends in (None, NOT_ZERO, code) and re.search(rule.says, said)
     if not good:
@@ -128,8 +151,9 @@ def settings(file, rule, full):
     """The short round plays a scene one way. The full one tries each consistency, and roles that share a node."""
     consistencies = rule.consistencies if full and not rule.slow else rule.consistencies[:1]
     yield from ((consistency, ("--consistency", consistency)) for consistency in consistencies)
-    if full and FILES[file] == BOTH and not rule.slow:
-        yield from ((name, ("--consistency", consistencies[0], *options)) for name, options in LAYOUTS.items())
+    for name, options in LAYOUTS.items() if full and file != "ranks" and not rule.slow and not rule.apart else ():
+        if name != "run-ahead" or "continue" not in rule.options:
+            yield name, ("--consistency", consistencies[0], *options)
 
 
 def checks(build, full):

@@ -10,7 +10,7 @@ from functools import partial
 import faults
 import onset
 import scenes
-from clients import flood, judge_complaints, judge_digest, judge_flood, judge_history, stills
+from clients import flood, judge_chores, judge_complaints, judge_digest, judge_flood, judge_history, ledger, stills
 from command import require
 from digest import Machine, Verdict
 from history import History, load, parse
@@ -143,6 +143,10 @@ def wrong_systems(build, folder):
         ((), "halos_threads", "0.told", "promise 4"),
         ((), "parcels_no_heap", None, "promise"),
         (entry, "parcels_threads", None, "promise publication"),
+        ((), "relay_threads", None, None),
+        ((), "relay_boastful", None, "promise teams"),
+        ((), "crew_threads", None, None),
+        ((), "crew_no_barriers", None, "promise (openmp|atomics)"),
     ]
     for at, (launcher, program, boast, wanted) in enumerate(trials):
         records = folder / f"{at}-{program}"
@@ -151,9 +155,53 @@ def wrong_systems(build, folder):
             (records / boast).write_text("|" * 1000)
         seconds = 30 if wanted and not boast else 0.3  # a complaint ends the program
         settings = [f"folder={records}", f"seconds={seconds}", "round_ms=50", "locks=4", "team=2"]
+        settings += ["gap=2"] * ("relay" in program)
         subprocess.run([*launcher, build / program, *settings], timeout=HANG_S, capture_output=True, check=False)
         said = objection(judge_digest if "peak" in program else judge_complaints, records)
         require(re.search(wanted, said) if wanted else not said, f"{records.name}: the checker said: {said}")
+
+
+# A file of a good run of chores.c, what is done to its text, and the complaint that must follow.
+TAMPERINGS = (
+    ("0.record", r"(?m)^(T .*\n)", r"\1\1", "ticket was drawn twice"),
+    ("2.record", r"N 0 \d+", "N 0 0", "wrong number"),
+    ("2.record", r"N 0 ", "N 0 99", "wrong number"),
+    ("0.record", r"(?m)^(Y .*\n)", r"\1\1", "given back twice"),
+    ("2.record", r"(?m)^Y .*\n", "", "exchange is lost"),
+    ("written", r"(.*\n)", r"\1\1", "written twice"),
+    ("written", r".*\n", "", "write is lost"),
+    ("written", r"\n", " ", "torn"),
+    ("printed", r"(.*\n)(.*\n)", r"\2\1", "out of order"),
+    ("printed", r".*\n", "", "printed line is lost"),
+    ("0.record", r"(?m)^(G .*\n)", r"\1\1", "handled twice"),
+    ("0.record", r"(?m)^G .*\n", "", "signal is lost"),
+    ("mapped", r"(?s).{8}", "\0" * 8, "another count"),
+)
+
+
+def wrong_chores(build, folder):
+    """It passes on libc alone, and fails if additions are not atomic, or once any of its files is tampered with."""
+    for program, wanted in ("chores_no_atomics", "drawn twice"), ("chores_threads", None):
+        records = folder / program
+        records.mkdir()
+        settings = [f"folder={records}", "seconds=0.5", *(["only=t"] if wanted else ["threads=2"])]
+        subprocess.run([build / program, *settings], timeout=HANG_S, check=False)
+        said = objection(judge_chores, records)
+        require(wanted in said if wanted else not said, f"{program}: the checker said: {said}")
+    for name, pattern, replacement, wanted in TAMPERINGS:
+        text = (records / name).read_bytes()
+        (records / name).write_bytes(re.sub(pattern.encode(), replacement.encode(), text, count=1))
+        require(wanted in objection(judge_chores, records), f"{name}: {wanted} was not noticed")
+        (records / name).write_bytes(text)
+
+
+def survived_death(build, folder):
+    """A job that goes on after a fault that should have ended it is noticed, and one that ends is still judged."""
+    scenario = faults.Scenario("survivor", 1, machines=4, workers=4, fatal="kill-worker", client=ledger(seconds=2))
+    require("after a death" in objection(faults.run, scenario, folder, build, False), "the status was not noticed")
+    with (folder / "0.record").open("a") as record:
+        record.write("X 2 the head is torn\n")
+    require("torn" in objection(judge_history, folder, False), "a job that was cut short was not judged")
 
 
 def dying_writers(build, folder):
@@ -263,7 +311,7 @@ def weaker_consistency(build, folder):
 
 
 def checks(build, full):
-    short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency
+    short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
-    chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot) * full
+    chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
