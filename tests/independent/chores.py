@@ -21,12 +21,15 @@ class Chores:
         self.lines = defaultdict(list)  # of each kind: the worker, and the line's numbers
         for path in self.folder.rglob("*.record"):
             for kind, *words in rows(path):
-                if kind not in "XK":
+                if kind == "X":
+                    self.violations.append((words[0], f"worker {path.stem}: {' '.join(words[1:])}"))
+                elif kind != "K":
                     self.lines[kind].append((int(path.stem), *map(int, words)))
         self.survivors = {worker for (worker,) in self.lines["E"]}
         for check in self.tickets, self.exchanges, self.writes, self.signals:
             check()
         if finished:
+            self.refuse("progress", "main did not finish", [] if self.lines["N"] else [self.folder])
             self.prints(), self.stores()
         names = {"T": "tickets", "Y": "exchanges", "D": "writes", "P": "prints", "G": "signals", "M": "stores"}
         self.figures = Counter({name: len(self.lines[kind]) for kind, name in names.items()})

@@ -3,7 +3,7 @@
  *     crew cells=20000
  *
  * In each step a field is shifted by an amount that changes, so that each thread reads what others have just written.
- * Every other step has a region for each construct, and the rest have one region for all.
+ * Every other step has a region for each construct, and the rest have one region for all. Each prints its number.
  */
 #include "client.h"
 #include <omp.h>
@@ -55,6 +55,7 @@ static void check(long step) {
         REQUIRE(&me, additions == (uint64_t)workers * step * (step + 1) / 2, "atomics the sum of step %ld", step);
         for (int at = 0; at < ORDERED; at++)
             REQUIRE(&me, order[at] == (uint64_t)step * ORDERED + at, "openmp turn %d of step %ld", at, step);
+        printf("step %ld\n", step);
         sum = 0, copied = step;
     }
     REQUIRE(&me, copied == step && me.index == omp_get_thread_num(), "openmp private data of step %ld", step);

@@ -20,6 +20,7 @@ import choke
 import command
 import faults
 import onset
+import restart
 import scenes
 import selftest
 import wire
@@ -114,7 +115,7 @@ def main():
     compile_clients(build)
     scenarios = [replace(each, seed=each.seed + arguments.explore) for each in (FULL if arguments.full else SHORT)]
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
-    for module in onset, choke:
+    for module in restart, onset, choke:
         checks.update(module.checks(build, arguments.full, isolated, arguments.explore))
     for module in selftest, command, wire, scenes:
         checks.update(module.checks(build, arguments.full))

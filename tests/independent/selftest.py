@@ -9,8 +9,9 @@ from functools import partial
 
 import faults
 import onset
+import restart
 import scenes
-from clients import flood, judge_chores, judge_complaints, judge_digest, judge_flood, judge_history, ledger, stills
+from clients import crew, flood, judge_chores, judge_complaints, judge_digest, judge_flood, judge_history, ledger, stills
 from command import require
 from digest import Machine, Verdict
 from history import History, load, parse
@@ -204,6 +205,18 @@ def survived_death(build, folder):
     require("torn" in objection(judge_history, folder, False), "a job that was cut short was not judged")
 
 
+def wrong_restarts(build, folder):
+    """After a good run that went back, a line of output that comes twice is noticed, and so is a record's lost end."""
+    scenario = faults.Scenario("repeat", 1, ("kill",), machines=4, workers=4, client=crew(), **restart.RESTARTING)
+    with cluster(4, folder, False) as machines:
+        job = restart.RestartingJob(scenario, machines, folder, build)
+        job.run(False)
+    job.judge()
+    for path, line, wanted in (machines[0].log, "step 0\n", "one run"), (folder / "1.record", "C 1\n", "a death"):
+        path.write_text(path.read_text() + line)
+        require(wanted in objection(job.judge), f"{line} was not noticed")
+
+
 def dying_writers(build, folder):
     """What a dead writer had not published may be there in part, but not as garbage. What it had must be there."""
     trials = {"old": (1, "", None), "garbled": (7, "", "promise safety"), "boastful": (1, "|", "promise publication")}
@@ -313,5 +326,5 @@ def weaker_consistency(build, folder):
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
-    chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death) * full
+    chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
