@@ -33,7 +33,8 @@ since written them back. The home now tells the passer what is written back.
 
 A guess can take a token from a node that still wants it. So a node guesses only after three misses at even distances, and reaches
 twice as far as the run has come, up to 16 locks. A run that starts like the last is taken to be as long, so later rows do not overshoot.
-A guessed token leaves as soon as another node asks. `--shuffle 1` has no even distances, and gains only from tokens that stay.
+A guessed token leaves as soon as another node asks. With `--shuffle 1` even distances are rare: 208 of 3,933 tokens were
+guessed, against 6,057 of 7,599 in a longer survey in order. We have not timed it against the design without guesses.
 
 ## Not built
 

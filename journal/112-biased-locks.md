@@ -46,3 +46,16 @@ only the threads' processor time says much. It includes their spinning, and not 
 | four threads of one node, and one lock | 6.3, 7.7, 6.1 | 26, 87, 16 |
 
 A worker has one bias, so one that goes round several locks still asks for each. Several words for each worker would mend that.
+
+## The survey on one machine
+
+Sixteen threads as four nodes of four, `--shots 16`, one run each. The load was 97 to 165 on 32 cores and rising, and the native runs had
+the workers' niceness, so these ratios are rough.
+
+| | Native, s | lockclock, s | Ratio | Target |
+|---|---|---|---|---|
+| `--on-failure continue` | 25.9 | 38.8 | 1.50 | 1.5 |
+| `--run-ahead --passes 20` | 57.2 | 123.6 | 2.16 | 2 |
+
+In the second, 87% of the acquires asked nothing of the node. What is left is mostly not the lock: each page that a section writes is
+copied and dropped again, and the round after each pass writes every byte back, so that its writer must fetch it again.
