@@ -129,3 +129,7 @@ def chores(**settings):
 
 def crew(**settings):
     return Client("crew", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def sweeps(**settings):
+    return Client("sweeps", partial(named_arguments, settings), judge_complaints, aimed=0)

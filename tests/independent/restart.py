@@ -8,7 +8,7 @@ import signal
 import time
 from functools import partial
 
-from clients import chores, crew, halos, ledger, parcels, peak, relay
+from clients import chores, crew, halos, ledger, parcels, peak, relay, sweeps
 from faults import CUTS, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
@@ -25,6 +25,7 @@ LOADS = {
     "mappings": {"client": chores(only="m"), "workers": 11, "per_node": 2},
     "atomics": {"client": chores(only="te"), "workers": 11, "per_node": 2},
     "crew": {"client": crew(), "workers": 12, "per_node": 2},
+    "sweeps": {"client": sweeps(rows=2048), "workers": 11, "per_node": 2},
 }
 
 

@@ -1,6 +1,6 @@
 """The jobs of the short and the full round: a client, a cluster, and the faults that it suffers."""
 
-from clients import atlas, chores, crew, flood, halos, parcels, peak, relay, stills, turns
+from clients import atlas, chores, crew, flood, halos, parcels, peak, relay, stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -201,6 +201,19 @@ for number, fatal in enumerate(ENDINGS):  # busy locks, whose saves are surely o
     ending = {"on_failure": "stop", "fatal": fatal, "timeout_s": 2, "dither_s": 1, "options": AHEAD, "per_node": 2}
     client = atlas(kilobytes=4, looks=30, naps=0, locks=24)
     FULL.append(Scenario(f"ahead-looks-{fatal}", 510 + number, (CALM,), client=client, workers=12, **ending))
+SWEEPS = {
+    "wide": {"client": sweeps(rows=4096), "workers": 12, "per_node": 2},
+    "packed": {"client": sweeps(rows=2048, words=20), "workers": 6},
+    "threads": {"client": sweeps(words=1100), "workers": 11, "per_node": 2, "threads": True},
+    "cache": {"client": sweeps(rows=4096), "workers": 12, "per_node": 2, "options": SMALL_CACHE},
+    "mprotect": {"client": sweeps(rows=1024, words=100), "workers": 12, "per_node": 2, "detection": "mprotect"},
+}
+for number, (name, load) in enumerate(SWEEPS.items()):
+    seed, ahead = 530 + 3 * number, {**load, "options": (*AHEAD, *load.get("options", ()))}
+    ending = {"on_failure": "stop", "fatal": ENDINGS[number], "timeout_s": 3, "dither_s": 1}
+    FULL.append(Scenario(f"sweeps-{name}", seed, ("loss", "kill-worker", DROPS[number], "hiccup", "kill"), **load))
+    FULL.append(Scenario(f"sweeps-{name}-ahead-storm", seed + 1, **SQUALL, **ahead))
+    FULL.append(Scenario(f"sweeps-{name}-ahead-{ENDINGS[number]}", seed + 2, (CALM,) * 3, **ending, **ahead))
 HICCUPS = {"faults": ("hiccup",) * 12, "harmless": True, "timeout_s": 5}
 FULL.append(Scenario("together-hiccups", 520, **HICCUPS, **LOADS["halos-one-node"]))
 PAIRED = {**LIGHT, "per_node": 2}
@@ -208,5 +221,6 @@ SHORT += [
     Scenario("short-relay", 7, ("stall", "kill"), client=relay(team=2, gap=4), **PAIRED),
     Scenario("short-chores", 8, ("kill-worker", "kill"), client=chores(), threads=True, **PAIRED),
     Scenario("short-crew", 9, ("stall", CALM), client=crew(), threads=True, on_failure="stop", fatal="kill", **PAIRED),
+    Scenario("short-sweeps", 12, ("loss",), client=sweeps(), on_failure="stop", options=AHEAD, **PAIRED),
     Scenario("short-ahead", 10, ("stall",), on_failure="stop", options=AHEAD, fatal="cut", **PAIRED),
 ]

@@ -146,6 +146,9 @@ def wrong_systems(build, folder):
         (entry, "parcels_threads", None, "promise publication"),
         ((), "relay_threads", None, None),
         ((), "relay_boastful", None, "promise teams"),
+        ((), "sweeps_threads", None, None),
+        ((), "sweeps_no_locks", None, "promise [12]"),
+        ((), "sweeps_threads", "0.told", "promise 1"),
         ((), "crew_threads", None, None),
         ((), "crew_no_barriers", None, "promise (openmp|atomics)"),
     ]
@@ -153,7 +156,7 @@ def wrong_systems(build, folder):
         records = folder / f"{at}-{program}"
         records.mkdir()
         if boast:
-            (records / boast).write_text("|" * 1000)
+            (records / boast).write_text("|" * (10**7 if "sweeps" in program else 1000))
         seconds = 30 if wanted and not boast else 0.3  # a complaint ends the program
         settings = [f"folder={records}", f"seconds={seconds}", "round_ms=50", "locks=4", "team=2"]
         settings += ["gap=2"] * ("relay" in program)
