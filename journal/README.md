@@ -151,3 +151,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Unlocks that run ahead](110-running-ahead.md)
 - [Keeping tokens, and asking ahead](111-asking-ahead.md)
 - [Biased locks](112-biased-locks.md)
+- [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)

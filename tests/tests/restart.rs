@@ -76,6 +76,40 @@ fn a_crash_of_the_programs_own_ends_the_job_with_all_its_output() {
     sandbox.shell("diff <(grep -v thread native/output) <(grep -v thread cluster/output)").finish().success();
 }
 
+/// Goes on with what [`start_unwary`] began, on one machine more.
+fn resume_unwary(sandbox: &Sandbox, arguments: &str) -> Running {
+    let run = format!("../lockclock run --nodes 5 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    sandbox.shell(&format!(
+        "cd cluster; exec {run} --data ../data --resume -- ../unwary {arguments} < ../input >> output"
+    ))
+}
+
+#[test]
+fn a_job_is_resumed_after_every_machine_dies_after_sigterm_and_despite_a_flipped_byte() {
+    let sandbox = Sandbox::new();
+    let job = start_unwary(&sandbox, &format!("{CHECKPOINTS} --data ../data"), "150");
+    let status = await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(2));
+    let nodes = status["nodes"].as_array().unwrap().iter().map(|it| it["pid"].as_u64().unwrap() as u32);
+    let wardens: Vec<u32> = nodes.map(parent).collect();
+    for which in [Signal::STOP, Signal::KILL] {
+        wardens.iter().for_each(|&warden| signal(warden, which));
+    }
+    assert!(job.finish().failure().contains("every machine is gone"));
+
+    let job = resume_unwary(&sandbox, "150");
+    await_status(&sandbox, "the job to go on", |_| true);
+    signal(job.pid(), Signal::TERM);
+    assert!(job.finish().failure().contains("with --resume to go on"));
+
+    let files = fs::read_dir(sandbox.path("data/machine-1")).unwrap().map(|it| it.unwrap().path());
+    let share = files.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&share).unwrap();
+    bytes[100_000] ^= 1;
+    fs::write(share, bytes).unwrap();
+    let said = assert_as_native(&sandbox, resume_unwary(&sandbox, "150"), 3);
+    assert!(said.contains("is damaged") && said.contains("going back to checkpoint"), "{said}");
+}
+
 fn start_tethered(sandbox: &Sandbox, options: &str, what: &str) -> (Running, Value) {
     sandbox.compile("tests/programs/tethered.c", &[]);
     let job =

@@ -67,10 +67,10 @@ pub struct RunOptions {
     /// Machines that hold each saved write
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
     pub copies: u8,
-    /// Saved also means on disk, in one folder of DIR for each node
+    /// Saved also means on disk, in one folder of DIR for each node; with restart, checkpoints go there
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
-    /// Start the ranks on the regions that an earlier job saved in --data
+    /// Start the ranks on the regions that an earlier job saved in --data; with restart, go on from its last checkpoint
     #[arg(long, requires = "data")]
     pub resume: bool,
     /// A file that holds the job's secret [default: a fresh secret]
@@ -144,7 +144,6 @@ impl RunOptions {
         ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");
         let given = [
             ("--ranks", self.ranks.is_some()),
-            ("--data", self.data.is_some()),
             ("--cache", self.cache.is_some()),
             ("--trace", self.trace.is_some()),
             ("--tag-output", self.tag_output),
@@ -176,8 +175,8 @@ impl RunOptions {
             copies = self.copies
         );
         ensure!(
-            !self.resume || self.ranks.is_some(),
-            "--resume needs --ranks: a threads program cannot be resumed, since its threads' stacks are not saved"
+            !self.resume || self.ranks.is_some() || self.on_failure == OnFailure::Restart,
+            "--resume needs --ranks: a threads program cannot be resumed, since its threads' stacks are not saved, unless it runs with --on-failure restart"
         );
         ensure!(self.memory <= MAX_MEMORY, "--memory can be at most {}T", MAX_MEMORY >> 40);
         ensure!(

@@ -153,3 +153,17 @@ fn the_doctor_tries_every_machine_and_the_paths_between_them() {
     let ailing = doctor(format!("{HOSTS},127.0.0.9"));
     assert!(ailing.stdout.contains("127.0.0.9\n  FAULT ssh") && !ailing.status.success(), "{ailing:?}");
 }
+
+#[test]
+fn a_job_that_restarts_outlives_the_first_machine() {
+    let Some(site) = Site::new() else { return };
+    site.sandbox.compile("tests/programs/tethered.c", &[]);
+    let options = format!("--on-failure restart --checkpoint-every 200ms --name {}", site.sandbox.job_name());
+    let job = site.run(&format!("{HOSTS} {options} --failure-timeout 2s -- ./tethered nothing"));
+    job.await_output("begun");
+    let node = eventually("main's node", || site.sandbox.status()?["nodes"][0]["pid"].as_u64());
+    signal(parent(node as u32), Signal::KILL);
+    let finished = job.finish();
+    assert!(finished.stderr.contains("127.0.0.1 was lost; going back to checkpoint"), "{finished:?}");
+    assert_eq!(finished.success(), "begun\ndone\n");
+}

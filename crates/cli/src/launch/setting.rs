@@ -39,7 +39,7 @@ pub struct Setting {
     bind: Option<bool>,
     random_addresses: bool,
     trace: bool,
-    data: Option<Data>,
+    pub data: Option<Data>,
 }
 
 fn read_key(path: &Path) -> anyhow::Result<JobKey> {
@@ -166,6 +166,7 @@ impl Setting {
             cluster: Cluster { hosts, role: Role::Member(place as u16) },
             job: Job { machines: incarnation.members.len() as u16, copies: 1, ..self.job.clone() },
             incarnation: Some((incarnation.number, addresses)),
+            data: None,
             ..self.clone()
         })
     }

@@ -308,8 +308,8 @@ impl Agreement {
                 machines.push((*from, Holding::default()));
             }
         }
-        let checkpoint = votes.values().filter_map(|vote| vote.holding.checkpoint).max();
-        let mut next = current.successor(&machines, checkpoint, self.copies);
+        let latest = votes.values().map(|vote| &vote.holding).max_by_key(|it| (it.era, it.checkpoint))?;
+        let mut next = current.successor(&machines, latest, self.copies);
         next.silent = current.members.iter().copied().filter(|&it| next.place_of(it).is_none()).collect();
         next.cause = votes.values().filter_map(|vote| vote.cause.clone()).max().unwrap_or_default();
         Some(next)

@@ -25,11 +25,6 @@ pub struct CheckpointId {
     pub attempt: u32,
 }
 
-impl CheckpointId {
-    /// The attempt that stands for the program's end. Such a checkpoint has no shares.
-    pub const END: u32 = u32::MAX;
-}
-
 /// The part of a checkpoint that one member saved, by its place among the members. The first has `main`.
 pub type ShareId = (CheckpointId, usize);
 
@@ -38,6 +33,10 @@ pub type ShareId = (CheckpointId, usize);
 pub struct Holding {
     /// The last checkpoint that it knows to be whole.
     pub checkpoint: Option<CheckpointId>,
+    /// How many shares that has.
+    pub share_count: usize,
+    /// If it has read this from its disk: one more than the last incarnation that it was in.
+    pub era: u32,
     /// The shares of which it has a whole copy.
     pub shares: Vec<ShareId>,
 }
@@ -105,21 +104,19 @@ impl Incarnation {
         self.members.iter().copied().cycle().skip(place).take(copies.min(self.members.len()))
     }
 
-    /// The next, on these machines. `checkpoint` is the latest that any of a majority knows.
-    pub(super) fn successor(
-        &self,
-        machines: &[(Peer, Holding)],
-        checkpoint: Option<CheckpointId>,
-        copies: usize,
-    ) -> Self {
+    /// The next, on these machines. `latest` is what the best informed of a majority holds.
+    pub(super) fn successor(&self, machines: &[(Peer, Holding)], latest: &Holding, copies: usize) -> Self {
+        let checkpoint = latest.checkpoint;
         let members: Vec<Peer> = machines.iter().map(|(peer, _)| *peer).collect();
         let is_futile =
             checkpoint == Some(self.checkpoint) && self.members.iter().all(|it| members.contains(it));
-        let source = machines.iter().find(|(_, has)| checkpoint.is_some() && has.checkpoint == checkpoint);
+        let source = machines
+            .iter()
+            .find(|(_, has)| checkpoint.is_some() && (has.era, has.checkpoint) == (latest.era, checkpoint));
         let checkpoint = checkpoint.unwrap_or_default();
-        let shares = self.deal_shares(machines, checkpoint, copies);
+        let shares = self.deal_shares(machines, checkpoint, latest.share_count, copies);
         let mut next = Self {
-            number: self.number + 1,
+            number: latest.era.max(self.number + 1),
             founder: self.founder,
             checkpoint,
             futile: if is_futile { self.futile + 1 } else { 0 },
@@ -129,11 +126,11 @@ impl Incarnation {
             _ if next.futile >= MAX_FUTILE => {
                 next.obstacle = Some(format!("it has failed {MAX_FUTILE} times since its last checkpoint"));
             }
-            (Some(&(source, _)), Some(shares)) => (next.source, next.shares) = (source, shares),
-            _ => {
-                next.obstacle =
-                    Some("every copy of a part of its checkpoint was lost; use a larger --copies".into())
+            (None, _) if checkpoint == CheckpointId::default() => {
+                next.obstacle = Some("no machine has one".into())
             }
+            (Some(&(source, _)), Some(shares)) => (next.source, next.shares) = (source, shares),
+            _ => next.obstacle = Some("every copy of a part of it is lost or damaged".into()),
         }
         let mains = next.shares.first().map(|share| share.runner);
         next.members.sort_by_key(|&member| Some(member) != mains);
@@ -145,12 +142,12 @@ impl Incarnation {
         &self,
         machines: &[(Peer, Holding)],
         checkpoint: CheckpointId,
+        count: usize,
         copies: usize,
     ) -> Option<Vec<Keeping>> {
         let earlier: Vec<Peer> = match checkpoint == self.checkpoint {
             true => self.shares.iter().map(|share| share.runner).collect(),
-            false if checkpoint.attempt == CheckpointId::END => Vec::new(),
-            false => self.members.clone(),
+            false => self.members.iter().copied().cycle().take(count).collect(),
         };
         let (mut runners, mut shares) = (earlier.clone(), Vec::new());
         for (index, earlier) in earlier.into_iter().enumerate() {

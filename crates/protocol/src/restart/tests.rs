@@ -38,7 +38,7 @@ impl World {
     fn boot(&mut self, machine: usize) {
         let me = Peer { machine: machine as u16, boot: self.dice.u64(..), disks: 0 };
         let agreement = Agreement::new(me, self.wardens.len() as u16, COPIES, TIMEOUT);
-        let holding = Holding { checkpoint: Some(CheckpointId::default()), shares: Vec::new() };
+        let holding = Holding { checkpoint: Some(CheckpointId::default()), ..Holding::default() };
         self.wardens[machine] =
             Some(Warden { me, born: self.now, agreement, holding, number: None, is_running: false });
     }
@@ -108,7 +108,7 @@ impl World {
         if let Some(member) =
             members.into_iter().filter(|it| !have.contains(&it.me)).nth(self.dice.usize(..2))
         {
-            member.holding.checkpoint = Some(*id);
+            (member.holding.checkpoint, member.holding.share_count) = (Some(*id), latest.members.len());
             member.holding.shares.retain(|share| share.0 == *id);
             have.push(member.me);
         }

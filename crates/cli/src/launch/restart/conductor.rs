@@ -23,10 +23,14 @@ const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
 /// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
 const MAX_HELD_OUTPUT: usize = 64 << 20;
 
+const TERMINATED: i32 = 128 + signal_hook::consts::SIGTERM;
+
 /// Conducts one incarnation, until it or the job is over.
 pub fn conduct(term: &Term) -> Result<(), Over> {
     let (incarnation, warden) = (&term.incarnation, &term.warden);
+    let is_resuming = warden.setting.data.as_ref().is_some_and(|data| data.resume);
     let cause = match &Vec::from_iter(incarnation.silent.iter().map(|&peer| term.host(peer)))[..] {
+        [] if incarnation.cause.is_empty() && is_resuming => "the job was stopped".into(),
         [] if incarnation.cause.is_empty() => "a machine was silent for too long".into(),
         [] => incarnation.cause.clone(),
         [host] => format!("{host} was lost"),
@@ -56,12 +60,27 @@ pub fn conduct(term: &Term) -> Result<(), Over> {
         let start = Instant::now();
         let ending = term.wait_for(interval, |state| {
             let is_urgent = state.run.output.len() > MAX_HELD_OUTPUT && start.elapsed() > MIN_INTERVAL;
-            state.run.nodes.ending.clone().map(Some).or(is_urgent.then_some(None))
+            state
+                .run
+                .nodes
+                .ending
+                .clone()
+                .map(Some)
+                .or((is_urgent || state.run.is_adjourning).then_some(None))
         })?;
-        if let Some(ending) = ending.flatten() {
-            return conductor.finish(ending);
+        match ending.flatten() {
+            // The signal has reached the workers too, as Slurm's does. What they have done since the checkpoint is void.
+            Some(Ending { status: TERMINATED, reason: Some(_) }) if warden.folder.is_some() => {
+                return conductor.adjourn();
+            }
+            Some(ending) => return conductor.finish(ending),
+            None => {}
         }
+        let is_last = term.with(|state| state.run.is_adjourning)?;
         let cost = conductor.attempt()?;
+        if is_last {
+            return conductor.adjourn();
+        }
         interval = every.unwrap_or(MIN_INTERVAL.max(cost * RUN_PER_COST));
     }
 }
@@ -76,7 +95,10 @@ fn announce(term: &Term, cause: &str, manifest: &Manifest) -> Result<(), Over> {
     say(format_args!("restart {number}: {cause}; going back to {whither}, on {machines} machines"));
     let unshown = (manifest.output_offset + manifest.output.len() as u64)
         .saturating_sub(term.with(|state| state.agreement.shown())?);
-    if unshown > 0 && term.warden.streams == Streams::Own && !term.incarnation.silent.is_empty() {
+    if unshown > 0
+        && (term.warden.folder.is_some()
+            || term.warden.streams == Streams::Own && !term.incarnation.silent.is_empty())
+    {
         say(format_args!("a lost machine may have shown the next {unshown} bytes of output already"));
     }
     Ok(())
@@ -118,13 +140,21 @@ impl Conductor<'_> {
     fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
         let output = self.term.with(|state| state.run.output.drain(..output).collect::<Vec<_>>())?.into();
         self.manifest = Manifest { output, output_offset: self.manifest.output_offset, ..manifest };
-        let _ = ask(self.term, Order::Commit(Box::new(self.manifest.clone())))?;
+        ask(self.term, Order::Commit(Box::new(self.manifest.clone())))?
+            .map_err(|what| self.term.stop(what))?;
         self.show()
+    }
+
+    fn adjourn(&self) -> Result<(), Over> {
+        let count = self.manifest.cost.count;
+        let reason =
+            Some(format!("stopped at checkpoint {count}; run the same command with --resume to go on"));
+        self.term.with(|state| state.agreement.end(Ending { status: TERMINATED, reason }))
     }
 
     fn finish(&mut self, ending: Ending) -> Result<(), Over> {
         let _ = ask(self.term, Order::Finish)?;
-        let id = CheckpointId { attempt: CheckpointId::END, ..self.next_id() };
+        let id = self.next_id();
         let manifest = Manifest { id, ending: Some(ending), cost: self.manifest.cost, ..Manifest::default() };
         self.commit(manifest, self.term.with(|state| state.run.output.len())?)
     }
@@ -137,7 +167,7 @@ impl Conductor<'_> {
         let pause = start.elapsed();
         match cut {
             Ok((manifest, output)) => {
-                let reports = ask(self.term, Order::Store)?.unwrap_or_default();
+                let reports = ask(self.term, Order::Store)?.map_err(|what| self.term.stop(what))?;
                 let sum = |bytes: fn(&Report) -> u64| reports.iter().map(bytes).sum();
                 let (bytes_sent, bytes_kept) = (sum(|it| it.bytes_sent), sum(|it| it.bytes_kept));
                 let cost = Cost {
@@ -175,7 +205,8 @@ impl Conductor<'_> {
         let (output, input_read) = (self.term.with(|state| state.run.output.len())?, reports[0].input_read);
         let (claims, files): (Vec<_>, Vec<_>) = reports.into_iter().map(|it| (it.claim, it.files)).unzip();
         let (files, cost) = (files.into_iter().flatten().collect(), Cost { taken, ..Cost::default() });
-        let manifest = Manifest { id, roster, input_read, files, cost, ..Manifest::default() };
+        let share_count = claims.len();
+        let manifest = Manifest { id, share_count, roster, input_read, files, cost, ..Manifest::default() };
         Ok(ask(self.term, Order::Save(deal_pages(&claims)))?.map(|_| (manifest, output)))
     }
 

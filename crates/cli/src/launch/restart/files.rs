@@ -180,11 +180,15 @@ fn seal(path: &Path, was: &Was) -> io::Result<()> {
     }
 }
 
-/// Those of these names that are on these disks, and exist. Any on a shared file system are flushed to it.
-pub fn on_own_disks(places: impl IntoIterator<Item = Place>, disks: u64) -> BTreeSet<Place> {
+/// Those of these names that are on these disks, and exist. Any on a shared file system are flushed to it, and all if they
+/// must be `durable`.
+pub fn on_own_disks(places: impl IntoIterator<Item = Place>, disks: u64, durable: bool) -> BTreeSet<Place> {
     let is_kept = |place: &Place| {
-        if place.disks.is_none() && place.path().is_file() {
-            let _ = File::open(place.path()).and_then(|file| file.sync_data());
+        let paths = [place.path()].into_iter().chain(place.path().parent().filter(|_| durable));
+        for path in
+            paths.filter(|path| (durable || place.disks.is_none()) && (path.is_file() || path.is_dir()))
+        {
+            let _ = File::open(path).and_then(|file| file.sync_all());
         }
         place.disks == Some(disks) && fs::symlink_metadata(place.path()).is_ok()
     };

@@ -49,6 +49,7 @@ struct Start {
 enum Down {
     Input(usize, ByteBuf, bool),
     Shown(u64),
+    Adjourn,
 }
 
 /// From a warden to the head.
@@ -73,7 +74,9 @@ pub fn run(setting: &Setting) -> anyhow::Result<(Ending, Option<Picture>)> {
     let (mut signals, signalled) = (Signals::new([SIGINT, SIGTERM])?, sender.clone());
     thread::spawn(move || signals.forever().try_for_each(|signal| signalled.send(Event::Signal(signal))));
     let wardens = (0..setting.job.machines).map(|machine| start(setting, machine, sender.clone()));
-    let outcome = wardens.collect::<anyhow::Result<Vec<_>>>().and_then(|wardens| follow(wardens, &events));
+    let outcome = wardens
+        .collect::<anyhow::Result<Vec<_>>>()
+        .and_then(|wardens| follow(wardens, &events, setting.data.is_some()));
     end_descendants(&strangers);
     outcome
 }
@@ -81,6 +84,7 @@ pub fn run(setting: &Setting) -> anyhow::Result<(Ending, Option<Picture>)> {
 fn follow(
     wardens: Vec<Sender<Down>>,
     events: &mpsc::Receiver<Event>,
+    has_data: bool,
 ) -> anyhow::Result<(Ending, Option<Picture>)> {
     let (mut shown, mut living, wardens) = (0, wardens.len(), Arc::new(wardens));
     let tell_all =
@@ -90,6 +94,7 @@ fn follow(
         tell_all(&readers, Down::Input(offset, bytes.to_vec().into(), is_whole))
     });
     let by_signal = |signal| (Ending { status: Interrupted(signal).status(), reason: None }, None);
+    let mut may_adjourn = has_data;
     let mut end: Option<(Ending, Option<Picture>)> = None;
     while living > 0 {
         let Ok(event) = events.recv_timeout(if end.is_some() { CLOSING_PATIENCE } else { Duration::MAX })
@@ -102,7 +107,7 @@ fn follow(
                 if io::stdout().write_all(rest).and_then(|()| io::stdout().flush()).is_err() {
                     return Ok(by_signal(SIGPIPE));
                 }
-                shown += rest.len() as u64;
+                shown = shown.max(offset + bytes.len() as u64);
                 tell_all(&wardens, Down::Shown(shown));
             }
             Event::Up(Up::Ended(ending, json)) => {
@@ -112,10 +117,13 @@ fn follow(
             }
             Event::Gone { host, had_begun: false } => bail!("the job cannot start without {host}"),
             Event::Gone { .. } => living -= 1,
+            Event::Signal(SIGTERM) if std::mem::take(&mut may_adjourn) => tell_all(&wardens, Down::Adjourn),
             Event::Signal(signal) => return Ok(by_signal(signal)),
         }
     }
-    let reason = Some("every machine is gone, and the job's checkpoint is lost with them".into());
+    let remedy =
+        if has_data { "run the same command with --resume to go on" } else { "its checkpoint is lost" };
+    let reason = Some(format!("every machine is gone from the job; {remedy}"));
     Ok(end.unwrap_or((Ending { status: Ending::FAILED, reason }, None)))
 }
 
@@ -176,6 +184,7 @@ pub fn obey(warden: &Arc<Warden>) {
         for down in control::messages(io::stdin()) {
             warden.with(|state| match down {
                 Down::Input(offset, bytes, is_whole) => state.input.add(offset, &bytes, is_whole),
+                Down::Adjourn => warden::adjourn(&warden),
                 Down::Shown(bytes) => state.agreement.note_shown(bytes),
             });
         }

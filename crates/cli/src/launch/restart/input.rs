@@ -126,6 +126,11 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
             }
             continue;
         }
+        if term.with(|state| state.input.bytes.len() < state.run.workers.feed.position)? {
+            return Err(
+                term.stop("standard input is shorter than what the job had read; give it the same".into())
+            );
+        }
         let _ = poll(&mut [PollFd::new(pipe, PollFlags::OUT)], Some(&Timespec { tv_sec: 1, tv_nsec: 0 }));
         let is_at_end = term.with(|state| {
             let (input, feed) = (&state.input, &mut state.run.workers.feed);

@@ -1,6 +1,7 @@
 //! What each member does on the conductor's orders.
 
 use super::files::{self, Recorder};
+use super::folder::Folder;
 use super::nodes::Running;
 use super::notes::{Heritage, Manifest, Note, Order, Report};
 use super::shares::Share;
@@ -94,9 +95,9 @@ impl Member {
             Order::Pause => self.pause(&mut report),
             Order::Prepare(id) => self.prepare(id, &mut report),
             Order::Save(pages) => self.save(&pages),
-            Order::Store => Ok(self.store(&mut report)?),
+            Order::Store => self.store(&mut report),
             Order::Finish => Ok(self.nodes().await_end()?),
-            Order::Commit(manifest) => Ok(self.commit(*manifest)?),
+            Order::Commit(manifest) => self.commit(*manifest),
         };
         match outcome {
             Err(Failure::Over) => return Err(Over),
@@ -128,8 +129,12 @@ impl Member {
             }
         }
         for (id, _) in shares().filter(|(_, keeping)| keeping.lacking.contains(&me)) {
-            term.wait(|state| state.shares.get(id))?;
+            self.await_share(id)?;
         }
+        if incarnation.number == 0 && term.warden.folder.as_ref().is_some_and(Folder::is_used) {
+            return Err(Failure::Obstacle("--data holds an earlier job; give --resume, or remove it".into()));
+        }
+        term.keep(|folder| folder.keep_heritage(incarnation.number, &heritage))?;
         if heritage.manifest.ending.is_some() {
             return Ok(());
         }
@@ -255,7 +260,7 @@ impl Member {
         })?;
         report.claim = self.claim.clone();
         let places = self.heritage(|it| it.undo.places().into_iter().chain(it.manifest.files.clone()))?;
-        report.files = files::on_own_disks(places, disks);
+        report.files = files::on_own_disks(places, disks, self.term.warden.folder.is_some());
         self.await_workers(|phase| !matches!(phase, Phase::Asked))?;
         for (worker, _, prepared) in self.prepared()? {
             prepared.map_err(|what| Failure::Obstacle(format!("{} {what}", job.name_of(worker))))?;
@@ -314,7 +319,7 @@ impl Member {
         Ok(())
     }
 
-    fn store(&mut self, report: &mut Report) -> Result<(), Over> {
+    fn store(&mut self, report: &mut Report) -> Result<(), Failure> {
         let (term, copies) = (&self.term, usize::from(self.term.warden.setting.job.copies));
         let (id, (base, earlier)) = ((self.next.0, term.place()), &self.last);
         let mut changed = PageMap::default();
@@ -336,17 +341,25 @@ impl Member {
         let places = 0..term.incarnation.members.len();
         let mut kept =
             places.filter(|&place| term.incarnation.keepers(place, copies).any(|it| it == term.warden.me));
-        kept.try_for_each(|place| term.wait(|state| state.shares.get((id.0, place))).map(drop))
+        kept.try_for_each(|place| self.await_share((id.0, place)))
     }
 
-    fn commit(&mut self, manifest: Manifest) -> Result<(), Over> {
+    /// Returns when this machine has all of a share, on its disk too.
+    fn await_share(&self, id: ShareId) -> Result<(), Failure> {
+        let share = self.term.wait(|state| state.shares.get(id))?;
+        Ok(self.term.keep(|folder| folder.keep_share(id, &share))?)
+    }
+
+    fn commit(&mut self, manifest: Manifest) -> Result<(), Failure> {
         let id = manifest.id;
         self.term.with(|state| {
             let heritage = state.heritage.as_mut().expect("it has been recovered");
             heritage.undo.forget_before(id);
             heritage.manifest = manifest;
             state.shares.keep_only(Some(id));
-        })?;
+            // Under the lock, so that no record goes to the file that is being replaced.
+            self.term.keep(|folder| folder.keep_heritage(self.term.incarnation.number, heritage))
+        })??;
         (self.last, self.claim) =
             ((Some((id, self.term.place())), std::mem::take(&mut self.next.1)), Claim::default());
         Ok(())

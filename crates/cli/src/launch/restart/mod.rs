@@ -6,10 +6,12 @@
 //! In each incarnation, the first member is the `conductor`. It gives one order at a time to every `member`, itself
 //! included, by `notes` over the `network`. A member runs its machine's `nodes`, and serves their `workers`. What must
 //! outlive a machine is kept by several: the `shares` of a checkpoint, which hold pages and each worker's `process`;
-//! what is needed to put `files` back; standard `input`; and output that has not been shown.
+//! what is needed to put `files` back; standard `input`; and output that has not been shown. With
+//! `--data`, each machine has a copy of its part in a `folder`.
 
 mod conductor;
 mod files;
+mod folder;
 pub mod head;
 mod input;
 mod member;

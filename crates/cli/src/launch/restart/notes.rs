@@ -28,6 +28,8 @@ pub enum Note {
     /// For a member that does not know the checkpoint from which the incarnation begins.
     Heritage(Box<Heritage>),
     Piece(Piece),
+    /// For the conductor: take a last checkpoint, and end the job.
+    Adjourn,
 }
 
 /// What the conductor has every member do.
@@ -75,6 +77,7 @@ pub struct Report {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {
     pub id: CheckpointId,
+    pub share_count: usize,
     pub roster: Option<Roster>,
     /// The end of standard output so far, from where it was not known to have been shown.
     pub output_offset: u64,

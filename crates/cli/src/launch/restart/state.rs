@@ -3,6 +3,7 @@
 //! There is one lock. Those who work for an incarnation wait on it in plain, blocking code, and every wait ends with
 //! [`Over`] as soon as that incarnation has. So nothing of an old incarnation can change what a vote has reported.
 
+use super::folder::Folder;
 use super::input::Input;
 use super::network::Network;
 use super::nodes::NodeState;
@@ -24,6 +25,8 @@ pub struct Warden {
     pub me: Peer,
     pub network: Network,
     pub streams: Streams,
+    /// With `--data`.
+    pub folder: Option<Folder>,
     started: Instant,
     state: Mutex<State>,
     changed: Condvar,
@@ -33,6 +36,8 @@ pub struct State {
     pub agreement: Agreement,
     /// Absent until a member that knows the incarnation's checkpoint has sent it.
     pub heritage: Option<Heritage>,
+    /// As in [`Holding`], for as long as the heritage is the one that was read from disk.
+    pub era: Option<u32>,
     pub shares: Shares,
     pub input: Input,
     pub run: Run,
@@ -51,6 +56,7 @@ pub struct Run {
     pub output: Vec<u8>,
     /// How many members have kept this one's last `Undo`.
     pub noted: usize,
+    pub is_adjourning: bool,
     pub nodes: NodeState,
     pub workers: WorkerState,
     links: BTreeMap<u16, Sender<Note>>,
@@ -62,7 +68,9 @@ pub struct Over;
 
 impl State {
     pub fn holding(&self) -> Holding {
-        Holding { checkpoint: self.heritage.as_ref().map(|it| it.manifest.id), shares: self.shares.whole() }
+        let manifest = self.heritage.as_ref().map(|it| &it.manifest);
+        let (checkpoint, share_count) = (manifest.map(|it| it.id), manifest.map_or(0, |it| it.share_count));
+        Holding { checkpoint, share_count, era: self.era.unwrap_or(0), shares: self.shares.whole() }
     }
 
     /// Acts on what the agreement has come to. Whatever a new incarnation does not begin from is dropped.
@@ -70,22 +78,48 @@ impl State {
         let number = self.run.incarnation.as_ref().map(|it| it.number);
         if let Some(current) = self.agreement.current().filter(|current| Some(current.number) != number) {
             let checkpoint = current.place_of(me).map(|_| current.checkpoint);
-            self.heritage.take_if(|heritage| Some(heritage.manifest.id) != checkpoint);
-            self.shares.keep_only(checkpoint);
+            // A job that resumes begins as one that fails at once, and so chooses among what its machines have read.
+            let is_resuming = self.era.is_some() && current.number == 0;
+            if !is_resuming {
+                let is_stale = self.era.take().is_some() && current.source != me;
+                self.heritage.take_if(|heritage| is_stale || Some(heritage.manifest.id) != checkpoint);
+                self.shares.keep_only(checkpoint);
+            }
             let incarnation = Some(Arc::new(current.clone()));
-            self.run = Run { incarnation, is_over: checkpoint.is_none(), ..Run::default() };
+            self.run = Run { incarnation, is_over: is_resuming || checkpoint.is_none(), ..Run::default() };
         }
         self.run.is_over |= self.agreement.must_stop(now) || self.agreement.ending().is_some();
     }
 }
 
 impl Warden {
-    pub fn new(setting: Setting, me: Peer, network: Network, streams: Streams) -> Self {
+    pub fn new(
+        setting: Setting,
+        me: Peer,
+        network: Network,
+        streams: Streams,
+        folder: Option<Folder>,
+    ) -> Self {
         let job = &setting.job;
-        let agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
-        let (shares, input, run) = Default::default();
-        let state = Mutex::new(State { agreement, heritage: Some(Heritage::default()), shares, input, run });
-        Self { setting, me, network, streams, started: Instant::now(), state, changed: Condvar::new() }
+        let mut agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
+        let (mut shares, input, run) = Default::default();
+        let (mut era, mut heritage) = (None, Some(Heritage::default()));
+        if let Some(folder) = folder.as_ref().filter(|_| setting.data.as_ref().is_some_and(|it| it.resume)) {
+            let (incarnation, read) = folder.heritage().unzip();
+            (era, heritage, shares) = (Some(incarnation.map_or(0, |it| it + 1)), read, folder.shares());
+            agreement.note_shown(folder.shown());
+        }
+        let state = Mutex::new(State { agreement, heritage, era, shares, input, run });
+        Self {
+            setting,
+            me,
+            network,
+            streams,
+            folder,
+            started: Instant::now(),
+            state,
+            changed: Condvar::new(),
+        }
     }
 
     pub fn now(&self) -> Duration {
@@ -175,6 +209,14 @@ impl Term {
         Over
     }
 
+    /// Writes to this machine's folder, if the job has `--data`.
+    pub fn keep(&self, write: impl FnOnce(&Folder) -> std::io::Result<()>) -> std::io::Result<()> {
+        let explain = |error| {
+            std::io::Error::other(format!("cannot write to --data on {}: {error}", self.host(self.warden.me)))
+        };
+        self.warden.folder.as_ref().map_or(Ok(()), write).map_err(explain)
+    }
+
     /// How messages name a member.
     pub fn host(&self, peer: Peer) -> &str {
         &self.warden.setting.cluster.hosts[usize::from(peer.machine)].name
@@ -215,6 +257,11 @@ impl Term {
                     others
                         .for_each(|&to| self.post(state, to, Note::Undo(origin, interval, records.clone())));
                 }
+                if let Err(error) = self.keep(|folder| folder.keep_records(interval, &records)) {
+                    return state
+                        .agreement
+                        .end(Ending { status: Ending::FAILED, reason: Some(error.to_string()) });
+                }
                 state
                     .heritage
                     .as_mut()
@@ -223,6 +270,7 @@ impl Term {
                     .add(interval, records);
                 self.post(state, origin, Note::Noted);
             }
+            Note::Adjourn => state.run.is_adjourning = true,
             Note::Noted => state.run.noted += 1,
             Note::Heritage(heritage) => _ = state.heritage.get_or_insert(*heritage),
             Note::Piece(piece) => state.shares.take(piece),

@@ -2,9 +2,11 @@
 //!
 //! One that is no member waits as a spare, and is taken into the next.
 
+use super::folder::Folder;
 use super::head::{self, Up};
 use super::member::Member;
 use super::network::{Message, Network};
+use super::notes::Note;
 use super::state::{Term, Warden};
 use super::{input, nodes};
 use crate::launch::event::Interrupted;
@@ -83,9 +85,22 @@ fn start(setting: Setting, streams: Streams) -> anyhow::Result<Arc<Warden>> {
     let address = addresses[usize::from(machine)];
     let identity =
         fingerprint(format!("{:?} {}", plan.identity, lockclock_node::version::Version::own()).as_bytes());
-    let me = Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks() };
-    let warden =
-        Arc::new(Warden::new(setting, me, Network { addresses, key: plan.key, identity, timeout }, streams));
+    let me =
+        Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks(setting.data.is_some()) };
+    let kind = format!(
+        "{:?}",
+        (lockclock_node::version::Version::own(), setting.job.memory, setting.job.nodes_per_host)
+    );
+    let folder =
+        setting.data.as_ref().map(|data| Folder::open(&data.path, machine, fingerprint(kind.as_bytes())));
+    let folder = folder.transpose().context("cannot make a folder in --data")?;
+    let warden = Arc::new(Warden::new(
+        setting,
+        me,
+        Network { addresses, key: plan.key, identity, timeout },
+        streams,
+        folder,
+    ));
     let listen = || {
         let listener = warden.clone();
         warden.network.listen(machine, move |messages| hear(&listener, messages))
@@ -100,17 +115,34 @@ fn start(setting: Setting, streams: Streams) -> anyhow::Result<Arc<Warden>> {
     if streams == Streams::Heads {
         head::obey(&warden);
     }
+    if warden.folder.is_some() {
+        let (mut signals, warden) =
+            (signal_hook::iterator::Signals::new([signal_hook::consts::SIGTERM])?, warden.clone());
+        thread::spawn(move || signals.forever().for_each(|_| adjourn(&warden)));
+    }
     let beater = warden.clone();
     thread::spawn(move || beat(&beater));
     Ok(warden)
 }
 
-/// The same for all processes under one running kernel. A disk that has lost power may have lost writes too.
-fn name_of_disks() -> u64 {
-    let read =
-        |name| std::fs::read(format!("/proc/sys/kernel/{name}")).unwrap_or_else(|_| random::<8>().into());
-    let hash = fingerprint(&[read("random/boot_id"), read("hostname")].concat());
+/// The same for all processes under one running kernel. A disk that has lost power may have lost writes too, unless
+/// each checkpoint has them `synced`.
+fn name_of_disks(synced: bool) -> u64 {
+    let read = |path| std::fs::read(path).unwrap_or_default();
+    let kernel = read(if synced { "/etc/machine-id" } else { "/proc/sys/kernel/random/boot_id" });
+    let hash = fingerprint(&[kernel, read("/proc/sys/kernel/hostname")].concat());
     u64::from_le_bytes(*hash.first_chunk().expect("a hash is longer"))
+}
+
+/// Asks for a last checkpoint, in whichever incarnation can take one, until the process ends.
+pub fn adjourn(warden: &Arc<Warden>) {
+    let warden = warden.clone();
+    thread::spawn(move || {
+        loop {
+            let _ = warden.term().map(|term| term.send(term.conductor(), Note::Adjourn));
+            thread::sleep(MAX_BEAT_GAP);
+        }
+    });
 }
 
 fn vote(term: &Term) {
@@ -198,6 +230,7 @@ impl Term {
                 });
             }
         }
-        self.wait(|state| (state.agreement.shown() >= end).then_some(()))
+        self.wait(|state| (state.agreement.shown() >= end).then_some(()))?;
+        self.keep(|folder| folder.keep_shown(end)).map_err(|error| self.stop(error.to_string()))
     }
 }

@@ -1,0 +1,154 @@
+//! One machine's folder of `--data`, which holds a copy of what its warden keeps in memory.
+//!
+//! Why it is safe. Shares are on disk before their checkpoint is committed, and the commit before its output is shown.
+//! A record of the undo log is on disk before its change is made. Each entry has a hash, and a file that fails it counts as
+//! missing, so that another machine's copy is used. Only the log's last entry may be cut short: its change was never made.
+
+use super::files::Record;
+use super::notes::Heritage;
+use super::shares::{Share, Shares};
+use crate::terminal::say;
+use lockclock_node::seal::fingerprint;
+use lockclock_protocol::restart::{CheckpointId, ShareId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
+use std::path::{Path, PathBuf};
+
+/// The heritage, and after it each later part of the undo log.
+const HERITAGE: &str = "heritage";
+const SHOWN: &str = "shown";
+const SHARE: &str = "share-";
+
+/// The folder.
+pub struct Folder {
+    path: PathBuf,
+    /// A hash of the build and the options that a checkpoint depends on.
+    kind: [u8; 32],
+}
+
+/// An entry is its length, that with every bit flipped, a hash, and the bytes.
+fn append(mut file: &File, entry: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_stdvec(entry).map_err(io::Error::other)?;
+    let length = bytes.len() as u64;
+    file.write_all(&[&length.to_le_bytes()[..], &(!length).to_le_bytes(), &fingerprint(&bytes)].concat())?;
+    file.write_all(&bytes)
+}
+
+fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
+    let (mut lengths, mut hash) = ([[0; 8]; 2], [0; 32]);
+    file.read_exact(lengths.as_flattened_mut()).and_then(|()| file.read_exact(&mut hash))?;
+    let [length, flipped] = lengths.map(u64::from_le_bytes);
+    let mut bytes = vec![0; if length == !flipped { length as usize } else { 0 }];
+    file.read_exact(&mut bytes)?;
+    postcard::from_bytes(&bytes)
+        .ok()
+        .filter(|_| fingerprint(&bytes) == hash)
+        .ok_or(io::Error::other("it is damaged"))
+}
+
+impl Folder {
+    pub fn open(data: &Path, machine: u16, kind: [u8; 32]) -> io::Result<Self> {
+        use std::os::unix::fs::DirBuilderExt;
+        let path = data.join(format!("machine-{machine}"));
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        Ok(Self { path, kind })
+    }
+
+    /// Makes a file whole or not at all.
+    fn write(&self, name: &str, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+        let draft = self.path.join(format!("{name}.new"));
+        let file = File::create(&draft)?;
+        append(&file, &self.kind).and_then(|()| fill(&file)).and_then(|()| file.sync_all())?;
+        fs::rename(draft, self.path.join(name))?;
+        File::open(&self.path)?.sync_all()
+    }
+
+    /// What `take` makes of a file. Nothing if there is none, or, after a warning, if it is of no use.
+    fn read<T>(&self, name: &str, take: impl FnOnce(&mut BufReader<File>) -> io::Result<T>) -> Option<T> {
+        let path = self.path.join(name);
+        let mut file = BufReader::new(File::open(&path).ok()?);
+        let read = next(&mut file).and_then(|kind: [u8; 32]| match kind == self.kind {
+            true => take(&mut file),
+            false => {
+                Err(io::Error::other("it is of another build of lockclock, --memory or --nodes-per-host"))
+            }
+        });
+        read.inspect_err(|error| say(format_args!("{} is not used: {error}", path.display()))).ok()
+    }
+
+    fn share_names(&self) -> Vec<String> {
+        let names = fs::read_dir(&self.path)
+            .into_iter()
+            .flatten()
+            .flatten()
+            .flat_map(|it| it.file_name().into_string());
+        names.filter(|name| name.starts_with(SHARE)).collect()
+    }
+
+    fn prefix(checkpoint: CheckpointId) -> String {
+        format!("{SHARE}{}-{}-", checkpoint.incarnation, checkpoint.attempt)
+    }
+
+    /// Writes all of a share, however little of it has changed.
+    pub fn keep_share(&self, id: ShareId, share: &Share) -> io::Result<()> {
+        let name = format!("{}{}", Self::prefix(id.0), id.1);
+        self.write(&name, |file| share.pieces(id, None).0.try_for_each(|piece| append(file, &piece)))
+    }
+
+    /// Writes the heritage as it stands in an incarnation, and removes the shares of every other checkpoint.
+    pub fn keep_heritage(&self, incarnation: u32, heritage: &Heritage) -> io::Result<()> {
+        self.write(HERITAGE, |file| append(file, &(incarnation, heritage)))?;
+        let others =
+            self.share_names().into_iter().filter(|it| !it.starts_with(&Self::prefix(heritage.manifest.id)));
+        others.into_iter().try_for_each(|name| fs::remove_file(self.path.join(name)))
+    }
+
+    pub fn keep_records(&self, interval: CheckpointId, records: &[Record]) -> io::Result<()> {
+        let file = File::options().append(true).open(self.path.join(HERITAGE))?;
+        append(&file, &(interval, records)).and_then(|()| file.sync_data())
+    }
+
+    pub fn keep_shown(&self, bytes: u64) -> io::Result<()> {
+        self.write(SHOWN, |file| append(file, &bytes))
+    }
+
+    pub fn shown(&self) -> u64 {
+        self.read(SHOWN, next).unwrap_or(0)
+    }
+
+    /// With the last incarnation that this machine was in.
+    pub fn heritage(&self) -> Option<(u32, Heritage)> {
+        self.read(HERITAGE, |file| {
+            let (incarnation, mut heritage): (_, Heritage) = next(file)?;
+            loop {
+                match next(file) {
+                    Ok((interval, records)) => heritage.undo.add(interval, records),
+                    Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                        return Ok((incarnation, heritage));
+                    }
+                    Err(error) => return Err(error),
+                }
+            }
+        })
+    }
+
+    pub fn shares(&self) -> Shares {
+        let mut shares = Shares::default();
+        for name in self.share_names().into_iter().filter(|name| !name.ends_with(".new")) {
+            self.read(&name, |file| {
+                while !file.fill_buf()?.is_empty() {
+                    shares.take(next(file)?);
+                }
+                Ok(())
+            });
+        }
+        shares
+    }
+
+    /// Whether it has any file of an earlier job's.
+    pub fn is_used(&self) -> bool {
+        self.path.join(HERITAGE).exists()
+    }
+}
