@@ -15,6 +15,8 @@ use std::ops::Range;
 const SPARE_TWINS: usize = 64;
 /// The most unlocks and publications that a copy outlasts without a change. It earns one with each change.
 const MOST_PATIENCE: u8 = 8;
+/// The same for a copy whose first store changed nothing. More such stores cannot be seen, and each would cost a fault.
+const SILENT_PATIENCE: u8 = 32;
 /// The same for one that was made for a store between two sections. Such stores often change nothing, as when a buffer
 /// is cleared, and opening the page for each would cost more than so many comparisons.
 const UNLOCKED_PATIENCE: u8 = 16;
@@ -26,6 +28,8 @@ struct Copy {
     patience: u8,
     /// It was made for a load.
     is_for_load: bool,
+    /// It was made for a store in a section, and has not aged since.
+    is_for_store: bool,
 }
 
 /// A copy that is no longer worth keeping.
@@ -96,12 +100,17 @@ impl Copies {
             && self.earlier_faults.is_some_and(|faults| faults <= most)
     }
 
+    /// A section has faulted to store to this copy.
+    pub fn note_section_store(&mut self, page: Page) {
+        self.copies.entry(page).and_modify(|copy| copy.is_for_store = true);
+    }
+
     /// Makes an absent page a copy.
     pub fn make(&mut self, page: Page, bytes: &PageBytes, is_for_load: bool, memory: &mut impl Memory) {
         let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; _]));
         twin.copy_from_slice(bytes);
         memory.install(page, bytes);
-        self.copies.insert(page, Copy { twin, changes: 0, patience: 0, is_for_load });
+        self.copies.insert(page, Copy { twin, changes: 0, patience: 0, is_for_load, is_for_store: false });
     }
 
     /// A copy has been made for a store outside any section.
@@ -150,6 +159,9 @@ impl Copies {
     pub fn age(&mut self, limits: &Limits, can_go: impl Fn(Page) -> bool) -> Vec<Idle> {
         let (mut idle, mut kept) = (Vec::new(), 0);
         for (&page, copy) in self.copies.iter_mut().filter(|&(&page, _)| can_go(page)) {
+            if std::mem::take(&mut copy.is_for_store) && copy.changes == 0 {
+                copy.patience = SILENT_PATIENCE;
+            }
             if copy.patience > 0 && kept < limits.kept_copies {
                 (copy.patience, kept) = (copy.patience - 1, kept + 1);
             } else {

@@ -23,7 +23,9 @@ impl Worker {
             self.copies.note_fault(self.writes.in_section());
             let count = if is_section_store { self.copies.write_ahead(page) } else { 1 };
             page.block().pages(PageSet::run(page, count)).for_each(|page| self.copy(page, access, memory));
-            if access == Access::Write && !is_section_store {
+            if is_section_store {
+                self.copies.note_section_store(page);
+            } else if access == Access::Write {
                 self.copies.note_unlocked_store(page);
             }
             return None;
