@@ -32,6 +32,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 ## Locks
 
 - [Handing on a busy lock](04-busy-locks.md)
+- [A busy lock whose writes move](116-writes-that-move.md)
 - [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Three rivals on the wire](05-rivals-on-the-wire.md)
 - [Packets that say next to nothing](68-packets-that-say-nothing.md)
@@ -52,6 +53,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 
 ## Pages and memory
 
+- [Three cliffs: many locks, freed scratch and large blocks](115-three-cliffs.md)
 - [An old copy of a page can still be written](51-old-copies.md) (partly replaced by [87](87-owned-pages.md))
 - [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md) (partly replaced by [87](87-owned-pages.md))
 - [What "barrier after barrier" means](71-barrier-after-barrier.md) (partly replaced by [87](87-owned-pages.md))

@@ -52,6 +52,8 @@ pub enum Bug {
     TokenForgottenDirty,
     /// A nested release leaves the outer section's bytes out of the words that it changes.
     TornWord,
+    /// Outer sections forget the bytes of a large release that has not been published.
+    RepeatsForgottenUnpublished,
     /// A node whose waiters have given up refuses a try.
     TryRefusedByAPlace,
     /// A probe waits for the token at a place that is not the first.

@@ -306,6 +306,7 @@ impl Worker {
         if self.writes.would_repeat(self.limits.repeated_bytes) {
             self.steps.push_front(Step::ForgetRepeated);
             self.steps.push_front(Step::Publish(None));
+            planted::bug!(RepeatsForgottenUnpublished => self.steps.pop_front());
         }
         if !keep {
             self.writes.leave(lock);
