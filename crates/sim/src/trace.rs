@@ -4,6 +4,7 @@ use lockclock_memory::Address;
 use lockclock_protocol::{Slot, WorkerId};
 use std::cell::{Cell, RefCell};
 use std::fmt;
+use std::sync::Once;
 use std::time::Duration;
 use tracing::{Event, Level, Subscriber};
 use tracing_subscriber::fmt::format::{DefaultFields, FormatFields, Writer};
@@ -50,7 +51,12 @@ pub(crate) fn set_actor(actor: Actor) {
 
 /// Hands `reader` every line of this thread from now on.
 pub fn follow(reader: impl FnMut(Line<'_>) + 'static) {
-    _ = tracing::subscriber::set_global_default(tracing_subscriber::registry().with(ToReader));
+    static SUBSCRIBE: Once = Once::new();
+    SUBSCRIBE.call_once(|| {
+        _ = tracing::subscriber::set_global_default(tracing_subscriber::registry().with(ToReader));
+        // A line that another thread first met just now would stay switched off for good.
+        tracing::callsite::rebuild_interest_cache();
+    });
     READER.set(Some(Box::new(reader)));
 }
 
