@@ -120,6 +120,14 @@ fn a_thread_that_polls_sees_what_has_been_published() {
 }
 
 #[test]
+fn a_thread_that_fences_after_seeing_a_flag_sees_what_it_guards() {
+    let program = Program::new("atomics/flagged.c");
+    for step in ["fence", "addition"] {
+        program.compare_under(EVERY_CONSISTENCY, step);
+    }
+}
+
+#[test]
 fn a_thread_that_spins_for_long_is_named_with_its_line() {
     let program = Program::new("atomics/spinning.c");
     let source = include_str!("../../programs/threads/atomics/spinning.c");

@@ -7,7 +7,8 @@
 //! does what can be done for threads that poll with them.
 //!
 //! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. The
-//! publication before it means that whoever sees the new value, even by a plain load, can see all that came before.
+//! publication before it means that whoever sees the new value can see all that came before, though one who saw it
+//! by a plain load must first fence, to be rid of its stale pages.
 //! The one after it means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
