@@ -189,7 +189,8 @@ fn leave(value: u64) -> ! {
     restart::leave();
     runtime::leave(value);
     trap::descriptors::await_all_closed();
-    while has_children && children::are_left() {
+    // A deputy that has just waited for the last child has yet to say how it ended.
+    while has_children && children::are_left() || super::remote::deputy::is_any_busy() {
         runtime::Deadline::after(children::POLL).sleep();
     }
     runtime::at_once(0)

@@ -13,12 +13,16 @@ use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 
 const STACK_BYTES: usize = 1 << 20;
 /// Its handler does nothing unless the kernel has trapped a call, and the program can neither take nor block it.
 const INTERRUPT: libc::c_int = libc::SIGSYS;
+
+/// How many deputies have taken up a piece of an errand, and have yet to answer it.
+static BUSY: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static IS_DEPUTY: Cell<bool> = const { Cell::new(false) };
@@ -32,6 +36,11 @@ struct Deputy {
 /// Whether the calling thread is a deputy.
 pub fn is_deputy() -> bool {
     IS_DEPUTY.get()
+}
+
+/// Whether an errand may have had its effect without its caller having been told.
+pub fn is_any_busy() -> bool {
+    BUSY.load(SeqCst) > 0
 }
 
 /// Begins to take errands. The caller must have all signals blocked, so that none goes to these threads.
@@ -96,12 +105,14 @@ impl Deputy {
 fn serve(queue: Receiver<(Peer, Piece)>) {
     let (mut request, mut response) = (Vec::new(), Pieces::default());
     for (caller, piece) in queue {
+        BUSY.fetch_add(1, SeqCst);
         if piece.add_to(&mut request) {
             response = Pieces::of(run(&std::mem::take(&mut request)));
         }
         let piece = response.next();
         let is_done = matches!(piece, Piece::Last(_));
         mail::send(caller, Mail::Response(piece.encode()));
+        BUSY.fetch_sub(1, SeqCst);
         if is_done {
             descriptors::end_if_all_closed();
         }
