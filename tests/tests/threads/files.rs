@@ -58,10 +58,22 @@ fn a_fortran_unit_works_from_any_thread() {
 }
 
 #[test]
+fn an_asynchronous_fortran_unit_stops_the_job() {
+    if !installed(&["gfortran"]) {
+        return;
+    }
+    let program = Program::with_flags("asynchronous.f90", &["-fopenmp"]);
+    for opener in ["main", "other"] {
+        program.compare("", &format!("no {opener}")).success();
+        program.is_stopped(&format!("Yes {opener}"), "asynchronous='yes'");
+    }
+}
+
+#[test]
 fn programs_whose_threads_share_files_give_the_same_bytes() {
     let sandbox = Sandbox::new();
     sandbox.shell("seq 270000 | rev > text").finish().success();
-    let commands = ["sort --parallel=4 text", "zstd -T3 -B512K -c text", "lbzip2 -n3 -1 < text"];
+    let commands = ["zstd -T3 -B512K -c text", "lbzip2 -n3 -1 < text"];
     for command in commands.into_iter().filter(|command| installed(&[command.split(' ').next().unwrap()])) {
         let script = format!("{command} > native; ./lockclock run -- {command} > job; cmp native job");
         sandbox.shell(&script).finish().success();

@@ -64,6 +64,12 @@ fn ask<E: Errand<Outcome = Option<T>>, T>(errand: &E) -> T {
 unsafe fn execute(function: &Function, form: Form, block: *mut Common) {
     // SAFETY: the program has made such a block.
     unsafe {
+        if form == Form::Open && in_program() && parameters::is_asynchronous(block) {
+            stop(format_args!(
+                "opened a Fortran unit with asynchronous='yes', but libgfortran's own thread cannot use shared memory; \
+                 open it without that"
+            ));
+        }
         let standard = STANDARD_UNITS.iter().position(|&unit| unit == (*block).unit);
         if let Some(index) = standard.filter(|_| in_program() && matches!(form, Form::Open | Form::Close)) {
             // Whoever prints after this has synchronised with this thread, and so sees the mark.

@@ -18,6 +18,10 @@ const ENDING: u32 = 0b11;
 const HAS_STATUS: u32 = 1 << 5;
 const HAS_MESSAGE: u32 = 1 << 6;
 
+/// The flag of an `OPEN` that has `ASYNCHRONOUS`, and the field that has its value.
+const HAS_ASYNCHRONOUS: u32 = 1 << 22;
+const ASYNCHRONOUS_FIELD: usize = 15;
+
 /// The start of every block.
 #[repr(C)]
 pub struct Common {
@@ -126,6 +130,23 @@ pub struct Parameters {
 unsafe fn words_of<'a>(block: *mut Common, form: Form) -> &'a [usize] {
     // SAFETY: the caller's promise.
     unsafe { std::slice::from_raw_parts(block.cast(), form.words()) }
+}
+
+/// Whether an `OPEN` says `ASYNCHRONOUS='YES'`, in any case of letters.
+///
+/// # Safety
+/// It must be the block of an `OPEN`.
+pub unsafe fn is_asynchronous(block: *mut Common) -> bool {
+    let before = Form::Open.fields()[..ASYNCHRONOUS_FIELD].iter().map(|field| field.words());
+    let at = size_of::<Common>() / WORD + before.sum::<usize>();
+    // SAFETY: the caller's promise, and the flag says that the string is there.
+    unsafe {
+        let words = words_of(block, Form::Open);
+        let value = || std::slice::from_raw_parts(words[at + 1] as *const u8, words[at]);
+        (*block).flags & HAS_ASYNCHRONOUS != 0
+            && words[at] > 0
+            && value().trim_ascii_end().eq_ignore_ascii_case(b"yes")
+    }
 }
 
 impl Parameters {
