@@ -67,6 +67,8 @@ RULES = {
     "fork_is_refused": Rule(ends=NOT_ZERO, says="fork"),
     "mains_machine_dies": Rule(options=GO_ON, ends=NOT_ZERO, says="main", apart=True),
     "thread_calls_exit": Rule(ends=42, says="last words"),
+    "joiner_does_not_count_for_a_barrier": Rule(slow=True),
+    "ended_thread_does_not_count_for_a_barrier": Rule(slow=True),
     "team_hears_through_a_death": Rule(options=GO_ON),
     "inner_mutex_saves_the_outer_section": Rule(("release",)),
     "early_unlock_is_never_missed": Rule(options=("--run-ahead", *SOON), ends=NOT_ZERO, says="rank|thread", apart=True),

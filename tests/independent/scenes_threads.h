@@ -251,3 +251,18 @@ SCENE(lost_pages_are_not_dealt_again) {
         UNDER(A, memset(block, 7, sizes[at % 4]));
     }
 }
+
+/* Main saves a write, tells no one, and waits in a join. The pair is then a barrier of all. */
+SCENE(joiner_does_not_count_for_a_barrier) {
+    expect_bulk(s->bulk, PAGE, 0), meet();
+    if (role == 0) UNDER(A, memset(s->bulk, 7, PAGE));
+    if (role == 0) return tell("joining");
+    hear("joining"), sleep(3), pthread_barrier_wait(&s->pair), expect_bulk(s->bulk, PAGE, 7);
+}
+
+SCENE(ended_thread_does_not_count_for_a_barrier) {
+    expect_bulk(s->bulk, PAGE, 0), meet();
+    if (role == 1) UNDER(A, memset(s->bulk, 7, PAGE));
+    if (role == 1) return tell("ending");
+    hear("ending"), sleep(3), pthread_barrier_wait(&s->pair), expect_bulk(s->bulk, PAGE, 7);
+}
