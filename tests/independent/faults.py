@@ -83,10 +83,13 @@ class Job:
         options += ["--failure-timeout", f"{scenario.timeout_s}s"]
         options += [] if scenario.threads else ["--ranks", scenario.workers]
         options += ["--data", machine.disk] if scenario.blackouts else []
-        options += ["--resume"] if self.first_worker else []
+        options += ["--resume"] if self.resumes() else []
         program = self.build / (scenario.client.name + "_threads" * scenario.threads)
         arguments = scenario.client.arguments(self.folder, self.first_worker, scenario.workers)
         machine.start(options, [program, *arguments], scenario.detection, self.cores_of(machine))
+
+    def resumes(self):
+        return self.first_worker > 0
 
     def cores_of(self, machine):
         cores, own = sorted(os.sched_getaffinity(0)), self.scenario.own_cores

@@ -9,7 +9,7 @@ import time
 from functools import partial
 
 from clients import chores, crew, halos, ledger, parcels, peak, relay, sweeps
-from faults import CUTS, Job, Scenario
+from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
 FAULTS = ("kill", "cut", "kill-worker", "pause", "kill-node", "mute", "deafen")
@@ -76,6 +76,17 @@ class RestartingJob(Job):
         self.tally[kind] += 1
         self.recover()
 
+    def resumes(self):
+        return any(name.startswith("blackout") for name in self.tally)
+
+    def black_out(self, state):
+        """Output shows that a checkpoint is whole. The same workers then go on, so their records keep their numbers."""
+        before = self.said().count("step ")
+        wait_until("a checkpoint is whole", lambda: self.expect_running() or self.said().count("step ") > before)
+        time.sleep(self.random.uniform(0, 1))
+        super().black_out(state)
+        self.first_worker = 0
+
     def finish(self):
         """A spare need not know how the job ended."""
         members = {node["host"] for node in wait_until("the job runs", self.nodes)}
@@ -105,4 +116,7 @@ def checks(build, full, isolated, explore):
     for number, (name, load) in enumerate(LOADS.items() if full else ()):
         faults = (FAULTS * 2)[number % len(FAULTS) :][:5]
         scenarios.append(Scenario(f"restart-{name}", 600 + number + explore, faults, **RESTARTING, **load))
+    for number, state in enumerate(DISK_STATES if full else ()):
+        name, seed = f"restart-disks-{state}", 620 + number + explore
+        scenarios.append(Scenario(name, seed, (), (state,) * 2, **RESTARTING, **LOADS["crew"]))
     return ((each.name, partial(run, each, build, isolated)) for each in scenarios)

@@ -214,6 +214,9 @@ for number, (name, load) in enumerate(SWEEPS.items()):
     FULL.append(Scenario(f"sweeps-{name}", seed, ("loss", "kill-worker", DROPS[number], "hiccup", "kill"), **load))
     FULL.append(Scenario(f"sweeps-{name}-ahead-storm", seed + 1, **SQUALL, **ahead))
     FULL.append(Scenario(f"sweeps-{name}-ahead-{ENDINGS[number]}", seed + 2, (CALM,) * 3, **ending, **ahead))
+for number, drop in enumerate(DROPS[:4]):
+    load = {"client": stills(restless=1, run=1 + 4 * number), "workers": 12, "dither_s": 1}
+    FULL.append(Scenario(f"stills-restless-{drop}", 550 + number, (CALM, "kill-worker", drop, "kill"), **load))
 HICCUPS = {"faults": ("hiccup",) * 12, "harmless": True, "timeout_s": 5}
 FULL.append(Scenario("together-hiccups", 520, **HICCUPS, **LOADS["halos-one-node"]))
 PAIRED = {**LIGHT, "per_node": 2}

@@ -291,7 +291,7 @@ def wrong_atlases(build, folder):
 def misplaced_trust(build, folder):
     """If a page that must be safe is lost, the stop is not excused. So private pages really do stay with their rank."""
     faulty = (faults.CALM,) * 20 + ("kill",)
-    scenario = faults.Scenario("trust", 1, faulty, machines=4, workers=4, client=stills(trusting=1))
+    scenario = faults.Scenario("trust", 1, faulty, machines=4, workers=4, client=stills(trusting=1, restless=1))
     require("exited with" in objection(faults.run, scenario, folder, build, False), "the loss was not noticed")
 
 

@@ -1,10 +1,11 @@
 /* Ranks that store the values already there, barrier after barrier, and audit what must outlive them all the same.
  *
- *     stills pages=256 run=1 seldom=10 recall=0 trusting=0
+ *     stills pages=256 run=1 seldom=10 recall=0 trusting=0 restless=0
  *
  * Each rank has an array of `pages`, whose kinds come in runs of `run`. A page holds the words of one edition. Only
  * PRIVATE pages may die with their rank, and SAVED_LATE ones before their write is saved. With `recall`, others
  * read those too, so nobody may die. With `trusting`, the audit wrongly takes them to be safe.
+ * With `restless`, they change at every step.
  *
  * After the audit the file "0.rash" is made, and the pages that may be lost are read: they must be right, or stop
  * the job. A resumed job audits the run before it. Progress is told through files, as in halos.c.
@@ -35,7 +36,7 @@ static struct stage {
 } *stage;
 
 static uint64_t *arrays;
-static int pages, run, seldom, recall, trusting, present_run;
+static int pages, run, seldom, recall, trusting, restless, present_run;
 
 static struct page page_of(int rank, int number) {
     int kind = mix(rank + 1, number / run) % (2 * PRIVATE);
@@ -46,6 +47,7 @@ static struct page page_of(int rank, int number) {
 /* A page changes once in 20 to 200 steps, if at all. */
 static long edition(struct page page, long step) {
     if (step < 1) return 0;
+    if (page.kind == PRIVATE && restless) return step;
     if (page.kind == RESTING || page.kind == GLIMPSED || page.name % 4 == 0) return 1;
     if (page.kind == SELDOM) step -= step % seldom;
     return 1 + step / (SETTLED + page.name / 4 % (9 * SETTLED));
@@ -154,6 +156,7 @@ int main(int count, char **arguments) {
     (void)count, configure(arguments);
     pages = atoi(setting("pages", "256")), run = atoi(setting("run", "1")), seldom = atoi(setting("seldom", "10"));
     recall = atoi(setting("recall", "0")), trusting = atoi(setting("trusting", "0"));
+    restless = atoi(setting("restless", "0"));
     if (workers > MOST) return fputs("too many ranks\n", stderr), 2;
     stage = shared("stage", sizeof *stage, 0);
     struct worker me = enrol(lockclock_rank());
