@@ -154,3 +154,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Keeping tokens, and asking ahead](111-asking-ahead.md)
 - [Biased locks](112-biased-locks.md)
 - [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
+- [The second independent check](130-the-second-independent-check.md)

@@ -72,7 +72,6 @@ RULES = {
     "team_hears_through_a_death": Rule(options=GO_ON),
     "inner_mutex_saves_the_outer_section": Rule(("release",)),
     "early_unlock_is_never_missed": Rule(options=("--run-ahead", *SOON), ends=NOT_ZERO, says="rank|thread", apart=True),
-    "sequential_store_orders_earlier_writes": Rule(slow=True),
     "atomic_outlives_its_machine": Rule(options=GO_ON, apart=True),
     "atomic_in_a_dead_section": Rule(options=GO_ON),
     "dies_just_after_a_failed_swap": Rule(options=GO_ON),

@@ -1,0 +1,117 @@
+# The second independent check
+
+Nodes now share one image among their workers, unlocks may run ahead, jobs may go back to a checkpoint, and threads have atomics,
+OpenMP and shared files. So [tests/independent](../tests/independent) was extended, again from the contract, the documents and `--help`,
+by someone who wrote none of that and did not read its source. [Entry 50](50-independent-check.md) describes the older clients.
+
+## The last run
+
+An earlier run of 1,760 checks, at 942fed2, had 1.2 million sections and 964,000 barriers. Three checks failed: two for bug 1, and a self-test that
+[had to change](#where-the-check-itself-changed).
+
+## What is new
+
+| | |
+|---|---|
+| Relay | Workers save diary entries under locks that nobody else takes. A vector clock carries word of them through other locks and the barriers of pairs. After each barrier, all that the clock names must be there to read, unlocked. |
+| Chores | Threads draw atomic tickets, also in mid-section, exchange notes that they wrote unlocked, write to `main`'s descriptor and stream, signal each other, store in a mapped file and start children. Each records what it began and what returned. What a dead thread had begun may have happened once, or not at all. |
+| Crew | An OpenMP program whose loops, reductions, `critical`, `atomic`, `ordered` and `copyprivate` have known answers at every step. |
+| Sweeps | Locks are taken at even distances, or one again and again, with unlocked writes beside their data. No older client gave a node a pattern to foresee. |
+| Together | Older and newer clients with two to four neighbours on a node, under `continue`, and through blackouts with old and empty disks. |
+| Stop, ahead | The same under `stop`, without and with `--run-ahead`. A storm of short faults must cost nobody. One lasting fault must end the job with an error, and all that was recorded until then must still fit one history. |
+| Restart | Five faults in a job, at least half of them on `main`'s machine, and blackouts with `--resume`. The records are files of the job, so they must read as from one run without a death. |
+| Scenes | 32 more, for teams, atomics, descriptors, signals, mappings and children. Scenes are now also played with two and three roles to a node, and with `--run-ahead`. |
+
+**The new checkers can fail.** Each client passes on libc alone. Relay fails if it tells of entries that it never wrote, sweeps without
+mutexes or when told of sections that never were, crew without barriers, and chores with additions that are not atomic. Chores' checker names
+the right complaint for 13 tampered files. A job that survives a fault that should end it is noticed, and so are a repeated line of output
+and a record's lost end after a restart. The new scenes have no such proof, but for the one that found bug 1.
+
+## The promises
+
+A plain name is a client with all its jobs, and one in `this face` is a scene or a check of the command. A promise held in the last run unless its row says otherwise.
+
+| Promise | How it is checked |
+|---|---|
+| 1. A saved write survives a machine | ledger, peak, atlas, sweeps; alone on a node and together |
+| 2. In order, never partial | the same, under `continue`, `stop` and `--run-ahead`; all but atlas under `restart` |
+| 3. A dead holder's writes are discarded | the same; `holder_dies_beside_a_neighbour` and `dies_after_*`, with the survivors on the dead worker's node too |
+| 4. A barrier of all shows all that was saved | ledger, peak, atlas, halos; `barrier_of_all_*` |
+| 5. Never stale | ledger, peak, atlas; `alone_is_not_stale` |
+| Neighbours; nested locks; condition waits; after unlock; changing lock; `free` in a section; publishing mutexes | as in entry 50, and again together, ahead and under `restart`; sweeps' margins |
+| An unlock in doubt; cut off; more failures than copies; rejoining; `--data` and `--resume` for ranks; `--cache`; sealing; the header; the command | as in entry 50 |
+| Writes outside any lock | as in entry 50; chores' notes |
+| An inner publishing mutex saves the outer section, unless the job outlives its workers | `inner_mutex_saves_the_outer_section`, `publication_leaves_out_held_writes`. The warning is not checked |
+| Teams see what happened before: through locks, barriers, deaths | relay; halos' teams; `team_hears_through_*`, `*_outsiders_writes`. Chains through signals, creations and joins are not checked with a team's barrier |
+| The ended and the joining do not count for a barrier of all | `*_does_not_count_for_a_barrier` |
+| Published bytes are on two machines before they leave their node | halos' and flood's audits of the dead; `atomic_outlives_its_machine` |
+| Only a page that one node keeps rewriting may be lost, and never with a worker alone | stills, restless too; `owned_page_*`, `*still_page*`, `seldom_rewritten_page` |
+| A lost page stops the job, and is never old | restless stills; halos together; `ended_threads_machine_dies`, `lost_pages_are_not_dealt_again` |
+| `--workers-per-node`, and `main` is not counted | `command-placement`. The default on real machines is not checked |
+| `--run-ahead`: no program can tell, and none goes on without a lost section | all jobs ahead; scenes; `early_unlock_is_never_missed` |
+| `--run-ahead` is refused in a job that outlives its workers | `command-bad_input` |
+| `stop`: a death ends the job, and is named | each job's last fault, of seven kinds; `a_death_stops_the_job` |
+| `continue`: the dead are named, with a caveat at the end | `deaths_are_named`; the rest as in entry 50 |
+| `restart`: any machine may die, and the program sees no error | restart's jobs, of seven clients. **Bugs 2 and 3** |
+| `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Renames, removals, directories and standard input are not checked |
+| `restart`: `--resume`, also with an empty, old or damaged disk | crew. The checkpoint on SIGTERM is not checked |
+| Read-modify-writes are atomic, and publish | chores; crew; `atomics_share_a_word`, `handlers_add_too`, `dies_just_after_a_failed_swap` |
+| Fences, futexes and spin locks | `fences_order_stores_and_loads`, `mutex_made_of_a_futex`, `spin_lock_with_a_release_store` |
+| A sequentially consistent store orders earlier writes | `sequential_store_orders_earlier_writes`. **Bug 1**: only if the reader fences too |
+| An atomic in a section saves only itself, under `continue` | chores; `atomic_in_a_dead_section` |
+| OpenMP: regions, schedules, reductions, `critical`, `atomic`, `ordered`, `single`, thread-local data | crew, under `stop`, ahead and `restart`. Tasks, nesting, locks, `sections`, `copyin` and Fortran are not checked |
+| OpenMP is refused with `continue` | `command-openmp_needs_all_its_threads` |
+| Descriptors and streams work from any thread; a write is made at most once | chores; `descriptors_are_shared`, `descriptor_outlives_its_opener`. `DIR`s and Fortran's units are not checked |
+| They fail, and do not hang, when their opener dies; a dead caller holds nothing | `files_die_with_their_opener`, `reader_is_freed_*`, `dead_reader_takes_nothing`, `stream_is_unlocked_by_a_death` |
+| Lines stay whole, in the order of the locks | chores; `output_follows_the_locks` |
+| Pipes and signals publish | `pipe_publishes`, `signal_publishes` |
+| A signal reaches any thread once, and its handler may use shared memory | chores; `handler_ends_a_wait` |
+| A mapping and its file agree, and a dead section never reaches the file | chores; `mapping_*`, `dead_section_never_reaches_the_file` |
+| Any thread may start a child, or wait for it; a child's writes are its own | chores; `children_belong_to_all`, `childs_writes_are_its_own` |
+| Libraries and `dlopen`; Python; C++; the Rust crate; large atomics; the warning about spinning; keys and random numbers; ssh and Slurm; `--trace`; `LOCKCLOCK_LOG`; any figure of speed | not checked |
+
+## Bugs found
+
+1. **A reader saw a sequentially consistent store, and then older data than was written before it** (4 runs of 5, with no fault). ATOMICS.md
+   gave such a store as the cure for a release store. But the reader's load is a plain one, which orders nothing. The contract allows that, so the
+   document changed and the system did not: the reader needs a fence. Earlier tests missed it, probably because none read many pages just after polling a flag.
+2. **Under `restart`, a machine that was paused and woke wrote once more to a file that had been put back** (`restart-mappings`, `restart-halos`). The job
+   then ended with an error. RESTART.md allowed it as a narrow window, but it came in 2 of about 25 pauses. It needs threads that write files all the time, and
+   a machine that wakes just as the job goes back.
+3. **Under `restart`, an OpenMP thread died of a segmentation fault** about a second after the job's fifth restart (`restart-crew`, at 3c8899b). The job ended with 139. The cause is
+   not known.
+
+**One failure is unexplained.** In `halos-one-node-storm`, at 5452232, a machine's command ended without a word during a pause of 3 s, under a timeout of 10 s.
+The job dropped it and went on. The driver did not then record how it had ended, and now does. Some hundreds of later pauses, and 1,009 short ones, did not
+repeat it. Other work on that computer was killing processes, so it may have been a stray signal.
+
+**GNU `sort --parallel=4` crashes now and then**: in 6 runs of 48 under `auto`, and 5 of 168 under `release`, with no warning. That is within the
+memory model. Helgrind shows, natively, a word that is written under one mutex and read under another. So the test that ran `sort` was unsound, and no
+longer runs it.
+
+## Where the check itself changed
+
+| Change | Why |
+|---|---|
+| Halos' teams must see what a member had been shown, and no longer all that a file had told of | The contract's new rule for teams. Barriers of all are checked as before |
+| Halos reads last, and may be stopped by, an edge whose steady reader is on its own node. It skips a team that lay within one node and died whole | The contract's new rule for unlocked writes. Two jobs of `halos-one-node` failed before this: such a team's slabs were older than its last barrier, or zero, with no stop. Nothing had left that node but a file's length |
+| The self-test `misplaced_trust` uses restless stills | It failed, since storing the same value no longer makes a page stay with its node, so nothing was lost. Restless jobs were added; the older ones are unchanged |
+| `sequential_store_orders_earlier_writes` has the reader fence | Bug 1. It follows the changed document, and is weaker than it was |
+
+## Other tests that were changed
+
+Each was judged from its diff.
+
+| Change | Verdict |
+|---|---|
+| Harnesses pass `--count-main`, or one worker to a node | as strict: it keeps the old placement |
+| The oracle checks a thread's number when that is asked for; the simulator draws workers to a node, and bursts of creations | as strict, though seeds now mean other programs. The new draws were not read |
+| Tests that expected a refusal of atomics, OpenMP, or another thread's descriptor or signal now expect the native answer | as strict, under the contract's new rules |
+| `taken-later` blocks its signal first; `replace` uses a file of its own; `map_and_store` closes its file | as strict: each still reaches the case that it was for |
+| `plain-unlock` went from 400 rounds to 50, and `bulky` from 100 to 20 | **less strict**, as they look for rare races. At the old sizes each gave the native answer in 4 runs of 4, in 21 to 40 s on an overloaded machine |
+| Pages are lost with a node and not a worker, in stories, the oracle, fault tests and scenes | as strict, or stricter: a worker's death may no longer stop the job |
+| The scenes and the story of an outsider's write tell through a lock; a barrier of all has its own scene | as strict as the new rule for teams |
+| Stories of delegations force a round; a page is claimed after two barriers of its other user | as strict for safety |
+| Stories of waiters ask for no stale page at their turn, and not before; two stories of halos that left early became one | less strict about optimisations that are gone, and as strict about what is read |
+| Regenerated traces of messages; the replaced planted bug; the fault driver's new traffic | not judged |
+| `sort` left the test of shared files | right, as above; `zstd` and `lbzip2` still test the files |
