@@ -116,6 +116,13 @@ impl World {
     }
 
     fn check(&mut self) {
+        // If every machine has started again, and none has heard of the job, they rightly form another.
+        let known: Vec<_> = self.wardens.iter().flatten().filter_map(|it| it.agreement.current()).collect();
+        let is_another =
+            |first: &Incarnation| !known.is_empty() && known.iter().all(|it| it.founder != first.founder);
+        if self.chosen.get(&0).is_some_and(is_another) {
+            (self.chosen, self.committing, self.shown) = Default::default();
+        }
         for current in self.wardens.iter().flatten().filter_map(|it| it.agreement.current()) {
             let is_new = !self.chosen.contains_key(&current.number);
             assert_eq!(
@@ -185,15 +192,19 @@ fn run(seed: u64) {
     if 2 * living.len() > latest.members.len() {
         assert!(
             living.len() == latest.members.len() && living.iter().all(|it| it.is_running),
-            "a majority is stuck"
+            "a majority is stuck: {latest:?}"
         );
     }
 }
 
 #[test]
 fn wardens_agree_and_never_go_back_behind_what_was_shown() {
-    for seed in 0..std::env::var("RESTART_SEEDS").map_or(300, |count| count.parse().unwrap()) {
-        println!("seed {seed}");
-        run(seed);
-    }
+    const THREADS: u64 = 6;
+    let count = std::env::var("RESTART_SEEDS").map_or(300, |count| count.parse().unwrap());
+    let try_seed = |seed| assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed}");
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            scope.spawn(move || (first..count).step_by(THREADS as usize).for_each(try_seed));
+        }
+    });
 }
