@@ -15,7 +15,8 @@ use std::time::Duration;
 
 /// The part of the failure timeout for which a lease lasts, so that clocks may run at different rates.
 const LEASE_SHARE: f64 = 0.8;
-/// How long a ballot is left alone, for each member that could have begun it sooner.
+/// How long a ballot is left alone, for each member that could have begun it sooner, and for each round so far.
+/// So proposers on a slow network stop interrupting each other.
 const BALLOT_PATIENCE: Duration = Duration::from_millis(300);
 
 /// A round, and the machine that began it.
@@ -265,7 +266,7 @@ impl Agreement {
                 let is_due = is_promised && vote.accepted.as_ref().is_none_or(|it| it.0 != ballot);
                 vote.accepted = is_due.then_some((ballot, next)).or(vote.accepted.take());
             }
-            promised if now >= since + BALLOT_PATIENCE * (ahead + u32::from(promised.is_some())) => {
+            promised if now >= since + BALLOT_PATIENCE * (ahead + promised.map_or(0, |it| it.0 + 1)) => {
                 vote.promised = Some((promised.map_or(0, |it| it.0 + 1), me.machine));
             }
             _ => {}

@@ -1,4 +1,4 @@
-//! Wardens on a network that loses, delays and reorders their beats, while they die, come back and are cut off.
+//! Wardens on a network that loses, delays and reorders their beats, while they die, come back, pause and are cut off.
 //!
 //! Checkpoints are taken as the conductor takes them, though with no contents. `RESTART_SEEDS` sets how many seeds run.
 
@@ -19,6 +19,8 @@ struct Warden {
     /// The incarnation that it has acted on, and whether it still works for that.
     number: Option<u32>,
     is_running: bool,
+    /// Until when it is paused. Its workers may wake before it does.
+    wakes: Duration,
 }
 
 struct World {
@@ -39,19 +41,27 @@ impl World {
         let me = Peer { machine: machine as u16, boot: self.dice.u64(..), disks: 0 };
         let agreement = Agreement::new(me, self.wardens.len() as u16, COPIES, TIMEOUT);
         let holding = Holding { checkpoint: Some(CheckpointId::default()), ..Holding::default() };
-        self.wardens[machine] =
-            Some(Warden { me, born: self.now, agreement, holding, number: None, is_running: false });
+        self.wardens[machine] = Some(Warden {
+            me,
+            born: self.now,
+            agreement,
+            holding,
+            number: None,
+            is_running: false,
+            wakes: self.now,
+        });
     }
 
     fn strike(&mut self) {
         let (count, until) = (self.wardens.len(), self.now + STEP * self.dice.u32(1..60));
         let (one, other) = (self.dice.usize(..count), self.dice.usize(..count));
-        match self.dice.u8(..6) {
+        match self.dice.u8(..7) {
             0 => self.wardens[one] = None,
             1 => self.boot(one),
             2 => self.cuts.extend((0..count).flat_map(|it| [((one, it), until), ((it, one), until)])),
             3 => self.cuts.extend((0..count).map(|it| ((it, one), until))),
             4 => self.cuts.extend([((one, other), until)]),
+            5 => self.wardens[one].iter_mut().for_each(|it| it.wakes = until),
             _ => self.wardens[one].iter_mut().for_each(|it| it.stop(self.now)),
         }
     }
@@ -60,13 +70,16 @@ impl World {
         self.now += STEP;
         self.dice.shuffle(&mut self.flying);
         for (_, to, beat) in self.flying.extract_if(.., |it| it.0 <= self.now) {
-            if let Some(warden) = &mut self.wardens[to] {
+            if let Some(warden) = self.wardens[to].as_mut().filter(|it| it.wakes <= self.now) {
                 warden.agreement.handle_beat(beat, self.now - warden.born);
             }
         }
         let count = self.wardens.len();
-        for (from, warden) in
-            self.wardens.iter_mut().enumerate().filter_map(|(from, it)| Some((from, it.as_mut()?)))
+        for (from, warden) in self
+            .wardens
+            .iter_mut()
+            .enumerate()
+            .filter_map(|(from, it)| Some((from, it.as_mut().filter(|it| it.wakes <= self.now)?)))
         {
             warden.follow(self.now);
             for to in (0..count).filter(|&to| to != from && self.cuts.get(&(from, to)) < Some(&self.now)) {
