@@ -33,3 +33,9 @@ Every warden beats to every other, which is quadratic, and has a thread for each
 The first storm of faults failed within three or four faults, for each of four programs. A process that had been restored once
 could not be restored again: the script by which it had overwritten itself was part of its next checkpoint, and so overwrote the next script.
 The job stopped, and said so. A scripted test with one failure had passed.
+
+After that, four programs came through 350 kills, pauses and cuts on six posed machines with their native output and files.
+
+The seeded model of the agreement was wrong twice, and the wardens were not. It took a new job, formed after every machine had
+started again, for a second decision. And it expected progress from a majority of an incarnation that only a dead warden had learned of.
+It also missed a planted lease that was too long, until its wardens could be paused.

@@ -13,3 +13,18 @@ One thing differs. The latest checkpoint is not always the right one: a dropped 
 back behind, undoing its files. So a folder also names the last incarnation that its machine was in, which counts first.
 
 Each share is written whole. A log of differences would write less, but needs compacting, and was not built.
+
+Eight posed machines were all killed five times in one job, twice with two checkpoints on their disks, and it ended with its native output and files.
+
+## Costs
+
+Four posed machines and four threads, on 32 cores at a load of 125 to 155, so whole runs say little: two pairs each took 38 and 31 s
+with `--run-ahead`, and 42 and 21 s with `restart` (`wave`); and 32 and 18 s against 39 and 17 s (`survey`).
+
+| | Checkpoint | Sent each time | Pause: the first; later ones |
+|---|---|---|---|
+| `wave`, 256 planes of 128 squared | 57 MB | 38 MB | 102 and 121 ms; 29 to 85 ms |
+| `survey`, an area of 256 | 57 to 84 MB | 16 to 36 MB | 101 and 359 ms; 37 to 105 ms |
+| `wave`, 1,024 planes of 512 squared | 3.3 GB | 2.2 GB | 1.06 s; 350 to 459 ms |
+
+The first is slower, since it copies everything and hashes the program's libraries. Nothing larger has been measured.

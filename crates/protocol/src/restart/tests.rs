@@ -199,7 +199,9 @@ fn run(seed: u64) {
         world.step(loss);
     }
     (0..200).for_each(|_| world.step(0));
-    let latest = world.chosen.values().next_back().expect("the job was formed");
+    // An incarnation that only a dead warden had learned of never began, so it is the one before that needs a majority.
+    let known = world.wardens.iter().flatten().filter_map(|it| it.agreement.current());
+    let Some(latest) = known.max_by_key(|it| it.number) else { return assert!(!world.chosen.is_empty()) };
     let living: Vec<_> =
         world.wardens.iter().flatten().filter(|it| latest.place_of(it.me).is_some()).collect();
     if 2 * living.len() > latest.members.len() {
