@@ -53,7 +53,7 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | `stop`: a death ends the job, and is named | each job's last fault, of seven kinds; `a_death_stops_the_job` |
 | `continue`: the dead are named, with a caveat at the end | `deaths_are_named`; the rest as in entry 50 |
 | `restart`: any machine may die, and the program sees no error | restart's jobs, of seven clients. **Bugs 2 and 3** |
-| `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Renames, removals, directories and standard input are not checked |
+| `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Chores also rename, overwrite and remove files and folders. Standard input, links and modes are not checked |
 | `restart`: `--resume`, also with an empty, old or damaged disk | crew. The checkpoint on SIGTERM is not checked |
 | Read-modify-writes are atomic, and publish | chores; crew; `atomics_share_a_word`, `handlers_add_too`, `dies_just_after_a_failed_swap` |
 | Fences, futexes and spin locks | `fences_order_stores_and_loads`, `mutex_made_of_a_futex`, `spin_lock_with_a_release_store` |
@@ -76,7 +76,7 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
    gave such a store as the cure for a release store. But the reader's load is a plain one, which orders nothing. The contract allows that, so the
    document changed and the system did not: the reader needs a fence. Earlier tests missed it, probably because none read many pages just after polling a flag.
 2. **Under `restart`, a machine that was paused and woke wrote once more to a file that had been put back** (`restart-mappings`, `restart-halos`). The job
-   then ended with an error. RESTART.md allowed it as a narrow window, but it came in 2 of about 25 pauses. It needs threads that write files all the time, and
+   then ended with an error. RESTART.md allowed it as a narrow window, but it came in 2 of 23 pauses. It needs threads that write files all the time, and
    a machine that wakes just as the job goes back.
 3. **Under `restart`, an OpenMP thread died of a segmentation fault** about a second after the job's fifth restart (`restart-crew`, at 3c8899b). The job ended with 139. The cause is
    not known.

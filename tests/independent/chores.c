@@ -2,7 +2,8 @@
  *
  *     chores only=tewpsmc
  *
- * Each letter is a chore. Beside the lines of client.h, it records:
+ * Each letter is a chore, and so is r, which renames and removes files.
+ * Beside the lines of client.h, it records:
  *
  *     t counter  (about to draw)       T counter ticket      N counter value  (at the end)
  *     e number  (about to exchange)    Y worker number  (what the exchange gave back)
@@ -30,7 +31,7 @@ static struct stage {
 } stage;
 
 static _Thread_local struct worker me;
-static _Thread_local struct { uint64_t notes, lines, signals, stores; volatile uint32_t handled; } done;
+static _Thread_local struct { uint64_t notes, lines, signals, stores, moves; volatile uint32_t handled; } done;
 
 static const char *path_of(const char *name) {
     static _Thread_local char path[PAGE];
@@ -121,6 +122,23 @@ static void start_child(void) {
     free(arguments[2]);
 }
 
+/* A thread's one file moves to a new folder and is overwritten. Any step fails if an earlier one is left over or undone. */
+static void move_file(void) {
+    char folders[2][LINE], files[2][2 * LINE];
+    uint64_t seen = 0, moves = done.moves++;
+    for (int at = 0; at < 2; at++) {
+        snprintf(folders[at], LINE, "%s/room-%d-%lu", setting("folder", "."), me.index, moves + at);
+        snprintf(files[at], 2 * LINE, "%.*s/file", LINE, folders[at]);
+    }
+    REQUIRE(&me, !mkdir(folders[1], 0700), "files %s: error %d", folders[1], errno);
+    REQUIRE(&me, !moves || (!rename(files[0], files[1]) && !rmdir(folders[0])), "files move %lu: error %d", moves, errno);
+    int file = open(files[1], moves ? O_RDWR : O_RDWR | O_CREAT | O_EXCL, 0600);
+    REQUIRE(&me, pread(file, &seen, 8, 0) == 8 * !!moves && seen == moves, "files %lu is not %lu", seen, moves);
+    if (moves % 3 == 2) close(file), unlink(files[1]), file = open(files[1], O_RDWR | O_CREAT | O_EXCL, 0600);
+    REQUIRE(&me, pwrite(file, &done.moves, 8, 0) == 8 && !close(file), "files move %lu: error %d", moves, errno);
+    record(&me, "K moves 1\n");
+}
+
 static void mask_signal(int how) {
     sigset_t set;
     sigemptyset(&set), sigaddset(&set, SIGRTMIN), pthread_sigmask(how, &set, NULL);
@@ -129,7 +147,7 @@ static void mask_signal(int how) {
 static void *work(void *index) {
     static void (*const chores[])(void) = {
         ['t'] = draw_ticket, ['e'] = exchange_note,     ['w'] = write_line,  ['p'] = print_turn,
-        ['s'] = send_signal, ['m'] = store_in_the_file, ['c'] = start_child,
+        ['s'] = send_signal, ['m'] = store_in_the_file, ['c'] = start_child, ['r'] = move_file,
     };
     const char *letters = setting("only", "tewpsmc");
     me = enrol((intptr_t)index);

@@ -26,6 +26,7 @@ LOADS = {
     "atomics": {"client": chores(only="te"), "workers": 11, "per_node": 2},
     "crew": {"client": crew(), "workers": 12, "per_node": 2},
     "sweeps": {"client": sweeps(rows=2048), "workers": 11, "per_node": 2},
+    "moves": {"client": chores(only="rt"), "workers": 11, "per_node": 2},
 }
 
 
