@@ -1,7 +1,7 @@
 # The second independent check
 
 Nodes now share one image among their workers, unlocks may run ahead, jobs may go back to a checkpoint, and threads have atomics,
-OpenMP and shared files. So [tests/independent](../tests/independent) was extended, again from the contract, the documents and `--help`,
+OpenMP and shared files. So [tests/independent](../tests/independent) was extended, again from the specification, the documents and `--help`,
 by someone who wrote none of that and did not read its source. [Entry 50](50-independent-check.md) describes the older clients.
 
 ## The last run
@@ -73,7 +73,7 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 ## Bugs found
 
 1. **A reader saw a sequentially consistent store, and then older data than was written before it** (4 runs of 5, with no fault). ATOMICS.md
-   gave such a store as the cure for a release store. But the reader's load is a plain one, which orders nothing. The contract allows that, so the
+   gave such a store as the cure for a release store. But the reader's load is a plain one, which orders nothing. The specification allows that, so the
    document changed and the system did not: the reader needs a fence. Earlier tests missed it, probably because none read many pages just after polling a flag.
 2. **Under `restart`, a machine that was paused and woke wrote once more to a file that had been put back** (`restart-mappings`, `restart-halos`). The job
    then ended with an error. RESTART.md allowed it as a narrow window, but it came in 2 of 23 pauses. It needs threads that write files all the time, and
@@ -93,8 +93,8 @@ longer runs it.
 
 | Change | Why |
 |---|---|
-| Halos' teams must see what a member had been shown, and no longer all that a file had told of | The contract's new rule for teams. Barriers of all are checked as before |
-| Halos reads last, and may be stopped by, an edge whose steady reader is on its own node. It skips a team that lay within one node and died whole | The contract's new rule for unlocked writes. Two jobs of `halos-one-node` failed before this: such a team's slabs were older than its last barrier, or zero, with no stop. Nothing had left that node but a file's length |
+| Halos' teams must see what a member had been shown, and no longer all that a file had told of | The specification's new rule for teams. Barriers of all are checked as before |
+| Halos reads last, and may be stopped by, an edge whose steady reader is on its own node. It skips a team that lay within one node and died whole | The specification's new rule for unlocked writes. Two jobs of `halos-one-node` failed before this: such a team's slabs were older than its last barrier, or zero, with no stop. Nothing had left that node but a file's length |
 | The self-test `misplaced_trust` uses restless stills | It failed, since storing the same value no longer makes a page stay with its node, so nothing was lost. Restless jobs were added; the older ones are unchanged |
 | `sequential_store_orders_earlier_writes` has the reader fence | Bug 1. It follows the changed document, and is weaker than it was |
 
@@ -106,7 +106,7 @@ Each was judged from its diff.
 |---|---|
 | Harnesses pass `--count-main`, or one worker to a node | as strict: it keeps the old placement |
 | The oracle checks a thread's number when that is asked for; the simulator draws workers to a node, and bursts of creations | as strict, though seeds now mean other programs. The new draws were not read |
-| Tests that expected a refusal of atomics, OpenMP, or another thread's descriptor or signal now expect the native answer | as strict, under the contract's new rules |
+| Tests that expected a refusal of atomics, OpenMP, or another thread's descriptor or signal now expect the native answer | as strict, under the specification's new rules |
 | `taken-later` blocks its signal first; `replace` uses a file of its own; `map_and_store` closes its file | as strict: each still reaches the case that it was for |
 | `plain-unlock` went from 400 rounds to 50, and `bulky` from 100 to 20 | **less strict**, as they look for rare races. At the old sizes each gave the native answer in 4 runs of 4, in 21 to 40 s on an overloaded machine |
 | Pages are lost with a node and not a worker, in stories, the oracle, fault tests and scenes | as strict, or stricter: a worker's death may no longer stop the job |

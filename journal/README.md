@@ -28,6 +28,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [One image for each node](86-one-image-for-each-node.md)
 - [Pages that a node owns, lends and yields](87-owned-pages.md)
 - [One barrier](88-one-barrier.md)
+- [Teams that share cores take turns](89-teams-take-turns.md)
 
 ## Locks
 
@@ -90,23 +91,17 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Seeing every system call of a threads program](40-trapping-system-calls.md)
 - [A heap without headers](41-the-shared-heap.md)
 - [Read-write locks from plain ones](42-read-write-locks.md)
-- [Workers' own counters beside each other](43-counters-in-the-heap.md)
+- [Workers' own counters beside each other](43-counters-in-the-heap.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [One thread's `dlopen`, in every thread](107-libraries-in-every-thread.md)
 - [Halos that were compared for nothing](108-halos-compared-for-nothing.md)
-- [A signal handler's lost writes](72-a-handlers-lost-writes.md)
-- [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
-- [System calls are made once, on private copies](74-system-calls-made-once.md)
-- [A shared mapping and its file](75-mappings-and-their-files.md)
-- [A descriptor's number says whose it is](76-whose-descriptor.md)
-- [OpenMP's regions on one barrier](100-openmp-teams.md)
-- [Who runs a dynamic loop's chunks](101-dynamic-loops.md)
-- [OpenMP's locks must pass on everything](102-openmp-locks.md)
-- [Workers' own counters beside each other](43-counters-in-the-heap.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [A signal handler's lost writes](72-a-handlers-lost-writes.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
 - [A shared mapping and its file](75-mappings-and-their-files.md)
 - [A descriptor's number says whose it is](76-whose-descriptor.md) (partly replaced by [105](105-errands.md))
+- [OpenMP's regions on one barrier](100-openmp-teams.md)
+- [Who runs a dynamic loop's chunks](101-dynamic-loops.md)
+- [OpenMP's locks must pass on everything](102-openmp-locks.md)
 - [Atomic instructions](103-atomics.md)
 - [Threads that spin](104-threads-that-spin.md)
 - [Errands in another thread's process](105-errands.md)
@@ -115,13 +110,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Saying what happened, and no more](78-deaths-and-warnings.md)
 - [Numbers that come round again](79-wrap-arounds.md)
 - [Two known traps, judged against the memory model](55-two-traps.md)
-
-## The shared image
-
-- [One image for each node](86-one-image-for-each-node.md)
-- [Pages that a node owns, lends and yields](87-owned-pages.md)
-- [One barrier](88-one-barrier.md)
-- [Teams that share cores take turns](89-teams-take-turns.md)
 
 ## Disks
 
