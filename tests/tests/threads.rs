@@ -5,7 +5,7 @@ mod atomics;
 #[path = "threads/files.rs"]
 mod files;
 
-use lockclock_tests::{Finished, Running, Sandbox, installed};
+use lockclock_tests::{Finished, Running, Sandbox, eventually, installed};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -347,10 +347,23 @@ fn a_job_that_goes_on_after_deaths_names_each_and_ends_with_a_caveat() {
 #[test]
 fn malloc_deals_no_page_that_has_died_with_a_node() {
     let program = Program::new("bequest.c");
-    for block in ["large", "small", "neighbour"] {
-        assert_eq!(program.run("--on-failure continue", block).success(), "the heir wrote 7\n", "{block}");
+    // A claim waits until the pages' former users have answered, which takes no fixed number of steps.
+    let run = |block: &str, pages: u64| {
+        let sandbox = &program.sandbox;
+        let options = format!("--nodes 4 --count-main --on-failure continue --name {}", sandbox.job_name());
+        let job = sandbox.start(&format!("run {options} -- ./bequest {block}"));
+        eventually("the claim", || {
+            sandbox.status()?["counters"]["pages_claimed"].as_u64().filter(|&claimed| claimed >= pages)
+        });
+        fs::write(sandbox.path("enough"), "").unwrap();
+        let job = job.finish();
+        fs::remove_file(sandbox.path("enough")).unwrap();
+        job
+    };
+    for (block, pages) in [("large", 300_000 / 4096), ("small", 1), ("neighbour", 1)] {
+        assert_eq!(run(block, pages).success(), "the heir wrote 7\n", "{block}");
     }
-    let complaint = program.run("--on-failure continue", "dangling").failure();
+    let complaint = run("dangling", 1).failure();
     assert!(complaint.contains("kept its only copy"), "{complaint}");
 }
 

@@ -1,16 +1,18 @@
 /* A thread's node dies with the only copy of a block, and malloc is then asked for more.
- * Run with --on-failure continue. */
+ * Run with --on-failure continue, and make a file called "enough" once the node has claimed the block's pages. */
 #include "common.h"
 #include <signal.h>
 #include <unistd.h>
 
-enum { STEPS = 20, BLOCKS = 8 };
+enum { BLOCKS = 8 };
 static pthread_barrier_t alone, stepping;
 static size_t size;
+static int last_step;
 
 static void *rewrite_and_die(void *block) {
-    for (int step = 1; step <= STEPS; step++) {
+    for (int step = 1; last_step == 0; step++) {
         memset(block, step, size);
+        if (access("enough", F_OK) == 0) last_step = step;
         pthread_barrier_wait(&stepping);
     }
     pthread_barrier_wait(&stepping);
@@ -39,7 +41,7 @@ int main(int argc, char **argv) {
     pthread_barrier_wait(&alone);
     pthread_barrier_wait(&alone);
     pthread_t rewriter = start(rewrite_and_die, block);
-    for (int step = 0; step <= STEPS; step++) pthread_barrier_wait(&stepping);
+    for (int step = 0; last_step == 0 || step <= last_step; step++) pthread_barrier_wait(&stepping);
     CHECK(pthread_join(rewriter, NULL) == EOWNERDEAD);
 
     if (strcmp(argv[1], "dangling") == 0) return *block;
