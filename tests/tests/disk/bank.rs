@@ -4,6 +4,7 @@ use lockclock_tests::{Finished, Running, Sandbox, eventually};
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 pub struct Bank {
     pub sandbox: Sandbox,
@@ -28,9 +29,13 @@ impl Bank {
         bank
     }
 
-    pub fn start(&self, options: &str, task: &str) -> Running {
+    pub fn command(&self, options: &str, task: &str) -> Command {
         let name = self.sandbox.job_name();
-        self.sandbox.start(&format!("run --name {name} --data data {options} -- ./bank {task}"))
+        self.sandbox.lockclock(&format!("run --name {name} --data data {options} -- ./bank {task}"))
+    }
+
+    pub fn start(&self, options: &str, task: &str) -> Running {
+        Running::start(&mut self.command(options, task))
     }
 
     pub fn run(&self, options: &str, task: &str) -> Finished {

@@ -1,19 +1,19 @@
 //! Disks while the job runs.
 
 use crate::bank::{Bank, confirmed};
-use lockclock_tests::eventually;
+use lockclock_tests::{Running, eventually};
 use std::fs;
 
 const FORGIVING: &str = "--resume --on-failure continue --failure-timeout 2s --ranks 6";
 
 /// Makes the disk of node 1 fail, and checks that the job goes on without it and has lost nothing.
 #[track_caller]
-fn assert_survives(harm: impl FnOnce(u64) -> String, words: &str) {
+fn assert_survives(harm: &str, words: &str) {
     let bank = Bank::used();
-    let job = bank.start(FORGIVING, "work");
+    let library = bank.sandbox.compile("tests/programs/full_disk.c", &["-shared", "-fPIC"]);
+    let job = Running::start(bank.command(FORGIVING, "work").env("LD_PRELOAD", library));
     bank.await_progress(&job);
-    let node = eventually("the node to be known", || bank.sandbox.status()?["nodes"][1]["pid"].as_u64());
-    bank.shell(&harm(node));
+    bank.shell(harm);
     eventually("the node to give up", || job.stderr().contains(words).then_some(()));
     eventually("the job to be repaired", || {
         let status = bank.sandbox.status()?;
@@ -26,12 +26,12 @@ fn assert_survives(harm: impl FnOnce(u64) -> String, words: &str) {
 
 #[test]
 fn a_full_disk_takes_its_node_out() {
-    assert_survives(|node| format!("prlimit --pid {node} --fsize=1000"), "cannot be written");
+    assert_survives("touch full", "cannot be written");
 }
 
 #[test]
 fn a_folder_that_is_removed_takes_its_node_out() {
-    assert_survives(|_| "rm -r data/node-1".into(), "cannot be written");
+    assert_survives("rm -r data/node-1", "cannot be written");
 }
 
 #[test]
