@@ -11,6 +11,7 @@ use std::ffi::{OsString, c_int};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, RawFd};
+use std::time::Duration;
 
 /// Names the warden's socket, in the abstract namespace.
 pub const VARIABLE: &str = "LOCKCLOCK_WARDEN";
@@ -25,6 +26,11 @@ pub fn ask_to_pause(process: u32, thread: i32) {
     unsafe { libc::syscall(libc::SYS_tgkill, process, thread, PAUSE_SIGNAL) };
 }
 
+/// The clock on which a warden tells its workers of its lease. It goes on while the machine sleeps.
+pub fn since_boot() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::Boottime).try_into().expect("it is never negative")
+}
+
 /// A barrier's address, and the number of workers that fill it.
 pub type BarrierName = (u64, u32);
 
@@ -36,8 +42,10 @@ pub type Preparation = Result<Vec<Range<usize>>, String>;
 pub enum FromWorker {
     /// It has not yet joined the job. Answered by [`ToWorker::Go`] or [`ToWorker::Become`].
     Hello,
-    /// It is about to do this, once it is told to go.
+    /// It is about to do this, once it has a [`ToWorker::Lease`].
     Change(Change),
+    /// Its lease has run out before it could make its change. Answered by another.
+    Renew,
     /// Not answered: it is about to wait for standard input.
     Starving,
     /// It stands still, and takes orders until it is told to go.
@@ -56,6 +64,8 @@ pub enum FromWorker {
 pub enum ToWorker {
     /// Carry on.
     Go,
+    /// No other incarnation can begin before this time [`since_boot`], so files may be changed until then.
+    Lease(Duration),
     /// Take whatever answer has come for your call, and say again where you stand.
     LookAgain,
     /// Put into your memory all that the kernel knows of you, and start a new [`Tally`].

@@ -174,12 +174,15 @@ impl Agreement {
         self.advance(now);
     }
 
-    /// Whether no successor can have been chosen yet.
-    pub fn has_lease(&self, now: Duration) -> bool {
-        let is_fresh = |sent| now < sent + self.timeout.mul_f64(LEASE_SHARE);
-        let renewals =
-            self.colleagues().filter(|beat| beat.from != self.own.from && beat.echo.is_some_and(is_fresh));
-        self.own.vote.is_none() && self.is_majority(renewals.count() + 1)
+    /// The rest of its lease, if it has one. No successor can be chosen within that time, unless this warden votes.
+    pub fn lease_left(&self, now: Duration) -> Option<Duration> {
+        let others = self.colleagues().filter(|beat| beat.from != self.own.from);
+        let mut ends: Vec<_> =
+            others.filter_map(|beat| Some(beat.echo? + self.timeout.mul_f64(LEASE_SHARE))).collect();
+        ends.push(now + self.timeout);
+        ends.sort_unstable();
+        let (_, end) = (1..).zip(ends.into_iter().rev()).find(|&(count, _)| self.is_majority(count))?;
+        (self.own.vote.is_none() && now < end).then(|| end - now)
     }
 
     /// The machines that have not been heard lately.

@@ -151,7 +151,7 @@ impl World {
         let latest = self.chosen.keys().next_back().copied();
         for warden in self.wardens.iter().flatten().filter(|it| it.is_running && it.number != latest) {
             assert!(
-                !warden.agreement.has_lease(self.now - warden.born),
+                warden.agreement.lease_left(self.now - warden.born).is_none(),
                 "a replaced member may still change files"
             );
         }

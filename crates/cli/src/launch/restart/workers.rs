@@ -19,6 +19,7 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::Duration;
 
 /// What a worker is doing.
 pub enum Phase {
@@ -103,12 +104,14 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     let pid = peer.pid.as_raw_pid() as u32;
     let id = term.wait(|state| state.run.nodes.workers.get(&pid).copied())?;
     let go = || warden::send(socket, &encode(&ToWorker::Go)).map_err(|_| Over);
+    let grant = || warden::send(socket, &encode(&ToWorker::Lease(await_lease(term)?))).map_err(|_| Over);
     let enter =
         |phase| term.with(|state| state.run.workers.all.get_mut(&id).map(|it| it.phase = phase)).map(drop);
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
-            FromWorker::Change(change) => record(term, pid, change).and_then(|()| go())?,
+            FromWorker::Change(change) => record(term, pid, change).and_then(|()| grant())?,
+            FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
             FromWorker::Paused(standing) => term.with(|state| {
                 let WorkerState { all, is_pausing, .. } = &mut state.run.workers;
@@ -169,7 +172,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     share.of(Some(id)).try_for_each(|(_, bytes)| send(&bytes[..]))
 }
 
-/// Returns once every member could undo a change, and no other incarnation can have begun.
+/// Returns once every member could undo a change.
 fn record(term: &Term, pid: u32, change: Change) -> Result<(), Over> {
     let (me, recorder) = (term.warden.me, term.with(|state| state.run.workers.recorder.clone())?);
     let mut recorder = recorder.lock().expect("a panic aborts");
@@ -179,5 +182,11 @@ fn record(term: &Term, pid: u32, change: Change) -> Result<(), Over> {
         term.send(term.conductor(), Note::Undo(me, recorder.interval, records))?;
         term.wait(|state| (state.run.noted == term.incarnation.members.len()).then_some(()))?;
     }
-    term.wait(|state| state.agreement.has_lease(term.warden.now()).then_some(()))
+    Ok(())
+}
+
+/// Waits until the warden has a lease, and gives its end on the workers' clock.
+fn await_lease(term: &Term) -> Result<Duration, Over> {
+    // That clock is read first, so that a freeze between the two readings can only shorten the lease.
+    term.wait(|state| Some(warden::since_boot() + state.agreement.lease_left(term.warden.now())?))
 }

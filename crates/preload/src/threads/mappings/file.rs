@@ -22,6 +22,9 @@ use std::ffi::{CStr, CString};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
+/// How many bytes are stored to a file for each look at the clock, in a job that restarts.
+const STORES_PER_LEASE_CHECK: usize = 256;
+
 /// A descriptor of the file of each writable mapping that this worker has made, by the mapping's address.
 /// It follows the file through `rename` and `unlink`.
 static KEPT: Solo<BTreeMap<usize, OwnedFd>> = Solo::new(BTreeMap::new());
@@ -179,7 +182,12 @@ impl Header {
                 let twin = bytes(self.twin_of(piece.clone()).expect("it has changed"));
                 let target = real.cast::<u8>().add(piece.start - start);
                 let differing = now.iter().zip(&*twin).enumerate().filter(|(_, (now, before))| now != before);
-                differing.for_each(|(index, (&now, _))| target.add(index).write_volatile(now));
+                for (count, (index, (&now, _))) in differing.enumerate() {
+                    if count.is_multiple_of(STORES_PER_LEASE_CHECK) {
+                        restart::files::hold_lease();
+                    }
+                    target.add(index).write_volatile(now);
+                }
                 if keeps_twin {
                     twin.copy_from_slice(&now);
                 }

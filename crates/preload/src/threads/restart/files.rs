@@ -6,7 +6,7 @@ use super::{REQUESTS, ask, borrow, connect, is_active, or_wait};
 use crate::threads::trap::{self, SystemCall, child, pointers};
 use libc::*;
 use lockclock::runtime::{self, pause};
-use lockclock_sys::warden::{self, Change, FromWorker, Name, encode};
+use lockclock_sys::warden::{self, Change, FromWorker, Name, ToWorker, encode};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::Errno;
 use std::cell::Cell;
@@ -14,7 +14,7 @@ use std::ffi::{CStr, OsStr};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const CHANGES: [i64; 34] = [
     SYS_write,
@@ -70,6 +70,8 @@ const SLEEPS: [i64; 12] = [
 
 /// The connection on which any thread tells of changes, once there is one.
 static SOCKET: Mutex<RawFd> = Mutex::new(-1);
+/// The end of the last lease that came on it, in nanoseconds since boot.
+static LEASE_END: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
@@ -81,6 +83,7 @@ pub(super) fn socket() -> RawFd {
 
 pub(super) fn forget_socket() {
     *SOCKET.lock().expect("never poisoned") = -1;
+    LEASE_END.store(0, Relaxed);
 }
 
 /// Traps the calls of a thread that is not the program's, if the job restarts.
@@ -126,7 +129,9 @@ pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
         }
         // A pause would begin a new interval of the log, which knows nothing of this change.
         pause::forbidden(|| {
-            runtime::privately(|| change_of(call).into_iter().for_each(announce));
+            if runtime::privately(|| change_of(call).map(announce)).is_some() {
+                hold_lease();
+            }
             call.make_raw()
         })
     }
@@ -135,9 +140,10 @@ pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
 /// To be told before the runtime itself stores these bytes of a file, or at its offset. No pause may come between.
 pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
     if is_active() {
-        runtime::on_private_stack(move || {
-            runtime::privately(|| bytes(file, offset, length as u64).into_iter().for_each(announce))
-        });
+        let tell = move || runtime::privately(|| bytes(file, offset, length as u64).map(announce));
+        if runtime::on_private_stack(tell).is_some() {
+            hold_lease();
+        }
     }
 }
 
@@ -145,6 +151,15 @@ pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
 pub fn before_spawn() {
     if is_active() {
         runtime::privately(|| announce(Change::Irreversible("ran another program".into())));
+        hold_lease();
+    }
+}
+
+/// Returns only while the warden's lease lasts. It is the last step before a change that has been announced, since the
+/// machine may have been frozen, and given up, while the warden's answer was on its way.
+pub fn hold_lease() {
+    while is_active() && warden::since_boot().as_nanos() >= LEASE_END.load(Relaxed).into() {
+        runtime::on_private_stack(|| runtime::privately(|| ask_for_lease(&FromWorker::Renew)));
     }
 }
 
@@ -157,7 +172,16 @@ fn with_socket(work: impl FnOnce(RawFd)) {
 }
 
 fn announce(change: Change) {
-    with_socket(|socket| drop(ask(socket, &encode(&FromWorker::Change(change)))));
+    ask_for_lease(&FromWorker::Change(change));
+}
+
+fn ask_for_lease(message: &FromWorker) {
+    with_socket(|socket| {
+        let ToWorker::Lease(end) = ask(socket, &encode(message)) else {
+            unreachable!("it is the one answer")
+        };
+        LEASE_END.store(end.as_nanos() as u64, Relaxed);
+    });
 }
 
 /// Makes it again for as long as only a pause ends it. A sleep of a given length goes on with what is left.
