@@ -110,6 +110,19 @@ fn a_job_is_resumed_after_every_machine_dies_after_sigterm_and_despite_a_flipped
     assert!(said.contains("is damaged") && said.contains("going back to checkpoint"), "{said}");
 }
 
+#[test]
+fn a_word_that_only_looks_like_a_threads_id_is_left_alone() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/decoy.c", &[]);
+    let job = sandbox.start(&format!("run --name {} {RESTART} {CHECKPOINTS} -- ./decoy", sandbox.job_name()));
+    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    let before =
+        await_status(&sandbox, "main to run", |_| true)["restart"]["checkpoints"].as_u64().unwrap_or(0);
+    let status = await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(before + 2));
+    signal(status["nodes"][0]["workers"][0].as_u64().unwrap() as u32, Signal::KILL);
+    assert_eq!(job.finish().success(), "intact\n");
+}
+
 fn start_tethered(sandbox: &Sandbox, options: &str, what: &str) -> (Running, Value) {
     sandbox.compile("tests/programs/tethered.c", &[]);
     let job =

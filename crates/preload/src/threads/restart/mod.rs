@@ -84,6 +84,7 @@ pub fn greet() {
         runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
     }
     descriptors::note_inherited();
+    threads::find_id_word();
     IS_ACTIVE.store(true, Relaxed);
 }
 

@@ -4,6 +4,7 @@
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
 use crate::threads::signals;
+use lockclock::next;
 use lockclock::runtime::Deadline;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::fs::{Mode, OFlags, RawDir};
@@ -37,6 +38,26 @@ static THREADS: [Thread; MAX_THREADS] = unsafe { std::mem::zeroed() };
 static COUNT: AtomicUsize = AtomicUsize::new(0);
 /// Odd while threads are to stand still.
 static ROUND: AtomicU32 = AtomicU32::new(0);
+/// Where in its record of a thread libc keeps the thread's id.
+static ID_OFFSET: AtomicUsize = AtomicUsize::new(0);
+
+/// Learns where libc keeps a thread's id, by asking for the clock of a record whose words are numbered. To search a real
+/// record for the id will not do: half of a pointer can be the same number.
+pub fn find_id_word() {
+    /// A thread's clock is the complement of its id, followed by so many bits.
+    const KIND_BITS: u32 = 3;
+    #[repr(align(64))]
+    struct Record([i32; RECORD_WORDS]);
+    let (record, mut clock) = (Record(std::array::from_fn(|index| index as i32)), 0);
+    let get_clock = next!(fn pthread_getcpuclockid(*const Record, *mut libc::clockid_t) -> libc::c_int);
+    // SAFETY: it reads nothing of the record but the id.
+    unsafe { get_clock(&record, &mut clock) };
+    let offset = !(clock >> KIND_BITS) as usize * size_of::<i32>();
+    // SAFETY: the record is longer than that.
+    let is_id = || unsafe { *((own_record() + offset) as *const i32) } == signals::own_thread();
+    assert!(offset < size_of::<Record>() && is_id(), "libc keeps each thread's id in its record");
+    ID_OFFSET.store(offset, SeqCst);
+}
 
 fn listed() -> &'static [Thread] {
     &THREADS[..COUNT.load(SeqCst).min(MAX_THREADS)]
@@ -59,11 +80,8 @@ fn suspend(wait: &mut dyn FnMut()) -> bool {
     else {
         return false;
     };
-    // SAFETY: the record is longer than that.
-    let id_word =
-        (0..RECORD_WORDS).map(|index| record + 4 * index).find(|&at| unsafe { *(at as *const i32) } == id);
     thread.record.store(record, SeqCst);
-    thread.id_word.store(id_word.expect("libc keeps each thread's id"), SeqCst);
+    thread.id_word.store(record + ID_OFFSET.load(SeqCst), SeqCst);
     let mut work = || {
         thread.id.store(id, SeqCst);
         wait();
