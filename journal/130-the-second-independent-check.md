@@ -77,9 +77,9 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
    document changed and the system did not: the reader needs a fence. Earlier tests missed it, probably because none read many pages just after polling a flag.
 2. **Under `restart`, a machine that was paused and woke wrote once more to a file that had been put back** (`restart-mappings`, `restart-halos`). The job
    then ended with an error. RESTART.md allowed it as a narrow window, but it came in 2 of 23 pauses. It needs threads that write files all the time, and
-   a machine that wakes just as the job goes back.
-3. **Under `restart`, an OpenMP thread died of a segmentation fault** about a second after the job's fifth restart (`restart-crew`, at 3c8899b). The job ended with 139. The cause is
-   not known.
+   a machine that wakes just as the job goes back. [Entry 124](124-two-bugs-in-going-back.md) has the cure.
+3. **Under `restart`, an OpenMP thread died of a segmentation fault** about a second after the job's fifth restart (`restart-crew`, at 3c8899b). The job ended with 139. The probable cause, and its
+   cure, are in [entry 124](124-two-bugs-in-going-back.md).
 
 **One failure is unexplained.** In `halos-one-node-storm`, at 5452232, a machine's command ended without a word during a pause of 3 s, under a timeout of 10 s.
 The job dropped it and went on. The driver did not then record how it had ended, and now does. Some hundreds of later pauses, and 1,009 short ones, did not

@@ -142,4 +142,5 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Keeping tokens, and asking ahead](111-asking-ahead.md)
 - [Biased locks](112-biased-locks.md)
 - [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
+- [Two bugs in going back](124-two-bugs-in-going-back.md)
 - [The second independent check](130-the-second-independent-check.md)
