@@ -46,7 +46,7 @@ static ID_OFFSET: AtomicUsize = AtomicUsize::new(0);
 pub fn find_id_word() {
     /// A thread's clock is the complement of its id, followed by so many bits.
     const KIND_BITS: u32 = 3;
-    #[repr(align(64))]
+    #[repr(C, align(64))]
     struct Record([i32; RECORD_WORDS]);
     let (record, mut clock) = (Record(std::array::from_fn(|index| index as i32)), 0);
     let get_clock = next!(fn pthread_getcpuclockid(*const Record, *mut libc::clockid_t) -> libc::c_int);
