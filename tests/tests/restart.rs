@@ -174,6 +174,6 @@ fn openmp_in_fortran_weathers_them_too() {
     if installed(&["gfortran"]) {
         let sandbox = Sandbox::new();
         sandbox.compile("examples/openmp/quake.f90", &["-fopenmp"]);
-        weathers(&sandbox, "--seed 2 --faults 2 ./quake 1536");
+        weathers(&sandbox, "--seed 2 --faults 2 ./quake 4096");
     }
 }
