@@ -2,7 +2,7 @@
 #include "common.h"
 #include <sys/mman.h>
 
-enum { STRIPES = 256, WORDS = 1 << 18, PAGE = 4096, SCRATCH = 256 << 10, LARGE = 32 << 20, ROUNDS = 40 };
+enum { STRIPES = 256, WORDS = 1 << 18, PAGE = 4096, SCRATCH = 256 << 10, LARGE = 32 << 20, ROUNDS = 200 };
 
 static pthread_mutex_t stripes[STRIPES];
 static pthread_barrier_t barrier;
