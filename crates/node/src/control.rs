@@ -7,10 +7,8 @@ use crate::net::frames;
 use crate::plan::Plan;
 use crate::snapshot::Snapshot;
 use crate::trace::Sample;
-use lockclock_memory::PageMap;
-use lockclock_protocol::call::Access;
 use lockclock_protocol::job::{Death, Ending, Exit};
-use lockclock_protocol::registry::Roster;
+use lockclock_protocol::restart::{Chore, Findings};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{Slot, WorkerId};
 use serde::de::DeserializeOwned;
@@ -39,21 +37,6 @@ pub enum Order {
     Stop(Ending),
     /// Do this for a checkpoint, while every worker stands still. The next follows [`Notice::ChoreDone`].
     Chore(Chore),
-}
-
-/// What a node does, once it is a member, for a checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Chore {
-    /// Pass on all that has been written here, and have every lock written back.
-    Publish,
-    /// Make these pages of the image fit for that access.
-    Hold(PageMap, Access),
-    /// Forget those pages again.
-    LetGo,
-    /// Only answer.
-    ReadRoster,
-    /// Start a checkpoint's threads.
-    Reinstate(Roster),
 }
 
 /// From a node to its launcher.
@@ -101,23 +84,12 @@ pub enum Notice {
     Warning(String),
     /// For the user, about something on this machine.
     Trouble(String),
-    /// A [`Chore`] is done.
-    ChoreDone(Findings),
+    /// A [`Chore`] is done. The node's image can be opened at this path.
+    ChoreDone(Findings, PathBuf),
     /// The job is over.
     Ended(Ending),
     /// This node stops, though the job may go on. The text says why, after the node's name.
     Left(String),
-}
-
-/// What a node says after each [`Chore`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Findings {
-    /// Where its image can be opened.
-    pub image: PathBuf,
-    /// The job's workers, if this node is the one that knows.
-    pub roster: Option<Roster>,
-    /// Whether a thread that was created here may be missing from that.
-    pub has_unregistered_threads: bool,
 }
 
 /// Writes one message.

@@ -1,10 +1,9 @@
 //! The event loop: one turn takes all the input that is ready, and only then sends, so that messages batch.
 
 mod monitoring;
-mod scribe;
 
 use crate::clock::now;
-use crate::control::{Chore, Notice, Order};
+use crate::control::{Notice, Order};
 use crate::disk::Disk;
 use crate::keepalive::Keepalive;
 use crate::launcher::Launcher;
@@ -19,6 +18,7 @@ use lockclock_protocol::call::{Answer, Refusal};
 use lockclock_protocol::job::{Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::request::{Done, Reply};
+use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::spin::Spinner;
@@ -74,7 +74,7 @@ pub struct Daemon<'a> {
     image_path: PathBuf,
     /// One that waits for this node to be a member.
     chore: Option<Chore>,
-    gathering: Option<scribe::Gathering>,
+    chores: Chores,
 }
 
 impl<'a> Daemon<'a> {
@@ -108,7 +108,7 @@ impl<'a> Daemon<'a> {
             stepped: Time(0),
             image_path,
             chore: None,
-            gathering: None,
+            chores: Chores::default(),
         }
     }
 
@@ -124,7 +124,8 @@ impl<'a> Daemon<'a> {
             keepalive.visit(&self.node, &self.network, now());
             if self.node.view().is_some() {
                 self.network.meet_another(now());
-                self.chore.take().into_iter().for_each(|chore| self.begin_chore(chore));
+                let findings = self.chore.take().and_then(|it| self.chores.begin(it, &mut self.node, now()));
+                self.report_chore(findings);
             }
             self.transmit();
             self.sample_if_due();
@@ -259,9 +260,18 @@ impl<'a> Daemon<'a> {
         self.network.flush();
     }
 
+    fn report_chore(&mut self, findings: Option<Findings>) {
+        if let Some(findings) = findings {
+            self.launcher.tell(Notice::ChoreDone(findings, self.image_path.clone()));
+        }
+    }
+
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::Reply { worker: WorkerId::SCRIBE, reply } => self.answer_scribe(reply),
+            Event::Reply { worker: WorkerId::CHECKPOINTER, reply } => {
+                let findings = self.chores.handle_reply(reply, &mut self.node, now());
+                self.report_chore(findings);
+            }
             Event::Reply { worker, reply } => {
                 trace!("to worker {}: {reply:?}", worker.0);
                 match &reply {

@@ -119,7 +119,7 @@ impl Coordinator {
             ToCoordinator::Flushed => self.handle_flushed(cx),
             ToCoordinator::Heard => self.handle_heard(cx),
             ToCoordinator::WantRound(node) => {
-                self.next.answers.push((node, (WorkerId::SCRIBE, 0, Ok(Answer::Done))))
+                self.next.answers.push((node, (WorkerId::CHECKPOINTER, 0, Ok(Answer::Done))))
             }
             ToCoordinator::Recovered => {
                 self.recovered += 1;

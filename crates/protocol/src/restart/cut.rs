@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A barrier's address, and its count.
-type BarrierName = (u64, u32);
+pub type BarrierName = (u64, u32);
 
 /// What one machine finds, or all of them together.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ impl Census {
 }
 
 /// Whether a checkpoint may be taken after these two censuses of the whole job, which did not overlap.
-pub fn is_consistent(earlier: &Census, later: &Census) -> bool {
+pub(super) fn is_consistent(earlier: &Census, later: &Census) -> bool {
     let barriers: BTreeSet<_> = later.standing.values().flatten().collect();
     let waiting = |barrier| later.standing.values().filter(|&&at| at == Some(barrier)).count();
     earlier.is_complete()
@@ -72,8 +72,15 @@ pub fn is_consistent(earlier: &Census, later: &Census) -> bool {
 /// machine still has them: those that a thread can still write, those that a thread has written, and `main`'s.
 pub type Claim = [PageMap; 3];
 
+/// Adds to a machine's claim the pages that one of its workers has `written`, and those that it still has `open`.
+pub fn add_to_claim(claim: &mut Claim, worker: WorkerId, written: &PageMap, open: &PageMap) {
+    let is_main = worker == WorkerId(0);
+    claim[usize::from(is_main)].add(open.blocks());
+    claim[1 + usize::from(is_main)].add(written.blocks());
+}
+
 /// Deals each page that any machine claims to one of them.
-pub fn deal_pages(claims: &[Claim]) -> Vec<PageMap> {
+pub(super) fn deal_pages(claims: &[Claim]) -> Vec<PageMap> {
     let (mut taken, mut dealt) = (PageMap::default(), vec![PageMap::default(); claims.len()]);
     for rank in 0..3 {
         for (claim, own) in claims.iter().zip(&mut dealt) {

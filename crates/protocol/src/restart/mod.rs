@@ -2,15 +2,38 @@
 //!
 //! Each machine has a *warden*, a process that outlives failures. The wardens run the job as a series of
 //! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`), and
-//! choose where each part of the checkpoint is to be kept and run (`succession`). A checkpoint is taken at a moment
-//! that `cut` finds consistent.
+//! choose where each part of the checkpoint is to be kept and run (`succession`).
+//!
+//! In each incarnation, the first member is the `conductor`. It gives one order at a time to every `member`, itself
+//! included, by `notes`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
+//! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, the `undo` log, standard
+//! input, and output that has not been shown.
+//!
+//! The conductor and the member are long sequences of steps, so they are written as `async` functions, of which the
+//! compiler makes the state machines. They reach the world only through a [`Driver`] and a [`Host`].
 
 mod agreement;
+mod chores;
+mod conductor;
 mod cut;
+mod driver;
+mod member;
+mod notes;
+mod shares;
+mod state;
 mod succession;
 #[cfg(test)]
 mod tests;
+mod undo;
 
 pub use agreement::{Agreement, Beat};
-pub use cut::{Census, Claim, deal_pages, is_consistent};
+pub use chores::{Chore, Chores, Findings};
+pub use conductor::{conduct, unshown};
+pub use cut::{BarrierName, Census, Claim, add_to_claim};
+pub use driver::{Driver, Entry, Failure, Host, Over, Remark, Rules, Which};
+pub use member::serve;
+pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};
+pub use shares::{Piece, Share, Shares};
+pub use state::{Input, Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Keeping, Peer, ShareId};
+pub use undo::{Place, Record, UndoLog, Was};

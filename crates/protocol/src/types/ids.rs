@@ -89,5 +89,5 @@ pub struct Seat(pub u32);
 
 impl WorkerId {
     /// Not a worker of the program's: each node's own, by which it saves and loads pages for a checkpoint.
-    pub const SCRIBE: Self = Self(u32::MAX);
+    pub const CHECKPOINTER: Self = Self(u32::MAX);
 }

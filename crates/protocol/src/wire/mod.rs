@@ -129,7 +129,7 @@ pub enum ToCoordinator {
     Heard,
     /// In answer to [`FromCoordinator::Flush`].
     Flushed,
-    /// This node's scribe is to be answered after a round.
+    /// This node's checkpointer is to be answered after a round.
     WantRound(crate::NodeId),
 }
 

@@ -1,15 +1,10 @@
 //! Putting files back as they were at a checkpoint.
 //!
-//! Before a worker changes anything, its warden records what was there, and every member keeps that record. The log
-//! holds states and not operations, so going back can be interrupted and begun again, and a change that was recorded
-//! need never have been made. Of the records since a checkpoint, the earliest is the one that counts.
+//! Before a worker changes anything, its warden records what was there, and every member keeps that record.
 
-use lockclock_protocol::restart::{CheckpointId, Peer};
+use lockclock_protocol::restart::{CheckpointId, Peer, Place, Record, UndoLog, Was};
 use lockclock_sys::warden::{Change, Name};
-use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use std::collections::{BTreeMap, BTreeSet};
-use std::ffi::OsString;
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -33,110 +28,38 @@ const SHARED_KINDS: [i64; 9] = [
     0xfe53_4d42,
 ];
 
-/// A name, and whose disks it is on, unless it is on a shared file system.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Place {
-    disks: Option<u64>,
-    path: OsString,
-}
-
-/// What lay under a name.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Was {
-    Nothing,
-    Directory { mode: u32 },
-    Link(OsString),
-    File { length: u64, mode: u32 },
-}
-
-/// One entry of the log.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Record {
-    Name(Place, Was),
-    Bytes(Place, u64, ByteBuf),
-    /// As in [`Change::Irreversible`].
-    Irreversible(String),
-}
-
-/// The records since the last whole checkpoint, each with the attempt at a checkpoint that it follows.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct UndoLog(Vec<(CheckpointId, Record)>);
-
-impl Place {
-    fn path(&self) -> &Path {
-        self.path.as_ref()
+/// Puts back what falls to `me`: a machine's disks fall to the first member that has them. `written` are the files
+/// that the job had made by the checkpoint.
+pub fn undo(log: &UndoLog, written: &BTreeSet<Place>, me: Peer, members: &[Peer]) -> Result<(), String> {
+    if let Some(what) = log.irreversible() {
+        return Err(format!("the program {what} since then, which cannot be undone"));
     }
-}
-
-impl UndoLog {
-    pub fn add(&mut self, interval: CheckpointId, records: Vec<Record>) {
-        self.0.extend(records.into_iter().map(|record| (interval, record)));
+    let keeper = |place: &Place| members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks));
+    let mut earliest = log.earliest();
+    let existed = earliest.iter().filter(|(_, was)| !matches!(was, Was::Nothing)).map(|(&place, _)| place);
+    if let Some(place) = written.iter().chain(existed).find(|place| keeper(place).is_none()) {
+        return Err(format!(
+            "{} is on a lost machine's own disk; write to a shared file system",
+            place.path().display()
+        ));
     }
-
-    pub fn forget_before(&mut self, checkpoint: CheckpointId) {
-        self.0.retain(|(interval, _)| *interval >= checkpoint);
+    earliest.retain(|place, _| keeper(place) == Some(&me));
+    let explain = |place: &Place, error| format!("{} cannot be put back: {error}", place.path().display());
+    for (place, was) in earliest.iter().rev() {
+        clear(place.path(), was).map_err(|error| explain(place, error))?;
     }
-
-    fn records(&self) -> impl DoubleEndedIterator<Item = &Record> {
-        self.0.iter().map(|(_, record)| record)
+    for (place, was) in &earliest {
+        remake(place.path(), was).map_err(|error| explain(place, error))?;
     }
-
-    /// What the program has done that cannot be undone.
-    pub fn irreversible(&self) -> Option<&str> {
-        self.records()
-            .find_map(|record| if let Record::Irreversible(what) = record { Some(&**what) } else { None })
-    }
-
-    /// What lay under each name at the checkpoint.
-    fn earliest(&self) -> BTreeMap<&Place, &Was> {
-        let names = self.records().rev().filter_map(|record| match record {
-            Record::Name(place, was) => Some((place, was)),
-            _ => None,
-        });
-        names.collect()
-    }
-
-    /// The names that have been changed.
-    pub fn places(&self) -> Vec<Place> {
-        self.earliest().into_keys().cloned().collect()
-    }
-
-    /// Puts back what falls to `me`: a machine's disks fall to the first member that has them. `written` are the files
-    /// that the job had made by the checkpoint.
-    pub fn undo(&self, written: &BTreeSet<Place>, me: Peer, members: &[Peer]) -> Result<(), String> {
-        if let Some(what) = self.irreversible() {
-            return Err(format!("the program {what} since then, which cannot be undone"));
+    for record in log.records().rev() {
+        let (Record::Name(place, _) | Record::Bytes(place, ..)) = record else { continue };
+        if let Some(Was::File { .. }) = earliest.get(place) {
+            refill(place.path(), record).map_err(|error| explain(place, error))?;
         }
-        let keeper =
-            |place: &Place| members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks));
-        let mut earliest = self.earliest();
-        let existed =
-            earliest.iter().filter(|(_, was)| !matches!(was, Was::Nothing)).map(|(&place, _)| place);
-        if let Some(place) = written.iter().chain(existed).find(|place| keeper(place).is_none()) {
-            return Err(format!(
-                "{} is on a lost machine's own disk; write to a shared file system",
-                place.path().display()
-            ));
-        }
-        earliest.retain(|place, _| keeper(place) == Some(&me));
-        let explain =
-            |place: &Place, error| format!("{} cannot be put back: {error}", place.path().display());
-        for (place, was) in earliest.iter().rev() {
-            clear(place.path(), was).map_err(|error| explain(place, error))?;
-        }
-        for (place, was) in &earliest {
-            remake(place.path(), was).map_err(|error| explain(place, error))?;
-        }
-        for record in self.records().rev() {
-            let (Record::Name(place, _) | Record::Bytes(place, ..)) = record else { continue };
-            if let Some(Was::File { .. }) = earliest.get(place) {
-                refill(place.path(), record).map_err(|error| explain(place, error))?;
-            }
-        }
-        earliest
-            .iter()
-            .try_for_each(|(place, was)| seal(place.path(), was).map_err(|error| explain(place, error)))
     }
+    earliest
+        .iter()
+        .try_for_each(|(place, was)| seal(place.path(), was).map_err(|error| explain(place, error)))
 }
 
 /// Removes what is under a name, unless it is of the kind that was there.

@@ -4,12 +4,9 @@
 //! A record of the undo log is on disk before its change is made. Each entry has a hash, and a file that fails it counts as
 //! missing, so that another machine's copy is used. Only the log's last entry may be cut short: its change was never made.
 
-use super::files::Record;
-use super::notes::Heritage;
-use super::shares::{Share, Shares};
 use crate::terminal::say;
 use lockclock_node::seal::fingerprint;
-use lockclock_protocol::restart::{CheckpointId, ShareId};
+use lockclock_protocol::restart::{CheckpointId, Heritage, Record, Saved, Share, ShareId, Shares};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
@@ -114,12 +111,13 @@ impl Folder {
         self.write(SHOWN, |file| append(file, &bytes))
     }
 
-    pub fn shown(&self) -> u64 {
-        self.read(SHOWN, next).unwrap_or(0)
+    /// All that an earlier job has left here.
+    pub fn saved(&self) -> Saved {
+        Saved { heritage: self.heritage(), shares: self.shares(), shown: self.read(SHOWN, next).unwrap_or(0) }
     }
 
     /// With the last incarnation that this machine was in.
-    pub fn heritage(&self) -> Option<(u32, Heritage)> {
+    fn heritage(&self) -> Option<(u32, Heritage)> {
         self.read(HERITAGE, |file| {
             let (incarnation, mut heritage): (_, Heritage) = next(file)?;
             loop {
@@ -134,7 +132,7 @@ impl Folder {
         })
     }
 
-    pub fn shares(&self) -> Shares {
+    fn shares(&self) -> Shares {
         let mut shares = Shares::default();
         for name in self.share_names().into_iter().filter(|name| !name.ends_with(".new")) {
             self.read(&name, |file| {

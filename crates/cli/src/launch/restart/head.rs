@@ -14,6 +14,7 @@ use crate::status::picture::Picture;
 use anyhow::{Context, bail};
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
+use lockclock_protocol::restart::unshown;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
 use lockclock_sys::warden::receive;
 use serde::{Deserialize, Serialize};
@@ -103,7 +104,7 @@ fn follow(
         };
         match event {
             Event::Up(Up::Output(offset, bytes)) => {
-                let rest = bytes.get(shown.max(offset).abs_diff(offset) as usize..).unwrap_or_default();
+                let rest = unshown(&bytes, offset, shown);
                 if io::stdout().write_all(rest).and_then(|()| io::stdout().flush()).is_err() {
                     return Ok(by_signal(SIGPIPE));
                 }
@@ -183,9 +184,9 @@ pub fn obey(warden: &Arc<Warden>) {
     thread::spawn(move || {
         for down in control::messages(io::stdin()) {
             warden.with(|state| match down {
-                Down::Input(offset, bytes, is_whole) => state.input.add(offset, &bytes, is_whole),
+                Down::Input(offset, bytes, is_whole) => state.logic.input.add(offset, &bytes, is_whole),
                 Down::Adjourn => warden::adjourn(&warden),
-                Down::Shown(bytes) => state.agreement.note_shown(bytes),
+                Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
             });
         }
         end_descendants(&[]);

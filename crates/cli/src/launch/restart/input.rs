@@ -1,8 +1,8 @@
 //! Standard input, which every member keeps, so that `main` can read it again on any machine.
 
-use super::notes::Note;
-use super::state::{Over, Term, Warden};
+use super::state::{Term, Warden};
 use super::warden::Streams;
+use lockclock_protocol::restart::{Driver, Input, Note, Over};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::io::{self, PipeReader, PipeWriter, Read};
 use std::sync::Arc;
@@ -15,13 +15,6 @@ const PIECE_BYTES: usize = 1 << 20;
 /// How long input that is lost is waited for, in case another member had more of it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(2);
 
-/// The input so far.
-#[derive(Default)]
-pub struct Input {
-    bytes: Vec<u8>,
-    is_whole: bool,
-}
-
 /// How far `main`'s pipe has been filled.
 #[derive(Default)]
 pub struct Feed {
@@ -29,16 +22,6 @@ pub struct Feed {
     /// `main` has been found waiting since then.
     pub is_starving: bool,
     pipe: Option<PipeReader>,
-}
-
-impl Input {
-    /// Takes a piece, which may be known already.
-    pub fn add(&mut self, offset: usize, bytes: &[u8], is_whole: bool) {
-        if let Some(rest) = self.bytes.len().checked_sub(offset).and_then(|known| bytes.get(known..)) {
-            self.bytes.extend_from_slice(rest);
-            self.is_whole |= is_whole;
-        }
-    }
 }
 
 impl Feed {
@@ -68,7 +51,7 @@ pub fn read(take: impl Fn(usize, &[u8], bool) + Send + 'static) {
 /// Makes this warden's standard input the job's.
 pub fn keep_own(warden: &Arc<Warden>) {
     let warden = warden.clone();
-    read(move |offset, bytes, is_whole| warden.with(|state| state.input.add(offset, bytes, is_whole)));
+    read(move |offset, bytes, is_whole| warden.with(|state| state.logic.input.add(offset, bytes, is_whole)));
 }
 
 /// Sends all that this member has, or comes to have, to every other.
@@ -76,7 +59,7 @@ pub fn spread(term: &Term) -> Result<(), Over> {
     let mut offset = 0;
     loop {
         let (piece, is_whole) = term.wait(|state| {
-            let Input { bytes, is_whole } = &state.input;
+            let Input { bytes, is_whole } = &state.logic.input;
             let end = bytes.len().min(offset + PIECE_BYTES);
             (end > offset || *is_whole)
                 .then(|| (bytes[offset..end].to_vec(), *is_whole && end == bytes.len()))
@@ -112,11 +95,12 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
         term.warden.streams == Streams::Own && incarnation.place_of(incarnation.founder).is_none();
     loop {
         let has_more = |state: &mut super::state::State| {
-            (state.input.bytes.len() > state.run.workers.feed.position || state.input.is_whole).then_some(())
+            (state.logic.input.bytes.len() > state.run.workers.feed.position || state.logic.input.is_whole)
+                .then_some(())
         };
         let was_starving = term.with(|state| state.run.workers.feed.is_starving)?;
         if term.wait_for(LOSS_PATIENCE, has_more)?.is_none() {
-            if was_starving && term.with(|state| state.input.bytes.len() >= MAX_BYTES)? {
+            if was_starving && term.with(|state| state.logic.input.bytes.len() >= MAX_BYTES)? {
                 return Err(term.stop(format!(
                     "a job that restarts can read {} MB of standard input; use a file",
                     MAX_BYTES >> 20
@@ -126,14 +110,14 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
             }
             continue;
         }
-        if term.with(|state| state.input.bytes.len() < state.run.workers.feed.position)? {
+        if term.with(|state| state.logic.input.bytes.len() < state.run.workers.feed.position)? {
             return Err(
                 term.stop("standard input is shorter than what the job had read; give it the same".into())
             );
         }
         let _ = poll(&mut [PollFd::new(pipe, PollFlags::OUT)], Some(&Timespec { tv_sec: 1, tv_nsec: 0 }));
         let is_at_end = term.with(|state| {
-            let (input, feed) = (&state.input, &mut state.run.workers.feed);
+            let (input, feed) = (&state.logic.input, &mut state.run.workers.feed);
             let rest = input.bytes.get(feed.position..).unwrap_or_default();
             feed.position += rustix::io::write(pipe, rest).unwrap_or(0);
             feed.is_starving = false;

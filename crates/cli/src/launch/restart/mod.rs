@@ -1,25 +1,20 @@
 //! `--on-failure restart`: runs a job again from its last checkpoint, for as long as it takes.
 //!
 //! Each machine has a `warden`. Where one command starts the whole job, that is a `head`, which starts the wardens and
-//! passes on their streams. The wardens' agreement is in [`lockclock_protocol::restart`].
+//! passes on their streams. What they decide is in [`lockclock_protocol::restart`], and here is their I/O.
 //!
-//! In each incarnation, the first member is the `conductor`. It gives one order at a time to every `member`, itself
-//! included, by `notes` over the `network`. A member runs its machine's `nodes`, and serves their `workers`. What must
-//! outlive a machine is kept by several: the `shares` of a checkpoint, which hold pages and each worker's `process`;
-//! what is needed to put `files` back; standard `input`; and output that has not been shown. With
-//! `--data`, each machine has a copy of its part in a `folder`.
+//! A warden's threads share its `state`, and reach other wardens over the `network`. As a `host` it runs its machine's
+//! `nodes`, serves their `workers`, reads each one's `process`, puts `files` back, and gives `main` its `input`. With
+//! `--data`, each machine has a copy of its part of the checkpoint in a `folder`.
 
-mod conductor;
 mod files;
 mod folder;
 pub mod head;
+mod host;
 mod input;
-mod member;
 mod network;
 mod nodes;
-mod notes;
 mod process;
-mod shares;
 mod state;
 pub mod warden;
 mod workers;

@@ -3,9 +3,8 @@
 //! Beats go to every machine, and may be lost. Notes go by connections of their own, which last for one incarnation.
 //! When one of those breaks, the incarnation has failed.
 
-use super::notes::Note;
 use lockclock_node::seal::{JobKey, SealedStream};
-use lockclock_protocol::restart::Beat;
+use lockclock_protocol::restart::{Beat, Note};
 use lockclock_sys::warden::encode;
 use std::io;
 use std::net::{SocketAddr, TcpListener};

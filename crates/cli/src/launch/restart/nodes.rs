@@ -4,8 +4,7 @@
 //! of one, the incarnation is over.
 
 use super::input;
-use super::notes::Note;
-use super::state::{Over, Term, Warden};
+use super::state::{Term, Warden};
 use super::workers::Door;
 use crate::launch::event::{Event, News};
 use crate::launch::nodes::local::{Local, Sink};
@@ -16,13 +15,15 @@ use crate::launch::startup;
 use crate::launch::supervisor::Supervisor;
 use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
-use lockclock_node::control::{Chore, Findings, Notice, Order};
-use lockclock_protocol::job::{Ending, Exit};
+use lockclock_node::control::{Notice, Order};
+use lockclock_protocol::job::Exit;
+use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Which};
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::warden;
 use signal_hook::consts::{SIGKILL, SIGTERM};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
@@ -33,9 +34,8 @@ use std::thread::{self, JoinHandle};
 pub struct NodeState {
     /// Which worker each process is.
     pub workers: BTreeMap<u32, WorkerId>,
-    pub ending: Option<Ending>,
     ended: BTreeSet<Slot>,
-    chores_done: Vec<Findings>,
+    chores_done: Vec<(Findings, PathBuf)>,
     is_flushed: bool,
     is_gone: bool,
     supervisor: Option<Sender<Event>>,
@@ -80,7 +80,7 @@ impl Running {
             let supervisor = Supervisor::new(&own, plan.addresses, Box::new(borrowed));
             let (ending, picture) = supervisor.restarting(&|| restarts(&watched)).run(&events);
             let _ = watched.with(|state| {
-                state.run.nodes.ending.get_or_insert(ending);
+                state.logic.run.ending.get_or_insert(ending);
                 state.run.nodes.is_gone = true;
             });
             picture
@@ -98,13 +98,13 @@ impl Running {
         mut look: impl FnMut(&mut super::state::Run) -> Option<T>,
     ) -> Result<Option<T>, Over> {
         self.term
-            .wait(|state| look(&mut state.run).map(Some).or(state.run.nodes.ending.as_ref().map(|_| None)))
+            .wait(|state| look(&mut state.run).map(Some).or(state.logic.run.ending.as_ref().map(|_| None)))
     }
 
-    /// Has the first `count` nodes do a chore, and gives what each has found, unless the job ends.
-    pub fn send(&self, count: usize, chore: &Chore) -> Result<Option<Vec<Findings>>, Over> {
-        let count = self.slots().take(count).count();
-        let order = Order::Chore(chore.clone());
+    /// Has nodes do a chore, and gives what each has found and where its image is, unless the job ends.
+    pub fn send(&self, nodes: Which, chore: Chore) -> Result<Option<Vec<(Findings, PathBuf)>>, Over> {
+        let count = if nodes == Which::All { self.slots().count() } else { 1 };
+        let order = Order::Chore(chore);
         self.slots()
             .take(count)
             .for_each(|slot| Borrowed::with(&self.local, |local| local.insist(slot, &order)));
@@ -132,8 +132,10 @@ impl Running {
 }
 
 fn restarts(term: &Term) -> Restarts {
-    let cost =
-        term.warden.with(|state| state.heritage.as_ref().map(|it| it.manifest.cost)).unwrap_or_default();
+    let cost = term
+        .warden
+        .with(|state| state.logic.heritage.as_ref().map(|it| it.manifest.cost))
+        .unwrap_or_default();
     Restarts {
         restarts: term.incarnation.number,
         checkpoints: cost.count,
@@ -207,10 +209,12 @@ impl Sink for Tap {
             match &news {
                 News::Notice(Notice::Started { worker, pid }) => _ = nodes.workers.insert(*pid, *worker),
                 News::Notice(Notice::Exited { worker, .. }) => nodes.workers.retain(|_, it| it != worker),
-                News::Notice(Notice::ChoreDone(findings)) => nodes.chores_done.push(findings.clone()),
+                News::Notice(Notice::ChoreDone(findings, image)) => {
+                    nodes.chores_done.push((findings.clone(), image.clone()))
+                }
                 News::Notice(Notice::Ended(ending)) => {
                     nodes.ended.insert(slot);
-                    nodes.ending.get_or_insert(ending.clone());
+                    state.logic.run.ending.get_or_insert(ending.clone());
                 }
                 _ => {}
             }

@@ -1,9 +1,9 @@
 //! Reading the private memory of a worker that stands still, as a debugger would: its warden is its ancestor.
 
-use super::shares::Share;
-use lockclock_memory::{Address, PAGE_SIZE, Page, runs};
+use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes, runs};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::Share;
 use lockclock_sys::warden::{Backing, Blueprint, Mapping, NODES_FILES};
 use rustix::mm::ProtFlags;
 use std::collections::BTreeMap;
@@ -53,7 +53,9 @@ pub fn read(
             }
             let backing = backing(name, access, (number(fields[2])? + range.start - whole.start) as u64)?;
             let written = if backing == Backing::Kernel { Vec::new() } else { written(&range, &pagemap)? };
-            written.iter().try_for_each(|run| share.read(Some(worker), run.clone(), &memory, earlier))?;
+            written
+                .iter()
+                .try_for_each(|run| share.read(Some(worker), run.clone(), pages_of(&memory), earlier))?;
             let allowed =
                 [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)].into_iter();
             let protection = allowed.filter(|it| access.contains(it.0)).map(|it| it.1.bits() as i32).sum();
@@ -63,8 +65,20 @@ pub fn read(
         }
     }
     mappings.extend(shared.iter().map(|range| blank(range.clone(), ProtFlags::empty())));
-    share.processes.insert(worker, Blueprint { mappings });
+    share
+        .processes
+        .insert(worker, postcard::to_stdvec(&Blueprint { mappings }).map_err(io::Error::other)?.into());
     Ok(())
+}
+
+/// What [`read`] has added for a worker.
+pub fn blueprint(worker: WorkerId, share: &Share) -> Blueprint {
+    postcard::from_bytes(&share.processes[&worker]).expect("this build has encoded it")
+}
+
+/// A way to read pages from a file in which each lies at its address.
+pub fn pages_of(file: &File) -> impl Fn(Page, &mut [PageBytes]) -> io::Result<()> {
+    |first, pages| file.read_exact_at(pages.as_flattened_mut(), first.start().0)
 }
 
 fn blank(range: Range<usize>, protection: ProtFlags) -> Mapping {

@@ -3,23 +3,17 @@
 //! One that is no member waits as a spare, and is taken into the next.
 
 use super::folder::Folder;
-use super::head::{self, Up};
-use super::member::Member;
 use super::network::{Message, Network};
-use super::notes::Note;
 use super::state::{Term, Warden};
-use super::{input, nodes};
-use crate::launch::event::Interrupted;
+use super::{head, host, input, nodes};
 use crate::launch::setting::Setting;
 use crate::status::picture::Picture;
 use crate::terminal::say;
 use anyhow::Context;
 use lockclock_node::seal::{fingerprint, random};
 use lockclock_protocol::job::Ending;
-use lockclock_protocol::restart::{Beat, Peer};
-use serde_bytes::ByteBuf;
-use signal_hook::consts::SIGPIPE;
-use std::io::{self, Write};
+use lockclock_protocol::restart::{Beat, Driver, Note, Peer};
+use std::io;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -53,9 +47,8 @@ pub fn run(setting: Setting, streams: Streams) -> anyhow::Result<(Ending, Option
     let (mut served, mut picture) = (None, None);
     let status = nodes::listen_for_status(&warden)?;
     let ending = loop {
-        let number = |state: &super::state::State| state.run.incarnation.as_ref().map(|it| it.number);
-        let next = warden.wait(Duration::MAX, |state| match state.agreement.ending() {
-            None => (number(state) != served).then_some(None),
+        let next = warden.wait(Duration::MAX, |state| match state.logic.agreement.ending() {
+            None => (state.logic.number() != served).then_some(None),
             ending => Some(ending.cloned()),
         });
         if let Some(ending) = next.flatten() {
@@ -67,13 +60,13 @@ pub fn run(setting: Setting, streams: Streams) -> anyhow::Result<(Ending, Option
         }
         served = Some(term.incarnation.number);
         if term.incarnation.place_of(warden.me).is_some() {
-            picture = Member::serve(term.clone(), &status).or(picture);
-            vote(&term);
+            picture = host::serve(term.clone(), &status).or(picture);
+            warden.with(|state| state.logic.vote(&term.incarnation, warden.now()));
         } else if streams == Streams::Own {
             say("the job is running without this machine, and will take it in at its next restart");
         }
     };
-    warden.wait(FAREWELL_PATIENCE, |state| state.agreement.is_end_known(warden.now()).then_some(()));
+    warden.wait(FAREWELL_PATIENCE, |state| state.logic.agreement.is_end_known(warden.now()).then_some(()));
     thread::sleep(LAST_BEAT_TIME);
     Ok((ending, picture))
 }
@@ -145,14 +138,6 @@ pub fn adjourn(warden: &Arc<Warden>) {
     });
 }
 
-fn vote(term: &Term) {
-    term.warden.with(|state| {
-        if term.is_current(state) && state.agreement.ending().is_none() {
-            state.agreement.vote(state.run.cause.clone(), state.holding(), term.warden.now());
-        }
-    });
-}
-
 /// Takes what comes over one connection.
 fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
     let mut sender: Option<(Peer, Term)> = None;
@@ -160,7 +145,7 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
         match (message, &sender) {
             (Message::Beat(beat), _) => {
                 let (from, number) = (beat.from, Beat::incarnation(&beat));
-                warden.with(|state| state.agreement.handle_beat(*beat, warden.now()));
+                warden.with(|state| state.logic.agreement.handle_beat(*beat, warden.now()));
                 let is_its = |term: &Term| {
                     Some(term.incarnation.number) == number && term.incarnation.place_of(from).is_some()
                 };
@@ -180,7 +165,7 @@ fn beat(warden: &Warden) {
     let (mut deadline, mut has_remarked) = (Instant::now() + FORMING_PATIENCE, false);
     loop {
         let (news, is_formed) = warden.with(|state| {
-            let (agreement, now) = (&mut state.agreement, warden.now());
+            let (agreement, now) = (&mut state.logic.agreement, warden.now());
             agreement.advance(now);
             links.iter().for_each(|(machine, link)| drop(link.send(agreement.beat_for(*machine, now))));
             let hosts = &warden.setting.cluster.hosts;
@@ -205,32 +190,6 @@ fn beat(warden: &Warden) {
             (agreement.news(), agreement.current().is_some())
         });
         let gap = if is_formed { (timeout / BEATS).min(MAX_BEAT_GAP) } else { LAST_BEAT_TIME };
-        warden.wait(gap, |state| (state.agreement.news() != news).then_some(()));
-    }
-}
-
-impl Term {
-    /// Shows what is left of output that begins at `offset`, and is final. Returns once it is known to be out.
-    pub fn show(&self, offset: u64, output: &[u8]) -> Result<(), super::state::Over> {
-        let end = offset + output.len() as u64;
-        let start = self.with(|state| state.agreement.shown())?.clamp(offset, end);
-        let rest = &output[(start - offset) as usize..];
-        match self.warden.streams {
-            Streams::Heads => {
-                let pieces = (start..).step_by(head::PIECE_BYTES).zip(rest.chunks(head::PIECE_BYTES));
-                pieces.for_each(|(offset, piece)| head::tell(&Up::Output(offset, ByteBuf::from(piece))));
-            }
-            Streams::Own => {
-                let written = io::stdout().write_all(rest).and_then(|()| io::stdout().flush());
-                self.warden.with(|state| match written {
-                    Ok(()) => state.agreement.note_shown(end),
-                    Err(_) => {
-                        state.agreement.end(Ending { status: Interrupted(SIGPIPE).status(), reason: None })
-                    }
-                });
-            }
-        }
-        self.wait(|state| (state.agreement.shown() >= end).then_some(()))?;
-        self.keep(|folder| folder.keep_shown(end)).map_err(|error| self.stop(error.to_string()))
+        warden.wait(gap, |state| (state.logic.agreement.news() != news).then_some(()));
     }
 }

@@ -2,16 +2,12 @@
 
 use super::files::Recorder;
 use super::input::Feed;
-use super::notes::Note;
-use super::process::hash_of;
-use super::shares::Share;
-use super::state::{Over, Term};
+use super::process::{self, hash_of};
+use super::state::Term;
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Census, Claim};
-use lockclock_sys::warden::{
-    self, Backing, Change, FromWorker, Preparation, Standing, Tally, ToWorker, encode,
-};
+use lockclock_protocol::restart::{Census, Claim, Driver, Note, Over, Share, add_to_claim};
+use lockclock_sys::warden::{self, Backing, Change, FromWorker, Preparation, Standing, ToWorker, encode};
 use rustix::net::sockopt::socket_peercred;
 use std::collections::BTreeMap;
 use std::io;
@@ -50,7 +46,7 @@ pub struct WorkerState {
     pub is_pausing: bool,
     /// The passes of those that have left.
     pub departed: Census,
-    /// What has been written since the last attempt at a checkpoint, by those that have left or prepared.
+    /// What those that have left since the last attempt at a checkpoint had written.
     pub claim: Claim,
     pub feed: Feed,
     pub recorder: Arc<Mutex<Recorder>>,
@@ -62,13 +58,6 @@ impl Worker {
         self.line.iter().for_each(|(_, socket)| drop(warden::send(socket, &encode(order))));
         self.phase = phase;
     }
-}
-
-/// Adds what a worker has written to its machine's claim.
-pub fn add_to_claim(claim: &mut Claim, worker: WorkerId, tally: &Tally) {
-    let is_main = worker == WorkerId(0);
-    claim[usize::from(is_main)].add(tally.open.blocks());
-    claim[1 + usize::from(is_main)].add(tally.written.blocks());
 }
 
 /// Where one incarnation's workers find their warden. Dropping this closes it.
@@ -134,7 +123,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     let workers = &mut state.run.workers;
                     workers.all.remove(&id);
                     workers.departed.add_passes(&tally.passes);
-                    add_to_claim(&mut workers.claim, id, &tally);
+                    add_to_claim(&mut workers.claim, id, &tally.written, &tally.open);
                 })?;
                 go()?;
             }
@@ -156,7 +145,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     })?;
     let send = |bytes: &[u8]| warden::send(socket, bytes).map_err(|_| Over);
     let Some(share) = share else { return send(&encode(&ToWorker::Go)) };
-    let blueprint = &share.processes[&id];
+    let blueprint = process::blueprint(id, &share);
     for mapping in &blueprint.mappings {
         if let Backing::File(path, _, hash) = &mapping.backing
             && hash_of(path).ok() != Some(*hash)
@@ -168,7 +157,7 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
             )));
         }
     }
-    send(&encode(&ToWorker::Become(blueprint.clone())))?;
+    send(&encode(&ToWorker::Become(blueprint)))?;
     share.of(Some(id)).try_for_each(|(_, bytes)| send(&bytes[..]))
 }
 
@@ -178,9 +167,9 @@ fn record(term: &Term, pid: u32, change: Change) -> Result<(), Over> {
     let mut recorder = recorder.lock().expect("a panic aborts");
     let records = recorder.prepare(pid, change);
     if !records.is_empty() {
-        term.with(|state| state.run.noted = 0)?;
+        term.with(|state| state.logic.run.noted = 0)?;
         term.send(term.conductor(), Note::Undo(me, recorder.interval, records))?;
-        term.wait(|state| (state.run.noted == term.incarnation.members.len()).then_some(()))?;
+        term.wait(|state| (state.logic.run.noted == term.incarnation.members.len()).then_some(()))?;
     }
     Ok(())
 }
@@ -188,5 +177,5 @@ fn record(term: &Term, pid: u32, change: Change) -> Result<(), Over> {
 /// Waits until the warden has a lease, and gives its end on the workers' clock.
 fn await_lease(term: &Term) -> Result<Duration, Over> {
     // That clock is read first, so that a freeze between the two readings can only shorten the lease.
-    term.wait(|state| Some(warden::since_boot() + state.agreement.lease_left(term.warden.now())?))
+    term.wait(|state| Some(warden::since_boot() + state.logic.agreement.lease_left(term.warden.now())?))
 }

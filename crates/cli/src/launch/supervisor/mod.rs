@@ -207,7 +207,7 @@ impl<'a> Supervisor<'a> {
                 self.end(ending);
             }
             Notice::Left(how) => self.handle_loss(slot, how),
-            Notice::Bound | Notice::Unbound { .. } | Notice::Sample(_) | Notice::ChoreDone(_) => {}
+            Notice::Bound | Notice::Unbound { .. } | Notice::Sample(_) | Notice::ChoreDone(..) => {}
         }
     }
 

@@ -4,13 +4,13 @@
 //! it turns each of a worker's `requests` into a [`Task`], and [`Agent::advance`] takes that as far as it can go.
 
 mod biases;
+mod checkpointer;
 mod client;
 mod expects;
 mod locks;
 mod pages;
 mod questions;
 mod requests;
-mod scribe;
 mod spawns;
 mod sweep;
 mod warnings;
@@ -121,8 +121,8 @@ impl Agent {
 
     /// What a dead worker had begun to save or publish is finished. All else that it wanted is dropped.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit, cx: &mut Context) {
-        if worker == WorkerId::SCRIBE {
-            return self.dismiss_scribe(cx);
+        if worker == WorkerId::CHECKPOINTER {
+            return self.dismiss_checkpointer(cx);
         }
         let Some(client) = self.living_client(worker) else { return };
         client.exit = Some(exit);
@@ -293,7 +293,7 @@ impl Agent {
         cx: &mut Context,
     ) -> ControlFlow<Option<Task>, Task> {
         match sequel {
-            Sequel::Answer if worker == WorkerId::SCRIBE => self.ask_for_round(cx),
+            Sequel::Answer if worker == WorkerId::CHECKPOINTER => self.ask_for_round(cx),
             Sequel::Answer => return Continue(Task::PendingRequests),
             Sequel::Ask(question) => return Continue(Task::Question(question)),
             Sequel::Spawn(start) => return Continue(self.spawn(worker, start, cx)),

@@ -15,8 +15,8 @@ const SIGSYS: i32 = 31;
 
 impl Agent {
     pub fn handle_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
-        if worker == WorkerId::SCRIBE {
-            self.hire_scribe(cx);
+        if worker == WorkerId::CHECKPOINTER {
+            self.admit_checkpointer(cx);
         }
         let Some(client) = self.living_client(worker) else { return };
         if !client.is_behind() {

@@ -4,17 +4,13 @@
 //! share before it every page that did not change, so only the others take room and are sent. A page of zeroes in
 //! shared memory is left out.
 
+use super::{CheckpointId, ShareId};
+use crate::WorkerId;
 use lockclock_memory::{PAGE_SIZE, Page, PageBytes};
-use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{CheckpointId, ShareId};
-use lockclock_sys::warden::Blueprint;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
-use std::fs::File;
-use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 /// Pages that are sent together, and that are read together.
@@ -27,8 +23,10 @@ pub type Key = (Option<WorkerId>, Page);
 /// One machine's part of a checkpoint.
 #[derive(Clone, Default)]
 pub struct Share {
+    /// Its memory.
     pub pages: BTreeMap<Key, Arc<PageBytes>>,
-    pub processes: BTreeMap<WorkerId, Blueprint>,
+    /// The rest of each worker, in whatever form its host likes.
+    pub processes: BTreeMap<WorkerId, ByteBuf>,
 }
 
 /// Part of the difference between a share and the one before it.
@@ -39,9 +37,10 @@ pub struct Piece {
     keys: Vec<Key>,
     bytes: ByteBuf,
     /// In the last piece: the pages that are gone, and the processes.
-    rest: Option<(Vec<Key>, BTreeMap<WorkerId, Blueprint>)>,
+    rest: Option<(Vec<Key>, BTreeMap<WorkerId, ByteBuf>)>,
 }
 
+/// Those that one warden keeps.
 #[derive(Default)]
 pub struct Shares {
     whole: BTreeMap<ShareId, Arc<Share>>,
@@ -49,19 +48,19 @@ pub struct Shares {
 }
 
 impl Share {
-    /// Reads a run of pages from a file in which each lies at its address. One that is as it was in `earlier` is shared
-    /// with that.
-    pub fn read(
+    /// Reads a run of pages by `fill`, which is given the first of each part. One that is as it was in `earlier` is
+    /// shared with that.
+    pub fn read<E>(
         &mut self,
         owner: Option<WorkerId>,
         pages: Range<Page>,
-        file: &File,
+        mut fill: impl FnMut(Page, &mut [PageBytes]) -> Result<(), E>,
         earlier: &Self,
-    ) -> io::Result<()> {
+    ) -> Result<(), E> {
         let mut buffer = vec![[0; PAGE_SIZE]; READ_PAGES.min((pages.end.0 - pages.start.0) as usize)];
         for first in (pages.start.0..pages.end.0).step_by(READ_PAGES) {
             let buffer = &mut buffer[..READ_PAGES.min((pages.end.0 - first) as usize)];
-            file.read_exact_at(buffer.as_flattened_mut(), Page(first).start().0)?;
+            fill(Page(first), buffer)?;
             for (key, bytes) in (first..).map(|page| (owner, Page(page))).zip(&*buffer) {
                 match earlier.pages.get(&key) {
                     Some(known) if **known == *bytes => self.pages.insert(key, known.clone()),
@@ -78,7 +77,7 @@ impl Share {
         self.pages.range((owner, Page(0))..(owner, Page(u64::MAX))).map(|(key, bytes)| (key.1, bytes))
     }
 
-    pub fn bytes(&self) -> u64 {
+    pub(super) fn bytes(&self) -> u64 {
         (self.pages.len() * PAGE_SIZE) as u64
     }
 
@@ -101,19 +100,19 @@ impl Share {
 }
 
 impl Shares {
-    pub fn whole(&self) -> Vec<ShareId> {
+    pub(super) fn whole(&self) -> Vec<ShareId> {
         self.whole.keys().copied().collect()
     }
 
-    pub fn get(&self, id: ShareId) -> Option<Arc<Share>> {
+    pub(super) fn get(&self, id: ShareId) -> Option<Arc<Share>> {
         self.whole.get(&id).cloned()
     }
 
-    pub fn insert(&mut self, id: ShareId, share: Arc<Share>) {
+    pub(super) fn insert(&mut self, id: ShareId, share: Arc<Share>) {
         self.whole.insert(id, share);
     }
 
-    pub fn keep_only(&mut self, checkpoint: Option<CheckpointId>) {
+    pub(super) fn keep_only(&mut self, checkpoint: Option<CheckpointId>) {
         self.whole.retain(|id, _| Some(id.0) == checkpoint);
         self.partial.clear();
     }

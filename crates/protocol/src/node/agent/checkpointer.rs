@@ -1,8 +1,8 @@
-//! The scribe: a worker without a process, by which a node's driver saves and loads pages for a checkpoint.
+//! The checkpointer: a worker without a process, by which a node's driver saves and loads pages for a checkpoint.
 //!
-//! Why it is safe. The scribe is used only while every real worker of the job stands still. Its publication covers all
-//! the node's workers and ends with a round. Once every node's has ended, the scribe is therefore granted just what a
-//! worker would be after a barrier of all. The registry does not know it, so nothing ever waits for it.
+//! Why it is safe. It is used only while every real worker of the job stands still. Its publication covers all the
+//! node's workers and ends with a round. Once every node's has ended, it is therefore granted just what a worker would
+//! be after a barrier of all. The registry does not know it, so nothing ever waits for it.
 
 use super::Agent;
 use super::client::{Client, Task};
@@ -13,31 +13,31 @@ use crate::wire::ToCoordinator;
 use crate::{ShardId, WorkerId};
 
 impl Agent {
-    pub(super) fn hire_scribe(&mut self, cx: &Context) {
+    pub(super) fn admit_checkpointer(&mut self, cx: &Context) {
         self.clients
-            .entry(WorkerId::SCRIBE)
+            .entry(WorkerId::CHECKPOINTER)
             .or_insert_with(|| Client { floor: cx.time, ..Client::default() });
     }
 
     /// It must have been answered.
-    pub(super) fn dismiss_scribe(&mut self, cx: &mut Context) {
-        self.pages.forget_worker(WorkerId::SCRIBE, cx);
-        self.barriers.forget_worker(WorkerId::SCRIBE, cx);
-        self.locks.forget_worker(WorkerId::SCRIBE);
-        self.clients.remove(&WorkerId::SCRIBE);
+    pub(super) fn dismiss_checkpointer(&mut self, cx: &mut Context) {
+        self.pages.forget_worker(WorkerId::CHECKPOINTER, cx);
+        self.barriers.forget_worker(WorkerId::CHECKPOINTER, cx);
+        self.locks.forget_worker(WorkerId::CHECKPOINTER);
+        self.clients.remove(&WorkerId::CHECKPOINTER);
     }
 
     /// The workers whose writes a publication of this one must find.
     pub(super) fn team_of(&self, worker: WorkerId) -> Vec<WorkerId> {
-        if worker != WorkerId::SCRIBE {
+        if worker != WorkerId::CHECKPOINTER {
             return self.barriers.team_of(worker);
         }
         self.clients.iter().filter(|(_, client)| !client.exit_sent).map(|(&worker, _)| worker).collect()
     }
 
     pub(super) fn ask_for_round(&mut self, cx: &mut Context) {
-        let scribe = self.client(WorkerId::SCRIBE);
-        scribe.task = Task::Answer { question: Question::Frontier, sent: false };
+        let checkpointer = self.client(WorkerId::CHECKPOINTER);
+        checkpointer.task = Task::Answer { question: Question::Frontier, sent: false };
         cx.tell_coordinator(ToCoordinator::WantRound(cx.me));
     }
 

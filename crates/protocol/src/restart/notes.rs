@@ -1,11 +1,9 @@
 //! What the members of one incarnation say to each other, in order and without loss.
 
-use super::files::{Place, Record, UndoLog};
-use super::shares::Piece;
+use super::{Census, CheckpointId, Claim, Peer, Piece, Place, Record, UndoLog};
+use crate::job::Ending;
+use crate::registry::Roster;
 use lockclock_memory::PageMap;
-use lockclock_protocol::job::Ending;
-use lockclock_protocol::registry::Roster;
-use lockclock_protocol::restart::{Census, CheckpointId, Claim, Peer};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeSet;
@@ -16,6 +14,7 @@ use std::time::{Duration, SystemTime};
 pub enum Note {
     /// From the conductor, which gives the next when all have reported.
     Order(Order),
+    /// For the conductor.
     Report(Report),
     /// For the conductor: what workers have written to standard output.
     Output(ByteBuf),
@@ -27,6 +26,7 @@ pub enum Note {
     Noted,
     /// For a member that does not know the checkpoint from which the incarnation begins.
     Heritage(Box<Heritage>),
+    /// For a keeper of its share.
     Piece(Piece),
     /// For the conductor: take a last checkpoint, and end the job.
     Adjourn,
@@ -62,48 +62,63 @@ pub enum Order {
 pub struct Report {
     /// Why the order could not be carried out.
     pub obstacle: Option<String>,
+    /// Where its workers stand.
     pub census: Census,
+    /// What they may have written since the last checkpoint.
     pub claim: Claim,
     /// The files on its own disks that the job has written.
     pub files: BTreeSet<Place>,
     /// How much of standard input has been read, if `main` is there.
     pub input_read: usize,
-    /// What it sent of its share to each other keeper, and what it keeps in all.
+    /// What it sent of its share to each other keeper.
     pub bytes_sent: u64,
+    /// The size of that share.
     pub bytes_kept: u64,
 }
 
 /// All of a checkpoint that is not in its shares. The default is the job's start.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Manifest {
+    /// Which checkpoint.
     pub id: CheckpointId,
+    /// As many as its incarnation had members.
     pub share_count: usize,
+    /// Its workers.
     pub roster: Option<Roster>,
-    /// The end of standard output so far, from where it was not known to have been shown.
+    /// Bytes of standard output that were known to have been shown.
     pub output_offset: u64,
+    /// The rest of standard output so far.
     pub output: ByteBuf,
+    /// Bytes of standard input that had been read.
     pub input_read: usize,
+    /// The files on machines' own disks that the job had written.
     pub files: BTreeSet<Place>,
     /// In the last one, how the program ended.
     pub ending: Option<Ending>,
+    /// What it cost.
     pub cost: Cost,
 }
 
 /// What checkpoints have cost.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Cost {
     /// How many the job has taken.
     pub count: u32,
-    /// The rest is of the last.
+    /// When the last was taken.
     pub taken: Option<SystemTime>,
+    /// How long the workers stood still for it.
     pub pause: Duration,
+    /// What was sent of it.
     pub bytes_sent: u64,
+    /// Its size.
     pub bytes_kept: u64,
 }
 
 /// What every member keeps, in order to go back.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Heritage {
+    /// Of the last whole checkpoint.
     pub manifest: Manifest,
+    /// What has been changed since.
     pub undo: UndoLog,
 }

@@ -1,0 +1,243 @@
+//! This machine's nodes, workers and files, as a member's orders reach them.
+
+use super::files::{self, Recorder};
+use super::folder::Folder;
+use super::nodes::Running;
+use super::process;
+use super::state::{Run, State, Term, complete};
+use super::warden::Streams;
+use super::workers::{Phase, Worker};
+use crate::status::picture::Picture;
+use lockclock_memory::{PageMap, runs};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Claim, Driver, Failure, Findings};
+use lockclock_protocol::restart::{Heritage, Host, Over, Report, Share, Which, add_to_claim};
+use lockclock_sys::warden::{Preparation, ToWorker, ask_to_pause};
+use std::fs::{File, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+/// How long workers get to stand still, before a census is reported without them.
+const CENSUS_PATIENCE: Duration = Duration::from_millis(3);
+/// How long the process of a thread that has ended gets to go.
+const EXIT_PATIENCE: Duration = Duration::from_millis(200);
+
+/// One machine in one incarnation.
+struct Machine<'a> {
+    term: Term,
+    /// The name of the socket for `status`.
+    status: &'a str,
+    nodes: Option<Running>,
+    /// Where the image of the node that was last to do a chore can be opened.
+    image: PathBuf,
+}
+
+/// Serves as a member. Returns when the incarnation is over, and nothing of it runs here, with the last picture of it.
+pub fn serve(term: Term, status: &str) -> Option<Picture> {
+    let mut machine = Machine { term: term.clone(), status, nodes: None, image: PathBuf::new() };
+    let (me, incarnation) = (term.warden.me, term.incarnation.clone());
+    if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.source].contains(&me) {
+        let term = term.clone();
+        thread::spawn(move || super::input::spread(&term));
+    }
+    if term.place() == 0 {
+        let term = term.clone();
+        thread::spawn(move || complete(restart::conduct(&term)));
+    }
+    complete(restart::serve(&term, &mut machine));
+    machine.nodes?.kill()
+}
+
+/// Takes what was waited for, unless the job ended first.
+fn unless_ended<T>(found: Result<Option<T>, Over>) -> Result<T, Failure> {
+    found?.ok_or_else(|| Failure::Obstacle("the job has ended".into()))
+}
+
+impl Machine<'_> {
+    fn nodes(&self) -> &Running {
+        self.nodes.as_ref().expect("the conductor has them launched first")
+    }
+
+    fn await_workers(&self, is_ready: impl Fn(&Phase) -> bool) -> Result<(), Failure> {
+        unless_ended(
+            self.nodes().wait(|run| run.workers.all.values().all(|it| is_ready(&it.phase)).then_some(())),
+        )
+    }
+
+    fn prepared(&self) -> Result<Vec<(WorkerId, u32, Preparation)>, Over> {
+        let describe = |(&id, worker): (&WorkerId, &Worker)| match (&worker.phase, &worker.line) {
+            (Phase::Prepared(outcome), Some((pid, _))) => Some((id, *pid, outcome.clone())),
+            _ => None,
+        };
+        self.term.with(|state| state.run.workers.all.iter().filter_map(describe).collect())
+    }
+
+    /// Waits until every process here is that of a worker which can be saved.
+    fn await_prepared(&self) -> Result<(), Failure> {
+        let job = &self.term.warden.setting.job;
+        self.await_workers(|phase| !matches!(phase, Phase::Asked))?;
+        for (worker, _, prepared) in self.prepared()? {
+            prepared.map_err(|what| Failure::Obstacle(format!("{} {what}", job.name_of(worker))))?;
+        }
+        let lingerer =
+            |run: &Run| run.nodes.workers.values().copied().find(|it| !run.workers.all.contains_key(it));
+        self.term.wait_for(EXIT_PATIENCE, |state| lingerer(&state.run).is_none().then_some(()))?;
+        if let Some(worker) = self.term.with(|state| lingerer(&state.run))? {
+            return Err(Failure::Obstacle(format!(
+                "{} has ended, and left a file open or a child running",
+                job.name_of(worker)
+            )));
+        }
+        Ok(())
+    }
+}
+
+impl Host for Machine<'_> {
+    fn has_earlier_job(&self) -> bool {
+        self.term.warden.folder.as_ref().is_some_and(Folder::is_used)
+    }
+
+    fn undo(&mut self, heritage: &Heritage) -> Result<(), String> {
+        files::undo(&heritage.undo, &heritage.manifest.files, self.term.me(), &self.term.incarnation.members)
+    }
+
+    async fn start(&mut self, shares: &[Arc<Share>], input_read: usize) -> Result<(), Failure> {
+        let term = &self.term;
+        term.with(|state| {
+            let interval = CheckpointId { incarnation: term.incarnation.number, attempt: 0 };
+            state.run.workers.recorder = Arc::new(Recorder::new(interval, term.warden.me.disks).into());
+            for share in shares {
+                let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };
+                state.run.workers.all.extend(share.processes.keys().map(|&worker| (worker, unborn())));
+            }
+        })?;
+        let started = Running::start(term, self.status, input_read);
+        self.nodes = Some(started.map_err(|error| Failure::Obstacle(format!("{error:#}")))?);
+        Ok(())
+    }
+
+    async fn do_chore(&mut self, nodes: Which, chore: Chore) -> Result<Vec<Findings>, Failure> {
+        let (findings, mut images): (_, Vec<_>) =
+            unless_ended(self.nodes().send(nodes, chore))?.into_iter().unzip();
+        self.image = images.pop().expect("a machine has a node");
+        Ok(findings)
+    }
+
+    fn write_pages(&mut self, share: &Share) -> Result<(), Failure> {
+        let image = OpenOptions::new().write(true).open(&self.image)?;
+        Ok(share.of(None).try_for_each(|(page, bytes)| image.write_all_at(&bytes[..], page.start().0))?)
+    }
+
+    async fn revive(&mut self) -> Result<(), Failure> {
+        self.term.with(|state| state.run.workers.may_revive = true)?;
+        if self.term.incarnation.shares.is_empty() {
+            return Ok(());
+        }
+        self.await_workers(|phase| !matches!(phase, Phase::Unborn(_)))
+    }
+
+    fn go(&mut self) -> Result<(), Over> {
+        self.term.with(|state| {
+            state.run.workers.is_pausing = false;
+            let standing =
+                state.run.workers.all.values_mut().filter(|it| !matches!(it.phase, Phase::Running));
+            standing.for_each(|worker| worker.order(&ToWorker::Go, Phase::Running));
+        })
+    }
+
+    async fn pause(&mut self) -> Result<Census, Failure> {
+        self.term.with(|state| {
+            state.run.workers.is_pausing = true;
+            for worker in state.run.workers.all.values_mut() {
+                match (&worker.phase, &worker.line) {
+                    (Phase::Paused(it), _) if it.barrier.is_some() => {
+                        worker.order(&ToWorker::LookAgain, Phase::Asked)
+                    }
+                    (Phase::Running, &Some((pid, _))) => {
+                        worker.thread.into_iter().for_each(|it| ask_to_pause(pid, it))
+                    }
+                    _ => {}
+                }
+            }
+        })?;
+        let is_paused =
+            |state: &mut State| state.run.workers.all.values().all(|it| matches!(it.phase, Phase::Paused(_)));
+        self.term.wait_for(CENSUS_PATIENCE, |state| is_paused(state).then_some(()))?;
+        self.await_workers(|phase| !matches!(phase, Phase::Asked))?;
+        Ok(self.term.with(|state| {
+            let mut census = state.run.workers.departed.clone();
+            for (&id, worker) in &state.run.workers.all {
+                if let Phase::Paused(standing) = &worker.phase {
+                    census.standing.insert(id, standing.barrier);
+                    census.add_passes(&standing.tally.passes);
+                }
+            }
+            census
+        })?)
+    }
+
+    async fn prepare(
+        &mut self,
+        id: CheckpointId,
+        claim: &mut Claim,
+        report: &mut Report,
+    ) -> Result<(), Failure> {
+        let disks = self.term.warden.me.disks;
+        let places: Vec<_> = self.term.with(|state| {
+            let workers = &mut state.run.workers;
+            for (&id, worker) in &mut workers.all {
+                let Phase::Paused(standing) = &worker.phase else { unreachable!("the census was complete") };
+                add_to_claim(claim, id, &standing.tally.written, &standing.tally.open);
+                worker.order(&ToWorker::Prepare, Phase::Asked);
+            }
+            claim
+                .iter_mut()
+                .zip(std::mem::take(&mut workers.claim))
+                .for_each(|(all, new)| all.add(new.blocks()));
+            workers.recorder = Arc::new(Recorder::new(id, disks).into());
+            report.input_read = workers.feed.read();
+            let heritage = state.logic.heritage.as_ref().expect("it has been recovered");
+            heritage.undo.places().into_iter().chain(heritage.manifest.files.clone()).collect()
+        })?;
+        report.files = files::on_own_disks(places, disks, self.term.warden.folder.is_some());
+        self.await_prepared()
+    }
+
+    async fn flush_output(&mut self) -> Result<(), Over> {
+        self.nodes().flush_output()
+    }
+
+    /// The workers stand still meanwhile, so it is done on many threads.
+    fn read(&mut self, pages: &PageMap, earlier: &Share) -> Result<Vec<Share>, Failure> {
+        let (job, image) = (&self.term.warden.setting.job, File::open(&self.image)?);
+        let (blocks, workers) = (Vec::from_iter(pages.blocks()), self.prepared()?);
+        let threads = workers.len().clamp(1, thread::available_parallelism().map_or(1, usize::from));
+        let read = |index: usize| {
+            let mut part = Share::default();
+            for &(block, pages) in
+                blocks.chunks(blocks.len().div_ceil(threads).max(1)).nth(index).unwrap_or_default()
+            {
+                runs(block.pages(pages))
+                    .try_for_each(|run| part.read(None, run, process::pages_of(&image), earlier))?;
+            }
+            for (worker, pid, shared) in workers.iter().skip(index).step_by(threads) {
+                process::read(*worker, *pid, shared.as_deref().unwrap_or_default(), &mut part, earlier)
+                    .map_err(|error| {
+                        Failure::Obstacle(format!("{} cannot be saved: {error}", job.name_of(*worker)))
+                    })?;
+            }
+            Ok(part)
+        };
+        thread::scope(|scope| {
+            let readers: Vec<_> = (0..threads).map(|index| scope.spawn(move || read(index))).collect();
+            readers.into_iter().map(|reader| reader.join().expect("a panic aborts")).collect()
+        })
+    }
+
+    async fn await_end(&mut self) -> Result<(), Over> {
+        self.nodes().await_end()
+    }
+}

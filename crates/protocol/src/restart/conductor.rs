@@ -1,0 +1,240 @@
+//! The first member's part: it starts an incarnation, takes its checkpoints, and shows the output that they make final.
+//!
+//! Why it is safe. A checkpoint is committed only when each share is with all its keepers, and its output is shown only
+//! when every member has taken the commit. No later incarnation can then begin earlier. The program's end is a
+//! checkpoint too, so what it printed last is not lost with the conductor.
+
+use super::cut::{deal_pages, is_consistent};
+use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
+use crate::job::Ending;
+use std::collections::BTreeSet;
+use std::time::Duration;
+use tracing::info;
+
+/// By default the job runs this many times as long as its last checkpoint took, and at least so long.
+const RUN_PER_COST: u32 = 33;
+const MIN_INTERVAL: Duration = Duration::from_secs(5);
+/// How long the job is kept waiting for its last worker to stand still.
+const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
+/// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
+const MAX_HELD_OUTPUT: usize = 64 << 20;
+
+/// The status of a process that SIGTERM has killed.
+const TERMINATED: i32 = 128 + 15;
+
+/// What every member has done, or what was in the way of one.
+type Outcome<T> = Result<T, String>;
+
+struct Conductor<'a, D> {
+    term: &'a D,
+    /// Of the last whole checkpoint.
+    manifest: Manifest,
+    attempts: u32,
+    warnings: BTreeSet<String>,
+}
+
+/// Conducts one incarnation, until it or the job is over.
+pub async fn conduct(term: &impl Driver) -> Result<(), Over> {
+    let mut conductor =
+        Conductor { term, manifest: Manifest::default(), attempts: 0, warnings: BTreeSet::new() };
+    conductor.begin().await?;
+    conductor.run().await
+}
+
+/// What is left of output that begins at `offset`, once so many bytes of all the job's have been `shown`.
+pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
+    output.get(shown.saturating_sub(offset) as usize..).unwrap_or_default()
+}
+
+impl<D: Driver> Conductor<'_, D> {
+    /// Gives every member an order, and gives their reports in order.
+    async fn ask(&self, order: Order) -> Result<Outcome<Vec<Report>>, Over> {
+        self.term.broadcast(|| Note::Order(order.clone()))?;
+        let count = self.term.incarnation().members.len();
+        let all = |state: &mut State| {
+            (state.run.reports.len() == count).then(|| std::mem::take(&mut state.run.reports))
+        };
+        let reports = self.term.until(all).await?.into_values();
+        Ok(reports.map(|mut report| report.obstacle.take().map_or(Ok(report), Err)).collect())
+    }
+
+    /// Why the incarnation before this one ended.
+    fn cause(&self) -> String {
+        let incarnation = self.term.incarnation();
+        match &Vec::from_iter(incarnation.silent.iter().map(|&peer| self.term.host(peer)))[..] {
+            [] if !incarnation.cause.is_empty() => incarnation.cause.clone(),
+            [] if self.term.rules().is_resuming => "the job was stopped".into(),
+            [] => "a machine was silent for too long".into(),
+            [host] => format!("{host} was lost"),
+            hosts => format!("{} were lost", hosts.join(", ")),
+        }
+    }
+
+    /// Has the workers run from where the incarnation begins.
+    async fn begin(&mut self) -> Result<(), Over> {
+        let (term, incarnation, cause) = (self.term, self.term.incarnation(), self.cause());
+        let stop = |what: String| match incarnation.number {
+            0 => term.stop(what),
+            _ => term.stop(format!("{cause}, and the job cannot go back to its checkpoint: {what}")),
+        };
+        incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
+        self.ask(Order::Recover).await?.map_err(stop)?;
+        self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
+        if incarnation.number > 0 {
+            self.announce(&cause)?;
+        }
+        self.show().await?;
+        for order in [Order::Launch, Order::Revive, Order::Go] {
+            let Err(what) = self.ask(order).await? else { continue };
+            let ending = term.change(|state| state.run.ending.clone())?;
+            let reason = ending.map(|it| it.reason.unwrap_or("a worker could not be brought back".into()));
+            return Err(stop(reason.unwrap_or(what)));
+        }
+        Ok(())
+    }
+
+    fn announce(&self, cause: &str) -> Result<(), Over> {
+        let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
+        term.say(Remark::Restart(cause, manifest.cost));
+        let shown = term.change(|state| state.agreement.shown())?;
+        let doubtful = unshown(&manifest.output, manifest.output_offset, shown).len() as u64;
+        if doubtful > 0 && (rules.has_data || !rules.has_head && !term.incarnation().silent.is_empty()) {
+            term.say(Remark::MayRepeat(doubtful));
+        }
+        Ok(())
+    }
+
+    /// Takes checkpoints until the program ends.
+    async fn run(&mut self) -> Result<(), Over> {
+        let (term, rules) = (self.term, self.term.rules());
+        let mut interval = rules.every.unwrap_or(MIN_INTERVAL);
+        loop {
+            let start = term.now();
+            let is_due = |state: &mut State| {
+                let is_urgent = state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
+                (is_urgent || state.run.is_adjourning || state.run.ending.is_some()).then_some(())
+            };
+            term.watch(interval, is_due).await?;
+            let (ending, is_last) =
+                term.change(|state| (state.run.ending.clone(), state.run.is_adjourning))?;
+            match ending {
+                // The signal has reached the workers too, as Slurm's does. What they have done since the checkpoint is void.
+                Some(Ending { status: TERMINATED, reason: Some(_) }) if rules.has_data => {
+                    return self.adjourn();
+                }
+                Some(ending) => return self.finish(ending).await,
+                None => {}
+            }
+            let cost = self.attempt().await?;
+            if is_last {
+                return self.adjourn();
+            }
+            interval = rules.every.unwrap_or(MIN_INTERVAL.max(cost * RUN_PER_COST));
+        }
+    }
+
+    /// Shows the last checkpoint's output, and ends the job if that was the program's end.
+    async fn show(&mut self) -> Result<(), Over> {
+        let (term, output) = (self.term, std::mem::take(&mut self.manifest.output));
+        let rest =
+            unshown(&output, self.manifest.output_offset, term.change(|state| state.agreement.shown())?);
+        let end = self.manifest.output_offset + output.len() as u64;
+        term.show(end - rest.len() as u64, rest);
+        term.until(|state| (state.agreement.shown() >= end).then_some(())).await?;
+        term.keep(Entry::Shown(end)).map_err(|what| term.stop(what))?;
+        self.manifest.output_offset = end;
+        let Some(ending) = self.manifest.ending.clone() else { return Ok(()) };
+        term.change(|state| state.agreement.end(ending)).and(Err(Over))
+    }
+
+    fn next_id(&mut self) -> CheckpointId {
+        self.attempts += 1;
+        CheckpointId { incarnation: self.term.incarnation().number, attempt: self.attempts }
+    }
+
+    /// Makes a checkpoint the last, with the first `output` bytes of what is held back.
+    async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
+        let output = self.term.change(|state| state.run.output.drain(..output).collect::<Vec<_>>())?.into();
+        self.manifest = Manifest { output, output_offset: self.manifest.output_offset, ..manifest };
+        self.ask(Order::Commit(Box::new(self.manifest.clone())))
+            .await?
+            .map_err(|what| self.term.stop(what))?;
+        self.show().await
+    }
+
+    fn adjourn(&self) -> Result<(), Over> {
+        let count = self.manifest.cost.count;
+        let reason =
+            Some(format!("stopped at checkpoint {count}; run the same command with --resume to go on"));
+        self.term.change(|state| state.agreement.end(Ending { status: TERMINATED, reason }))
+    }
+
+    async fn finish(&mut self, ending: Ending) -> Result<(), Over> {
+        let _ = self.ask(Order::Finish).await?;
+        let id = self.next_id();
+        let manifest = Manifest { id, ending: Some(ending), cost: self.manifest.cost, ..Manifest::default() };
+        self.commit(manifest, self.term.change(|state| state.run.output.len())?).await
+    }
+
+    /// Tries to take a checkpoint, and gives the time that this has cost the job.
+    async fn attempt(&mut self) -> Result<Duration, Over> {
+        let (term, start) = (self.term, self.term.now());
+        let cut = self.cut().await?;
+        let _ = self.ask(Order::Go).await?;
+        let pause = term.now() - start;
+        match cut {
+            Ok((manifest, output)) => {
+                let reports = self.ask(Order::Store).await?.map_err(|what| term.stop(what))?;
+                let sum = |bytes: fn(&Report) -> u64| reports.iter().map(bytes).sum();
+                let (bytes_sent, bytes_kept) = (sum(|it| it.bytes_sent), sum(|it| it.bytes_kept));
+                let count = self.manifest.cost.count + 1;
+                let cost = Cost { count, pause, bytes_sent, bytes_kept, ..manifest.cost };
+                self.commit(Manifest { cost, ..manifest }, output).await?;
+                info!(count, ?pause, whole = ?(term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
+            }
+            Err(what) => {
+                let has_ended = term.change(|state| state.run.ending.is_some())?;
+                if !has_ended && self.warnings.insert(what.clone()) {
+                    term.say(Remark::PutOff(&what));
+                }
+            }
+        }
+        // Sending goes on beside the program, but takes some of its processors and its network.
+        Ok(pause + (term.now() - start - pause) / 4)
+    }
+
+    /// Stops the workers, and has each member read its share. Gives the manifest, and how much output it covers.
+    async fn cut(&mut self) -> Result<Outcome<(Manifest, usize)>, Over> {
+        let roster = match self.pause().await? {
+            Ok(census) => census.roster,
+            Err(what) => return Ok(Err(what)),
+        };
+        let (id, taken) = (self.next_id(), Some(self.term.date()));
+        let reports = match self.ask(Order::Prepare(id)).await? {
+            Ok(reports) => reports,
+            Err(what) => return Ok(Err(what)),
+        };
+        let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
+        let (claims, files): (Vec<_>, Vec<_>) = reports.into_iter().map(|it| (it.claim, it.files)).unzip();
+        let (files, cost) = (files.into_iter().flatten().collect(), Cost { taken, ..Cost::default() });
+        let share_count = claims.len();
+        let manifest = Manifest { id, share_count, roster, input_read, files, cost, ..Manifest::default() };
+        Ok(self.ask(Order::Save(deal_pages(&claims))).await?.map(|_| (manifest, output)))
+    }
+
+    async fn pause(&self) -> Result<Outcome<Census>, Over> {
+        let (start, mut earlier) = (self.term.now(), Census::default());
+        while self.term.now() - start < PAUSE_PATIENCE {
+            let later = match self.ask(Order::Pause).await? {
+                Ok(reports) => reports.into_iter().map(|it| it.census).fold(Census::default(), Census::join),
+                Err(what) => return Ok(Err(what)),
+            };
+            if is_consistent(&earlier, &later) {
+                return Ok(Ok(later));
+            }
+            earlier = later;
+        }
+        let who = earlier.straggler().map_or("the workers".into(), |it| self.term.rules().job.name_of(it));
+        Ok(Err(format!("{who} did not stand still in time")))
+    }
+}

@@ -1,0 +1,203 @@
+//! What the conductor and the members need of the world.
+//!
+//! A real warden gives each of the two a thread, and blocks in every `async` function here. The simulator polls them.
+#![allow(async_fn_in_trait, reason = "no future is sent to another thread")]
+
+use super::{Census, CheckpointId, Chore, Claim, Cost, Findings, Heritage, Incarnation, Note, Peer};
+use super::{Report, Share, ShareId, State};
+use crate::job::{Ending, Job};
+use lockclock_memory::PageMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+/// The incarnation has ended, or this machine's part in it has.
+#[derive(Debug)]
+pub struct Over;
+
+/// Why an order was not carried out.
+#[derive(Debug)]
+pub enum Failure {
+    /// As [`Over`].
+    Over,
+    /// What was in the way, in the user's words.
+    Obstacle(String),
+}
+
+impl From<Over> for Failure {
+    fn from(_: Over) -> Self {
+        Self::Over
+    }
+}
+
+impl From<std::io::Error> for Failure {
+    fn from(error: std::io::Error) -> Self {
+        Self::Obstacle(error.to_string())
+    }
+}
+
+/// What the user has asked for.
+#[derive(Clone, Copy)]
+pub struct Rules<'a> {
+    /// With all the machines of the host list, and the copies that a checkpoint is to have.
+    pub job: &'a Job,
+    /// The time between checkpoints, unless that is to follow from their cost.
+    pub every: Option<Duration>,
+    /// Whether the job has `--data`.
+    pub has_data: bool,
+    /// Whether it has `--resume`.
+    pub is_resuming: bool,
+    /// Whether all output goes through one command, which drops what it has seen before.
+    pub has_head: bool,
+}
+
+/// What the conductor tells the user.
+#[derive(Debug)]
+pub enum Remark<'a> {
+    /// The job goes back, for this cause, to the checkpoint that had this cost.
+    Restart(&'a str, Cost),
+    /// So many of the next bytes of output may have been shown before.
+    MayRepeat(u64),
+    /// This is in the way of a checkpoint.
+    PutOff(&'a str),
+}
+
+/// What a job with `--data` has on disk before it goes on.
+pub enum Entry<'a> {
+    /// All of a share.
+    Share(ShareId, &'a Share),
+    /// It replaces the one before, and the shares of every other checkpoint.
+    Heritage(&'a Heritage),
+    /// So many bytes of output have been shown.
+    Shown(u64),
+}
+
+/// One warden during one incarnation. Every wait ends with [`Over`] as soon as that incarnation has.
+pub trait Driver {
+    /// Which warden.
+    fn me(&self) -> Peer;
+
+    /// Which incarnation.
+    fn incarnation(&self) -> &Incarnation;
+
+    /// What the user has asked for.
+    fn rules(&self) -> Rules<'_>;
+
+    /// How messages name a member.
+    fn host(&self, peer: Peer) -> &str;
+
+    /// The time since the warden began.
+    fn now(&self) -> Duration;
+
+    /// The time of day, which is only ever told to the user.
+    fn date(&self) -> SystemTime;
+
+    /// Changes the state, and delivers the notes that it then has, in order.
+    fn change<T>(&self, change: impl FnOnce(&mut State) -> T) -> Result<T, Over>;
+
+    /// Waits until `look` finds something, but no longer than `patience`.
+    async fn watch<T>(
+        &self,
+        patience: Duration,
+        look: impl FnMut(&mut State) -> Option<T>,
+    ) -> Result<Option<T>, Over>;
+
+    /// Tells the user something, at once.
+    fn say(&self, remark: Remark);
+
+    /// Lets out the output that begins at `offset`. The agreement is told once it is known to be out.
+    fn show(&self, offset: u64, output: &[u8]);
+
+    /// Writes to this machine's disk, if the job has `--data`.
+    fn keep(&self, entry: Entry) -> Result<(), String>;
+
+    /// Waits until `look` finds something.
+    async fn until<T>(&self, look: impl FnMut(&mut State) -> Option<T>) -> Result<T, Over> {
+        self.watch(Duration::MAX, look).await?.ok_or(Over)
+    }
+
+    /// This member's place.
+    fn place(&self) -> usize {
+        self.incarnation().place_of(self.me()).expect("only a member has work to do")
+    }
+
+    /// The member that conducts.
+    fn conductor(&self) -> Peer {
+        self.incarnation().members[0]
+    }
+
+    /// Sends a note to a member, which may be this one.
+    fn send(&self, to: Peer, note: Note) -> Result<(), Over> {
+        self.change(|state| state.post(to, note))
+    }
+
+    /// Sends one to every member.
+    fn broadcast(&self, note: impl Fn() -> Note) -> Result<(), Over> {
+        self.change(|state| self.incarnation().members.iter().for_each(|&to| state.post(to, note())))
+    }
+
+    /// Ends the incarnation, so that another is chosen.
+    fn fail(&self, cause: String) {
+        let _ = self.change(|state| (state.run.is_over, state.run.cause) = (true, Some(cause)));
+    }
+
+    /// Ends the job, which cannot be carried on.
+    fn stop(&self, reason: String) -> Over {
+        let ending = Ending { status: Ending::FAILED, reason: Some(reason) };
+        let _ = self.change(|state| state.agreement.end(ending));
+        Over
+    }
+}
+
+/// Some of a machine's nodes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Which {
+    /// The one through whose image pages are saved and loaded.
+    First,
+    /// Every one.
+    All,
+}
+
+/// One machine's nodes, workers and files during one incarnation. A wait fails if the program ends first.
+pub trait Host {
+    /// Whether `--data` holds an earlier job.
+    fn has_earlier_job(&self) -> bool;
+
+    /// Puts back those of the files that fall to this machine.
+    fn undo(&mut self, heritage: &Heritage) -> Result<(), String>;
+
+    /// Starts the nodes. They are to run the workers of these shares, and `main` has read so much of its input.
+    async fn start(&mut self, shares: &[Arc<Share>], input_read: usize) -> Result<(), Failure>;
+
+    /// Has nodes do a chore, and gives what each has found.
+    async fn do_chore(&mut self, nodes: Which, chore: Chore) -> Result<Vec<Findings>, Failure>;
+
+    /// Writes a share's shared pages into the first node's image.
+    fn write_pages(&mut self, share: &Share) -> Result<(), Failure>;
+
+    /// Brings back the workers of the shares, and waits until each holds its locks again.
+    async fn revive(&mut self) -> Result<(), Failure>;
+
+    /// Lets the workers run.
+    fn go(&mut self) -> Result<(), Over>;
+
+    /// Asks the workers to stand still, and those at barriers to look again. Soon gives those that do stand.
+    async fn pause(&mut self) -> Result<Census, Failure>;
+
+    /// Has the workers prepare, and begins an interval of the undo log. Adds what they have written to `claim`, even if
+    /// it then fails, and fills in the files and the input of `report`.
+    async fn prepare(
+        &mut self,
+        id: CheckpointId,
+        claim: &mut Claim,
+        report: &mut Report,
+    ) -> Result<(), Failure>;
+
+    /// Returns once all that the workers have written to standard output has been sent to the conductor.
+    async fn flush_output(&mut self) -> Result<(), Over>;
+
+    /// Reads these pages of the first node's image, and the workers' processes, in any number of parts.
+    fn read(&mut self, pages: &PageMap, earlier: &Share) -> Result<Vec<Share>, Failure>;
+
+    /// Returns once the program has ended here, and its output has been sent.
+    async fn await_end(&mut self) -> Result<(), Over>;
+}

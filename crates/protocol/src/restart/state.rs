@@ -1,0 +1,173 @@
+//! All that a warden knows, and how it takes notes and follows the agreement.
+//!
+//! Why it is safe. A vote reports what is held here, and is cast only once the warden's part in the incarnation is
+//! over. From then on it takes no note of that incarnation, and neither its conductor nor its member gets to change anything.
+
+use super::{Agreement, Heritage, Holding, Incarnation, Note, Order, Peer, Report, Shares};
+use crate::job::{Ending, Job};
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// One warden's.
+pub struct State {
+    me: Peer,
+    /// Its side of the agreement.
+    pub agreement: Agreement,
+    /// Absent until a member that knows the incarnation's checkpoint has sent it.
+    pub heritage: Option<Heritage>,
+    /// As in [`Holding`], for as long as the heritage is the one that was read from disk.
+    era: Option<u32>,
+    pub(super) shares: Shares,
+    /// The job's standard input.
+    pub input: Input,
+    /// What lasts for one incarnation.
+    pub run: Run,
+}
+
+/// See [`State::run`].
+#[derive(Default)]
+pub struct Run {
+    /// Which.
+    pub incarnation: Option<Arc<Incarnation>>,
+    /// How the program has ended, as this machine's nodes tell it.
+    pub ending: Option<Ending>,
+    /// How many members have kept this one's last [`Note::Undo`].
+    pub noted: usize,
+    pub(super) is_over: bool,
+    /// What this machine saw go wrong.
+    pub(super) cause: Option<String>,
+    pub(super) orders: VecDeque<Order>,
+    /// At the conductor: the answers to its last order, by the member's place, and the output that it holds back.
+    pub(super) reports: BTreeMap<usize, Report>,
+    pub(super) output: Vec<u8>,
+    pub(super) is_adjourning: bool,
+    outbox: VecDeque<(Peer, Note)>,
+}
+
+/// Standard input so far.
+#[derive(Default)]
+pub struct Input {
+    /// From its start.
+    pub bytes: Vec<u8>,
+    /// Whether it ends there.
+    pub is_whole: bool,
+}
+
+/// What a warden that resumes has read from its disk.
+pub struct Saved {
+    /// With the last incarnation that its machine was in.
+    pub heritage: Option<(u32, Heritage)>,
+    /// Of any checkpoint.
+    pub shares: Shares,
+    /// Bytes of output that were shown.
+    pub shown: u64,
+}
+
+impl Input {
+    /// Takes a piece, which may be known already.
+    pub fn add(&mut self, offset: usize, bytes: &[u8], is_whole: bool) {
+        if let Some(rest) = self.bytes.len().checked_sub(offset).and_then(|known| bytes.get(known..)) {
+            self.bytes.extend_from_slice(rest);
+            self.is_whole |= is_whole;
+        }
+    }
+}
+
+impl State {
+    /// A warden that has just started, at time zero.
+    pub fn new(me: Peer, job: &Job, saved: Option<Saved>) -> Self {
+        let agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
+        let (era, shares, input, run) = Default::default();
+        let mut state = Self { me, agreement, heritage: Some(Heritage::default()), era, shares, input, run };
+        if let Some(Saved { heritage, shares, shown }) = saved {
+            let (incarnation, heritage) = heritage.unzip();
+            state.era = Some(incarnation.map_or(0, |it| it + 1));
+            (state.heritage, state.shares) = (heritage, shares);
+            state.agreement.note_shown(shown);
+        }
+        state
+    }
+
+    /// The number of the incarnation that it has last acted on.
+    pub fn number(&self) -> Option<u32> {
+        self.run.incarnation.as_ref().map(|it| it.number)
+    }
+
+    /// Whether it still works for an incarnation.
+    pub fn works_for(&self, incarnation: &Incarnation) -> bool {
+        self.number() == Some(incarnation.number) && !self.run.is_over
+    }
+
+    /// To follow every change. Acts on what the agreement has come to, and tells whether that is a new incarnation.
+    /// Whatever that does not begin from is dropped.
+    pub fn follow(&mut self, now: Duration) -> bool {
+        let new = self.agreement.current().filter(|current| Some(current.number) != self.number());
+        if let Some(current) = new {
+            let checkpoint = current.place_of(self.me).map(|_| current.checkpoint);
+            // A job that resumes begins as one that fails at once, and so chooses among what its machines have read.
+            let is_resuming = self.era.is_some() && current.number == 0;
+            if !is_resuming {
+                let is_stale = self.era.take().is_some() && current.source != self.me;
+                self.heritage.take_if(|heritage| is_stale || Some(heritage.manifest.id) != checkpoint);
+                self.shares.keep_only(checkpoint);
+            }
+            let incarnation = Some(Arc::new(current.clone()));
+            self.run = Run { incarnation, is_over: is_resuming || checkpoint.is_none(), ..Run::default() };
+        }
+        self.run.is_over |= self.agreement.must_stop(now) || self.agreement.ending().is_some();
+        new.is_some()
+    }
+
+    /// Says that nothing of an incarnation runs on this machine any more.
+    pub fn vote(&mut self, incarnation: &Incarnation, now: Duration) {
+        if self.number() == Some(incarnation.number) && self.agreement.ending().is_none() {
+            let manifest = self.heritage.as_ref().map(|it| &it.manifest);
+            let holding = Holding {
+                checkpoint: manifest.map(|it| it.id),
+                share_count: manifest.map_or(0, |it| it.share_count),
+                era: self.era.unwrap_or(0),
+                shares: self.shares.whole(),
+            };
+            self.agreement.vote(self.run.cause.clone(), holding, now);
+        }
+    }
+
+    pub(super) fn post(&mut self, to: Peer, note: Note) {
+        self.run.outbox.push_back((to, note));
+    }
+
+    /// The next note to deliver, which may be for this warden.
+    pub fn poll_note(&mut self) -> Option<(Peer, Note)> {
+        self.run.outbox.pop_front()
+    }
+
+    /// Takes a note from a member of the incarnation that it works for. With `--data`, an undo record must be on disk first.
+    pub fn handle_note(&mut self, from: Peer, note: Note) {
+        let incarnation = self.run.incarnation.clone().expect("it works for one");
+        match note {
+            Note::Order(order) => self.run.orders.push_back(order),
+            Note::Report(report) => {
+                self.run.reports.extend(incarnation.place_of(from).map(|it| (it, report)))
+            }
+            Note::Output(bytes) => self.run.output.extend_from_slice(&bytes),
+            Note::Input(offset, bytes, is_whole) => self.input.add(offset, &bytes, is_whole),
+            Note::Undo(origin, interval, records) => {
+                if incarnation.members[0] == self.me {
+                    let others = incarnation.members[1..].iter();
+                    others.for_each(|&to| self.post(to, Note::Undo(origin, interval, records.clone())));
+                }
+                self.heritage
+                    .as_mut()
+                    .expect("workers run only when all have it")
+                    .undo
+                    .add(interval, records);
+                self.post(origin, Note::Noted);
+            }
+            Note::Adjourn => self.run.is_adjourning = true,
+            Note::Noted => self.run.noted += 1,
+            Note::Heritage(heritage) => _ = self.heritage.get_or_insert(*heritage),
+            Note::Piece(piece) => self.shares.take(piece),
+        }
+    }
+}
