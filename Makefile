@@ -46,7 +46,7 @@ uninstall:
 
 # What is missing is said first, to fail early, and again last, where it is seen.
 test: needs quick
-	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace
+	TESTED_PROFILE=$(TESTED_PROFILE) $(CARGO) test --profile quick --workspace --no-fail-fast
 	TESTED_PROFILE=$(TESTED_PROFILE) tests/independent/run.py
 	@tests/scripts/needs.sh
 

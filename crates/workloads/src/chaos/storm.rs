@@ -20,6 +20,9 @@ use std::time::{Duration, Instant};
 /// How long a job may take to restart, and to end once it is left alone.
 const RESTART_PATIENCE: Duration = Duration::from_secs(60);
 const END_PATIENCE: Duration = Duration::from_secs(600);
+/// The longest gap between faults, in failure timeouts. It is halved, down to the least, after each run that outran them.
+const GAP: f64 = 2.0;
+const LEAST_GAP: f64 = 0.01;
 const POLL: Duration = Duration::from_millis(10);
 /// What a new conductor says if the last one was lost between showing output and telling of that.
 const DOUBT: &str = "may have shown the next ";
@@ -128,6 +131,7 @@ impl Storm {
         let native = Remains::gather(command.current_dir(native.join("work")).status()?.code(), &native)?;
         let (network, mut dice, mut left) =
             (Rc::new(self.network(&folder)?), Rng::with_seed(seed), self.faults);
+        let mut gap = GAP;
         while left > 0 {
             fs::remove_dir_all(&folder)?;
             let (arguments, output) = (self.arguments(&program), Some(prepare(&folder)?));
@@ -140,7 +144,7 @@ impl Storm {
                 dice: dice.fork(),
                 status: None,
             };
-            let struck = job.weather(left)?;
+            let struck = job.weather(left, gap)?;
             let in_doubt = job
                 .logs()
                 .split(DOUBT)
@@ -158,7 +162,8 @@ impl Storm {
             println!(
                 "right after {struck} faults and {restarts} restarts; {twice} bytes of output came twice, with a warning"
             );
-            if struck == 0 {
+            gap /= if struck == 0 { 2.0 } else { 1.0 };
+            if gap < LEAST_GAP {
                 return Err(io::Error::other(
                     "the program ends before any fault can strike; give it more to do",
                 ));
@@ -242,13 +247,13 @@ impl Job {
     }
 
     /// Causes up to `most` faults, and then waits for the job's end. Gives their number.
-    fn weather(&mut self, most: u32) -> io::Result<u32> {
+    fn weather(&mut self, most: u32, gap: f64) -> io::Result<u32> {
         use Fault::*;
         let cuts = if self.cluster.network().can_cut() { &[ShortCut, LongCut, Mute][..] } else { &[] };
         let (kinds, mut struck, mut may_double) =
             ([&[Reboot, Kill, KillTwo, ShortPause, LongPause], cuts].concat(), 0, true);
         self.wait(RESTART_PATIENCE, |job| !job.cluster.workers(0).is_empty());
-        while struck < most && self.rest(0.0, 2.0) {
+        while struck < most && self.rest(0.0, gap) {
             let fault = match kinds[self.dice.usize(..kinds.len())] {
                 // Two of five leave a majority.
                 KillTwo if !may_double || self.machines < 6 => Kill,
