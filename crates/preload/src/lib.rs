@@ -31,6 +31,14 @@ mod threads {
     pub use is_stalled as revive;
     pub use is_still_private as reach;
 
+    pub mod serial {
+        pub fn enter() {}
+        pub use enter as leave;
+        pub fn aside<T>(call: crate::Call, make_call: impl FnOnce(crate::Call) -> T) -> T {
+            make_call(call)
+        }
+    }
+
     pub mod solitude {
         pub fn elide(_: &crate::Call) -> Option<crate::Outcome> {
             None
@@ -91,9 +99,11 @@ fn synchronise(call: Call) -> Outcome {
 }
 
 fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
-    threads::solitude::elide(&call).unwrap_or_else(|| {
-        threads::before(&call);
-        runtime::call_until(call, deadline)
+    threads::serial::aside(call, |call| {
+        threads::solitude::elide(&call).unwrap_or_else(|| {
+            threads::before(&call);
+            runtime::call_until(call, deadline)
+        })
     })
 }
 

@@ -4,7 +4,7 @@
 //! when it matters: when its holder locks it again.
 
 use crate::patience::{Patience, waits};
-use crate::threads::solitude::holds;
+use crate::threads::{serial, solitude::holds};
 use crate::{settle, shared_or_libc, status, synchronise, synchronise_until, threads};
 use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
 use lockclock::next;
@@ -41,7 +41,13 @@ fn lock(address: Address, patience: Patience) -> c_int {
     match patience {
         _ if holds(lock) => lock_again(lock, patience),
         Patience::None if threads::is_stalled(lock) => libc::EBUSY,
-        _ => acquire(lock, patience),
+        _ => {
+            let error = acquire(lock, patience);
+            if error == 0 {
+                serial::enter();
+            }
+            error
+        }
     }
 }
 
@@ -89,7 +95,7 @@ fn unlock(lock: LockId) -> c_int {
     }
     status(
         synchronise(Call::Unlock(lock))
-            .map(drop)
+            .map(|_| serial::leave())
             .or_else(|refusal| threads::revive(lock).then_some(()).ok_or(refusal)),
     )
 }

@@ -69,6 +69,14 @@ fn an_asynchronous_fortran_unit_stops_the_job() {
     }
 }
 
+/// It writes a word under one mutex and reads it under another.
+#[test]
+fn sort_gives_the_same_bytes_when_its_sections_are_serial() {
+    let script = "seq 270000 | rev > text; sort text > native
+        ./lockclock run --consistency serial -- sort --parallel=4 text > job; cmp native job";
+    Sandbox::new().shell(script).finish().success();
+}
+
 #[test]
 fn programs_whose_threads_share_files_give_the_same_bytes() {
     let sandbox = Sandbox::new();

@@ -35,6 +35,8 @@ pub enum Place {
     LibraryPlaces,
     /// Only a lock.
     Loading,
+    /// Only a lock.
+    Turn,
 }
 
 impl Place {

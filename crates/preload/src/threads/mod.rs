@@ -27,6 +27,7 @@ mod program;
 mod random;
 mod remote;
 mod restart;
+pub(crate) mod serial;
 mod signals;
 pub(crate) mod solitude;
 mod stack;

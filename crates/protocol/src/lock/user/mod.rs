@@ -12,7 +12,6 @@ mod write_back;
 use super::sections::Sections;
 use super::token::{NewBytes, Token};
 use crate::context::Context;
-use crate::types::job::Consistency;
 use crate::wire::ToLockUser;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
@@ -205,7 +204,7 @@ impl LockUser {
 
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<Grant> {
-        let publishing = cx.job.consistency == Consistency::Release || self.is_publishing(lock);
+        let publishing = cx.job.consistency.always_publishes() || self.is_publishing(lock);
         let token = self.token(lock);
         let holder = token.advance(lock, cx);
         token.resume_probes(lock, cx);
