@@ -53,7 +53,7 @@ const CHANGES: [i64; 34] = [
     SYS_io_uring_setup,
 ];
 /// The kernel makes none of these again after a handler.
-const SLEEPS: [i64; 12] = [
+const SLEEPS: [i64; 13] = [
     SYS_nanosleep,
     SYS_clock_nanosleep,
     SYS_poll,
@@ -62,6 +62,7 @@ const SLEEPS: [i64; 12] = [
     SYS_pselect6,
     SYS_epoll_wait,
     SYS_epoll_pwait,
+    SYS_epoll_pwait2,
     SYS_pause,
     SYS_rt_sigsuspend,
     SYS_rt_sigtimedwait,
