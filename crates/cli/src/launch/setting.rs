@@ -1,7 +1,6 @@
 //! All that is settled about a job before any process is started.
 
 use super::cluster::{Cluster, Role};
-use super::restart::Checkpoints;
 use crate::options::{OnFailure, RunOptions};
 use anyhow::{Context, ensure};
 use lockclock_node::plan::{Data, Plan};
@@ -14,6 +13,14 @@ use std::ffi::OsString;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
 use std::path::Path;
+use std::time::Duration;
+
+/// What the user has asked of checkpoints.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Checkpoints {
+    /// The time between them, unless that is to follow from their cost.
+    pub every: Option<Duration>,
+}
 
 /// The ports that a job starts from when none is given: above well-known services, below the kernel's own.
 pub const FIRST_PORTS: Range<u16> = 10_240..16_000;

@@ -4,13 +4,13 @@
 //! send each other changes of a few bytes, never whole views. They may accept a change from anyone, because it is
 //! sent only after Raft has committed it, so every node's list is a prefix of the same list.
 
-use super::control_message::Formation;
 use super::placement::Placement;
 use crate::types::job::Job;
 use crate::types::view::{Member, View};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::num::NonZeroU16;
 
 /// One decision of the voters.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +27,15 @@ pub enum ViewChange {
     Settle,
     /// These are the voters now: one more or one fewer than before.
     Voters(Vec<NodeId>),
+}
+
+/// One attempt to form a job.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Formation {
+    /// The boot number of the process in slot 0.
+    pub boot: u64,
+    /// That process's setting, which becomes the job's.
+    pub workers_per_node: NonZeroU16,
 }
 
 /// Counts the changes of the set of voters. A majority of grants or of reports counts only if all are of one session.

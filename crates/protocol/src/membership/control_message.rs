@@ -1,12 +1,11 @@
 //! The messages of the membership protocol. They are plain datagrams that bypass the links, so each may be lost,
 //! repeated or late. The sender repeats each until it sees the effect.
 
-use super::configuration::{Configuration, Session, ViewChange};
+use super::configuration::{Configuration, Formation, Session, ViewChange};
 use crate::types::job::{Ending, Job};
 use crate::{Epoch, Machine, NodeId, ShardId, Slot, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
-use std::num::NonZeroU16;
 
 /// The first byte of every control message, and of no link's packet.
 const MARK: u8 = 0x80;
@@ -52,15 +51,6 @@ pub enum ControlMessage {
     Resigned(NodeId),
     /// The job is over, everyone knows, and the sender has gone.
     Farewell(Ending),
-}
-
-/// One attempt to form a job.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Formation {
-    /// The boot number of the process in slot 0.
-    pub boot: u64,
-    /// That process's setting, which becomes the job's.
-    pub workers_per_node: NonZeroU16,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,8 +7,8 @@
 //! call that names the process that makes it, so an old pledge cannot be replayed: whoever held that slot earlier had
 //! gone before the job began.
 
-use super::configuration::Configuration;
-use super::control_message::{ControlMessage, Formation, JoinRequest, Outbox, ViewChanges};
+use super::configuration::{Configuration, Formation};
+use super::control_message::{ControlMessage, JoinRequest, Outbox, ViewChanges};
 use super::timing::{FORMATION_PATIENCE, Timing};
 use crate::types::job::Job;
 use crate::{NodeId, Slot, Time};

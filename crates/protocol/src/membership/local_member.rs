@@ -1,9 +1,9 @@
 //! This node as a member. Every member sends heartbeats and learns view changes. A voter also runs a failure detector
 //! and Raft, and the voter that leads runs the leader's policy.
 
-use super::configuration::{Configuration, ViewChange, first_voters};
+use super::configuration::{Configuration, Formation, ViewChange, first_voters};
 use super::control_message::{
-    CONTROL_MESSAGE_ENTRIES, ControlMessage, Formation, Grant, Heartbeat, JoinRequest, Outbox, ViewChanges,
+    CONTROL_MESSAGE_ENTRIES, ControlMessage, Grant, Heartbeat, JoinRequest, Outbox, ViewChanges,
 };
 use super::failure_detector::FailureDetector;
 use super::joiner::mismatch;

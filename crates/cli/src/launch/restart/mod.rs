@@ -23,15 +23,6 @@ use super::cluster::Role;
 use super::report::Report;
 use super::setting::Setting;
 use crate::terminal::say;
-use serde::{Deserialize, Serialize};
-use std::time::Duration;
-
-/// What the user has asked of checkpoints.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Checkpoints {
-    /// The time between them, unless that is to follow from their cost.
-    pub every: Option<Duration>,
-}
 
 /// Runs a job that restarts, and gives its exit status.
 pub fn run(mut setting: Setting, report: Report) -> anyhow::Result<u8> {

@@ -1,12 +1,11 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
-use super::spawns::Spawns;
-use crate::LockId;
 use crate::page::Fault;
 use crate::types::call::{Question, Start};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::Request;
+use crate::{LockId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Clock, Page, Stamp};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -82,6 +81,16 @@ pub(super) enum Sequel {
     Spawn(Start),
     /// The worker has ended, and the registry is to be told.
     Burial,
+}
+
+/// The threads that one worker has created.
+#[derive(Default)]
+pub(super) struct Spawns {
+    /// Those that the registry has numbered, in order.
+    pub children: Vec<WorkerId>,
+    /// Those that it has been asked for, and those that wait for its answer.
+    pub asked: Vec<Start>,
+    pub gathered: Vec<Start>,
 }
 
 #[derive(Default)]

@@ -9,21 +9,11 @@
 //! missing. And it runs on only if its death ends the job, so no survivor misses a thread that was lost with its node.
 
 use super::Agent;
-use super::client::Task;
+use super::client::{Spawns, Task};
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::{Answer, Outcome, Start};
 use crate::wire::ToCoordinator;
-
-/// The threads that one worker has created.
-#[derive(Default)]
-pub(super) struct Spawns {
-    /// Those that the registry has numbered, in order.
-    pub children: Vec<WorkerId>,
-    /// Those that it has been asked for, and those that wait for its answer.
-    asked: Vec<Start>,
-    gathered: Vec<Start>,
-}
 
 /// How fast a worker is creating threads.
 #[derive(Default)]
