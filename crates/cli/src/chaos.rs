@@ -19,7 +19,7 @@ pub struct ChaosCommand {
 enum Piece {
     /// The recording workload alone, as the program of `lockclock run --ranks N --on-failure continue`
     Worker(Workload),
-    /// Run any threads program with --on-failure restart, and compare its output and files with a native run's
+    /// Run any program with --on-failure restart, and compare its output and files with a native run's
     Restart(Storm),
     /// Check the records of one job, gathered from all its machines
     Check {

@@ -58,6 +58,9 @@ pub struct RunOptions {
     /// With restart: the time between checkpoints [default: so that they cost about 3%]
     #[arg(long, value_name = "T", value_parser = parse_duration)]
     pub checkpoint_every: Option<Duration>,
+    /// With restart: programs that this one has started may be run again, as a compiler may; what they did is not undone
+    #[arg(long)]
+    pub rerun_children: bool,
     /// The shared address space, reserved and not allocated
     #[arg(long, value_name = "SIZE", default_value = "64G", value_parser = parse_size)]
     pub memory: u64,
@@ -144,8 +147,8 @@ impl RunOptions {
     fn check_restart(&self) -> anyhow::Result<()> {
         let restarts = self.on_failure == OnFailure::Restart;
         ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");
+        ensure!(restarts || !self.rerun_children, "--rerun-children needs --on-failure restart");
         let given = [
-            ("--ranks", self.ranks.is_some()),
             ("--cache", self.cache.is_some()),
             ("--trace", self.trace.is_some()),
             ("--tag-output", self.tag_output),
@@ -211,7 +214,8 @@ impl RunOptions {
             limits: if self.shrunk_limits { Limits::SHRUNK } else { Limits::USUAL },
         };
         ensure!(
-            !(job.run_ahead && job.outlives_workers(self.data.is_some())),
+            !(job.run_ahead
+                && job.outlives_workers(self.data.is_some() && self.on_failure != OnFailure::Restart)),
             "--run-ahead lets an unlock return before it is saved, so it cannot go with --on-failure continue, or \
              with --ranks and --data, which rely on what was saved; leave one of them out"
         );

@@ -76,11 +76,12 @@ fn c_string(text: impl AsRef<OsStr>) -> CString {
 }
 
 impl Program {
-    /// Finds the program and, for threads, the library to load into it.
+    /// Finds the program and, for threads or checkpoints, the library to load into it.
     pub fn new(command: &[OsString], mode: Mode) -> Result<Self, ProgramError> {
         let path = find_program(&command[0])?;
         let threads = mode == Mode::Threads;
         let mut variables: BTreeMap<OsString, OsString> = env::vars_os().collect();
+        let preloads = threads || variables.contains_key(OsStr::new(lockclock_sys::warden::VARIABLE));
         let mut prepend = |name: &str, first: &Path| {
             let rest = variables.remove(OsStr::new(name)).filter(|rest| !rest.is_empty());
             let list = [Some(first.into()), rest].into_iter().flatten().collect::<Vec<OsString>>();
@@ -89,14 +90,14 @@ impl Program {
         match find_library() {
             Ok(library) => {
                 prepend("LD_LIBRARY_PATH", library.parent().expect("a file lies in a directory"));
-                if threads {
+                if preloads {
                     prepend("LD_PRELOAD", &library);
-                    variables.insert(THREADS_VARIABLE.into(), "1".into());
+                    variables.extend(threads.then(|| (THREADS_VARIABLE.into(), "1".into())));
                     variables.entry(BLAS_THREADS_VARIABLE.into()).or_insert("1".into());
                 }
             }
             // A Rust program of ranks carries the runtime inside it.
-            Err(error) if threads => return Err(error),
+            Err(error) if preloads => return Err(error),
             Err(_) => {}
         }
         let entry = |(name, value)| c_string([name, value].join(OsStr::new("=")));
@@ -104,7 +105,7 @@ impl Program {
             path: c_string(path),
             arguments: command.iter().map(c_string).collect(),
             environment: variables.into_iter().map(entry).collect(),
-            layout: if threads { Layout::Fixed } else { Layout::Random },
+            layout: if preloads { Layout::Fixed } else { Layout::Random },
         })
     }
 

@@ -4,6 +4,7 @@ use crate::{errno, status};
 use libc::{c_char, c_int, c_void};
 use lockclock::Error;
 use lockclock::interpose::fail;
+use lockclock::runtime::host;
 use std::ffi::CStr;
 use std::ptr::NonNull;
 
@@ -51,4 +52,11 @@ unsafe fn look_up(name: *const c_char, find: impl FnOnce(&str) -> Result<NonNull
 #[unsafe(no_mangle)]
 extern "C" fn lockclock_barrier() -> c_int {
     status(lockclock::barrier())
+}
+
+/// Not in the header: serves a Rust program's own copy of the runtime.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn lockclock_serve(request: *const u8, length: usize, answer: &mut host::Message) -> bool {
+    // SAFETY: the caller owes us so many bytes.
+    host::serve(unsafe { std::slice::from_raw_parts(request, length) }, answer)
 }

@@ -9,6 +9,7 @@ mod cond;
 mod mutex;
 #[cfg(target_arch = "x86_64")]
 mod openmp;
+mod owners;
 mod patience;
 mod rwlock;
 mod semaphore;
@@ -82,7 +83,18 @@ fn shared<T>(object: *const T) -> Option<Address> {
 }
 
 /// Hands a call on to libc's own function, unless `$object` is shared. Else gives its [`Address`].
+/// One that locks or unlocks names the function of [`owners`] that is to count it.
 macro_rules! shared_or_libc {
+    ($object:ident, $name:ident($($argument:ident: $type:ty),*), $around:ident) => {
+        match $crate::shared($object) {
+            Some(address) => address,
+            None => {
+                let real = lockclock::next!(fn $name($($type),*) -> libc::c_int);
+                // SAFETY: our caller has promised what libc's function asks.
+                return unsafe { $crate::owners::$around($object, || real($($argument),*)) };
+            }
+        }
+    };
     ($object:ident, $name:ident($($argument:ident: $type:ty),*)) => {
         match $crate::shared($object) {
             Some(address) => address,

@@ -104,7 +104,7 @@ fn with_depths<T>(work: impl FnOnce(&mut BTreeMap<LockId, u32>) -> T) -> T {
     runtime::privately(move || work(&mut DEPTHS.lock().expect("never poisoned")))
 }
 
-fn kind_of(mutex: *mut pthread_mutex_t) -> *mut c_int {
+pub(crate) fn kind_of(mutex: *mut pthread_mutex_t) -> *mut c_int {
     mutex.wrapping_byte_add(KIND_OFFSET).cast()
 }
 
@@ -144,7 +144,7 @@ pub(crate) unsafe extern "C" fn pthread_mutex_lock(mutex: *mut pthread_mutex_t) 
 }
 
 unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_int {
-    let address = shared_or_libc!(mutex, pthread_mutex_lock(mutex: *mut pthread_mutex_t));
+    let address = shared_or_libc!(mutex, pthread_mutex_lock(mutex: *mut pthread_mutex_t), taking);
     runtime::called_from(caller);
     lock(address, Patience::Endless)
 }
@@ -155,5 +155,5 @@ waits! {
 
 #[unsafe(no_mangle)]
 pub(crate) unsafe extern "C" fn pthread_mutex_unlock(mutex: *mut pthread_mutex_t) -> c_int {
-    unlock(LockId(shared_or_libc!(mutex, pthread_mutex_unlock(mutex: *mut pthread_mutex_t))))
+    unlock(LockId(shared_or_libc!(mutex, pthread_mutex_unlock(mutex: *mut pthread_mutex_t), leaving)))
 }

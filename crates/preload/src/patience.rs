@@ -48,7 +48,7 @@ macro_rules! waits {
     (@one $type:ty, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
         #[unsafe(no_mangle)]
         pub(crate) unsafe extern "C" fn $name(object: *mut $type, $($parameter: $kind),*) -> libc::c_int {
-            let address = $crate::shared_or_libc!(object, $name(object: *mut $type $(, $parameter: $kind)*));
+            let address = $crate::shared_or_libc!(object, $name(object: *mut $type $(, $parameter: $kind)*), taking);
             #[allow(unused_unsafe)]
             // SAFETY: the caller's pointer to a time is good.
             $wait(address, unsafe { $patience })

@@ -157,7 +157,7 @@ unsafe extern "C" fn pthread_rwlock_destroy(lock: *mut pthread_rwlock_t) -> c_in
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_rwlock_unlock(lock: *mut pthread_rwlock_t) -> c_int {
-    let lock = shared_or_libc!(lock, pthread_rwlock_unlock(lock: *mut pthread_rwlock_t));
+    let lock = shared_or_libc!(lock, pthread_rwlock_unlock(lock: *mut pthread_rwlock_t), leaving);
     let given_up = with_reading(|reading| match reading.held.remove(&lock) {
         None => Some(LockId(lock)),
         Some((number, 1)) => Some(seat(lock, number)),

@@ -1,6 +1,8 @@
 //! Finds, reaps and ends whatever this process has started, however indirectly.
 
+use rustix::fs::{Dir, Mode, OFlags};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpid, waitid, waitpid};
+use std::ffi::CStr;
 
 /// Makes this process the parent of any of its descendants that lose theirs.
 pub fn adopt_orphans() {
@@ -35,23 +37,32 @@ pub fn end_descendants(spared: &[Pid]) {
     }
 }
 
+/// The names in a folder that are numbers. It does not use libc's `malloc`, which the caller may have interrupted.
+pub fn numbered(folder: &CStr) -> Vec<i32> {
+    let entries =
+        rustix::fs::open(folder, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).and_then(Dir::new);
+    entries
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter_map(|it| it.file_name().to_str().ok()?.parse().ok())
+        .collect()
+}
+
 /// The children of this process, living or not yet reaped.
 pub fn children() -> Vec<Pid> {
     let read = |path: String| std::fs::read_to_string(path).ok();
-    let numbered = |directory: &str| {
-        let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<i32>().ok())
-    };
     let pids: Vec<i32> = if std::fs::exists("/proc/thread-self/children").unwrap_or(false) {
-        let lists =
-            numbered("/proc/self/task").filter_map(|task| read(format!("/proc/self/task/{task}/children")));
+        let lists = numbered(c"/proc/self/task")
+            .into_iter()
+            .filter_map(|task| read(format!("/proc/self/task/{task}/children")));
         lists.collect::<String>().split_whitespace().filter_map(|pid| pid.parse().ok()).collect()
     } else {
         // Not every kernel is built with those lists.
         let line = format!("\nPPid:\t{}\n", getpid());
         let is_child =
             |pid: &i32| read(format!("/proc/{pid}/status")).is_some_and(|text| text.contains(&line));
-        numbered("/proc").filter(is_child).collect()
+        numbered(c"/proc").into_iter().filter(is_child).collect()
     };
     pids.into_iter().filter_map(Pid::from_raw).collect()
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 
 /// A moment on one of the two clocks that POSIX lets a wait end by.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Deadline {
     /// Since the epoch of `CLOCK_MONOTONIC`.
     Monotonic(Duration),

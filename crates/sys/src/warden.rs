@@ -105,6 +105,8 @@ pub enum Change {
     Removal(Name),
     /// Both of those, for a thing that gets another name.
     Move(Name, Name),
+    /// Whatever the program that it is about to start will do.
+    Spawn,
     /// Something that cannot be put back. The text follows "the program".
     Irreversible(String),
 }

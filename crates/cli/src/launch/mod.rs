@@ -55,10 +55,12 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
         _ => {}
     }
     // A machine without the program says so itself, when its node starts.
-    if setting.job.mode == Mode::Threads
-        && let Ok(path) = find_program(&program[0])
-    {
-        preflight::inspect(&path, setting.job.on_failure)?.into_iter().for_each(say);
+    match find_program(&program[0]) {
+        Ok(path) if setting.job.mode == Mode::Threads => {
+            preflight::inspect(&path, setting.job.on_failure)?.into_iter().for_each(say);
+        }
+        Ok(path) if setting.checkpoints.is_some() => drop(preflight::read_loadable(&path)?),
+        _ => {}
     }
     let report = Report::prepare(options, &setting)?;
     if setting.checkpoints.is_some() {

@@ -34,8 +34,8 @@ const C11_IMPORTS: [&str; 3] = ["thrd_create", "mtx_lock", "call_once"];
 
 type Program<'a> = ElfFile64<'a>;
 
-/// Refuses a program that cannot run as threads, and gives a warning for one that may go wrong.
-pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<Option<String>> {
+/// Refuses a program to which the loader will not add the library, and gives the bytes of any other.
+pub fn read_loadable(path: &Path) -> anyhow::Result<Vec<u8>> {
     let name = path.display();
     let mode = path.metadata().with_context(|| format!("cannot find {name}"))?.permissions().mode();
     ensure!(
@@ -52,6 +52,13 @@ pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<Option<Stri
         program.elf_program_headers().iter().any(|header| header.p_type(program.endian()) == PT_INTERP),
         "{name} is statically linked, so its threads cannot be taken over; link it again without -static"
     );
+    Ok(bytes)
+}
+
+/// Refuses a program that cannot run as threads, and gives a warning for one that may go wrong.
+pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<Option<String>> {
+    let (name, bytes) = (path.display(), read_loadable(path)?);
+    let program = Program::parse(&*bytes)?;
     if let Some(reason) = objection_to_openmp(&program, on_failure) {
         bail!("{name} {reason}");
     }

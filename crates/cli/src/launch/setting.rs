@@ -20,6 +20,8 @@ use std::time::Duration;
 pub struct Checkpoints {
     /// The time between them, unless that is to follow from their cost.
     pub every: Option<Duration>,
+    /// Whether a program that the job has run may be run again.
+    pub reruns_children: bool,
 }
 
 /// The ports that a job starts from when none is given: above well-known services, below the kernel's own.
@@ -72,8 +74,10 @@ impl Setting {
         let data = path.map(|path| Data { path, resume: options.resume });
         Ok(Self {
             name,
-            checkpoints: (options.on_failure == OnFailure::Restart)
-                .then_some(Checkpoints { every: options.checkpoint_every }),
+            checkpoints: (options.on_failure == OnFailure::Restart).then_some(Checkpoints {
+                every: options.checkpoint_every,
+                reruns_children: options.rerun_children,
+            }),
             environment: None,
             incarnation: None,
             fill_cores: options.workers_per_node.is_none() && !cluster.is_posed(),
@@ -169,9 +173,14 @@ impl Setting {
         let addresses =
             machines().flat_map(|machine| &all[machine * (nodes + 1)..][..nodes]).copied().collect();
         let hosts = machines().map(|machine| self.cluster.hosts[machine].clone()).collect();
+        let mode = match self.job.mode {
+            // No rank starts by itself: the checkpoint says which are left, and where they run.
+            Mode::Ranks(_) if !incarnation.shares.is_empty() => Mode::Ranks(0),
+            mode => mode,
+        };
         Ok(Self {
             cluster: Cluster { hosts, role: Role::Member(place as u16) },
-            job: Job { machines: incarnation.members.len() as u16, copies: 1, ..self.job.clone() },
+            job: Job { machines: incarnation.members.len() as u16, copies: 1, mode, ..self.job.clone() },
             incarnation: Some((incarnation.number, addresses)),
             data: None,
             ..self.clone()

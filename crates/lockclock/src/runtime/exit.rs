@@ -53,7 +53,8 @@ static LAST_DESTRUCTOR: extern "C" fn() = {
     flush_and_part
 };
 
-fn part(status: c_int) {
+/// What the worker does when its process is about to exit with this status.
+pub fn part(status: c_int) {
     if !joined() || inside() || rustix::process::getpid().as_raw_pid() != runtime().process.load(Relaxed) {
         return;
     }

@@ -15,6 +15,7 @@ mod exit;
 mod fatal;
 mod fault;
 mod holes;
+pub mod host;
 mod inside;
 mod join;
 pub mod mail;
@@ -27,7 +28,7 @@ mod site;
 mod space;
 mod state;
 
-pub use exit::at_exit;
+pub use exit::{at_exit, part};
 pub use fatal::{at_once, fatal, warn};
 pub use fault::{on_real_fault, on_trap};
 pub use inside::{deferred, holding_handlers, inside, privately};
@@ -39,13 +40,16 @@ pub use state::{forbid_faults, joined, may_fault, on_private_stack};
 
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Outcome};
-use lockclock_protocol::job::Welcome;
+use lockclock_protocol::job::{SHARED_BASE, Welcome};
 use lockclock_protocol::worker::Worker;
 use state::{runtime, with_driver};
 use std::ops::Range;
 
 /// What the node told this worker. Joins the job, if this process has not yet.
 pub fn welcome() -> &'static Welcome {
+    if let Some(host) = host::find() {
+        return &host.welcome;
+    }
     join::ensure();
     &runtime().welcome
 }
@@ -63,6 +67,9 @@ pub fn call(call: Call) -> Outcome {
 
 /// Like [`call`], for a [`Call::Lock`] or a [`Call::Wait`] that is to give up at `deadline`.
 pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
+    if let Some(host) = host::find() {
+        return host.call(call, deadline);
+    }
     join::ensure();
     calls::make(call, deadline)
 }
@@ -109,6 +116,12 @@ pub unsafe fn keep_private(ranges: Vec<Range<usize>>) {
 /// The address of something that must lie in shared memory, since that is its name in the job.
 pub(crate) fn address_of<T>(object: &T) -> Address {
     let address = std::ptr::from_ref(object).addr();
-    assert!(is_shared(address), "a {} works only in a region", std::any::type_name::<T>());
+    let is_hosted =
+        |host: &host::Host| (address as u64).wrapping_sub(SHARED_BASE.0) < host.welcome.job.memory;
+    assert!(
+        is_shared(address) || host::find().is_some_and(is_hosted),
+        "a {} works only in a region",
+        std::any::type_name::<T>()
+    );
     Address(address as u64)
 }

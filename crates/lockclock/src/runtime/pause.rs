@@ -36,11 +36,16 @@ pub fn on_pause(stand_still: fn()) {
 /// For a signal's handler: pauses now, or at the thread's next chance within a call. Ask again if there is none.
 pub fn request() {
     IS_WANTED.set(true);
-    if DEPTH.get() == 0 && !inside() {
+    if !is_busy() {
         within(1, take_chance);
     } else {
         runtime().news().wake();
     }
+}
+
+/// Whether the calling thread is in the middle of something of the runtime's.
+pub fn is_busy() -> bool {
+    DEPTH.get() > 0 || inside()
 }
 
 /// Runs `work` with no pause in it.

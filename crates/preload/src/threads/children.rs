@@ -99,7 +99,7 @@ pub fn running_shell<R>(run: impl FnOnce() -> R) -> R {
     if !in_program() {
         return run();
     }
-    super::restart::files::before_spawn();
+    super::restart::files::before(lockclock_sys::warden::Change::Spawn);
     // SAFETY: the environment is a list of strings, and it is put back before the program goes on.
     unsafe {
         let (shared, private) = (environ, PrivateTexts::of(environ.cast()));

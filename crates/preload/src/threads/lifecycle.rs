@@ -27,7 +27,7 @@ use std::sync::atomic::Ordering::Relaxed;
 /// Added to every stack, for the thread-local data and the frames that are not the program's.
 const STACK_EXTRA: usize = 1 << 20;
 
-type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
+pub type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
 
 unsafe extern "C" {
     fn pthread_attr_getdetachstate(attributes: *const pthread_attr_t, state: *mut c_int) -> c_int;
@@ -227,6 +227,13 @@ unsafe extern "C" fn pthread_create(
     routine: Routine,
     argument: *mut c_void,
 ) -> c_int {
+    if restart::rank::is_rank() && runtime::joined() {
+        let real =
+            next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int);
+        // SAFETY: our caller has promised what libc's function asks.
+        let create = |routine, argument| unsafe { real(thread, attributes, routine, argument) };
+        return restart::rank::create_thread(routine, argument, create);
+    }
     program_or_libc!(pthread_create(
         thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void
     ) -> c_int);

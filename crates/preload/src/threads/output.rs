@@ -2,8 +2,11 @@
 //!
 //! `main`'s process writes them for all threads. Each holds back its unfinished line, unless the program is
 //! about to let another thread go on from it: threads that take turns may well be printing one line together.
+//!
+//! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
 use super::remote::{self, Errand};
+use super::restart::rank::is_rank;
 use super::{MAIN, is_alone, me, signals};
 use libc::{FILE, c_int, c_void};
 use lockclock::runtime;
@@ -63,6 +66,11 @@ static IS_SENDING: AtomicBool = AtomicBool::new(false);
 
 fn streams() -> &'static Streams {
     STREAMS.get().expect("they are found before the program runs")
+}
+
+/// Whether this worker writes to the descriptors itself.
+fn is_printer() -> bool {
+    me() == MAIN || is_rank()
 }
 
 fn inodes() -> [Option<u64>; 2] {
@@ -190,7 +198,7 @@ pub fn flush_all() {
 
 /// Notes that `main` is about to close or replace a descriptor.
 pub fn before_redirect(descriptor: c_int) {
-    if let Some(index) = index_of(descriptor).filter(|_| me() == MAIN) {
+    if let Some(index) = index_of(descriptor).filter(|_| is_printer()) {
         flush_own();
         with_lines(|lines| lines[index].is_redirected = true);
     }
@@ -205,7 +213,7 @@ pub fn before_use(descriptor: c_int) {
 
 /// Another program that a thread starts writes to that thread's own stream. Says so, if that is not where `main` writes.
 pub fn before_spawn() {
-    super::restart::files::before_spawn();
+    super::restart::files::before(lockclock_sys::warden::Change::Spawn);
     static HAS_WARNED: AtomicBool = AtomicBool::new(false);
     flush_own();
     if me() != MAIN && remote::try_ask(MAIN, &IsRedirected) == Some(true) && !HAS_WARNED.swap(true, Relaxed) {
@@ -222,7 +230,7 @@ fn index_of(descriptor: c_int) -> Option<usize> {
 /// Does the program's `write`, if it is to the job's output and other threads may be writing too.
 pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> Option<Result<usize, Errno>> {
     let index = index_of(descriptor)
-        .filter(|&index| !is_alone() && with_lines(|lines| !lines[index].is_redirected))?;
+        .filter(|&index| (is_rank() || !is_alone()) && with_lines(|lines| !lines[index].is_redirected))?;
     // Reading the pieces may fault, which must not happen under the lock that the job's end needs.
     let bytes = pieces.collect::<Vec<_>>().concat();
     let sent = send(index, |line| {
@@ -246,7 +254,7 @@ fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Err
         });
         let print = Print { index, text: text.into() };
         let is_tagged = || streams().is_tagged && remote::try_ask(MAIN, &IsRedirected) != Some(true);
-        let outcome = if print.text.is_empty() || me() == MAIN || is_tagged() {
+        let outcome = if print.text.is_empty() || is_printer() || is_tagged() {
             print.run()
         } else {
             IS_SENDING.store(index == 0, Relaxed);

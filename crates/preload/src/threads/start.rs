@@ -28,9 +28,10 @@ unsafe extern "C" fn __libc_start_main(
     stack_end: *mut c_void,
 ) -> c_int {
     unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
-    if env::var_os(THREADS_VARIABLE).is_some() {
+    let has_threads = env::var_os(THREADS_VARIABLE).is_some();
+    if has_threads || env::var_os(lockclock_sys::warden::VARIABLE).is_some() {
         Program::record(main, (count, arguments.addr()), construct);
-        main = become_worker;
+        main = if has_threads { become_worker } else { super::restart::rank::main };
         construct = Some(nothing);
     }
     let real = next!(fn __libc_start_main(
@@ -96,7 +97,7 @@ fn size_pythons_teams() {
 }
 
 /// Programs that this one runs are no part of the job.
-fn hide_from_children() {
+pub fn hide_from_children() {
     let preloaded = env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
     // SAFETY: the process has only this thread.
     unsafe {

@@ -39,12 +39,12 @@ impl Registry {
         }))
     }
 
-    /// Starts the roster's threads, in a job of which only `main` has been started and nothing has been asked.
+    /// Starts the roster's workers, in a job of which at most `main` has been started and nothing has been asked.
     pub(super) fn reinstate(&mut self, roster: &Roster) {
         if self.facts.is_empty() && roster.0.is_consistent() {
+            let unborn = roster.living().skip(self.workers.len());
             *self = Self::clone(&roster.0);
-            let threads = roster.living().skip(1);
-            self.facts.extend(threads.map(|(thread, node)| Fact::Spawned(thread, node, Vec::new())));
+            self.facts.extend(unborn.map(|(worker, node)| Fact::Spawned(worker, node, Vec::new())));
         }
     }
 }

@@ -3,7 +3,8 @@
 //! Why it is safe. Workers that stand still make no call, so if two censuses in a row find every living worker
 //! standing, no thread is being born or leaving. That leaves barriers. Each lets its waiters go in groups of its count.
 //! So if the passes that workers have noticed are a multiple of the count, then so are those that they have not, and if
-//! fewer than the count are waiting, there are none.
+//! fewer than the count are waiting, there are none. The barrier of all has no count, since ranks leave. Nobody has been
+//! let go there if all have noticed the same passes, and one is not waiting.
 
 use crate::WorkerId;
 use crate::registry::Roster;
@@ -14,6 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 /// A barrier's address, and its count.
 pub type BarrierName = (u64, u32);
 
+/// The name of the barrier of all living ranks.
+pub const BARRIER_OF_ALL: BarrierName = (0, u32::MAX);
+
 /// What one machine finds, or all of them together.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Census {
@@ -21,6 +25,8 @@ pub struct Census {
     pub standing: BTreeMap<WorkerId, Option<BarrierName>>,
     /// The passes of those, and of the workers that have left, modulo each barrier's count.
     pub passes: BTreeMap<BarrierName, u32>,
+    /// How often those that stand still have passed the barrier of all.
+    laps: BTreeSet<u32>,
     /// What the registry says, as read during this census.
     pub roster: Option<Roster>,
     /// Whether a worker has created a thread that may be missing there.
@@ -28,9 +34,21 @@ pub struct Census {
 }
 
 impl Census {
+    /// Counts a worker that stands still, with the barrier that it waits at and its passes.
+    pub fn add_standing(
+        &mut self,
+        worker: WorkerId,
+        at: Option<BarrierName>,
+        passes: &BTreeMap<BarrierName, u32>,
+    ) {
+        self.standing.insert(worker, at);
+        self.laps.insert(passes.get(&BARRIER_OF_ALL).copied().unwrap_or(0));
+        self.add_passes(passes);
+    }
+
     /// Counts more passes.
     pub fn add_passes(&mut self, passes: &BTreeMap<BarrierName, u32>) {
-        for (&barrier, &more) in passes {
+        for (&barrier, &more) in passes.iter().filter(|(barrier, _)| **barrier != BARRIER_OF_ALL) {
             let sum = (self.passes.remove(&barrier).unwrap_or(0) + more) % barrier.1;
             self.passes.extend((sum > 0).then_some((barrier, sum)));
         }
@@ -42,6 +60,7 @@ impl Census {
         self.add_passes(&other.passes);
         self.has_unregistered_threads |= other.has_unregistered_threads;
         self.standing.extend(other.standing);
+        self.laps.extend(other.laps);
         Self { roster: self.roster.or(other.roster), ..self }
     }
 
@@ -62,10 +81,14 @@ impl Census {
 pub(super) fn is_consistent(earlier: &Census, later: &Census) -> bool {
     let barriers: BTreeSet<_> = later.standing.values().flatten().collect();
     let waiting = |barrier| later.standing.values().filter(|&&at| at == Some(barrier)).count();
+    let is_shut = |&barrier: &BarrierName| match barrier {
+        BARRIER_OF_ALL => later.laps.len() == 1 && waiting(barrier) < later.standing.len(),
+        (_, count) => !later.passes.contains_key(&barrier) && waiting(barrier) < count as usize,
+    };
     earlier.is_complete()
         && later.is_complete()
         && earlier.standing.len() == later.standing.len()
-        && barriers.into_iter().all(|&it| !later.passes.contains_key(&it) && waiting(it) < it.1 as usize)
+        && barriers.into_iter().all(is_shut)
 }
 
 /// The pages that one machine's workers may have written since the last checkpoint, by how likely it is that the

@@ -48,6 +48,12 @@ pub struct Storm {
     /// Consecutive workers that stay together on one node
     #[arg(long, value_name = "K", default_value_t = 1)]
     workers_per_node: u16,
+    /// Run so many ranks; they are compared with a job of them in which nothing fails
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    ranks: Option<u32>,
+    /// Programs that it has started may be run again
+    #[arg(long)]
+    rerun_children: bool,
     /// The program, which must give the same output and files each time, and its arguments
     #[arg(required = true, trailing_var_arg = true, value_name = "PROGRAM")]
     program: Vec<OsString>,
@@ -126,7 +132,7 @@ impl Storm {
         println!("seed {seed}, logs in {}", top.display());
         let mut program = self.program.clone();
         program[0] = fs::canonicalize(&program[0]).map_or(program[0].clone(), Into::into);
-        let mut command = Command::new(&program[0]);
+        let mut command = self.clean_run(lockclock, &program[0]);
         command.args(&program[1..]).stdin(Stdio::null()).stdout(prepare(&native)?).stderr(Stdio::null());
         let native = Remains::gather(command.current_dir(native.join("work")).status()?.code(), &native)?;
         let (network, mut dice, mut left) =
@@ -174,6 +180,14 @@ impl Storm {
         fs::remove_dir_all(top).map(|()| true)
     }
 
+    /// Ranks cannot run natively, so theirs is an ordinary job.
+    fn clean_run(&self, lockclock: &Path, program: &OsString) -> Command {
+        let Some(ranks) = self.ranks else { return Command::new(program) };
+        let mut command = Command::new(lockclock);
+        command.args(["run", "--ranks", &ranks.to_string(), "--"]).arg(program);
+        command
+    }
+
     fn network(&self, folder: &Path) -> io::Result<Network> {
         prepare(folder)?;
         let work = folder.join("work");
@@ -190,10 +204,12 @@ impl Storm {
 
     fn arguments(&self, program: &[OsString]) -> Vec<OsString> {
         let options = format!(
-            "--on-failure restart --copies 3 --failure-timeout {}ms --checkpoint-every {}ms --workers-per-node {} --",
+            "--on-failure restart --copies 3 --failure-timeout {}ms --checkpoint-every {}ms --workers-per-node {} {}{}--",
             self.failure_timeout.as_millis(),
             self.checkpoint_every.as_millis(),
-            self.workers_per_node
+            self.workers_per_node,
+            self.ranks.map(|ranks| format!("--ranks {ranks} ")).unwrap_or_default(),
+            if self.rerun_children { "--rerun-children " } else { "" },
         );
         options.split(' ').map(Into::into).chain(program.iter().cloned()).collect()
     }

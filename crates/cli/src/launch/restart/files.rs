@@ -150,6 +150,7 @@ impl Recorder {
         // A call on a name that cannot be resolved is about to fail.
         match change {
             Change::Irreversible(what) => Err(what),
+            Change::Spawn => Err("ran another program".into()),
             Change::Bytes(file, bytes) => {
                 fs::read_link(format!("/proc/{pid}/fd/{file}")).map_or(Ok(()), |path| self.save(&path, bytes))
             }

@@ -75,6 +75,27 @@ impl Machine<'_> {
         self.term.with(|state| state.run.workers.all.iter().filter_map(describe).collect())
     }
 
+    /// Tells the workers to prepare, and adds to `claim` what they and those that have left have written.
+    fn order_preparation(&self, claim: &mut Claim) -> Result<(), Failure> {
+        self.term.with(|state| {
+            let workers = &mut state.run.workers;
+            claim
+                .iter_mut()
+                .zip(std::mem::take(&mut workers.claim))
+                .for_each(|(all, new)| all.add(new.blocks()));
+            for (&id, worker) in &mut workers.all {
+                // The census was complete, so the registry has it down as gone.
+                let Phase::Paused(standing) = &worker.phase else {
+                    let name = self.term.warden.setting.job.name_of(id);
+                    return Err(Failure::Obstacle(format!("{name} has ended in the middle of a call")));
+                };
+                add_to_claim(claim, id, &standing.tally.written, &standing.tally.open);
+                worker.order(&ToWorker::Prepare, Phase::Asked);
+            }
+            Ok(())
+        })?
+    }
+
     /// Waits until every process here is that of a worker which can be saved.
     fn await_prepared(&self) -> Result<(), Failure> {
         let job = &self.term.warden.setting.job;
@@ -171,8 +192,7 @@ impl Host for Machine<'_> {
             let mut census = state.run.workers.departed.clone();
             for (&id, worker) in &state.run.workers.all {
                 if let Phase::Paused(standing) = &worker.phase {
-                    census.standing.insert(id, standing.barrier);
-                    census.add_passes(&standing.tally.passes);
+                    census.add_standing(id, standing.barrier, &standing.tally.passes);
                 }
             }
             census
@@ -185,25 +205,19 @@ impl Host for Machine<'_> {
         claim: &mut Claim,
         report: &mut Report,
     ) -> Result<(), Failure> {
+        self.order_preparation(claim)?;
+        // A rank's other threads may read, and change files, until it has prepared.
+        self.await_prepared()?;
         let disks = self.term.warden.me.disks;
         let places: Vec<_> = self.term.with(|state| {
             let workers = &mut state.run.workers;
-            for (&id, worker) in &mut workers.all {
-                let Phase::Paused(standing) = &worker.phase else { unreachable!("the census was complete") };
-                add_to_claim(claim, id, &standing.tally.written, &standing.tally.open);
-                worker.order(&ToWorker::Prepare, Phase::Asked);
-            }
-            claim
-                .iter_mut()
-                .zip(std::mem::take(&mut workers.claim))
-                .for_each(|(all, new)| all.add(new.blocks()));
             workers.recorder = Arc::new(Recorder::new(id, disks).into());
             report.input_read = workers.feed.read();
             let heritage = state.logic.heritage.as_ref().expect("it has been recovered");
             heritage.undo.places().into_iter().chain(heritage.manifest.files.clone()).collect()
         })?;
         report.files = files::on_own_disks(places, disks, self.term.warden.folder.is_some());
-        self.await_prepared()
+        Ok(())
     }
 
     async fn flush_output(&mut self) -> Result<(), Over> {

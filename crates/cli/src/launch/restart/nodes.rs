@@ -16,7 +16,7 @@ use crate::launch::supervisor::Supervisor;
 use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
 use lockclock_node::control::{Notice, Order};
-use lockclock_protocol::job::Exit;
+use lockclock_protocol::job::{Exit, Mode};
 use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Which};
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::warden;
@@ -70,8 +70,11 @@ impl Running {
         );
         let input = if term.place() == 0 { input::pipe(term, input_read)?.into() } else { Stdio::null() };
         let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
-        let mut local =
-            Local::start(setting.own_slots(), &setting.program, environment, Style::default(), input, tap)?;
+        let style = Style {
+            whole_lines: matches!(term.warden.setting.job.mode, Mode::Ranks(2..)),
+            ..Style::default()
+        };
+        let mut local = Local::start(setting.own_slots(), &setting.program, environment, style, input, tap)?;
         let plan = startup::start(&setting, &mut local, &events, true)?;
         let _ = term.with(|state| state.run.nodes.supervisor = Some(sender.clone()));
         let local = Arc::new(Mutex::new(Some(local)));

@@ -17,6 +17,9 @@ use std::sync::Mutex;
 const PRESENT: u64 = 1 << 63;
 const SWAPPED: u64 = 1 << 62;
 const OF_FILE: u64 = 1 << 61;
+/// How the names of files begin that lie in no folder, as a library does that another thread has loaded. A private mapping
+/// of one is saved whole.
+const MEMORY_FILES: &str = "/memfd:";
 
 /// A hash of a program or library. It is worked out once for each version of the file.
 pub fn hash_of(path: &std::ffi::OsStr) -> io::Result<[u8; 32]> {
@@ -52,7 +55,11 @@ pub fn read(
                 continue;
             }
             let backing = backing(name, access, (number(fields[2])? + range.start - whole.start) as u64)?;
-            let written = if backing == Backing::Kernel { Vec::new() } else { written(&range, &pagemap)? };
+            let written = match backing {
+                Backing::Kernel => Vec::new(),
+                _ if name.starts_with(MEMORY_FILES) && access.contains('r') => vec![pages_in(&range)],
+                _ => written(&range, &pagemap)?,
+            };
             written
                 .iter()
                 .try_for_each(|run| share.read(Some(worker), run.clone(), pages_of(&memory), earlier))?;
@@ -89,6 +96,7 @@ fn backing(name: &str, access: &str, offset: u64) -> io::Result<Backing> {
     let refusal = |what| Err(io::Error::other(format!("it has mapped {name}, which {what}")));
     match name {
         _ if access.contains('s') && access.contains('w') => refusal("other processes may write"),
+        _ if name.starts_with(MEMORY_FILES) && access.contains('p') => Ok(Backing::Nothing),
         _ if name.ends_with(" (deleted)") => refusal("has been replaced or removed"),
         _ if name.starts_with('/') => Ok(Backing::File(name.into(), offset, hash_of(name.as_ref())?)),
         "[heap]" => Ok(Backing::Break),
@@ -107,9 +115,13 @@ fn outside(range: Range<usize>, others: &[Range<usize>]) -> Vec<Range<usize>> {
     })
 }
 
+fn pages_in(range: &Range<usize>) -> Range<Page> {
+    Address(range.start as u64).page()..Address(range.end as u64).page()
+}
+
 /// The runs of pages that the process has a copy of its own of.
 fn written(range: &Range<usize>, pagemap: &File) -> io::Result<Vec<Range<Page>>> {
-    let (first, mut entries) = (Address(range.start as u64).page().0, vec![[0; 8]; range.len() / PAGE_SIZE]);
+    let (first, mut entries) = (pages_in(range).start.0, vec![[0; 8]; range.len() / PAGE_SIZE]);
     pagemap.read_exact_at(entries.as_flattened_mut(), first * 8)?;
     let is_own = |entry: u64| entry & (PRESENT | SWAPPED) != 0 && entry & OF_FILE == 0;
     Ok(runs((first..).zip(entries).filter(|it| is_own(u64::from_ne_bytes(it.1))).map(|it| Page(it.0)))

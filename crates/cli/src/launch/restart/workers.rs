@@ -96,9 +96,11 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
     let grant = || warden::send(socket, &encode(&ToWorker::Lease(await_lease(term)?))).map_err(|_| Over);
     let enter =
         |phase| term.with(|state| state.run.workers.all.get_mut(&id).map(|it| it.phase = phase)).map(drop);
+    let reruns_children = term.warden.setting.checkpoints.is_some_and(|it| it.reruns_children);
     loop {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
+            FromWorker::Change(Change::Spawn) if reruns_children => grant()?,
             FromWorker::Change(change) => record(term, pid, change).and_then(|()| grant())?,
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,

@@ -6,6 +6,7 @@ use crate::runtime::state::runtime;
 use lockclock_memory::{Page, PageDiff};
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Barrier, Call, Question};
+use lockclock_protocol::restart::BARRIER_OF_ALL;
 use lockclock_protocol::worker::Stance;
 use lockclock_sys::futex::Deadline;
 use lockclock_sys::warden::{BarrierName, Standing, Tally};
@@ -23,8 +24,11 @@ pub struct Resumption {
 
 /// The barrier that a call waits at.
 pub(super) fn barrier_of(call: &Call) -> Option<BarrierName> {
-    let Call::Ask(Question::Barrier(Barrier::At { address, count, .. })) = *call else { return None };
-    Some((address.0, count))
+    match *call {
+        Call::Ask(Question::Barrier(Barrier::At { address, count, .. })) => Some((address.0, count)),
+        Call::Ask(Question::Barrier(Barrier::All)) => Some(BARRIER_OF_ALL),
+        _ => None,
+    }
 }
 
 impl Driver {
@@ -46,10 +50,7 @@ impl Driver {
     pub fn standing(&mut self) -> Option<Standing> {
         or_abort(self.exchange()).then_some(())?;
         let barrier = match self.worker.stance() {
-            // No checkpoint can tell who has passed the barrier of all.
-            Stance::Busy | Stance::Blocked { call: Call::Ask(Question::Barrier(Barrier::All)), .. } => {
-                return None;
-            }
+            Stance::Busy => return None,
             Stance::Idle => None,
             Stance::Blocked { call, .. } => barrier_of(&call),
         };

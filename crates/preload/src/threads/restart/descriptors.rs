@@ -32,8 +32,7 @@ enum Source {
 pub struct Descriptors(Vec<(RawFd, FdFlags, Source)>);
 
 fn open_files() -> Vec<(RawFd, Stat)> {
-    let entries = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    let numbers: Vec<RawFd> = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect();
+    let numbers = lockclock_sys::descendants::numbered(c"/proc/self/fd");
     numbers.into_iter().filter_map(|number| Some((number, fstat(borrow(number)).ok()?))).collect()
 }
 

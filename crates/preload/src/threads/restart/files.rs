@@ -148,10 +148,10 @@ pub fn before_write(file: RawFd, offset: Option<u64>, length: usize) {
     }
 }
 
-/// To be told before the program starts another.
-pub fn before_spawn() {
+/// To be told before the program makes a change that is no call of [`CHANGES`].
+pub fn before(change: Change) {
     if is_active() {
-        runtime::privately(|| announce(Change::Irreversible("ran another program".into())));
+        runtime::privately(|| announce(change));
         hold_lease();
     }
 }

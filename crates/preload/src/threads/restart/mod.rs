@@ -4,9 +4,11 @@
 //! the kernel knows: its `threads`' registers, its `descriptors`, and the rest of its `surroundings`. A new process,
 //! which has loaded the same files at the same addresses, overwrites itself with that memory by a `script`, and carries
 //! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to `files` before it is made.
+//! All this holds for a `rank` too.
 
 mod descriptors;
 pub mod files;
+pub mod rank;
 mod script;
 mod surroundings;
 mod threads;
@@ -30,7 +32,7 @@ static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
 /// The name of the warden's socket, and the connection on which the program's thread speaks to it.
 static DOOR: Mutex<String> = Mutex::new(String::new());
 static CONTROL: AtomicI32 = AtomicI32::new(-1);
-/// How often the program's thread has been asked to pause.
+/// How often a thread has been asked to pause.
 static REQUESTS: AtomicU64 = AtomicU64::new(0);
 
 /// Whether the job restarts.
@@ -85,13 +87,15 @@ pub fn greet() {
     }
     descriptors::note_inherited();
     threads::find_id_word();
+    threads::find_loaders_data();
+    crate::owners::start_counting();
     IS_ACTIVE.store(true, Relaxed);
 }
 
 /// To be called by the program's thread, before it runs.
 pub fn start() {
     if is_active() {
-        pause::on_pause(stand_still);
+        pause::on_pause(if rank::is_rank() { || rank::take_pause(stand_still) } else { stand_still });
         trap::keep_signal(PAUSE_SIGNAL, handle, libc::SA_RESTART);
         signals::Signals::blocked().without(PAUSE_SIGNAL).block();
         runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
@@ -107,13 +111,14 @@ pub fn leave() {
 }
 
 extern "C" fn handle(_: c_int, _: &siginfo_t, _: &mut ucontext_t) {
-    if !signals::is_programs_thread() {
-        return threads::halt();
-    }
     REQUESTS.fetch_add(1, Relaxed);
-    // Once its routine has returned, libc is taking the thread apart.
-    if in_program() || runtime::inside() {
-        pause::request();
+    match signals::is_programs_thread() {
+        // A rank's other threads go on last in a copy, so they must hold nothing of the runtime's.
+        false if rank::is_rank() && pause::is_busy() => {}
+        false => threads::halt(),
+        true if rank::is_rank() || in_program() || runtime::inside() => pause::request(),
+        // Once its routine has returned, libc is taking the thread apart.
+        true => {}
     }
 }
 
@@ -156,13 +161,14 @@ fn prepare() {
         remote::forget_nodes();
         super::atomics::spinning::restart();
         drop(ask_control(&FromWorker::Running(signals::own_thread())));
+        rank::is_rank().then(threads::release);
     });
 }
 
 /// In the copy: tells the kernel all that it knew of the original. Gives the description of the new line.
 fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     surroundings.restore_signals();
-    threads::release();
+    (!rank::is_rank()).then(threads::release);
     let (control, door, line): (RawFd, String, String) = script::take_handover();
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // The first number in a line's description is no descriptor.

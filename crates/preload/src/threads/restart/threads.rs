@@ -3,7 +3,7 @@
 //! The program's thread signals each of the others, whose handler then waits. The kernel has put that thread's
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
-use crate::threads::signals;
+use crate::threads::{image, signals};
 use lockclock::next;
 use lockclock::runtime::Deadline;
 use lockclock_sys::warden::PAUSE_SIGNAL;
@@ -11,6 +11,8 @@ use rustix::fs::{Mode, OFlags, RawDir};
 use rustix::thread::futex;
 use std::arch::{asm, naked_asm};
 use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, AtomicU32, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
@@ -40,6 +42,7 @@ static COUNT: AtomicUsize = AtomicUsize::new(0);
 static ROUND: AtomicU32 = AtomicU32::new(0);
 /// Where in its record of a thread libc keeps the thread's id.
 static ID_OFFSET: AtomicUsize = AtomicUsize::new(0);
+static LOADERS_DATA: OnceLock<Range<usize>> = OnceLock::new();
 
 /// Learns where libc keeps a thread's id, by asking for the clock of a record whose words are numbered. To search a real
 /// record for the id will not do: half of a pointer can be the same number.
@@ -57,6 +60,23 @@ pub fn find_id_word() {
     let is_id = || unsafe { *((own_record() + offset) as *const i32) } == signals::own_thread();
     assert!(offset < size_of::<Record>() && is_id(), "libc keeps each thread's id in its record");
     ID_OFFSET.store(offset, SeqCst);
+}
+
+/// Notes where the system's loader keeps its locks.
+pub fn find_loaders_data() {
+    let code = image::loaders_code();
+    let loader = image::objects().into_iter().find(|object| object.extent().contains(&code.start));
+    LOADERS_DATA.get_or_init(|| loader.map_or(0..0, |it| it.span(libc::PF_W)));
+}
+
+/// Whether a thread that stands still, or the caller, holds a lock that knows it by its id, as the loader's do.
+fn is_any_owner() -> bool {
+    let data = LOADERS_DATA.get().expect("it is found before any pause");
+    // SAFETY: the loader's data can be read, and every other thread stands still.
+    let words = unsafe { std::slice::from_raw_parts((data.start / 8 * 8) as *const i32, data.len() / 4) };
+    let is_ours = |id| id == signals::own_thread() || listed().iter().any(|it| it.id.load(SeqCst) == id);
+    let is_held = |mutex: &[i32]| matches!(*mutex, [1..=2, _, owner, _, libc::PTHREAD_MUTEX_RECURSIVE] if is_ours(owner));
+    crate::owners::is_any_held() || words.windows(5).step_by(2).any(is_held)
 }
 
 fn listed() -> &'static [Thread] {
@@ -137,7 +157,7 @@ unsafe extern "C" fn resume(stack: usize) -> ! {
     )
 }
 
-/// For the signal's handler in a thread of the runtime's: waits until [`release`].
+/// For the signal's handler in any thread but the program's: waits until [`release`].
 pub fn halt() {
     let round = ROUND.load(SeqCst);
     let mut wait = || {
@@ -167,9 +187,13 @@ pub fn suspend_all(wait: &mut dyn FnMut()) -> Result<bool, String> {
     while signal_others() != Ok(0) || listed().len() == MAX_THREADS {
         if deadline.has_passed() {
             release();
-            return Err("has a thread of the runtime's that does not stand still".into());
+            return Err("has a thread that does not stand still".into());
         }
         let _ = rustix::thread::nanosleep(&PACE.try_into().expect("it is short"));
+    }
+    if is_any_owner() {
+        release();
+        return Err("is loading a library, or holds a private read-write lock or recursive mutex".into());
     }
     let is_copy = suspend(wait);
     if !is_copy {

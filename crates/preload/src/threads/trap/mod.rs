@@ -20,7 +20,7 @@ mod stubs;
 
 use super::atomics::spinning;
 use super::libraries::loader;
-use super::restart::files;
+use super::restart::{files, rank};
 use super::signals::{self, Signals};
 use super::{atomics, children, image, mappings, output, stop, streams};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
@@ -162,6 +162,7 @@ extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t)
     // SAFETY: the program owes the kernel good pointers.
     let emulated = unsafe {
         match files::is_watched() {
+            _ if rank::is_rank() => masks::keep_open(call, context).or_else(|| rank::consider(call)),
             true => files::concerns(call).then(|| call.make()),
             false => masks::keep_open(call, context)
                 .or_else(|| loader::steer(call, site as usize))
@@ -258,20 +259,30 @@ fn is_futex_wait(operation: usize) -> bool {
     [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET].contains(&(operation as c_int & libc::FUTEX_CMD_MASK))
 }
 
-unsafe fn emulate(call: SystemCall) -> Emulated {
+/// Does a `write` or a `writev`, if it is to the job's output and must be held back.
+///
+/// # Safety
+/// The call's pointers must be good.
+pub unsafe fn write_output(call: SystemCall) -> Emulated {
     let [first, second, third, ..] = call.arguments;
     let bytes = |start: *mut c_void, length| match length {
         0 => &[][..],
         // SAFETY: the caller's pointers are good.
         _ => unsafe { std::slice::from_raw_parts(start.cast::<u8>(), length) },
     };
+    if call.number == libc::SYS_write {
+        return output::write(first as c_int, std::iter::once_with(|| bytes(second as _, third)));
+    }
+    // SAFETY: as above.
+    let pieces = unsafe { pointers::vectors(second, third) };
+    output::write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
+}
+
+unsafe fn emulate(call: SystemCall) -> Emulated {
+    let [first, second, third, ..] = call.arguments;
     match call.number {
-        libc::SYS_write => output::write(first as c_int, std::iter::once_with(|| bytes(second as _, third))),
-        libc::SYS_writev => {
-            // SAFETY: as above.
-            let pieces = unsafe { pointers::vectors(second, third) };
-            output::write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
-        }
+        // SAFETY: the caller's pointers are good.
+        libc::SYS_write | libc::SYS_writev => unsafe { write_output(call) },
         // SAFETY: as above.
         libc::SYS_futex => unsafe { atomics::futex::emulate(call) },
         libc::SYS_read if first == 0 => streams::read_input(second),
