@@ -177,3 +177,49 @@ fn openmp_in_fortran_weathers_them_too() {
         weathers(&sandbox, "--seed 2 --faults 2 ./quake 4096");
     }
 }
+
+#[test]
+fn ranks_in_c_weather_them_and_leave_one_by_one() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/unwary_ranks.c");
+    weathers(&sandbox, "--seed 3 --faults 3 --ranks 6 ./unwary_ranks 600");
+}
+
+#[test]
+fn ranks_in_rust_weather_them() {
+    let sandbox = Sandbox::new();
+    sandbox.install("examples/collatz");
+    weathers(&sandbox, "--seed 4 --faults 2 --ranks 3 ./collatz 1000");
+}
+
+#[test]
+fn ranks_read_their_input_once_and_are_resumed_without_those_that_have_left() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/unwary_ranks.c");
+    let start = |folder: &str, options: &str| {
+        let run = format!("../lockclock run --name {} --ranks 6 {options}", sandbox.job_name());
+        sandbox.shell(&format!(
+            "mkdir -p {folder}; cd {folder}; exec {run} -- ../unwary_ranks 400 < ../input >> output"
+        ))
+    };
+    sandbox.shell("seq 99999 > input").finish().success();
+    start("native", "").finish().success();
+    let options = format!("{RESTART} {CHECKPOINTS} --data ../data");
+    let job = start("cluster", &format!("{options} --nodes 4"));
+    kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(2)));
+    let has_left = || fs::read_to_string(sandbox.path("cluster/output")).unwrap().contains("\n140 5 ");
+    eventually("a rank to leave", || has_left().then_some(()));
+    signal(job.pid(), Signal::TERM);
+    let said = job.finish().failure();
+    assert!(said.contains("restart 1: ") && said.contains("with --resume to go on"), "{said}");
+    let said = assert_as_native(&sandbox, start("cluster", &format!("{options} --nodes 3 --resume")), 0);
+    assert!(said.contains("going back to checkpoint"), "{said}");
+}
+
+#[test]
+fn a_rank_whose_second_thread_uses_shared_memory_is_stopped() {
+    let sandbox = Sandbox::new();
+    sandbox.compile_ranks("tests/programs/second_thread.c");
+    let said = sandbox.run(&format!("run --ranks 2 {RESTART} -- ./second_thread")).failure();
+    assert!(said.contains("only a rank's first thread may"), "{said}");
+}

@@ -15,6 +15,9 @@ use std::time::Duration;
 
 /// Names the warden's socket, in the abstract namespace.
 pub const VARIABLE: &str = "LOCKCLOCK_WARDEN";
+/// Set if SIGTERM is to make the job take a last checkpoint. Slurm sends that to every process, so nodes and workers must
+/// outlive it. They pass it on to their warden.
+pub const ADJOURNS_VARIABLE: &str = "LOCKCLOCK_ADJOURNS";
 /// Asks a worker to stand still. Linux never raises this one, and several that are pending count as one.
 pub const PAUSE_SIGNAL: c_int = libc::SIGSTKFLT;
 /// How the names of the memory files begin that a worker shares with its node.

@@ -1,23 +1,38 @@
 //! `srun lockclock run`, in a real Slurm cluster on loopback.
 
 use crate::support::*;
-use lockclock_tests::{eventually, installed};
+use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, signal};
+use lockclock_workloads::chaos::Network;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+struct Site {
+    _daemons: Running,
+    _network: Network,
+    sandbox: Sandbox,
+}
+
+impl Site {
+    fn new() -> Option<Self> {
+        installed(&["munged", "slurmctld", "slurmd", "srun"]).then_some(())?;
+        let (sandbox, (_network, addresses)) = (furnished(), own_addresses(4));
+        let _daemons = start_script(&sandbox, "slurm.sh", format!("{} {addresses}", free_ports()));
+        let site = Self { _daemons, _network, sandbox };
+        eventually("Slurm's settings", || site.sandbox.path("slurm/slurm.conf").exists().then_some(()));
+        let is_idle = || site.run("sinfo -ho %D -t idle").finish().stdout == "4\n";
+        eventually("Slurm's machines", || is_idle().then_some(()));
+        Some(site)
+    }
+
+    fn run(&self, command: &str) -> Running {
+        self.sandbox.shell(&format!("export SLURM_CONF=$PWD/slurm/slurm.conf; exec {command}"))
+    }
+}
+
 #[test]
 fn a_step_needs_no_option_and_survives_a_machine() {
-    if !installed(&["munged", "slurmctld", "slurmd", "srun"]) {
-        return;
-    }
-    let sandbox = furnished();
-    let (_network, addresses) = own_addresses(4);
-    let _cluster = start_script(&sandbox, "slurm.sh", format!("{} {addresses}", free_ports()));
-    let slurm =
-        |command: &str| sandbox.shell(&format!("export SLURM_CONF=$PWD/slurm/slurm.conf; exec {command}"));
-    eventually("Slurm's settings", || sandbox.path("slurm/slurm.conf").exists().then_some(()));
-    eventually("Slurm's machines", || (slurm("sinfo -ho %D -t idle").finish().stdout == "4\n").then_some(()));
-
+    let Some(site) = Site::new() else { return };
+    let (sandbox, slurm) = (&site.sandbox, |command: &str| site.run(command));
     let finished = slurm("srun -N4 -n8 --no-kill ./lockclock run --ranks 8 -- ./counter 25").finish();
     assert_eq!(finished.stderr, "");
     assert_eq!(finished.success(), "total 200\n");
@@ -30,6 +45,31 @@ fn a_step_needs_no_option_and_survives_a_machine() {
     assert_eq!(fragile.status.code(), Some(5));
 
     let launch = |arguments: &str| slurm(&format!("srun -N4 --no-kill ./lockclock run {arguments}"));
-    image_despite_a_death(&sandbox, RANKS, launch, |status| node_pid(status, 0));
-    image_despite_a_death(&sandbox, THREADS, launch, |status| node_pid(status, 1));
+    image_despite_a_death(sandbox, RANKS, launch, |status| node_pid(status, 0));
+    image_despite_a_death(sandbox, THREADS, launch, |status| node_pid(status, 1));
+}
+
+#[test]
+fn a_job_that_restarts_outlives_the_first_machine_and_takes_a_last_checkpoint_when_cancelled() {
+    let Some(site) = Site::new() else { return };
+    let sandbox = &site.sandbox;
+    sandbox.compile("tests/programs/patient.c", &[]);
+    let start = |options: &str| {
+        let restart = format!("--on-failure restart --failure-timeout 2s --name {}", sandbox.job_name());
+        site.run(&format!("srun -N4 --no-kill ./lockclock run {restart} {options} -- ./patient"))
+    };
+    let job = start("--checkpoint-every 1h --data data");
+    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    site.run("scancel --me").finish().success();
+    let cancelled = job.finish();
+    assert!(cancelled.stderr.contains("stopped at checkpoint 1;"), "{cancelled:?}");
+    assert_eq!(cancelled.stdout, "begun\n");
+
+    let job = start("--checkpoint-every 200ms --data data --resume");
+    let status = await_workers(sandbox, 1);
+    signal(parent(node_pid(&status, 0)), Signal::KILL);
+    eventually("a restart", || job.stderr().contains("was lost; going back to checkpoint").then_some(()));
+    stop(sandbox);
+    let finished = job.finish();
+    assert!(finished.stdout == "done\n" && !finished.stderr.contains("ready"), "{finished:?}");
 }

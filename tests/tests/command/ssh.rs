@@ -33,11 +33,6 @@ impl Site {
     }
 }
 
-fn parent(pid: u32) -> u32 {
-    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap().parse().unwrap()
-}
-
 #[test]
 fn input_output_arguments_environment_and_status_cross_the_connection() {
     let Some(site) = Site::new() else { return };

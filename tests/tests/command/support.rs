@@ -77,6 +77,11 @@ pub fn await_workers(sandbox: &Sandbox, count: usize) -> Value {
     })
 }
 
+pub fn parent(pid: u32) -> u32 {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap().parse().unwrap()
+}
+
 pub fn node_pid(status: &Value, slot: usize) -> u32 {
     status["nodes"][slot]["pid"].as_u64().unwrap() as u32
 }

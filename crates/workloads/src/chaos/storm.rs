@@ -131,7 +131,10 @@ impl Storm {
         let (native, folder) = (top.join("native"), top.join("cluster"));
         println!("seed {seed}, logs in {}", top.display());
         let mut program = self.program.clone();
-        program[0] = fs::canonicalize(&program[0]).map_or(program[0].clone(), Into::into);
+        // Links are not followed: Python finds its packages by the name that it was started with.
+        if Path::new(&program[0]).is_file() {
+            program[0] = std::path::absolute(&program[0])?.into();
+        }
         let mut command = self.clean_run(lockclock, &program[0]);
         command.args(&program[1..]).stdin(Stdio::null()).stdout(prepare(&native)?).stderr(Stdio::null());
         let native = Remains::gather(command.current_dir(native.join("work")).status()?.code(), &native)?;

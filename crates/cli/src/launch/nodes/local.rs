@@ -9,9 +9,10 @@ use lockclock_node::control::{self, Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Exit;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants, reap_orphans};
+use lockclock_sys::warden::ADJOURNS_VARIABLE;
 use rustix::io::{FdFlags, fcntl_setfd};
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
-use signal_hook::consts::SIGKILL;
+use signal_hook::consts::{SIGKILL, SIGTERM};
 use std::ffi::OsString;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
@@ -43,6 +44,14 @@ impl NodeOptions {
         let connection = unsafe { UnixStream::from_raw_fd(self.connection) };
         fcntl_setfd(&connection, FdFlags::CLOEXEC)?;
         crate::logging::start(format!("node {}", self.slot))?;
+        if let Some(warden) = process::getppid().filter(|_| std::env::var_os(ADJOURNS_VARIABLE).is_some()) {
+            // SAFETY: the handler makes one system call.
+            unsafe {
+                signal_hook::low_level::register(SIGTERM, move || {
+                    _ = process::kill_process(warden, Signal::TERM)
+                })
+            }?;
+        }
         crate::heap::start_prefaulter();
         lockclock_node::serve(Slot(self.slot), connection, &self.program)?;
         Ok(0)

@@ -68,6 +68,8 @@ impl Running {
         environment.extend(
             [(socket::VARIABLE, status), (warden::VARIABLE, &door.name)].map(|it| (it.0.into(), it.1.into())),
         );
+        environment
+            .extend(term.warden.folder.as_ref().map(|_| (warden::ADJOURNS_VARIABLE.into(), "1".into())));
         let input = if term.place() == 0 { input::pipe(term, input_read)?.into() } else { Stdio::null() };
         let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
         let style = Style {

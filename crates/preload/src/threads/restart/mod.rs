@@ -21,6 +21,7 @@ use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::descriptor::out_of_the_way;
 use lockclock_sys::warden::{self, FromWorker, PAUSE_SIGNAL, ToWorker, encode};
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::process;
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
 use std::sync::Mutex;
@@ -29,6 +30,7 @@ use std::{env, io};
 use surroundings::Surroundings;
 
 static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
+static ADJOURNS: AtomicBool = AtomicBool::new(false);
 /// The name of the warden's socket, and the connection on which the program's thread speaks to it.
 static DOOR: Mutex<String> = Mutex::new(String::new());
 static CONTROL: AtomicI32 = AtomicI32::new(-1);
@@ -89,6 +91,7 @@ pub fn greet() {
     threads::find_id_word();
     threads::find_loaders_data();
     crate::owners::start_counting();
+    ADJOURNS.store(env::var_os(warden::ADJOURNS_VARIABLE).is_some(), Relaxed);
     IS_ACTIVE.store(true, Relaxed);
 }
 
@@ -97,6 +100,9 @@ pub fn start() {
     if is_active() {
         pause::on_pause(if rank::is_rank() { || rank::take_pause(stand_still) } else { stand_still });
         trap::keep_signal(PAUSE_SIGNAL, handle, libc::SA_RESTART);
+        if ADJOURNS.load(Relaxed) && runtime::action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL {
+            trap::keep_signal(libc::SIGTERM, handle_termination, libc::SA_RESTART);
+        }
         signals::Signals::blocked().without(PAUSE_SIGNAL).block();
         runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
     }
@@ -120,6 +126,18 @@ extern "C" fn handle(_: c_int, _: &siginfo_t, _: &mut ucontext_t) {
         // Once its routine has returned, libc is taking the thread apart.
         true => {}
     }
+}
+
+/// Only the program's own SIGTERM ends it. Any other asks for a last checkpoint.
+extern "C" fn handle_termination(signal: c_int, info: &siginfo_t, _: &mut ucontext_t) {
+    // SAFETY: this signal always has a sender.
+    if unsafe { info.si_pid() } == process::getpid().as_raw_pid() || !runtime::joined() {
+        trap::restore_default(signal);
+        return signals::raise(signal);
+    }
+    REQUESTS.fetch_add(1, Relaxed);
+    let warden = net::sockopt::socket_peercred(borrow(CONTROL.load(Relaxed)));
+    let _ = warden.and_then(|warden| process::kill_process(warden.pid, process::Signal::TERM));
 }
 
 /// Does what the warden says, until it says go.

@@ -81,6 +81,11 @@ pub fn keep_signal(
     change_action(signal, |action| *action = Action { handler: handler as usize, flags, ..*action });
 }
 
+/// Has the kernel do with a signal what it would by itself.
+pub fn restore_default(signal: c_int) {
+    change_action(signal, |action| action.handler = libc::SIG_DFL);
+}
+
 /// Lets the calling thread's system calls through again.
 pub fn stop_watching() {
     // SAFETY: it takes no pointer.
