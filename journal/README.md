@@ -143,4 +143,5 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Biased locks](112-biased-locks.md)
 - [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
 - [Two bugs in going back](124-two-bugs-in-going-back.md)
+- [Ranks go back too](125-ranks-go-back-too.md)
 - [The second independent check](130-the-second-independent-check.md)

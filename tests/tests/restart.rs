@@ -1,6 +1,6 @@
 //! `--on-failure restart`: programs with no handling of failure end as they do natively, though machines die.
 
-use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, signal};
+use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, repository, signal};
 use serde_json::Value;
 use std::fs;
 
@@ -222,4 +222,18 @@ fn a_rank_whose_second_thread_uses_shared_memory_is_stopped() {
     sandbox.compile_ranks("tests/programs/second_thread.c");
     let said = sandbox.run(&format!("run --ranks 2 {RESTART} -- ./second_thread")).failure();
     assert!(said.contains("only a rank's first thread may"), "{said}");
+}
+
+#[test]
+fn devito_weathers_them_with_a_kernel_that_it_has_compiled() {
+    let python =
+        std::env::var("DEVITO_PYTHON").unwrap_or("a Python with Devito, named by DEVITO_PYTHON".into());
+    if installed(&[&python]) {
+        let sandbox = Sandbox::new();
+        fs::copy(repository().join("examples/devito/shot.py"), sandbox.path("shot.py")).unwrap();
+        let storm = "chaos restart --failure-timeout 2s --machines 5 --seed 5 --faults 3 --rerun-children";
+        let variables = "TMPDIR=$PWD DEVITO_LANGUAGE=openmp OMP_NUM_THREADS=4";
+        let job = sandbox.shell(&format!("{variables} ./lockclock {storm} {python} $PWD/shot.py 64 3000"));
+        assert!(job.finish().success().contains("PASSED"));
+    }
 }
