@@ -90,6 +90,7 @@ impl<D: Driver> Conductor<'_, D> {
             let reason = ending.map(|it| it.reason.unwrap_or("a worker could not be brought back".into()));
             return Err(stop(reason.unwrap_or(what)));
         }
+        info!(incarnation = incarnation.number, "the workers run");
         Ok(())
     }
 

@@ -7,7 +7,8 @@
 use super::{CheckpointId, ShareId};
 use crate::WorkerId;
 use lockclock_memory::{PAGE_SIZE, Page, PageBytes};
-use serde::{Deserialize, Serialize};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -34,10 +35,25 @@ pub struct Share {
 pub struct Piece {
     id: ShareId,
     base: Option<ShareId>,
-    keys: Vec<Key>,
-    bytes: ByteBuf,
+    pages: Vec<(Key, Contents)>,
     /// In the last piece: the pages that are gone, and the processes.
     rest: Option<(Vec<Key>, BTreeMap<WorkerId, ByteBuf>)>,
+}
+
+/// A page's bytes, which are copied only as they are sent. So pieces that wait for the network take no room.
+struct Contents(Arc<PageBytes>);
+
+impl Serialize for Contents {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0[..])
+    }
+}
+
+impl<'de> Deserialize<'de> for Contents {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = Arc::<[u8]>::from(<&[u8]>::deserialize(deserializer)?);
+        bytes.try_into().map(Self).map_err(|_| D::Error::custom("it is not as long as a page"))
+    }
 }
 
 /// Those that one warden keeps.
@@ -92,8 +108,8 @@ impl Share {
         let (last, bytes) = (new.len() / PIECE_PAGES, (new.len() * PAGE_SIZE) as u64);
         let pieces = (0..=last).map(move |index| {
             let pages = new[index * PIECE_PAGES..].iter().take(PIECE_PAGES);
-            let (keys, bytes): (_, Vec<&[u8]>) = pages.map(|&(key, bytes)| (*key, &bytes[..])).unzip();
-            Piece { id, base, keys, bytes: bytes.concat().into(), rest: rest.take_if(|_| index == last) }
+            let pages = pages.map(|&(key, bytes)| (*key, Contents(bytes.clone()))).collect();
+            Piece { id, base, pages, rest: rest.take_if(|_| index == last) }
         });
         (pieces, bytes)
     }
@@ -118,10 +134,10 @@ impl Shares {
     }
 
     /// Takes the next piece of a share.
-    pub fn take(&mut self, Piece { id, base, keys, bytes, rest }: Piece) {
+    pub fn take(&mut self, Piece { id, base, pages, rest }: Piece) {
         let base = || base.map_or_else(Share::default, |base| Share::clone(&self.whole[&base]));
         let mut share = self.partial.remove(&id).unwrap_or_else(base);
-        share.pages.extend(keys.into_iter().zip(bytes.as_chunks().0.iter().map(|bytes| Arc::new(*bytes))));
+        share.pages.extend(pages.into_iter().map(|(key, contents)| (key, contents.0)));
         let Some((gone, processes)) = rest else { return drop(self.partial.insert(id, share)) };
         gone.iter().for_each(|key| drop(share.pages.remove(key)));
         self.insert(id, Arc::new(Share { processes, ..share }));

@@ -21,7 +21,7 @@ const MIN_PATIENCE: Duration = Duration::from_millis(500);
 pub enum Message {
     Beat(Box<Beat>),
     /// In the incarnation of the beat with which the connection began.
-    Note(Note),
+    Note(Box<Note>),
 }
 
 /// All that is needed to reach another warden of the job.
@@ -92,8 +92,9 @@ impl Network {
 
     fn carry(&self, machine: u16, first: Beat, notes: Receiver<Note>) -> io::Result<()> {
         let mut stream = self.connect(machine, 2 * self.timeout)?;
-        let mut messages =
-            [Message::Beat(Box::new(first))].into_iter().chain(notes.into_iter().map(Message::Note));
+        let mut messages = [Message::Beat(Box::new(first))]
+            .into_iter()
+            .chain(notes.into_iter().map(Box::new).map(Message::Note));
         messages.try_for_each(|message| stream.send(&encode(&message)))
     }
 }

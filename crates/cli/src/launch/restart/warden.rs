@@ -151,7 +151,9 @@ fn hear(warden: &Arc<Warden>, messages: &mut dyn Iterator<Item = Message>) {
                 };
                 sender = warden.term().filter(is_its).map(|term| (from, term));
             }
-            (Message::Note(note), Some((from, term))) => _ = term.with(|state| term.take(state, *from, note)),
+            (Message::Note(note), Some((from, term))) => {
+                _ = term.with(|state| term.take(state, *from, *note))
+            }
             (Message::Note(_), None) => return,
         }
     }
