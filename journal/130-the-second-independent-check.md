@@ -87,7 +87,7 @@ repeat it. Other work on that computer was killing processes, so it may have bee
 
 **GNU `sort --parallel=4` crashes now and then**: in 6 runs of 48 under `auto`, and 5 of 168 under `release`, with no warning. That is within the
 memory model. Helgrind shows, natively, a word that is written under one mutex and read under another. So the test that ran `sort` was unsound, and no
-longer runs it.
+longer runs it. [Entry 160](160-serial-sections.md) has the cure, and the test is back.
 
 ## Where the check itself changed
 

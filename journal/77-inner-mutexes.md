@@ -50,6 +50,8 @@ The oracle also excused a lost page after two rewrites, where the memory model a
 GNU sort 9.1 with `--parallel=8` on three nodes now sorts a file of 100 MB to the standard output, with the same bytes as natively. It took
 54 s against 2.2 s, on 32 cores at a load of about 60. Its threads take turns at the last merge, and each fetches the whole text a page at a time.
 
+That was luck in part: it has a race, which [entry 160](160-serial-sections.md) deals with.
+
 Threads used to write each line of `stdout` by itself. They now buffer as their creator does, and every synchronisation still flushes.
 On 20 MB, in turns and at a load of 75, that took 12.5 and 17.4 s against 23.7 and 24.7 s.
 

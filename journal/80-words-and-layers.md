@@ -42,3 +42,15 @@ The fourth row is `golden::a_quiet_lock`, built without optimisation and run und
 nothing was removed; one of the seven is `types/limits.rs`, which came in between. What is gained is that each file is about one
 thing. The count will fall only when mechanisms go: a quiet section still passes through circles, pledges, lulls, delegations,
 silent stores and sweeps, each to find that it has nothing to do.
+
+**That guess was wrong too.** Circles and pledges went with the shared image, and others came: owned pages, seats, biased locks and
+asking ahead. At b9e4f07 `protocol` has 160 files, and the same count for one quiet section is 82.
+
+**Speed** was measured later, on an idle machine of 32 cores, without link-time optimisation. The second commit is the last before any
+work on speed, so it also has Noise, the log, the checks on messages and the repairs to threads. These are sections a second on 8 nodes,
+under `stop`: medians and ranges of seven alternate runs of 4 s.
+
+| | fc1533c | 9ad48b2 | |
+|---|---|---|---|
+| `records`, 64 workers | 127,366 (113,385 to 139,898) | 125,603 (113,814 to 140,995) | 0.99 |
+| `hot` | 7,792 (7,392 to 8,032) | 7,752 (7,304 to 8,360) | 0.99 |

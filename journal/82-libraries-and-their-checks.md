@@ -35,3 +35,6 @@ load averages of 41 to 67:
 The wait is halved because link-time optimisation ran on one core. The work is hardly less, so a machine of few cores
 should expect to gain little; that was not measured. In further runs the demonstration itself took 220 to 290 s of
 processor time, and the build 480 s, of which `protocol` is the largest part with 70.
+
+On an idle machine of 32 cores, one run of each gave 196 s for fc1533c and 76 s for 755ba90, of which building was 170 s and 48 s. Processor
+time was 717 s and 704 s. By then the demonstration was the OpenMP program that restarts.

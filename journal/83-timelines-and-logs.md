@@ -31,8 +31,8 @@ These are sections a second, of 12 workers on 3 nodes kept to 6 cores, in 7 alte
 | `records` | 23,268 (15,596 to 47,999) | 30,221 (15,180 to 32,055) | 27,648 (15,406 to 34,387) |
 | `hot` | 28,025 (18,866 to 42,749) | 28,151 (21,440 to 42,376) | 27,487 (15,479 to 36,308) |
 
-The noise is far larger than any difference, so this cannot show that either is within 5%. That they are free when off rests on
-the code: a call tests an `Option` twice, a log statement compares one global level, and the ring is never touched.
+The noise is far larger than any difference, so this cannot show that either is within 5%. [Later runs](80-words-and-layers.md) do, with both off.
+The code agrees: a call tests an `Option` twice, a log statement compares one global level, and the ring is never touched.
 A loop of `lockclock_alive` took 2.5, 3.2 and 3.5 µs of the worker's processor for each call, and 3.0, 3.5 and 3.6 µs when traced.
 
 A section takes 311 bytes of file in `records`, and 301 in `hot`. Interning the slices' names would shrink that, and was not tried.
