@@ -1,7 +1,7 @@
 //! Atomic instructions, fences and futexes, and what C++ and Rust build on them.
 
 use super::{EVERY_CONSISTENCY, Program};
-use lockclock_tests::{Signal, eventually, signal};
+use lockclock_tests::{Signal, eventually, installed, signal};
 use std::collections::{BTreeMap, BTreeSet};
 
 #[test]
@@ -86,6 +86,9 @@ fn futexes_wait_wake_and_time_out() {
 
 #[test]
 fn shared_pointers_promises_and_latches_work() {
+    if !installed(&["c++"]) {
+        return;
+    }
     let program = Program::with_flags("atomics/standard.cpp", &["-std=c++20"]);
     for part in ["shared-pointers", "promises", "latches", "waits", "stop-tokens", "atomic-pointers"] {
         program.compare_under(&["auto", "release"], part);
