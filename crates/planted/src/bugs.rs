@@ -74,6 +74,22 @@ pub enum Bug {
     SeatWaitsForEver,
     /// A barrier ends while the changes to lent pages are still on their way.
     BarrierOvertakesUpdates,
+    /// A node of a mesh lets its members go before it has had the updates that were sent to it.
+    MeshOvertakesUpdates,
+    /// A mesh does not wait for the updates to nodes outside it.
+    MeshForgetsOtherBorrowers,
+    /// A mesh passes in one exchange, though a node that lacks its updates has outsiders that are awake.
+    MeshIgnoresOutsiders,
+    /// A sealed node lets a joiner or a new thread run.
+    SealIgnored,
+    /// A node that closes its mesh takes the members to the registry that others may have counted.
+    MeshEntryTakenBack,
+    /// A worker that has used a lock passes a barrier on a mesh, without a round.
+    MeshTakenAfterLock,
+    /// A mesh is not closed when a stranger comes to its barrier.
+    MeshIgnoresStrangers,
+    /// A mesh's member leaves before its node's last signals have been received.
+    LeavesBeforeItsSignals,
     /// A merge copies the whole frame into the image, over the unlocked writes that have yet to be found.
     MergeBuriesUnlockedWrite,
     /// An eviction drops the twin of a page that a worker is writing.

@@ -38,6 +38,8 @@ tally! {
     barriers,
     /// Barriers that were passed on a seat.
     meetings,
+    /// Barriers that were passed on a mesh.
+    mesh_meetings,
     /// Pages that passed from one owner to another.
     pages_yielded,
     /// Pages that were lent.

@@ -29,6 +29,10 @@ impl Arrivals {
         *gathered
     }
 
+    pub fn has_waiters(&self, barrier: Barrier) -> bool {
+        self.gathered.contains_key(&barrier)
+    }
+
     /// Gives where a worker waited and the round that it needs, if it came in this epoch.
     pub fn remove(&mut self, worker: WorkerId) -> Option<(Barrier, RoundNumber)> {
         let (barrier, round) = self.workers.remove(&worker)?;

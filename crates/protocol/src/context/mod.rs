@@ -109,6 +109,8 @@ pub struct Counters {
     pub locks_forgotten: u64,
     /// Barrier rounds that it took part in.
     pub rounds: u64,
+    /// Barriers that were passed on meshes whose first node it is.
+    pub mesh_meetings: u64,
 }
 
 pub(crate) struct Context {

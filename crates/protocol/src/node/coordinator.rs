@@ -6,6 +6,7 @@
 //! is logged only after a round too. The coordinator keeps nothing that matters: a new epoch has a new one, and agents
 //! ask again.
 
+use crate::barrier::Founder;
 use crate::barrier::arrivals::{Arrivals, RoundNumber};
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
@@ -58,10 +59,11 @@ pub(crate) struct Coordinator {
     round: Option<Round>,
     next: Waiting,
     arrivals: Arrivals,
+    founder: Founder,
     /// Workers at barriers whose writes have yet to reach some borrower.
     updating: BTreeSet<WorkerId>,
-    /// The teams that the registry has let through and that may wait for those, each with the round that it needs.
-    passed: Vec<(RoundNumber, Vec<Reply>)>,
+    /// The teams that the registry has let through and that may wait for those, each with its barrier and the round that it needs.
+    passed: Vec<(Option<Barrier>, RoundNumber, Vec<Reply>)>,
     /// Barriers that have passed since the last round began. Now and then one is run, to move the low watermark on.
     roundless: u32,
     /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
@@ -102,7 +104,7 @@ impl Coordinator {
         match message {
             ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
             ToCoordinator::Arrivals(arrivals) => {
-                arrivals.into_iter().for_each(|arrival| self.arrive(arrival, registry))
+                arrivals.into_iter().for_each(|arrival| self.arrive(arrival, registry, cx))
             }
             ToCoordinator::Spawns { creator, number, starts } => {
                 let threads = starts.into_iter().map(|start| self.place(start, registry, cx)).collect();
@@ -121,6 +123,8 @@ impl Coordinator {
             ToCoordinator::WantRound(node) => {
                 self.next.answers.push((node, (WorkerId::CHECKPOINTER, 0, Ok(Answer::Done))))
             }
+            ToCoordinator::Stepped => self.roundless = cx.job.limits.barriers_per_round,
+            ToCoordinator::MeshClosed { barrier, meetings } => self.founder.handle_closed(barrier, meetings),
             ToCoordinator::Recovered => {
                 self.recovered += 1;
                 if self.recovered == cx.view.members.len() {
@@ -153,18 +157,25 @@ impl Coordinator {
                 _ => now.push(reply),
             }
         }
-        self.passed.extend(teams.into_values().map(|(needed, replies)| (needed.max(least), replies)));
+        self.passed.extend(
+            teams.into_iter().map(|(barrier, (needed, replies))| (barrier, needed.max(least), replies)),
+        );
         self.let_through(now, cx);
         self.advance(registry, cx);
     }
 
     /// Gives the answers that are due `now`, and those of the teams that wait for neither borrowers nor a round.
     fn let_through(&mut self, mut now: Vec<Reply>, cx: &mut Context) {
-        for (needed, replies) in std::mem::take(&mut self.passed) {
+        for (barrier, needed, replies) in std::mem::take(&mut self.passed) {
             if replies.iter().any(|(_, (worker, ..))| self.updating.contains(worker)) {
-                self.passed.push((needed, replies));
+                self.passed.push((barrier, needed, replies));
             } else {
                 self.roundless += 1;
+                if let Some(barrier) = barrier {
+                    let team = replies.iter().map(|&(node, (worker, ..))| (node, worker)).collect();
+                    let is_plain = needed == 0 && !self.arrivals.has_waiters(barrier);
+                    self.founder.handle_meeting(barrier, team, is_plain, cx);
+                }
                 self.waiting_for(needed).map_or(&mut now, |round| &mut round.answers).extend(replies);
             }
         }
@@ -195,8 +206,9 @@ impl Coordinator {
         (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))
     }
 
-    fn arrive(&mut self, arrival: Arrival, registry: &Registry) {
+    fn arrive(&mut self, arrival: Arrival, registry: &Registry, cx: &mut Context) {
         let Arrival { worker, number, barrier, needs_round, is_updating } = arrival;
+        self.founder.handle_arrival(barrier, cx);
         self.updating.extend(is_updating.then_some(worker));
         let (gathered, round) =
             self.arrivals.add(worker, barrier, if needs_round { self.begun + 1 } else { 0 });
@@ -211,11 +223,11 @@ impl Coordinator {
         (start.bytes, cx.view.node_for(place, &cx.job))
     }
 
-    fn admit(&mut self, ask: Ask, registry: &Registry, cx: &Context) {
+    fn admit(&mut self, ask: Ask, registry: &Registry, cx: &mut Context) {
         match ask {
             Ask::Question(worker, number, Question::Barrier(barrier)) => {
                 let arrival = Arrival { worker, number, barrier, needs_round: true, is_updating: false };
-                self.arrive(arrival, registry)
+                self.arrive(arrival, registry, cx)
             }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)

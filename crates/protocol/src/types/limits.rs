@@ -97,6 +97,8 @@ limits! {
 
     /// Barriers that pass without a round before one is run beside them, so that the low watermark moves on.
     barriers_per_round: u32 = 32, 2;
+    /// So many machines of a mesh tell each other of their arrivals directly. More do so in stages, of a hop each.
+    widest_stage: usize = 16, 2;
 
     // Shards.
 

@@ -9,6 +9,7 @@ mod error;
 mod form;
 mod lock;
 mod mail;
+mod mesh;
 mod page;
 mod purpose;
 pub mod request;
@@ -21,6 +22,7 @@ pub use error::{Inconsistency, PeerError};
 pub(crate) use form::WellFormed;
 pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 pub use mail::{Mail, Peer};
+pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use page::{
     Borrowing, Claim, Claimed, Fetched, Lent, Surrender, ToPageHome, ToPageUser, Transfer, Update,
 };
@@ -82,6 +84,8 @@ pub enum Message {
     },
     /// About the data folders.
     Disk(DiskMessage),
+    /// To another node of a team that has a mesh.
+    Mesh(MeshId, ToMesh),
 }
 
 /// To a condition variable's home. Each is answered by [`Message::Done`].
@@ -131,6 +135,15 @@ pub enum ToCoordinator {
     Flushed,
     /// This node's checkpointer is to be answered after a round.
     WantRound(crate::NodeId),
+    /// A mesh has passed so many barriers that a round is due, to move the low watermark on.
+    Stepped,
+    /// A mesh has been closed.
+    MeshClosed {
+        /// The barrier that it served.
+        barrier: Barrier,
+        /// How often its team passed that.
+        meetings: u64,
+    },
 }
 
 /// A worker's arrival at a barrier.
@@ -175,14 +188,20 @@ pub enum FromCoordinator {
     Dismiss,
     /// With `--run-ahead`, a round begins with this: say when every section whose unlock has returned is saved.
     Flush,
+    /// The team that is about to be answered is to meet by itself from now on.
+    FoundMesh(Founding),
+    /// Somebody waits at the registry for this mesh's barrier.
+    CloseMesh(MeshId),
 }
 
 impl Message {
-    /// Whether this holds in any epoch. Discarding a cached page is always safe, and pages stay in use.
+    /// Whether this holds in any epoch. Discarding a cached page is always safe, pages stay in use, and a mesh finishes
+    /// the meeting that it has begun.
     pub(crate) fn is_timeless(&self) -> bool {
         matches!(
             self,
             Self::Mail { .. }
+                | Self::Mesh(..)
                 | Self::PageUser(_, ToPageUser::WriteNotice { .. })
                 | Self::PageHome(_, ToPageHome::Noticed { .. } | ToPageHome::Using(_))
         )

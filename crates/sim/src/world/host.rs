@@ -167,6 +167,7 @@ impl World {
         let counters = engine.map(|engine| engine.counters().clone()).unwrap_or_default();
         self.tally.recalls += counters.pages_surrendered;
         self.tally.pages_yielded += counters.pages_yielded;
+        self.tally.mesh_meetings += counters.mesh_meetings;
         self.tally.pages_lent += counters.pages_lent;
         let member = self.host(slot).node.as_ref().is_some_and(|node| node.status().id.is_some());
         if self.ending.is_none() && (member || self.suspects.is_empty()) {

@@ -1,7 +1,7 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
 use crate::page::Fault;
-use crate::types::call::{Question, Start};
+use crate::types::call::{Outcome, Question, Start};
 use crate::types::job::Exit;
 use crate::wire::RequestId;
 use crate::wire::request::Request;
@@ -48,6 +48,8 @@ pub(super) enum Task {
         question: Question,
         sent: bool,
     },
+    /// For its node not to be sealed. It is then given the registry's answer or, if it is new, is listened to.
+    Wake(Option<Outcome>),
 }
 
 /// A release that waits for all that it depends on to be saved.
@@ -116,9 +118,12 @@ pub(super) struct Client {
 }
 
 impl Client {
-    /// Whether a release that its worker has posted must be seen through before the next request.
+    /// Whether its next request must wait, for a release that it has posted or for a seal.
     pub fn is_behind(&self) -> bool {
-        matches!(self.task, Task::Release(Release { is_posted: true, .. }) | Task::SavePosted(..))
+        matches!(
+            self.task,
+            Task::Release(Release { is_posted: true, .. }) | Task::SavePosted(..) | Task::Wake(_)
+        )
     }
 
     /// The entry of a worker that [has departed](super::Agent::forget_departed). How it ended no longer matters.

@@ -22,6 +22,9 @@ impl Agent {
             Message::FromCoordinator(FromCoordinator::Facts { facts, .. }) => {
                 !facts.iter().any(|fact| matches!(fact, Fact::Spawned(worker, ..) if is_known(worker)))
             }
+            Message::FromCoordinator(FromCoordinator::FoundMesh(founding)) => {
+                founding.nodes.contains(&cx.me) && founding.members.iter().all(is_known)
+            }
             _ => true,
         }
     }

@@ -8,6 +8,7 @@ mod checkpointer;
 mod client;
 mod expects;
 mod locks;
+mod meshes;
 mod pages;
 mod questions;
 mod requests;
@@ -15,13 +16,13 @@ mod spawns;
 mod sweep;
 mod warnings;
 
-use crate::barrier::BarrierUser;
+use crate::barrier::{BarrierUser, Meshes};
 use crate::context::{Context, Output};
 use crate::lock::{CondWaiters, LockStatus, LockUser};
 use crate::node::post::Presence;
 use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
-use crate::types::call::{Answer, Outcome, Refusal};
+use crate::types::call::{Answer, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
 use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
@@ -40,6 +41,7 @@ pub(crate) struct Agent {
     condvars: CondWaiters,
     pages: PageUser,
     barriers: BarrierUser,
+    meshes: Meshes,
     sweep: sweep::Sweep,
     /// Of the workers that have lately created threads.
     paces: BTreeMap<WorkerId, spawns::Pace>,
@@ -135,6 +137,7 @@ impl Agent {
         self.revoke_bias(worker, cx);
         self.condvars.dequeue(worker, cx);
         self.barriers.handle_exit(worker, cx);
+        self.meshes.release(worker);
         self.warnings.forget(worker);
         // If the job ends with this worker, it must not wait for a page that may never come.
         if exit != Exit::Status(0) && cx.job.death_ends_job(worker) {
@@ -162,6 +165,7 @@ impl Agent {
         self.pages.enter(previous, cx);
         cx.resend_requests();
         self.barriers.enter();
+        self.meshes.enter(cx);
         self.ask_again(cx);
         self.locks.enter(cx);
         self.enter_biases(cx);
@@ -260,6 +264,13 @@ impl Agent {
                 return Continue(Task::Dequeue);
             }
             Task::Dequeue if is_answered => (self.condvars.end_wait(worker), Done::default()),
+            Task::Wake(outcome) if self.meshes.unseal(worker) => {
+                outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, Vec::new(), cx));
+                return Continue(Task::Idle);
+            }
+            Task::Question(Question::Leave { .. }) if !self.meshes.release(worker) => {
+                return Break(Some(task));
+            }
             Task::Question(question) if is_answered => {
                 self.ask(worker, question, cx);
                 return Break(None);
@@ -268,7 +279,11 @@ impl Agent {
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
             Task::Idle
-                if exit.is_some() && !exit_sent && self.has_taken_all_from(worker) && unregistered == 0 =>
+                if exit.is_some()
+                    && !exit_sent
+                    && self.has_taken_all_from(worker)
+                    && unregistered == 0
+                    && self.meshes.release(worker) =>
             {
                 self.abandon(worker, cx);
                 planted::bug!(DebtDiesWithItsWorker => return self.follow_publication(worker, Sequel::Burial, cx));

@@ -52,6 +52,10 @@ impl Agent {
         client.asked += 1;
         if let Question::Barrier(barrier) = question {
             client.task = Task::Answer { question, sent: false };
+            let needs_round = client.needs_round;
+            if self.meshes.gather(worker, barrier, needs_round) {
+                return;
+            }
             let gathered = self.barriers.arrive(worker, barrier);
             return self.send_arrivals(gathered, cx);
         }
@@ -77,7 +81,8 @@ impl Agent {
     }
 
     pub(super) fn send_arrivals(&mut self, workers: Vec<WorkerId>, cx: &mut Context) {
-        let (mut arrivals, updates) = (Vec::new(), self.pages.unacknowledged_updates());
+        let (mut arrivals, updates) =
+            (Vec::new(), self.pages.unacknowledged_updates().keys().last().copied());
         planted::bug!(BarrierOvertakesUpdates => let updates = updates.filter(|_| false));
         for worker in workers {
             let Client { task, asked, needs_round, .. } = self.client(worker);
@@ -90,7 +95,7 @@ impl Agent {
                     is_updating: updates.is_some(),
                 });
                 *sent = true;
-                updates.iter().for_each(|updates| self.barriers.await_updates(worker, *updates.end()));
+                updates.iter().for_each(|&last| self.barriers.await_updates(worker, last));
             }
         }
         if !arrivals.is_empty() {
@@ -100,7 +105,7 @@ impl Agent {
 
     /// Lets go the barriers that have waited for this node's borrowers.
     pub(super) fn report_updates(&mut self, cx: &mut Context) {
-        let first = self.pages.unacknowledged_updates().map(|updates| *updates.start());
+        let first = self.pages.unacknowledged_updates().keys().next().copied();
         let workers = self.barriers.take_updated(first);
         if !workers.is_empty() {
             cx.tell_coordinator(ToCoordinator::Updated(workers));
@@ -140,22 +145,34 @@ impl Agent {
                     self.client(worker).task = Task::Idle;
                     teams.entry(barrier).or_default().push((worker, outcome));
                 }
-                Client { task: Task::Answer { .. }, .. } => self.resume(worker, outcome, Vec::new(), cx),
+                Client { task: Task::Answer { .. }, .. } => {
+                    self.client(worker).task = Task::Wake(Some(outcome));
+                    self.advance(worker, cx);
+                }
                 _ => {}
             }
         }
-        for (barrier, answers) in teams {
-            let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
-            self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
-            for (worker, outcome) in answers {
-                self.locks.pass_barrier(worker);
-                self.resume(worker, outcome, self.barriers.seats_of(worker).to_vec(), cx);
-            }
+        teams.into_iter().for_each(|(barrier, answers)| self.pass(barrier, answers, cx));
+    }
+
+    /// Answers this node's members of a team that has met.
+    pub(super) fn pass(&mut self, barrier: Barrier, answers: Vec<(WorkerId, Outcome)>, cx: &mut Context) {
+        let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
+        self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
+        for (worker, outcome) in answers {
+            self.locks.pass_barrier(worker);
+            self.resume(worker, outcome, self.barriers.seats_of(worker).to_vec(), cx);
         }
     }
 
     /// Answers a worker that has waited for the registry.
-    fn resume(&mut self, worker: WorkerId, outcome: Outcome, seats: Vec<(Barrier, Seat)>, cx: &mut Context) {
+    pub(super) fn resume(
+        &mut self,
+        worker: WorkerId,
+        outcome: Outcome,
+        seats: Vec<(Barrier, Seat)>,
+        cx: &mut Context,
+    ) {
         let client = self.client(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
@@ -196,9 +213,10 @@ impl Agent {
     }
 
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
-        self.clients.insert(worker, Client { floor: cx.time, ..Client::default() });
+        self.clients.insert(worker, Client { floor: cx.time, task: Task::Wake(None), ..Client::default() });
         self.condvars.add_worker(worker);
         cx.emit(Output::Start { worker, start });
+        self.advance(worker, cx);
     }
 
     pub fn end(&mut self, ending: Ending, cx: &mut Context) {

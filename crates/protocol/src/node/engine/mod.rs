@@ -234,6 +234,7 @@ impl Engine {
             if self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
             }
+            self.agent.advance_meshes(&mut self.cx);
             self.agent.announce_stale_pages(&mut self.cx);
             let Some(message) = self.cx.loopback.pop_front() else { return };
             self.dispatch(self.cx.me, message);
@@ -284,6 +285,7 @@ impl Engine {
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.presence(to), cx)
             }
+            Message::Mesh(id, message) => agent.handle_mesh(from, id, message, cx),
             Message::Wake(worker) => agent.handle_wake(worker, cx),
             Message::Done(request_id) => agent.handle_done(request_id, cx),
             Message::FromCoordinator(message) => self.handle_from_coordinator(message),
@@ -299,6 +301,8 @@ impl Engine {
                 self.post.handle_facts(|worker| agent.presence(worker), cx);
             }
             FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
+            FromCoordinator::FoundMesh(founding) => agent.found_mesh(founding, cx),
+            FromCoordinator::CloseMesh(id) => agent.close_mesh(id),
             FromCoordinator::Flush => agent.begin_flush(cx),
             FromCoordinator::Round { time, low_watermark } => {
                 cx.time = cx.time.max(time);

@@ -3,12 +3,11 @@
 //! They belong to the node and not to a worker, since one worker's publication may take along its neighbour's writes.
 //! So a worker waits for all that were sent before some moment. Each is safe to repeat in a new epoch.
 
-use crate::WorkerId;
 use crate::context::Context;
 use crate::wire::{Claim, RequestId, Surrender, ToPageHome};
+use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, EncodedDiff, PageSet, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 pub(super) enum Sent {
@@ -22,7 +21,7 @@ pub(super) enum Sent {
     Surrender(Arc<Surrender>),
     Claim(Claim),
     /// To a node that has borrowed pages.
-    Update,
+    Update(NodeId),
 }
 
 impl Sent {
@@ -31,7 +30,7 @@ impl Sent {
         match self {
             Self::Publish { diff, .. } => diff.page_count(),
             Self::Surrender(surrender) => surrender.pages.len(),
-            Self::Claim(_) | Self::Update => 0,
+            Self::Claim(_) | Self::Update(_) => 0,
         }
     }
 
@@ -44,7 +43,7 @@ impl Sent {
                 cx.tell_page_home(block, ToPageHome::Surrender(id, surrender.clone()))
             }
             Self::Claim(claim) => cx.tell_page_home(block, ToPageHome::Claim(id, *claim)),
-            Self::Update => {}
+            Self::Update(_) => {}
         }
     }
 }
@@ -53,7 +52,7 @@ impl Sent {
 pub(super) struct InFlight {
     requests: BTreeMap<RequestId, (Block, Sent)>,
     claims: BTreeSet<RequestId>,
-    updates: BTreeSet<RequestId>,
+    updates: BTreeMap<RequestId, NodeId>,
     by_block: BTreeSet<(Block, RequestId)>,
     last: RequestId,
     pages: usize,
@@ -68,7 +67,9 @@ impl InFlight {
         sent.send(self.last, block, cx);
         self.pages += sent.weight();
         self.claims.extend(matches!(sent, Sent::Claim(_)).then_some(self.last));
-        self.updates.extend(matches!(sent, Sent::Update).then_some(self.last));
+        if let Sent::Update(borrower) = sent {
+            self.updates.insert(self.last, borrower);
+        }
         self.requests.insert(self.last, (block, sent));
         self.by_block.insert((block, self.last));
         self.last
@@ -111,7 +112,7 @@ impl InFlight {
 
     /// Whether some borrower of a block's pages has yet to hear of a change.
     pub fn is_updating(&self, block: Block) -> bool {
-        self.about(block).any(|sent| matches!(sent, Sent::Update))
+        self.about(block).any(|sent| matches!(sent, Sent::Update(_)))
     }
 
     /// The latest request so far.
@@ -130,12 +131,12 @@ impl InFlight {
 
     /// The same, for the requests that went to homes.
     pub fn homes_are_done(&self, through: RequestId) -> bool {
-        self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update))
+        self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update(_)))
     }
 
-    /// The first and the last update that borrowers have yet to acknowledge.
-    pub fn updates(&self) -> Option<RangeInclusive<RequestId>> {
-        Some(*self.updates.first()?..=*self.updates.last()?)
+    /// The updates that have yet to be acknowledged, each with its borrower.
+    pub fn updates(&self) -> &BTreeMap<RequestId, NodeId> {
+        &self.updates
     }
 
     pub fn claims_are_done(&self, through: RequestId) -> bool {
@@ -163,7 +164,7 @@ impl InFlight {
     /// epoch, so no update is needed. A claim asks for nothing more: if it was granted, the pages are recalled.
     pub fn enter(&mut self, cx: &mut Context) -> Vec<Block> {
         self.updates.clear();
-        let void = self.requests.extract_if(.., |_, (_, sent)| matches!(sent, Sent::Update));
+        let void = self.requests.extract_if(.., |_, (_, sent)| matches!(sent, Sent::Update(_)));
         let void = void.map(|(id, (block, _))| (block, id)).inspect(|key| _ = self.by_block.remove(key));
         let void = void.map(|(block, _)| block).collect();
         for (&id, (block, sent)) in &mut self.requests {

@@ -226,7 +226,7 @@ impl PageUser {
         cached.loans.keep_twins(!pages | cached.writers());
         for (node, contents, stale) in updates {
             cx.counters.published_bytes += contents.len() as u64;
-            let id = self.send(block, Sent::Update, cx);
+            let id = self.send(block, Sent::Update(node), cx);
             cx.tell_page_user(node, block, ToPageUser::Update(Update { id, contents, stale }));
         }
     }

@@ -126,7 +126,7 @@ impl PageUser {
         match sent {
             Sent::Publish { claimable, .. } => self.claim_homed(block, pages & claimable, cx),
             Sent::Surrender(surrender) => cached.ownership.surrendering &= !surrender.pages,
-            Sent::Update => cached.loans.unsubscribe(from, pages),
+            Sent::Update(_) => cached.loans.unsubscribe(from, pages),
             Sent::Claim(_) => {}
         }
         self.tidy(block, cx);

@@ -12,10 +12,9 @@ use crate::context::Context;
 use crate::types::job::Mode;
 use crate::wire::RequestId;
 use crate::wire::request::Within;
-use crate::{LockId, WorkerId};
+use crate::{LockId, NodeId, WorkerId};
 use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// What a worker publishes for.
@@ -289,9 +288,13 @@ impl PageUser {
         are_done
     }
 
-    /// The first and the last update that borrowers have yet to acknowledge.
-    pub fn unacknowledged_updates(&self) -> Option<RangeInclusive<RequestId>> {
+    /// The updates that have yet to be acknowledged, each with its borrower.
+    pub fn unacknowledged_updates(&self) -> &BTreeMap<RequestId, NodeId> {
         self.in_flight.updates()
+    }
+
+    pub fn last_request(&self) -> RequestId {
+        self.in_flight.last()
     }
 
     /// The earliest stamp among the unlocked writes that are not yet at their homes.

@@ -1,0 +1,195 @@
+//! The [meshes](super::mesh) that a node is part of.
+//!
+//! A mesh keeps no log, so it could not tell a team of a death. Only a job that ends with any of its workers has meshes. A
+//! node whose members have all left may still be dropped, so they leave only once its last signals have been received.
+
+use super::mesh::Mesh;
+use crate::context::Context;
+use crate::types::call::Barrier;
+use crate::wire::{Founding, MeshId, Message, RequestId, ToMesh};
+use crate::{NodeId, WorkerId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// What has become of some members' arrivals.
+pub(crate) enum MeshEvent {
+    /// They have passed. If this node `has_serial` waiter, that is the first of them.
+    Passed { barrier: Barrier, members: Vec<WorkerId>, has_serial: bool },
+    /// They must go to the registry.
+    Closed { barrier: Barrier, waiting: Vec<WorkerId> },
+}
+
+#[derive(Default)]
+pub(crate) struct Meshes {
+    meshes: BTreeMap<MeshId, Mesh>,
+    by_member: BTreeMap<(WorkerId, Barrier), MeshId>,
+    latest: Option<MeshId>,
+    /// Messages that have overtaken the founding of their mesh.
+    early: Vec<(NodeId, MeshId, ToMesh)>,
+    /// The meshes that may be able to advance, and those of them whose end is to be announced.
+    ready: BTreeSet<MeshId>,
+    closing: BTreeSet<MeshId>,
+    /// Those whose members have all come, each with the last request about pages at that time.
+    full: BTreeMap<MeshId, RequestId>,
+    sealed: Option<MeshId>,
+    /// The nodes that have yet to note an end, once for each time that they were told.
+    unnoted: Vec<NodeId>,
+    /// The workers that wait for that, or for the seal to be lifted.
+    watchers: BTreeSet<WorkerId>,
+}
+
+impl Meshes {
+    pub fn found(&mut self, founding: Founding, cx: &mut Context) {
+        let id = founding.id;
+        self.by_member.extend(founding.members.iter().map(|&member| ((member, founding.barrier), id)));
+        self.meshes.insert(id, Mesh::new(founding, cx));
+        self.latest = Some(id);
+        for (from, id, message) in std::mem::take(&mut self.early) {
+            self.take_message(from, id, message, cx);
+        }
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, id: MeshId, message: ToMesh, cx: &mut Context) {
+        if let ToMesh::Closed { .. } = message {
+            cx.send(from, Message::Mesh(id, ToMesh::Noted));
+        }
+        self.take_message(from, id, message, cx);
+    }
+
+    fn take_message(&mut self, from: NodeId, id: MeshId, message: ToMesh, cx: &Context) {
+        match (message, self.meshes.get_mut(&id)) {
+            (ToMesh::Noted, _) => {
+                self.unnoted.iter().position(|&node| node == from).map(|at| self.unnoted.swap_remove(at));
+            }
+            (message, None) if id.epoch == cx.view.epoch && Some(id) > self.latest => {
+                self.early.push((from, id, message))
+            }
+            (_, None) => {}
+            (ToMesh::Signal { exchange, stage, news }, Some(mesh)) => {
+                mesh.handle_signal(exchange, stage, news)
+            }
+            (ToMesh::Fence { exchange }, Some(mesh)) => mesh.handle_fence(exchange, from),
+            (ToMesh::Closed { end }, Some(_)) => self.close_at(id, end),
+        }
+        self.ready.insert(id);
+    }
+
+    /// Takes a worker's arrival, if it has a mesh for that barrier. Only the registry can give it a round.
+    pub fn gather(&mut self, worker: WorkerId, barrier: Barrier, needs_round: bool) -> bool {
+        let Some(&id) = self.by_member.get(&(worker, barrier)) else { return false };
+        self.meshes.entry(id).and_modify(|mesh| mesh.gathered.push(worker));
+        self.ready.insert(id);
+        planted::bug!(MeshTakenAfterLock => return true);
+        if needs_round {
+            self.close(id);
+        }
+        true
+    }
+
+    /// Enters an exchange for each mesh whose members have all come, once no node outside it lacks their updates.
+    /// `updates` are those that have not been acknowledged, and `awake` counts the workers that could synchronise.
+    pub fn arrive(&mut self, updates: &BTreeMap<RequestId, NodeId>, awake: usize, cx: &mut Context) {
+        self.full.retain(|&id, &mut through| {
+            let Some(mesh) = self.meshes.get_mut(&id).filter(|mesh| mesh.is_full()) else { return false };
+            let borrowers: BTreeSet<_> = updates.range(..=through).map(|(_, &node)| node).collect();
+            let must_wait = !borrowers.iter().all(|node| mesh.nodes.contains(node));
+            planted::bug!(MeshForgetsOtherBorrowers => let must_wait = false);
+            if !must_wait {
+                mesh.arrive(borrowers, awake > mesh.members.len(), cx);
+                self.sealed = self.sealed.or(mesh.is_sealed().then_some(id));
+                self.ready.insert(id);
+            }
+            must_wait
+        });
+    }
+
+    pub fn wants_to_arrive(&self) -> bool {
+        !self.full.is_empty()
+    }
+
+    /// Whether there may be something to [poll](Self::poll), and so for the watchers to look at.
+    pub fn is_stirred(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    pub fn take_watchers(&mut self) -> BTreeSet<WorkerId> {
+        std::mem::take(&mut self.watchers)
+    }
+
+    /// The next thing that follows from what the meshes have heard. `last` is the node's latest request about pages.
+    pub fn poll(&mut self, last: RequestId, cx: &mut Context) -> Option<MeshEvent> {
+        while let Some(id) = self.ready.pop_first() {
+            let Some(mesh) = self.meshes.get_mut(&id) else { continue };
+            let passed = mesh.advance(cx);
+            self.sealed.take_if(|&mut sealed| sealed == id && (!mesh.is_sealed() || mesh.is_over()));
+            if let Some(members) = passed {
+                self.ready.insert(id);
+                return Some(MeshEvent::Passed {
+                    barrier: mesh.barrier,
+                    members,
+                    has_serial: mesh.is_first(cx),
+                });
+            }
+            if self.closing.remove(&id) || mesh.is_over() {
+                self.unnoted.extend(mesh.announce_end(cx));
+            }
+            if mesh.is_over() {
+                return self.dissolve(id, cx);
+            } else if mesh.is_full() {
+                self.full.entry(id).or_insert(last);
+            }
+        }
+        None
+    }
+
+    fn dissolve(&mut self, id: MeshId, cx: &mut Context) -> Option<MeshEvent> {
+        let mesh = self.meshes.remove(&id)?;
+        mesh.report(cx);
+        mesh.members.iter().for_each(|&member| _ = self.by_member.remove(&(member, mesh.barrier)));
+        Some(MeshEvent::Closed { barrier: mesh.barrier, waiting: mesh.gathered })
+    }
+
+    pub fn close(&mut self, id: MeshId) {
+        self.close_at(id, u64::MAX);
+    }
+
+    fn close_at(&mut self, id: MeshId, end: u64) {
+        if self.meshes.get_mut(&id).is_some_and(|mesh| mesh.close(end)) {
+            self.closing.insert(id);
+            self.ready.insert(id);
+        }
+    }
+
+    fn of(&self, worker: WorkerId) -> impl Iterator<Item = MeshId> {
+        let later = self.by_member.range((worker, Barrier::All)..);
+        later.take_while(move |((member, _), _)| *member == worker).map(|(_, &id)| id)
+    }
+
+    /// Closes the meshes of a worker that is ending. Tells whether the other nodes need nothing more of this one for them.
+    /// If they do, the worker becomes a watcher.
+    pub fn release(&mut self, worker: WorkerId) -> bool {
+        let meshes: Vec<_> = self.of(worker).collect();
+        meshes.iter().for_each(|&id| self.close(id));
+        planted::bug!(LeavesBeforeItsSignals => self.unnoted.clear());
+        let is_free = meshes.is_empty() && self.unnoted.is_empty();
+        self.watchers.extend((!is_free).then_some(worker));
+        is_free
+    }
+
+    /// Tells whether a worker that is not at a barrier may run. If this node is sealed, the worker becomes a watcher, and
+    /// the mesh is closed, since some member may be waiting for that worker.
+    pub fn unseal(&mut self, worker: WorkerId) -> bool {
+        planted::bug!(SealIgnored => return true);
+        self.watchers.extend(self.sealed.map(|_| worker));
+        self.sealed.inspect(|&id| self.close(id)).is_none()
+    }
+
+    /// A new epoch has a new coordinator, which could not tell the old meshes of a stranger.
+    pub fn enter(&mut self, cx: &Context) {
+        self.early.clear();
+        self.unnoted.retain(|&node| cx.view.has(node));
+        for id in Vec::from_iter(self.meshes.keys().copied()) {
+            self.close(id);
+            self.ready.insert(id);
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! Where meshes meet the workers that wait at them, and the updates that those have sent.
+
+use super::Agent;
+use super::client::{Client, Task};
+use crate::NodeId;
+use crate::barrier::MeshEvent;
+use crate::context::Context;
+use crate::types::call::{Answer, Question};
+use crate::wire::{Founding, MeshId, ToMesh};
+
+impl Agent {
+    pub fn found_mesh(&mut self, founding: Founding, cx: &mut Context) {
+        let is_whole = founding.members.iter().all(|&member| self.living_client(member).is_some());
+        let id = founding.id;
+        self.meshes.found(founding, cx);
+        if !is_whole {
+            self.meshes.close(id);
+        }
+    }
+
+    pub fn close_mesh(&mut self, id: MeshId) {
+        self.meshes.close(id);
+    }
+
+    pub fn handle_mesh(&mut self, from: NodeId, id: MeshId, message: ToMesh, cx: &mut Context) {
+        self.meshes.handle_message(from, id, message, cx);
+    }
+
+    /// Does all that follows from what the meshes have heard.
+    pub fn advance_meshes(&mut self, cx: &mut Context) {
+        self.arrive_at_meshes(cx);
+        while self.meshes.is_stirred() {
+            while let Some(event) = self.meshes.poll(self.pages.last_request(), cx) {
+                self.handle_mesh_event(event, cx);
+            }
+            for worker in self.meshes.take_watchers() {
+                self.advance(worker, cx);
+            }
+            self.arrive_at_meshes(cx);
+        }
+    }
+
+    fn arrive_at_meshes(&mut self, cx: &mut Context) {
+        if self.meshes.wants_to_arrive() {
+            let is_awake = |client: &&Client| {
+                client.exit.is_none()
+                    && !matches!(client.task, Task::Answer { question: Question::Join(_), .. })
+            };
+            let awake = self.clients.values().filter(is_awake).count();
+            self.meshes.arrive(self.pages.unacknowledged_updates(), awake, cx);
+        }
+    }
+
+    fn handle_mesh_event(&mut self, event: MeshEvent, cx: &mut Context) {
+        match event {
+            MeshEvent::Passed { barrier, members, has_serial } => {
+                cx.counters.mesh_meetings += u64::from(has_serial);
+                let passed =
+                    |(place, member)| (member, Ok(Answer::Passed { serial: has_serial && place == 0 }));
+                let living =
+                    members.into_iter().enumerate().filter(|&(_, it)| self.living_client(it).is_some());
+                let answers = living.map(passed).collect();
+                self.pass(barrier, answers, cx);
+            }
+            MeshEvent::Closed { barrier, waiting } => {
+                for worker in waiting {
+                    if self.living_client(worker).is_some() {
+                        let gathered = self.barriers.arrive(worker, barrier);
+                        self.send_arrivals(gathered, cx);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The messages of a mesh: the nodes of one team, which pass its barrier among themselves.
+
+use crate::types::call::Barrier;
+use crate::{Epoch, NodeId, WorkerId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// Names a mesh. One that is founded later has a greater name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MeshId {
+    /// The epoch in which it was founded.
+    pub epoch: Epoch,
+    /// Its number among that epoch's.
+    pub number: u64,
+}
+
+/// What the coordinator tells each node of a new mesh.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Founding {
+    /// Its name.
+    pub id: MeshId,
+    /// The barrier that it serves.
+    pub barrier: Barrier,
+    /// All its nodes, in order.
+    pub nodes: Vec<NodeId>,
+    /// The team's members on the receiver.
+    pub members: Vec<WorkerId>,
+}
+
+/// From one node of a mesh to another. Exchanges are numbered from 0.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToMesh {
+    /// The sender has entered this exchange, and has heard all of its stages before this one.
+    Signal {
+        /// The exchange.
+        exchange: u64,
+        /// The stage.
+        stage: u8,
+        /// What it has heard.
+        news: News,
+    },
+    /// This follows, on their link, the sender's updates to the receiver that the exchange must wait for.
+    Fence {
+        /// The exchange.
+        exchange: u64,
+    },
+    /// Some node will never enter this exchange. Answered by [`Self::Noted`].
+    Closed {
+        /// The exchange.
+        end: u64,
+    },
+    /// The sender has had a [`Self::Closed`], and so all that came before it.
+    Noted,
+}
+
+/// What nodes bring to an exchange. At its end, each has the union of what all brought.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct News {
+    /// The owners whose updates may still be on their way, each with the borrower that they are for.
+    pub updates: BTreeSet<(NodeId, NodeId)>,
+    /// Some node has a worker that is awake, and not in the team.
+    pub has_outsiders: bool,
+}
