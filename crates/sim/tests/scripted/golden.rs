@@ -142,6 +142,13 @@ fn a_seat() {
 }
 
 #[test]
+fn a_mesh() {
+    let (mut story, x) = Story::with_a_mesh(&[2, 3, 4, 5], 4);
+    story.sets(2, x, 5);
+    golden("mesh", &mut story, |story| story.meet(&[2, 3, 4, 5]));
+}
+
+#[test]
 fn a_relayed_loan_and_a_yield() {
     let (mut story, x) = Story::with_a_loan();
     golden("relay-and-yield", &mut story, |story| story.sets(6, x, 2));

@@ -8,6 +8,7 @@ mod found;
 mod golden;
 mod halos;
 mod loans;
+mod meshes;
 mod neighbours;
 mod nested;
 #[cfg(feature = "planted-bugs")]

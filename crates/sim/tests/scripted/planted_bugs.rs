@@ -13,6 +13,7 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::loans::*;
+use crate::meshes::*;
 use crate::neighbours::*;
 use crate::races::*;
 use crate::seats::*;
@@ -31,6 +32,14 @@ catches! {
     dead_debtor: DebtDiesWithItsWorker by a_node_pays_the_debt_of_a_worker_that_is_killed_at_its_seat,
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
     stale_seat: SeatIgnoresInvalidations by a_member_passes_on_what_another_barrier_has_shown_it,
+    overtaken_halo: MeshOvertakesUpdates by only_the_node_that_lacks_its_halo_waits_for_it,
+    forgotten_borrower: MeshForgetsOtherBorrowers by all_wait_for_a_borrower_outside_the_mesh,
+    forgotten_outsider: MeshIgnoresOutsiders by all_wait_for_a_borrower_that_has_an_outsider_awake,
+    broken_seal: SealIgnored by a_joiner_is_not_woken_on_a_node_that_lacks_its_halo,
+    withdrawn_entry: MeshEntryTakenBack by a_joiner_is_not_woken_on_a_node_that_lacks_its_halo,
+    mesh_without_round: MeshTakenAfterLock by a_member_that_has_used_a_lock_takes_its_mesh_to_the_registry,
+    ignored_stranger: MeshIgnoresStrangers by a_stranger_fills_the_barrier_for_a_member_that_waits_on_its_mesh,
+    lost_signal: LeavesBeforeItsSignals by a_member_does_not_leave_while_another_node_still_needs_its_signal,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
     untold_borrower: BorrowersNotTold by a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told,
     forgotten_writer: YieldForgetsItsWriters by a_worker_may_go_on_writing_a_page_that_its_node_has_yielded,
