@@ -11,15 +11,12 @@
 //! synchronises meanwhile: it is *sealed*. If some node has outsiders that are awake, it cannot be sealed, and then the
 //! meeting takes a second exchange, which each node enters once it has its updates.
 
-use super::stages::stages;
+use super::stages::{Stage, stages};
 use crate::context::Context;
 use crate::types::call::Barrier;
 use crate::wire::{Founding, MeshId, Message, News, ToCoordinator, ToMesh};
 use crate::{NodeId, WorkerId};
 use std::collections::BTreeSet;
-
-/// A stage is this narrow at least, however many nodes share their machine's link.
-const NARROWEST_STAGE: usize = 4;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
@@ -49,7 +46,7 @@ pub(super) struct Mesh {
     pub nodes: Vec<NodeId>,
     pub members: Vec<WorkerId>,
     pub gathered: Vec<WorkerId>,
-    stages: Vec<Vec<NodeId>>,
+    stages: Vec<Stage>,
     phase: Phase,
     exchange: u64,
     /// The stage whose signals it has sent, and waits for.
@@ -63,13 +60,12 @@ pub(super) struct Mesh {
 
 impl Mesh {
     pub fn new(Founding { id, barrier, nodes, members }: Founding, cx: &mut Context) -> Self {
-        let me = nodes.iter().position(|&node| node == cx.me).expect("only its nodes are told of a mesh");
-        let widest = cx.job.limits.widest_stage;
-        let widest = (widest / usize::from(cx.job.nodes_per_host)).max(widest.min(NARROWEST_STAGE));
-        let mesh = Self {
+        let machine_of = |&node: &NodeId| cx.job.machine_of_node(node);
+        let machines: Vec<_> = nodes.chunk_by(|one, other| machine_of(one) == machine_of(other)).collect();
+        let mut mesh = Self {
             id,
             barrier,
-            stages: stages(&nodes, me, widest),
+            stages: stages(&machines, cx.me, cx.job.limits.widest_stage),
             nodes,
             members,
             gathered: Vec::new(),
@@ -80,7 +76,7 @@ impl Mesh {
             end: u64::MAX,
             meetings: 0,
         };
-        mesh.signal(cx);
+        mesh.enter(Phase::Greeting, cx);
         mesh
     }
 
@@ -115,7 +111,7 @@ impl Mesh {
     }
 
     fn signal(&self, cx: &mut Context) {
-        for &node in self.stages.get(self.stage).into_iter().flatten() {
+        for &node in self.stages.get(self.stage).into_iter().flat_map(|stage| &stage.targets) {
             let (exchange, stage, news) = (self.exchange, self.stage as u8, self.heard[0].news.clone());
             cx.send(node, Message::Mesh(self.id, ToMesh::Signal { exchange, stage, news }));
         }
@@ -157,9 +153,9 @@ impl Mesh {
 
     /// Sends the signals that are due. A dropped owner's fence is not needed, since its loans have ended.
     fn has_heard_all(&mut self, cx: &mut Context) -> bool {
-        while let Some(targets) = self.stages.get(self.stage) {
+        while let Some(stage) = self.stages.get(self.stage) {
             let signals = self.heard[0].signals.iter().filter(|&&stage| usize::from(stage) == self.stage);
-            if signals.count() < targets.len() {
+            if signals.count() < stage.sources {
                 return false;
             }
             self.stage += 1;
@@ -195,8 +191,13 @@ impl Mesh {
 
     /// Passes on the end, by the way that signals take. Gives the nodes that were told.
     pub fn announce_end(&self, cx: &mut Context) -> Vec<NodeId> {
-        let targets: Vec<_> =
-            self.stages.iter().flatten().copied().filter(|&node| cx.view.has(node)).collect();
+        let targets: Vec<_> = self
+            .stages
+            .iter()
+            .flat_map(|stage| &stage.targets)
+            .copied()
+            .filter(|&node| cx.view.has(node))
+            .collect();
         for &node in &targets {
             cx.send(node, Message::Mesh(self.id, ToMesh::Closed { end: self.end }));
         }

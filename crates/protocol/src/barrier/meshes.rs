@@ -43,6 +43,7 @@ impl Meshes {
         self.by_member.extend(founding.members.iter().map(|&member| ((member, founding.barrier), id)));
         self.meshes.insert(id, Mesh::new(founding, cx));
         self.latest = Some(id);
+        self.ready.insert(id);
         for (from, id, message) in std::mem::take(&mut self.early) {
             self.take_message(from, id, message, cx);
         }
