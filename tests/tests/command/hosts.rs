@@ -40,6 +40,16 @@ fn the_first_machines_report_covers_the_job() {
 }
 
 #[test]
+fn an_openmp_team_has_the_cores_of_every_machine() {
+    let (sandbox, port) = (furnished(), free_ports());
+    sandbox.compile("tests/programs/openmp/settings.c", &["-fopenmp"]);
+    let jobs = [0, 1, 2].map(|index| machine(&sandbox, port, index, "--key-file key -- ./settings 0"));
+    let [output, ..] = jobs.map(|job| job.finish().success());
+    let cores: usize = sandbox.shell("nproc").finish().success().trim().parse().unwrap();
+    assert!(output.contains(&format!("threads {} of", 3 * cores)), "{output}");
+}
+
+#[test]
 fn every_machine_exits_as_the_program_did() {
     let (sandbox, port) = (furnished(), free_ports());
     let jobs = [0, 1, 2].map(|index| machine(&sandbox, port, index, "--key-file key --ranks 1 -- ./counter"));

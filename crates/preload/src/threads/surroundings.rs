@@ -106,7 +106,7 @@ impl Handler {
 
 /// Programs size their teams by the number of processors, so that counts those of every machine.
 pub fn machines() -> u16 {
-    if in_program() { program().machines } else { 1 }
+    program().machines
 }
 
 #[unsafe(no_mangle)]
@@ -114,7 +114,7 @@ extern "C" fn sysconf(name: c_int) -> c_long {
     // SAFETY: it takes no pointer.
     let value = unsafe { next!(fn sysconf(c_int) -> c_long)(name) };
     let counts_processors = [libc::_SC_NPROCESSORS_ONLN, libc::_SC_NPROCESSORS_CONF].contains(&name);
-    if counts_processors { value * c_long::from(machines()) } else { value }
+    if counts_processors && in_program() { value * c_long::from(machines()) } else { value }
 }
 
 #[unsafe(no_mangle)]
