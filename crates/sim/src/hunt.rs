@@ -27,7 +27,13 @@ const NEED_FAULTS: [Bug; 6] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 2] = [Bug::BiasHidesStalePages, Bug::FlushMissesPostedReleases];
+const LEFT_TO_STORIES: [Bug; 5] = [
+    Bug::BiasHidesStalePages,
+    Bug::FlushMissesPostedReleases,
+    Bug::LeavesBeforeItsSignals,
+    Bug::MeshForgetsOtherBorrowers,
+    Bug::SealIgnored,
+];
 
 /// Prints the first case that catches each bug, and tells whether there always was one.
 pub fn catches_all(seeds: u64, options: &Options) -> bool {
