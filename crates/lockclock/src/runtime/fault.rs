@@ -7,14 +7,23 @@ use super::{calls, signals};
 use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Access, Call};
+use lockclock_sys::channel::Mark;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 /// The `si_code` of a `SIGSEGV` at an address where nothing is mapped.
 const SEGV_MAPERR: c_int = 1;
 
 static ON_REAL_FAULT: OnceLock<fn(usize, &mut ucontext_t) -> bool> = OnceLock::new();
+static FAULTING_NANOSECONDS: AtomicU64 = AtomicU64::new(0);
 static ON_TRAP: OnceLock<fn(&mut ucontext_t) -> bool> = OnceLock::new();
+
+/// A clock that stands still while this worker waits for pages.
+pub fn time_without_faults() -> Duration {
+    Duration::from_nanos(Mark::clock().saturating_sub(FAULTING_NANOSECONDS.load(Relaxed)))
+}
 
 /// Has `serve` shown each instruction that the processor refuses to run. If it gives true, the thread goes on with the
 /// registers as it left them.
@@ -53,7 +62,9 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     let page = Address(address.addr() as u64).page();
     if calls::is_dealt(page.start()) {
+        let began = Mark::clock();
         calls::make(Call::Touch { page, access }, None).expect("a touch is never refused");
+        FAULTING_NANOSECONDS.fetch_add(Mark::clock().saturating_sub(began), Relaxed);
         return;
     }
     if !signals::is_handled(SIGSEGV) {

@@ -30,7 +30,7 @@ mod state;
 
 pub use exit::{at_exit, part};
 pub use fatal::{at_once, fatal, warn};
-pub use fault::{on_real_fault, on_trap};
+pub use fault::{on_real_fault, on_trap, time_without_faults};
 pub use inside::{deferred, holding_handlers, inside, privately};
 pub use lockclock_sys::futex::Deadline;
 pub use signals::{action_of, adopt_thread, in_handler, signals_relayed};

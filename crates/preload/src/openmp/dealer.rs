@@ -11,12 +11,13 @@
 
 use super::schedule::share;
 use super::team::Team;
+use lockclock::runtime::time_without_faults;
 use rustc_hash::FxHashMap;
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// A chunk is long if it takes this much. The time doubles whenever the same loop is dealt again, up to the second.
-/// Dealing moves pages, so it would otherwise keep a time step slow enough to go on being dealt.
+/// Waits for pages do not count, since dealing moves pages: it would keep a time step slow enough to go on being dealt.
 const LONG_AT_FIRST: Duration = Duration::from_millis(20);
 const LONG_AT_MOST: Duration = Duration::from_secs(1);
 /// How many dealt `nowait` loops a member can be ahead of another. Then it waits.
@@ -62,7 +63,7 @@ pub struct Hand {
     serial: u64,
     long: Duration,
     /// When it began its last chunk.
-    began: Option<Instant>,
+    began: Option<Duration>,
 }
 
 /// What a member is to run.
@@ -93,7 +94,7 @@ impl Hand {
     }
 
     pub fn draw(&mut self, team: Team, chunks: u64) -> Draw {
-        let took = self.began.map(|began| began.elapsed());
+        let took = self.began.map(|began| time_without_faults().saturating_sub(began));
         let deck = team.when(|guarded| {
             let deck = guarded.decks[self.serial as usize % DECKS].claim(self.serial, team)?;
             deck.judge(took, self.long, team, chunks);
@@ -104,7 +105,7 @@ impl Hand {
             Some(*deck)
         });
         if deck.verdict == Verdict::Open {
-            self.began = Some(Instant::now());
+            self.began = Some(time_without_faults());
             return Draw::One(deck.dealt - 1);
         }
         if deck.remaining == 0 && deck.is_awaited {

@@ -91,6 +91,7 @@ fn recruit(whole: Team, depth: usize, settings: &Settings) {
              --on-failure continue"
         ));
     }
+    threads::atomics::runs::choose_one_lock();
     let place = place_for(whole, depth, settings);
     threads::spawn(serve, threads::heap::copy_of(&[(whole, place)]).cast(), settings.stack_bytes, place);
 }

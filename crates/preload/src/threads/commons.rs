@@ -33,6 +33,7 @@ pub enum Place {
     OwnThreads,
     Loads,
     LibraryPlaces,
+    Fences,
     /// Only a lock.
     Loading,
     /// Only a lock.
@@ -71,6 +72,12 @@ impl<T> Record<T> {
     {
         // SAFETY: the place is this record's.
         unsafe { (self.address().0 as *const T).read_volatile() }
+    }
+
+    /// For a record that all its users guard with some other lock than its own.
+    pub fn set_under_another_lock(&self, value: T) {
+        // SAFETY: the place is this record's.
+        unsafe { (self.address().0 as *mut T).write_volatile(value) }
     }
 
     /// Runs `work` on the record, with signal handlers held off. Until there is a second thread this takes

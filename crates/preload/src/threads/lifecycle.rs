@@ -47,6 +47,7 @@ pub struct Launch {
     /// The stacks of others that it can reach.
     pub lenders: Vec<Range<usize>>,
     atomics: Vec<atomics::Found>,
+    atomics_have_one_lock: bool,
 }
 
 impl Launch {
@@ -63,6 +64,7 @@ impl Launch {
             files,
             lenders: Vec::new(),
             atomics: Vec::new(),
+            atomics_have_one_lock: false,
         }
     }
 
@@ -138,6 +140,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
     streams::start();
     adopt_thread();
     atomics::adopt(&launch.atomics);
+    atomics::runs::adopt(launch.atomics_have_one_lock);
     handles::set_own(launch.handle);
     if let Some(surroundings) = &launch.surroundings {
         surroundings.restore();
@@ -271,6 +274,7 @@ fn create(
         surroundings: Some(Surroundings::capture()),
         lenders: stack::lend(),
         atomics: atomics::watch(),
+        atomics_have_one_lock: atomics::runs::one_lock().is_some(),
         ..Launch::new(routine, argument, stack_bytes)
     };
     let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };

@@ -5,7 +5,7 @@
 //! thread only waits for it. All that the program does is then seen in one of three ways: as a fault, as a
 //! call of one of our stand-ins, or as a system call in the [`trap`].
 
-mod atomics;
+pub(crate) mod atomics;
 mod children;
 mod commons;
 mod exit;
@@ -91,7 +91,7 @@ fn is_alone() -> bool {
 /// To be told of each call that the program's synchronisation makes, before it is made.
 pub(crate) fn before(call: &Call) {
     if in_program() {
-        atomics::kept::give_up();
+        atomics::kept::give_up_for(call);
         output::before(call);
         heap::before(call);
         streams::discard_all();

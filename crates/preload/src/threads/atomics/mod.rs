@@ -4,7 +4,7 @@
 //! finds those instructions in its code, [`sites`] makes each of them trap, and the handler here has [`execute`] do
 //! the work. On shared memory that is done under a lock of the job's, named after the word. A site that keeps meeting
 //! private memory gets a [`trampoline`] in place of its trap. Plain loads and stores cannot be found so, and [`spinning`]
-//! does what can be done for threads that poll with them.
+//! does what can be done for threads that poll with them. An OpenMP program's atomics share one lock, and come in [`runs`].
 //!
 //! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. The
 //! publication before it means that whoever sees the new value can see all that came before, though one who saw it
@@ -16,6 +16,7 @@ mod execute;
 pub mod futex;
 pub mod kept;
 mod libraries;
+pub mod runs;
 mod scan;
 mod sites;
 pub mod spinning;
@@ -50,6 +51,7 @@ pub fn serve(context: &mut ucontext_t) -> bool {
 fn perform(instruction: &Instruction, registers: &mut Registers) {
     if scan::is_fence(instruction) {
         if is_worker() {
+            runtime::holding_handlers(runs::forbid);
             publish();
         }
         return;
@@ -79,8 +81,12 @@ fn is_jobs(word: usize) -> bool {
 }
 
 /// The address is odd, so that it is not the name of a mutex that lies beside the word.
-fn lock_of(word: usize) -> LockId {
+fn own_lock_of(word: usize) -> LockId {
     LockId(Address((word / WIDEST * WIDEST + 1) as u64))
+}
+
+fn lock_of(word: usize) -> LockId {
+    runs::one_lock().unwrap_or(own_lock_of(word))
 }
 
 /// A lock that the two ends of a queue have in common.
@@ -89,25 +95,32 @@ fn lock_around(word: usize) -> LockId {
 }
 
 fn perform_on_shared(instruction: &Instruction, registers: &mut Registers, word: usize) {
-    let queue = registers.claims_a_slot(instruction).then(|| lock_around(word));
+    runs::end_gap();
+    let queue =
+        (runs::one_lock().is_none() && registers.claims_a_slot(instruction)).then(|| lock_around(word));
     let lock = queue.unwrap_or(lock_of(word));
     // A thread that has finished with a spin lock or a slot lets others have their turn before its next.
     // SAFETY: the program was about to read the word.
     let is_unfinished = || queue.is_none() && !unsafe { execute::is_zero(instruction, word) };
-    let was_kept = kept::take(lock, |effect| effect == Effect::Failed || is_unfinished());
-    if was_kept {
-        publish()
-    } else {
-        enter(lock)
+    let may_go_on = || if runs::are_allowed() { !runs::is_too_long() } else { is_unfinished() };
+    let previous = kept::take(lock, |effect| effect == Effect::Failed || may_go_on());
+    match previous {
+        Some(_) if runs::are_allowed() => {}
+        Some(_) => publish(),
+        None => {
+            enter(lock);
+            runs::begin();
+        }
     }
 
     // SAFETY: the program was about to do just this.
     let mut execute = || unsafe { registers.execute(instruction, word) };
     let effect = if queue.is_some() { locked(lock_of(word), execute) } else { execute() };
-    if !kept::keep(lock, effect, was_kept) {
+    if !kept::keep(lock, instruction.ip(), effect, previous) {
         leave(lock);
         publish();
     }
+    runs::begin_gap(instruction.ip());
 }
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.

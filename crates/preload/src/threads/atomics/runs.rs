@@ -1,0 +1,109 @@
+//! Runs of atomic instructions in an OpenMP program, each of which costs one critical section in all.
+//!
+//! Such a program's atomics add to a sum, or scatter a source over a grid. They come close together, and a barrier follows.
+//! So they all take one lock. It is [kept](super::kept) after an instruction if, at that place in the program, the next
+//! one or a call has lately been quick to come. Nothing is published meanwhile, and a barrier publishes for itself.
+//!
+//! Why it is safe. Whatever the run stores goes with the lock, so the next atomic instruction of any thread sees it. That
+//! leaves fences, which take no lock and so could miss it. Each thread's first fence therefore takes the lock, and leaves
+//! word that there are to be no more runs.
+
+use super::{enter, leave};
+use crate::threads::commons::{Place, Record};
+use crate::threads::{Solo, is_alone};
+use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+/// Others wait for a thread that computes with the lock kept, so it may do that for about as long as handing it on takes.
+const SHORT_GAP: Duration = Duration::from_micros(100);
+/// After a longer gap, a place must have so many short ones before the lock is kept there again.
+const PROBATION: u8 = 16;
+/// After so many instructions, others have their turn.
+const LONGEST_RUN: u32 = 256;
+
+// SAFETY: zero is false.
+static HAS_FENCES: Record<bool> = unsafe { Record::at(Place::Fences) };
+/// The same in every thread, from the first.
+static HAS_ONE_LOCK: AtomicBool = AtomicBool::new(false);
+static HAS_FENCED: AtomicBool = AtomicBool::new(false);
+/// False only if no gap is being timed. Every call and system call asks.
+static IS_IN_GAP: AtomicBool = AtomicBool::new(false);
+
+struct Pace {
+    /// By place in the program, the short gaps that must still come.
+    owed: BTreeMap<u64, u8>,
+    /// The latest instruction's place, and when it ended.
+    latest: (u64, Duration),
+    length: u32,
+}
+
+static PACE: Solo<Pace> = Solo::new(Pace { owed: BTreeMap::new(), latest: (0, Duration::ZERO), length: 0 });
+
+/// To be called before a team's thread is started. If it is the program's first, the program's atomics have one lock.
+pub fn choose_one_lock() {
+    HAS_ONE_LOCK.fetch_or(is_alone(), Relaxed);
+}
+
+/// Follows the choice that this thread's creator knew of.
+pub fn adopt(has_one_lock: bool) {
+    HAS_ONE_LOCK.store(has_one_lock, Relaxed);
+}
+
+/// The lock of all atomic instructions, if they have one. Its name is odd, like that of a word's.
+pub fn one_lock() -> Option<LockId> {
+    HAS_ONE_LOCK.load(Relaxed).then(|| LockId(Address(Place::Fences.lock().0.0 + 1)))
+}
+
+/// Whether there may be runs. The answer is sure only under the lock.
+pub(super) fn are_allowed() -> bool {
+    HAS_ONE_LOCK.load(Relaxed) && !HAS_FENCES.glance()
+}
+
+/// To be called before each fence.
+pub(super) fn forbid() {
+    if let Some(lock) = one_lock().filter(|_| !HAS_FENCED.swap(true, Relaxed)) {
+        enter(lock);
+        HAS_FENCES.set_under_another_lock(true);
+        leave(lock);
+    }
+}
+
+/// Counts an instruction of the run, and tells whether the run must end before it.
+pub(super) fn is_too_long() -> bool {
+    PACE.with(|pace| {
+        pace.length += 1;
+        pace.length >= LONGEST_RUN
+    })
+}
+
+/// The lock has been taken anew.
+pub(super) fn begin() {
+    PACE.with(|pace| pace.length = 0);
+}
+
+/// Whether the instruction at `site` will probably be followed soon, by another or by a call.
+pub(super) fn goes_on_after(site: u64) -> bool {
+    PACE.with(|pace| pace.owed.get(&site) == Some(&0))
+}
+
+/// The program goes on from the instruction at `site`.
+pub(super) fn begin_gap(site: u64) {
+    PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
+    IS_IN_GAP.store(true, Relaxed);
+}
+
+/// The program has come to an atomic instruction or a call.
+pub(super) fn end_gap() {
+    if IS_IN_GAP.load(Relaxed) && super::is_worker() {
+        IS_IN_GAP.store(false, Relaxed);
+        PACE.with(|Pace { owed, latest: (site, ended), .. }| {
+            let is_short = runtime::time_without_faults().saturating_sub(*ended) < SHORT_GAP;
+            let owed = owed.entry(*site).or_default();
+            *owed = if is_short { owed.saturating_sub(1) } else { PROBATION };
+        });
+    }
+}
