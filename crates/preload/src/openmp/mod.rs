@@ -24,7 +24,7 @@ mod thread_locals;
 mod worksharing;
 
 pub use pool::dismiss_all;
-pub use settings::{processors, undo_binding};
+pub use settings::{cores, undo_binding};
 pub use thread_locals::borrow_leaders;
 
 use crate::synchronise;

@@ -95,7 +95,7 @@ impl Settings {
 }
 
 /// The cores of this machine that the job may use.
-fn cores() -> u32 {
+pub fn cores() -> u32 {
     sched_getaffinity(None).map_or(1, |cores| cores.count())
 }
 

@@ -91,8 +91,9 @@ fn size_pythons_teams() {
     const TEAM_VARIABLE: &str = "OMP_NUM_THREADS";
     let is_python = || image::objects().iter().any(Object::is_python);
     if me() == MAIN && env::var_os(TEAM_VARIABLE).is_none() && is_python() {
+        let processors = crate::openmp::cores() * u32::from(program().machines);
         // SAFETY: the process has only this thread.
-        unsafe { env::set_var(TEAM_VARIABLE, crate::openmp::processors().to_string()) };
+        unsafe { env::set_var(TEAM_VARIABLE, processors.to_string()) };
     }
 }
 
