@@ -67,6 +67,9 @@ pub struct RunOptions {
     /// The most that a node and its workers keep of pages stored elsewhere
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     pub cache: Option<u64>,
+    /// With less of a machine's memory free, its node passes pages on to others [default: a sixteenth]
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    pub keep_free: Option<u64>,
     /// Machines that hold each saved write
     #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
     pub copies: u8,
@@ -150,6 +153,7 @@ impl RunOptions {
         ensure!(restarts || !self.rerun_children, "--rerun-children needs --on-failure restart");
         let given = [
             ("--cache", self.cache.is_some()),
+            ("--keep-free", self.keep_free.is_some()),
             ("--trace", self.trace.is_some()),
             ("--tag-output", self.tag_output),
         ];

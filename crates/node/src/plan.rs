@@ -25,6 +25,8 @@ pub struct Plan {
     pub bind: Option<bool>,
     /// Whether ranks keep address randomisation even where they share cores.
     pub random_addresses: bool,
+    /// The bytes of each machine's memory that are to stay free, if the user has said.
+    pub keep_free: Option<u64>,
     /// Whether each machine has a launcher of its own, so that no launcher hears from every node.
     pub apart: bool,
     /// Whether the launcher wants samples for `--trace`.

@@ -47,6 +47,7 @@ pub struct Setting {
     mtu: Option<usize>,
     bind: Option<bool>,
     random_addresses: bool,
+    keep_free: Option<u64>,
     trace: bool,
     pub data: Option<Data>,
 }
@@ -90,6 +91,8 @@ impl Setting {
             mtu,
             bind: options.bind,
             random_addresses: options.random_addresses,
+            // A checkpoint counts on its pages staying in the image.
+            keep_free: if options.on_failure == OnFailure::Restart { Some(0) } else { options.keep_free },
             trace: options.trace.is_some(),
             data,
         })
@@ -128,6 +131,7 @@ impl Setting {
             mtu: self.mtu,
             bind: self.bind,
             random_addresses: self.random_addresses,
+            keep_free: self.keep_free,
             apart: self.is_apart(),
             trace: self.trace,
             data: self.data.clone(),

@@ -11,6 +11,7 @@ use crate::net::Network;
 use crate::out_of_band::{Farewell, OutOfBand};
 use crate::plan::Plan;
 use crate::seal::{Lane, random};
+use crate::shortage::Gauge;
 use crate::source::Source;
 use crate::trace::Recorder;
 use crate::workers::{Stop, Workers};
@@ -68,6 +69,7 @@ pub struct Daemon<'a> {
     farewell: Farewell,
     phase: Phase,
     spinner: Spinner,
+    gauge: Gauge,
     /// When a worker last passed a barrier.
     stepped: Time,
     /// Where the launcher can open the image.
@@ -96,6 +98,7 @@ impl<'a> Daemon<'a> {
         }
         Self {
             slot,
+            gauge: Gauge::new(plan.keep_free),
             plan,
             node,
             network,
@@ -147,6 +150,7 @@ impl<'a> Daemon<'a> {
             self.receive_requests();
             let now = now();
             self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, now));
+            self.gauge.poll(now).inspect(|&pages| self.node.handle_shortage(pages, now));
             if self.node.poll_timeout().is_some_and(|due| due <= now) {
                 self.node.handle_timeout(now);
             }

@@ -103,6 +103,10 @@ pub struct Counters {
     pub pages_compared: u64,
     /// Blocks that it evicted to stay within `--cache`.
     pub blocks_evicted: u64,
+    /// Owned pages that it freed for lack of memory, since they were zeroes.
+    pub zeroes_freed: u64,
+    /// Those that it sent home instead.
+    pub pages_spilled: u64,
     /// Blocks whose entries it then forgot.
     pub blocks_forgotten: u64,
     /// Locks whose entries it forgot.

@@ -201,6 +201,14 @@ impl Node {
         self.serve_workers();
     }
 
+    /// Learns how many pages of memory the machine would like back.
+    pub fn handle_shortage(&mut self, pages: usize, now: Time) {
+        self.now = now;
+        if let Some(service) = self.service.as_mut().filter(|_| self.membership.is_leased(now)) {
+            service.engine.handle_shortage(pages);
+        }
+    }
+
     /// When to call [`Self::handle_timeout`], once events and packets have been drained.
     pub fn poll_timeout(&self) -> Option<Time> {
         let leave_at = match self.phase {

@@ -43,6 +43,8 @@ pub struct Setup {
     pub packet_limit: usize,
     /// Pages present at which a worker's memory is crowded.
     pub room: usize,
+    /// How often in a hundred requests a node hears that its machine is short of memory.
+    pub shortages: u32,
     /// Pages that no worker can map, as if each had private bytes there.
     pub unshareable: Vec<Page>,
     /// Whether workers may die, so that releases must leave marks for the oracle.

@@ -66,6 +66,7 @@ impl Story {
             weather: Weather::STILL,
             packet_limit: 1400,
             room: usize::MAX,
+            shortages: 0,
             unshareable: Vec::new(),
             mortal: true,
         };

@@ -25,6 +25,10 @@ impl Agent {
         self.report_updates(cx);
     }
 
+    pub fn handle_shortage(&mut self, pages: usize, cx: &mut Context) {
+        self.pages.handle_shortage(pages, cx);
+    }
+
     pub(super) fn retry_faults(&mut self, block: Block, cx: &mut Context) {
         for worker in self.pages.take_waiters(block) {
             self.advance(worker, cx);

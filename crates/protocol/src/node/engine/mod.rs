@@ -93,6 +93,14 @@ impl Engine {
         }
     }
 
+    /// Learns how many pages of memory the machine would like back.
+    pub fn handle_shortage(&mut self, pages: usize) {
+        if !self.halted && self.startup.is_none() {
+            self.agent.handle_shortage(pages, &mut self.cx);
+            self.run();
+        }
+    }
+
     /// Learns that a worker's process has ended, after the last of its requests.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit) {
         if !self.halted {

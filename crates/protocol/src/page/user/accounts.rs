@@ -124,6 +124,8 @@ impl PageUser {
             (reader.writable, reader.ever_writable) = (had | pages, reader.ever_writable | pages);
             reader.changed |= pages & !had;
             account.writing.insert(block);
+            self.spill.note_written(block, cached);
+            cached.zeroes &= !pages;
             account.watched.insert(block);
             cached.loans.make_twins(block, pages, cx);
             cached.loans.note_opened(pages & !had);
@@ -194,6 +196,7 @@ impl PageUser {
         let cached = self.blocks.entry(block).or_default();
         cached.reader(worker).retiring = PageSet::NONE;
         self.loose.extend(cached.loans.has_twins(retiring).then_some(block));
+        self.free_zeroes(block, cx);
         self.tidy(block, cx);
     }
 

@@ -109,6 +109,9 @@ pub(super) struct CachedBlock {
     pub used: bool,
     /// It was evicted, and has had no charge since.
     pub evicted: bool,
+    /// It is listed among the blocks that could give memory back. These pages will, if they are still zeroes.
+    pub may_spill: bool,
+    pub zeroes: PageSet,
     /// Its home may list this node.
     pub listed: bool,
 }

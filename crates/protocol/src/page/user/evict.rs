@@ -13,6 +13,9 @@ const SPARE_SHARE: u64 = 4;
 impl PageUser {
     /// Counts again what a block costs.
     pub(super) fn recharge(&mut self, block: Block, cx: &Context) {
+        if self.spill.has_evicted {
+            self.blocks.entry(block).and_modify(|cached| cached.evicted = false);
+        }
         let Some(cached) = cx.job.cache.and(self.blocks.get_mut(&block)) else { return };
         let charge = cached.cost();
         if cached.charge == 0 {
@@ -41,7 +44,7 @@ impl PageUser {
     }
 
     /// What locks showed must stay readable, so their bytes leave gaps.
-    fn evict(&mut self, block: Block, cx: &mut Context) {
+    pub(super) fn evict(&mut self, block: Block, cx: &mut Context) {
         let cached = self.blocks.entry(block).or_default();
         self.charge -= std::mem::take(&mut cached.charge);
         cached.evicted = true;

@@ -55,6 +55,9 @@ impl PageUser {
         held: impl Iterator<Item = LockId>,
         cx: &mut Context,
     ) -> Option<Done> {
+        if !self.has_room_for(worker, cx) {
+            return None;
+        }
         held.for_each(|lock| self.vouch(fault.page, lock));
         let mut done = self.take_back(worker, false, cx);
         let stream = self.stream(worker, fault, cx);

@@ -20,6 +20,7 @@ mod lend;
 mod merge;
 mod publish;
 mod read_ahead;
+mod spill;
 mod streaks;
 mod strides;
 mod subscription;
@@ -59,6 +60,7 @@ pub(crate) struct PageUser {
     /// The blocks that count against `--cache`, in the order that eviction visits them.
     charged: VecDeque<Block>,
     charge: usize,
+    spill: spill::Spill,
     /// The blocks with delegated pages that the next round will make doubtful.
     vouched: Vec<Block>,
     /// For pages that are copied out of the image.
