@@ -98,6 +98,21 @@ fn locks_exclude_and_pass_on_every_write_under_any_consistency() {
 }
 
 #[test]
+fn atomics_that_come_close_together_share_a_section_and_are_still_fences() {
+    let program = Program::new("runs.c");
+    program.is_right();
+    program.compare("--report report.json", "scatter").success();
+    let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    assert!(report["sections"].as_u64().unwrap() < 8000 / 4, "{}", report["sections"]);
+}
+
+#[test]
+fn what_main_sets_up_survives_a_machine_that_is_always_short_of_memory() {
+    Program::new("set_up.c").compare("--keep-free 1000T", "").success();
+}
+
+#[test]
 fn threadprivate_data_is_kept_and_copied() {
     Program::new("threadprivate.c").is_right();
 }

@@ -44,6 +44,10 @@ tally! {
     pages_yielded,
     /// Pages that were lent.
     pages_lent,
+    /// Pages of zeroes that were freed for lack of memory.
+    zeroes_freed,
+    /// Pages that were sent home for lack of it.
+    pages_spilled,
     /// Bytes loaded for which just one value was right.
     bytes_checked,
     /// Owned pages that went back to their homes.

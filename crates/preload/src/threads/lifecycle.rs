@@ -274,7 +274,7 @@ fn create(
         surroundings: Some(Surroundings::capture()),
         lenders: stack::lend(),
         atomics: atomics::watch(),
-        atomics_have_one_lock: atomics::runs::one_lock().is_some(),
+        atomics_have_one_lock: atomics::runs::have_one_lock(),
         ..Launch::new(routine, argument, stack_bytes)
     };
     let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };

@@ -89,6 +89,11 @@ impl World {
         }
     }
 
+    /// Tells a node that its machine would like so many pages of memory back.
+    pub fn run_short(&mut self, slot: Slot, pages: usize) {
+        self.input(slot, |node, now| node.handle_shortage(pages, now));
+    }
+
     pub(super) fn timeout(&mut self, slot: Slot) {
         let now = self.now();
         if self.host_mut(slot).alarm.take_if(|alarm| *alarm <= now).is_some() {
@@ -169,6 +174,8 @@ impl World {
         self.tally.pages_yielded += counters.pages_yielded;
         self.tally.mesh_meetings += counters.mesh_meetings;
         self.tally.pages_lent += counters.pages_lent;
+        self.tally.zeroes_freed += counters.zeroes_freed;
+        self.tally.pages_spilled += counters.pages_spilled;
         let member = self.host(slot).node.as_ref().is_some_and(|node| node.status().id.is_some());
         if self.ending.is_none() && (member || self.suspects.is_empty()) {
             self.wanted_at_end = self.processes.values().flat_map(|process| process.wanted_pages()).collect();

@@ -200,7 +200,7 @@ impl World {
         let (slot, Some(message)) = (process.slot, process.to_node.pop_front()) else { return };
         if self.setup.shortages > 0 && self.dice.chance(self.setup.shortages) {
             let pages = self.dice.pick(&[0, 1, 1000]);
-            self.input(slot, |node, now| node.handle_shortage(pages, now));
+            self.run_short(slot, pages);
         }
         self.input(slot, |node, now| {
             tracing::debug!("from worker {}: {message:?}", id.0);

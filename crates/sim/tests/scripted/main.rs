@@ -16,6 +16,7 @@ mod planted_bugs;
 mod races;
 mod seats;
 mod spawns;
+mod spills;
 mod story;
 mod tenure;
 mod tries;

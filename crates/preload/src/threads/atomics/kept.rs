@@ -40,8 +40,8 @@ pub fn keep(lock: LockId, site: u64, effect: Effect, previous: Option<Effect>) -
         _ if !spinning::is_watched() || runtime::in_handler() || !may_save() => return false,
         // A thread that keeps failing is waiting for another to change the word.
         Effect::Failed if previous != Some(Effect::Failed) => {}
-        Effect::Seized if runs::are_allowed() => {}
-        Effect::Other if runs::are_allowed() && runs::goes_on_after(site) => {}
+        Effect::Seized if runs::have_one_lock() => {}
+        Effect::Other if runs::have_one_lock() && runs::goes_on_after(site) => {}
         Effect::Seized => publish(),
         Effect::Failed | Effect::Other => return false,
     }

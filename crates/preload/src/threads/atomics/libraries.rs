@@ -3,7 +3,7 @@
 //! Each worker has its own copy of such a table, which would keep nobody out. These stand-ins take a lock of the job's
 //! instead. They cannot hand private objects on, since a library that came with `dlopen` cannot be found from here.
 
-use super::{enter, is_jobs, is_worker, leave, own_lock_of, publish, with_word};
+use super::{enter, is_jobs, is_worker, leave, lock_of, publish, with_word};
 use crate::threads::layout;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::{AtomicBool, Ordering::Acquire, Ordering::Release};
@@ -82,7 +82,7 @@ extern "C" fn lock_pointer() {
     if !is_worker() {
         return lock_locally();
     }
-    enter(own_lock_of(POINTERS));
+    enter(lock_of(POINTERS));
 }
 
 /// `std::_Sp_locker::_Sp_locker(const void *, const void *)`
@@ -97,6 +97,6 @@ extern "C" fn unlock_pointers() {
     if !is_worker() {
         return unlock_locally();
     }
-    leave(own_lock_of(POINTERS));
+    leave(lock_of(POINTERS));
     publish();
 }

@@ -81,12 +81,8 @@ fn is_jobs(word: usize) -> bool {
 }
 
 /// The address is odd, so that it is not the name of a mutex that lies beside the word.
-fn own_lock_of(word: usize) -> LockId {
-    LockId(Address((word / WIDEST * WIDEST + 1) as u64))
-}
-
 fn lock_of(word: usize) -> LockId {
-    runs::one_lock().unwrap_or(own_lock_of(word))
+    LockId(Address((word / WIDEST * WIDEST + 1) as u64))
 }
 
 /// A lock that the two ends of a queue have in common.
@@ -96,26 +92,27 @@ fn lock_around(word: usize) -> LockId {
 
 fn perform_on_shared(instruction: &Instruction, registers: &mut Registers, word: usize) {
     runs::end_gap();
-    let queue =
-        (runs::one_lock().is_none() && registers.claims_a_slot(instruction)).then(|| lock_around(word));
-    let lock = queue.unwrap_or(lock_of(word));
-    // A thread that has finished with a spin lock or a slot lets others have their turn before its next.
-    // SAFETY: the program was about to read the word.
-    let is_unfinished = || queue.is_none() && !unsafe { execute::is_zero(instruction, word) };
-    let may_go_on = || if runs::are_allowed() { !runs::is_too_long() } else { is_unfinished() };
-    let previous = kept::take(lock, |effect| effect == Effect::Failed || may_go_on());
-    match previous {
-        Some(_) if runs::are_allowed() => {}
-        Some(_) => publish(),
-        None => {
-            enter(lock);
-            runs::begin();
+    let queue = registers.claims_a_slot(instruction).then(|| lock_around(word));
+    let in_run = kept::take(runs::lock(), |effect| effect == Effect::Failed || !runs::is_too_long());
+    let (lock, previous) = if in_run.is_some() || runs::begin() {
+        (runs::lock(), in_run)
+    } else {
+        // A thread that has finished with a spin lock or a slot lets others have their turn before its next.
+        // SAFETY: the program was about to read the word.
+        let is_unfinished = || queue.is_none() && !unsafe { execute::is_zero(instruction, word) };
+        let lock = queue.unwrap_or(lock_of(word));
+        let previous = kept::take(lock, |effect| effect == Effect::Failed || is_unfinished());
+        if previous.is_some() {
+            publish()
+        } else {
+            enter(lock)
         }
-    }
+        (lock, previous)
+    };
 
     // SAFETY: the program was about to do just this.
     let mut execute = || unsafe { registers.execute(instruction, word) };
-    let effect = if queue.is_some() { locked(lock_of(word), execute) } else { execute() };
+    let effect = if queue == Some(lock) { locked(lock_of(word), execute) } else { execute() };
     if !kept::keep(lock, instruction.ip(), effect, previous) {
         leave(lock);
         publish();
@@ -125,10 +122,16 @@ fn perform_on_shared(instruction: &Instruction, registers: &mut Registers, word:
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
 fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
-    let lock = lock_of(word);
     runtime::holding_handlers(|| {
-        publish();
-        locked(lock, || work(lock))
+        let lock = if runs::begin() {
+            runs::lock()
+        } else {
+            enter(lock_of(word));
+            lock_of(word)
+        };
+        let result = work(lock);
+        leave(lock);
+        result
     })
 }
 

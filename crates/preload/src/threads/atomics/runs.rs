@@ -5,8 +5,9 @@
 //! one or a call has lately been quick to come. Nothing is published meanwhile, and a barrier publishes for itself.
 //!
 //! Why it is safe. Whatever the run stores goes with the lock, so the next atomic instruction of any thread sees it. That
-//! leaves fences, which take no lock and so could miss it. Each thread's first fence therefore takes the lock, and leaves
-//! word that there are to be no more runs.
+//! leaves fences, which take no lock and so could miss it. So the program's first fence takes the lock, and leaves word
+//! there that each word has its own from now on. Nothing is done under the lock after that, and every thread takes it
+//! and publishes before it first takes a word's, so no word is guarded by two locks at once.
 
 use super::{enter, leave};
 use crate::threads::commons::{Place, Record};
@@ -27,9 +28,7 @@ const LONGEST_RUN: u32 = 256;
 
 // SAFETY: zero is false.
 static HAS_FENCES: Record<bool> = unsafe { Record::at(Place::Fences) };
-/// The same in every thread, from the first.
 static HAS_ONE_LOCK: AtomicBool = AtomicBool::new(false);
-static HAS_FENCED: AtomicBool = AtomicBool::new(false);
 /// False only if no gap is being timed. Every call and system call asks.
 static IS_IN_GAP: AtomicBool = AtomicBool::new(false);
 
@@ -53,23 +52,39 @@ pub fn adopt(has_one_lock: bool) {
     HAS_ONE_LOCK.store(has_one_lock, Relaxed);
 }
 
-/// The lock of all atomic instructions, if they have one. Its name is odd, like that of a word's.
-pub fn one_lock() -> Option<LockId> {
-    HAS_ONE_LOCK.load(Relaxed).then(|| LockId(Address(Place::Fences.lock().0.0 + 1)))
+/// Whether the program's atomics have one lock, as far as this thread knows. That is sure while it holds the lock.
+pub fn have_one_lock() -> bool {
+    HAS_ONE_LOCK.load(Relaxed)
 }
 
-/// Whether there may be runs. The answer is sure only under the lock.
-pub(super) fn are_allowed() -> bool {
-    HAS_ONE_LOCK.load(Relaxed) && !HAS_FENCES.glance()
+/// Its name is odd, like that of a word's lock.
+pub(super) fn lock() -> LockId {
+    LockId(Address(Place::Fences.lock().0.0 + 1))
+}
+
+/// Takes the one lock. False if each word has its own instead, as the thread may only now have learnt.
+pub(super) fn begin() -> bool {
+    if have_one_lock() {
+        enter(lock());
+        PACE.with(|pace| pace.length = 0);
+        if HAS_FENCES.glance() {
+            leave_for_good();
+        }
+    }
+    have_one_lock()
 }
 
 /// To be called before each fence.
 pub(super) fn forbid() {
-    if let Some(lock) = one_lock().filter(|_| !HAS_FENCED.swap(true, Relaxed)) {
-        enter(lock);
+    if begin() {
         HAS_FENCES.set_under_another_lock(true);
-        leave(lock);
+        leave_for_good();
     }
+}
+
+fn leave_for_good() {
+    HAS_ONE_LOCK.store(false, Relaxed);
+    leave(lock());
 }
 
 /// Counts an instruction of the run, and tells whether the run must end before it.
@@ -80,11 +95,6 @@ pub(super) fn is_too_long() -> bool {
     })
 }
 
-/// The lock has been taken anew.
-pub(super) fn begin() {
-    PACE.with(|pace| pace.length = 0);
-}
-
 /// Whether the instruction at `site` will probably be followed soon, by another or by a call.
 pub(super) fn goes_on_after(site: u64) -> bool {
     PACE.with(|pace| pace.owed.get(&site) == Some(&0))
@@ -92,8 +102,10 @@ pub(super) fn goes_on_after(site: u64) -> bool {
 
 /// The program goes on from the instruction at `site`.
 pub(super) fn begin_gap(site: u64) {
-    PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
-    IS_IN_GAP.store(true, Relaxed);
+    if have_one_lock() {
+        PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
+        IS_IN_GAP.store(true, Relaxed);
+    }
 }
 
 /// The program has come to an atomic instruction or a call.

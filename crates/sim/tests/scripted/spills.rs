@@ -1,0 +1,50 @@
+//! A machine that is short of memory. Workers 2 and 3 are on machine 1, workers 4 and 5 on machine 2, and so on.
+
+use crate::story::{Story, after};
+use lockclock_memory::Address;
+use lockclock_protocol::Slot;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::job::OnFailure;
+
+/// Worker 2 stores a word to a page with these homes, and then its machine runs short.
+fn short_after_storing(value: u64, homes: &[u16]) -> (Story, Address) {
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.limits.unspilled_blocks = 0);
+    let x = story.page_at(homes);
+    story.sets(2, x, value);
+    story.settle();
+    story.world.run_short(Slot(1), 1000);
+    story.settle();
+    (story, x)
+}
+
+/// A worker is told to give pages up with one answer, and is known to have done so at its next request.
+fn lets_go(story: &mut Story, worker: u32) {
+    (0..2).for_each(|_| story.does(worker, async |t| t.just(Call::Alive(t.id)).await));
+}
+
+#[test]
+fn a_spilled_page_keeps_what_was_written_before_and_since() {
+    let (mut story, x) = short_after_storing(1, &[0, 4]);
+    assert!(story.total(|it| it.pages_spilled) > 0);
+    story.sets(2, after(x, 8), 2);
+    lets_go(&mut story, 2);
+    story.meet(&[2, 4]);
+    assert_eq!((story.gets(4, x), story.gets(4, after(x, 8)), story.gets(2, x)), (1, 2, 1));
+}
+
+#[test]
+fn a_page_is_not_spilled_to_its_own_machine() {
+    let (story, _) = short_after_storing(1, &[0, 1]);
+    assert_eq!(story.total(|it| it.pages_surrendered), 0);
+}
+
+#[test]
+fn zeroes_are_freed_without_a_message_and_a_late_store_is_kept() {
+    let (mut story, x) = short_after_storing(0, &[0, 4]);
+    story.sets(2, x, 1);
+    assert_eq!(story.total(|it| it.zeroes_freed), 0);
+    lets_go(&mut story, 2);
+    assert!(story.total(|it| it.zeroes_freed) > 0 && story.total(|it| it.pages_surrendered) == 0);
+    story.meet(&[2, 4]);
+    assert_eq!(story.gets(4, x), 1);
+}
