@@ -1,6 +1,6 @@
 //! Python programs on four nodes, each compared with a native run.
 
-use lockclock_tests::{Running, Sandbox, free_ports, installed, repository};
+use lockclock_tests::{Running, Sandbox, installed, repository};
 use std::process::Command;
 
 /// Each run has a folder of its own, so that the job has to compile its kernels itself.
@@ -27,23 +27,6 @@ fn devito() -> String {
 #[test]
 fn pythons_own_threads_work() {
     compare("/usr/bin/python3", "tests/programs/python/threads.py", &[]);
-}
-
-#[test]
-fn pythons_packages_are_told_of_every_machines_cores() {
-    if !installed(&["/usr/bin/python3"]) {
-        return;
-    }
-    let (sandbox, port) = (Sandbox::new(), free_ports());
-    std::fs::write(sandbox.path("key"), [7; 32]).unwrap();
-    let script = "import os; print(int(os.environ['OMP_NUM_THREADS']) // len(os.sched_getaffinity(0)))";
-    let jobs = [0, 1].map(|index| {
-        let options =
-            format!("--hosts 127.0.0.1,127.0.0.2 --host-index {index} --port {port} --key-file key");
-        let mut command = sandbox.lockclock(&format!("run {options} -- /usr/bin/python3 -c"));
-        Running::start(command.arg(script).env_remove("OMP_NUM_THREADS"))
-    });
-    assert_eq!(jobs.map(|job| job.finish().success()), ["2\n", ""]);
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Which node runs which worker.
 
 use crate::support::*;
+use lockclock_tests::{Running, Sandbox, installed};
 
 /// The number of workers on each node, once so many run.
-fn shares(sandbox: &lockclock_tests::Sandbox, workers: usize) -> Vec<usize> {
+fn shares(sandbox: &Sandbox, workers: usize) -> Vec<usize> {
     let status = await_workers(sandbox, workers);
     let nodes = status["nodes"].as_array().unwrap();
     nodes.iter().map(|node| node["workers"].as_array().unwrap().len()).collect()
@@ -42,4 +43,21 @@ fn machines_that_differ_go_by_the_cores_of_the_first() {
     let mut lines = Vec::from_iter(output.lines());
     lines.sort();
     assert_eq!(lines, ["[0] first", "[1] second", "[2] first", "[3] second"]);
+}
+
+#[test]
+fn pythons_packages_are_told_of_every_machines_cores() {
+    if !installed(&["/usr/bin/python3"]) {
+        return;
+    }
+    let (sandbox, port) = (Sandbox::new(), free_ports());
+    std::fs::write(sandbox.path("key"), [7; 32]).unwrap();
+    let script = "import os; print(int(os.environ['OMP_NUM_THREADS']) // len(os.sched_getaffinity(0)))";
+    let jobs = [0, 1].map(|index| {
+        let options =
+            format!("--hosts 127.0.0.1,127.0.0.2 --host-index {index} --port {port} --key-file key");
+        let mut command = sandbox.lockclock(&format!("run {options} -- /usr/bin/python3 -c"));
+        Running::start(command.arg(script).env_remove("OMP_NUM_THREADS"))
+    });
+    assert_eq!(jobs.map(|job| job.finish().success()), ["2\n", ""]);
 }

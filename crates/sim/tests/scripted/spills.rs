@@ -48,3 +48,15 @@ fn zeroes_are_freed_without_a_message_and_a_late_store_is_kept() {
     story.meet(&[2, 4]);
     assert_eq!(story.gets(4, x), 1);
 }
+
+#[test]
+fn a_lent_page_that_is_closed_early_is_compared_though_a_neighbour_may_still_write_it() {
+    let (mut story, x) = short_after_storing(0, &[0, 4]);
+    story.world.run_short(Slot(1), 0);
+    assert_eq!(story.gets(4, x), 0);
+    story.sets(3, after(x, 8), 0);
+    story.sets(2, x, 1);
+    lets_go(&mut story, 2);
+    story.meet(&[2, 4]);
+    assert_eq!(story.gets(4, x), 1);
+}

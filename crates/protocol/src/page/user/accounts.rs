@@ -195,7 +195,9 @@ impl PageUser {
         self.capture(block, retiring, cx);
         let cached = self.blocks.entry(block).or_default();
         cached.reader(worker).retiring = PageSet::NONE;
-        self.loose.extend(cached.loans.has_twins(retiring).then_some(block));
+        if cached.loans.has_twins(retiring) {
+            *self.loose.entry(block).or_default() |= retiring;
+        }
         self.free_zeroes(block, cx);
         self.tidy(block, cx);
     }

@@ -38,7 +38,7 @@ use block::CachedBlock;
 use in_flight::{InFlight, Sent};
 use lockclock_memory::{Block, Clock, Page, PageBytes, PageSet};
 use rustc_hash::FxHashMap;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use unpublished::Unpublished;
 
 /// What a message about a block means for the rest of the node.
@@ -55,8 +55,8 @@ pub(crate) struct PageUser {
     accounts: Accounts,
     unpublished: Unpublished,
     in_flight: InFlight,
-    /// The blocks with lent pages that a worker has stopped writing since they were last compared.
-    loose: BTreeSet<Block>,
+    /// The lent pages that a worker has stopped writing since they were last compared. Its neighbours may not have.
+    loose: BTreeMap<Block, PageSet>,
     /// The blocks that count against `--cache`, in the order that eviction visits them.
     charged: VecDeque<Block>,
     charge: usize,

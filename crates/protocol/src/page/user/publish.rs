@@ -111,7 +111,7 @@ impl PageUser {
         cx: &Context,
     ) -> Vec<Block> {
         let mut blocks: BTreeSet<Block> =
-            self.unpublished.blocks().chain(self.loose.iter().copied()).collect();
+            self.unpublished.blocks().chain(self.loose.keys().copied()).collect();
         for &member in team {
             blocks.extend(self.accounts.of(member).watched.iter().filter(|&&block| within.contains(block)));
         }
@@ -148,11 +148,11 @@ impl PageUser {
         block: Block,
         cx: &mut Context,
     ) {
-        let is_loose = self.loose.remove(&block);
+        let loose = self.loose.remove(&block);
         let cached = self.block(block);
         let members = cached.readers.iter().filter(|reader| team.contains(&reader.worker));
         let pages = members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring);
-        let abandoned = if is_loose { !cached.writers() } else { PageSet::NONE };
+        let abandoned = loose.map_or(PageSet::NONE, |loose| loose | !cached.writers());
         if (pages & cached.exposed()).len() >= cx.job.limits.costly_pages {
             self.accounts.of(worker).costly.push(block);
         }
