@@ -8,12 +8,16 @@
  *
  *     W worker first workers epoch   (time + epoch is the wall clock, in microseconds)
  *     B barrier result     C round     X promise complaint     E  (a good end)
+ *
+ * With folder=- there are no files: only lines X, K and E are kept, on standard output, and all goes by the wall clock.
+ * That suits a client which checks on the spot, where workers move between machines that share no files.
  */
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdarg.h>
+#include <stddef.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -40,7 +44,7 @@ struct worker {
 };
 
 static char **settings;
-static int first_worker, workers;
+static int first_worker, workers, quiet;
 
 static inline const char *setting(const char *name, const char *otherwise) {
     size_t length = strlen(name);
@@ -52,6 +56,7 @@ static inline const char *setting(const char *name, const char *otherwise) {
 static inline void configure(char **arguments) {
     settings = arguments + 1;
     first_worker = atoi(setting("first", "0"));
+    quiet = !strcmp(setting("folder", "."), "-");
 #ifdef THREADS
     workers = atoi(setting("threads", "8"));
 #else
@@ -65,7 +70,7 @@ static inline long microseconds(clockid_t clock) {
     return time.tv_sec * US_PER_S + time.tv_nsec / 1000;
 }
 
-static inline long now(void) { return microseconds(CLOCK_MONOTONIC); }
+static inline long now(void) { return microseconds(quiet ? CLOCK_REALTIME : CLOCK_MONOTONIC); }
 
 static inline uint64_t mix(uint64_t one, uint64_t other) {
     uint64_t value = (one * 0x9e3779b97f4a7c15 ^ other) * 0xd6e8feb86659fd93;
@@ -86,6 +91,7 @@ static inline void make_room(struct worker *me) {
 
 /* A line counts once it has its newline, which is therefore stored last. */
 static inline void append(struct worker *me, const char *line, int length) {
+    if (quiet && !strchr("XKE", *line)) return;
     if (!me->next) {
         if (write(me->file, line, length) != length) abort();
         return;
@@ -140,7 +146,7 @@ static inline struct worker open_record(int index) {
     struct worker me = {.id = first_worker + index, .index = index, .random = now()};
     me.deadline = now() + atof(setting("seconds", "60")) * US_PER_S;
     snprintf(path, sizeof path, "%s/%d.record", setting("folder", "."), me.id);
-    me.file = open(path, O_RDWR | O_CREAT | O_APPEND, 0644);
+    me.file = quiet ? STDOUT_FILENO : open(path, O_RDWR | O_CREAT | O_APPEND, 0644);
     if (me.file < 0) perror(path), exit(2);
     if (RANKS && atoi(setting("mapped", "0"))) map_record(&me);
     return me;

@@ -133,3 +133,7 @@ def crew(**settings):
 
 def sweeps(**settings):
     return Client("sweeps", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def rumours(**settings):
+    return Client("rumours", partial(named_arguments, settings), judge_complaints, aimed=0)

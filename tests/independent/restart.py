@@ -8,12 +8,15 @@ import signal
 import time
 from functools import partial
 
-from clients import chores, crew, halos, ledger, parcels, peak, relay, sweeps
+from clients import atlas, chores, crew, halos, ledger, parcels, peak, relay, rumours, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
 FAULTS = ("kill", "cut", "kill-worker", "pause", "kill-node", "mute", "deafen")
-RESTARTING = {"threads": True, "on_failure": "restart", "timeout_s": 2, "options": ("--checkpoint-every", "500ms")}
+OFTEN = ("--checkpoint-every", "500ms")
+RESTARTING = {"threads": True, "on_failure": "restart", "timeout_s": 2, "options": OFTEN}
+RANKS = {"threads": False, "workers": 12, "per_node": 2}
+TERMINATIONS, TERMINATED = ("terminate-one", "terminate-commands", "terminate-all"), 128 + signal.SIGTERM
 LOADS = {
     "ledger": {"client": ledger(), "workers": 11, "per_node": 2},
     "peak": {"client": peak(locks=200, stride=328, round_ms=20, margin_every=3), "workers": 17, "per_node": 3},
@@ -27,6 +30,22 @@ LOADS = {
     "crew": {"client": crew(), "workers": 12, "per_node": 2},
     "sweeps": {"client": sweeps(rows=2048), "workers": 11, "per_node": 2},
     "moves": {"client": chores(only="rt"), "workers": 11, "per_node": 2},
+    "rumours": {"client": rumours(ways="lmsbae", mortal=0), "workers": 24, "per_node": 4},
+    "rumours-spread": {"client": rumours(ways="lms", team=4, mortal=0), "workers": 12, "per_node": 2},
+    "rumours-serial": {
+        "client": rumours(ways="lms", consistency="serial", mortal=0),
+        "workers": 12,
+        "per_node": 2,
+        "options": (*OFTEN, "--consistency", "serial"),
+    },
+    "children": {"client": chores(only="ct"), "workers": 5, "options": (*OFTEN, "--rerun-children")},
+    "ranks-ledger": {"client": ledger(), **RANKS},
+    "ranks-peak": {"client": peak(locks=200, stride=328, round_ms=20, margin_every=3), **RANKS},
+    "ranks-atlas": {"client": atlas(kilobytes=3000, dabs=8, locks=3, barriers=1), **RANKS},
+    "ranks-halos": {"client": halos(edge=12288, interior=1 << 20, locks=1), **RANKS},
+    "ranks-teams": {"client": halos(edge=12288, interior=65536, team=3, locks=1), **RANKS},
+    "ranks-sweeps": {"client": sweeps(rows=2048), **RANKS},
+    "ranks-rumours": {"client": rumours(mortal=0), **RANKS},
 }
 
 
@@ -80,10 +99,34 @@ class RestartingJob(Job):
     def resumes(self):
         return any(name.startswith("blackout") for name in self.tally)
 
+    def terminate(self, how):
+        """SIGTERM must end every command with 143, after a checkpoint that has all the rounds that came before it."""
+        time.sleep(self.random.uniform(0, 1))
+        commands = [machine.launcher.pid for machine in self.machines]
+        everyone = [pid for machine in self.machines for pid in machine.processes()]
+        (self.folder / "0.witness").write_bytes((self.folder / "0.record").read_bytes())
+        send(dict(zip(TERMINATIONS, ([self.random.choice(commands)], commands, everyone)))[how], signal.SIGTERM)
+        wait_until("the job ends", lambda: not any(machine.running() for machine in self.machines))
+        statuses = [machine.launcher.returncode for machine in self.machines]
+        if set(statuses) != {TERMINATED} or "--resume" not in self.said():
+            raise Violation(f"after SIGTERM the commands exited with {statuses}, and said: {self.said()}")
+        self.tally[f"blackout-{how}"] += 1
+
+    def checkpoints(self):
+        """Only crew has output, which shows that one is whole."""
+        return self.said().count("step ") if self.scenario.client.name == "crew" else self.last_checkpoint()
+
+    def last_checkpoint(self):
+        self.expect_running()
+        report = status(self.name, self.machines[0].enter) or {}
+        return report.get("restart", {}).get("checkpoints", 0)
+
     def black_out(self, state):
-        """Output shows that a checkpoint is whole. The same workers then go on, so their records keep their numbers."""
-        before = self.said().count("step ")
-        wait_until("a checkpoint is whole", lambda: self.expect_running() or self.said().count("step ") > before)
+        """The same workers then go on, so their records keep their numbers."""
+        if state in TERMINATIONS:
+            return self.terminate(state)
+        before = self.checkpoints()
+        wait_until("a checkpoint is whole", lambda: self.expect_running() or self.checkpoints() > before)
         time.sleep(self.random.uniform(0, 1))
         super().black_out(state)
         self.first_worker = 0
@@ -97,6 +140,9 @@ class RestartingJob(Job):
     def judge(self):
         figures, said = super().judge(), self.said()
         steps = sorted(map(int, re.findall(r"^step (\d+)$", said, re.MULTILINE)))
+        witness = self.folder / "0.witness"
+        if witness.exists() and not (self.folder / "0.record").read_bytes().startswith(witness.read_bytes()):
+            raise Violation("work that came before SIGTERM was done again")
         if figures["workers_ended_early"]:
             raise Violation("a record shows a death")
         if (sorted(set(steps)) if "twice" in said else steps) != list(range(figures["steps"])):
@@ -116,8 +162,14 @@ def checks(build, full, isolated, explore):
     scenarios = [Scenario("short-restart", 11 + explore, ("kill",), machines=4, workers=4, client=crew(), **RESTARTING)]
     for number, (name, load) in enumerate(LOADS.items() if full else ()):
         faults = (FAULTS * 2)[number % len(FAULTS) :][:5]
-        scenarios.append(Scenario(f"restart-{name}", 600 + number + explore, faults, **RESTARTING, **load))
+        scenarios.append(Scenario(f"restart-{name}", 600 + number + explore, faults, **{**RESTARTING, **load}))
     for number, state in enumerate(DISK_STATES if full else ()):
         name, seed = f"restart-disks-{state}", 620 + number + explore
         scenarios.append(Scenario(name, seed, (), (state,) * 2, **RESTARTING, **LOADS["crew"]))
+    for number, name in enumerate(("crew", "rumours", "ranks-ledger", "ranks-rumours") if full else ()):
+        job, seed = {**RESTARTING, **LOADS[name]}, 640 + 2 * number + explore
+        seldom = {**job, "options": ("--checkpoint-every", "1000s")}
+        scenarios.append(Scenario(f"restart-terminated-{name}", seed, (), TERMINATIONS, **seldom))
+        if name != "crew":
+            scenarios.append(Scenario(f"restart-disks-{name}", seed + 1, (), ("empty", "old"), **job))
     return ((each.name, partial(run, each, build, isolated)) for each in scenarios)

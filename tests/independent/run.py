@@ -59,6 +59,8 @@ def compile_clients(build):
         "relay": ["relay.c", *ranks],
         "relay_threads": ["relay.c", "-DTHREADS"],
         "relay_boastful": ["relay.c", "-DTHREADS", "-DBOASTFUL=1"],
+        "rumours": ["rumours.c", *ranks],
+        "rumours_threads": ["rumours.c", "-DTHREADS"],
         "sweeps": ["sweeps.c", *ranks],
         "sweeps_threads": ["sweeps.c", "-DTHREADS"],
         "sweeps_no_locks": ["sweeps.c", "no_locks.c", "-DTHREADS"],

@@ -1,6 +1,8 @@
 """The jobs of the short and the full round: a client, a cluster, and the faults that it suffers."""
 
-from clients import atlas, chores, crew, flood, halos, parcels, peak, relay, stills, sweeps, turns
+import itertools
+
+from clients import atlas, chores, crew, flood, halos, parcels, peak, relay, rumours, stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -227,3 +229,39 @@ SHORT += [
     Scenario("short-sweeps", 12, ("loss",), client=sweeps(), on_failure="stop", options=AHEAD, **PAIRED),
     Scenario("short-ahead", 10, ("stall",), on_failure="stop", options=AHEAD, fatal="cut", **PAIRED),
 ]
+
+RUMOURS = {  # the client's settings, and the job's
+    "pairs": ({}, {"workers": 24, "per_node": 4}),
+    "locks": ({"ways": "l", "shy": 30}, {"workers": 24, "per_node": 4}),
+    "mail": ({"ways": "lm", "shy": 30, "interleaved": 1}, {"workers": 12, "per_node": 2}),
+    "bridges": ({"ways": "lb", "team": 3, "shy": 20}, {"workers": 18, "per_node": 3}),
+    "spread": ({"team": 4, "ways": "lms"}, {"workers": 12, "per_node": 2}),
+    "mixed": ({"team": 2, "interleaved": 1, "shy": 3, "reach": 9}, {"workers": 18, "per_node": 3}),
+    "threads": ({}, {"workers": 24, "per_node": 4, "threads": True}),
+    "pipes": ({"ways": "lpg", "shy": 20}, {"workers": 12, "per_node": 2, "threads": True}),
+    "errands": ({"ways": "le", "shy": 4}, {"workers": 12, "per_node": 2, "threads": True}),
+    "atomics": ({"ways": "las", "team": 3, "interleaved": 1}, {"workers": 18, "per_node": 3, "threads": True}),
+}
+for number, (name, (settings, job)) in enumerate(RUMOURS.items()):
+    seed, name = 700 + 10 * number, f"rumours-{name}"
+    mortal, immortal = rumours(**settings), rumours(**settings, mortal=0)
+    for turn in range(2):
+        drops = [DROPS[(number + 4 * turn + at) % len(DROPS)] for at in range(2)]
+        faults = (WEATHERS[(number + turn) % len(WEATHERS)], *drops, "kill-worker", "hiccup", "kill")
+        FULL.append(Scenario(f"{name}-{turn}", seed + turn, faults, client=mortal, dither_s=1, **job))
+    for turn, (mode, options) in enumerate({"continue": (), "stop": (), "ahead": AHEAD}.items()):
+        storm = {**SQUALL, "on_failure": "stop" if turn else "continue", "options": options}
+        FULL.append(Scenario(f"{name}-{mode}-storm", seed + 2 + turn, **storm, client=immortal, **job))
+    ending = {"on_failure": "stop", "fatal": ENDINGS[number % len(ENDINGS)], "timeout_s": 3, "options": AHEAD}
+    FULL.append(Scenario(f"{name}-ahead-fatal", seed + 5, (CALM,) * 3, **ending, client=immortal, **job))
+for number, (consistency, ahead) in enumerate(itertools.product(("release", "serial"), ((), AHEAD))):
+    name, options = f"rumours-{consistency}{'-ahead' * bool(ahead)}", ("--consistency", consistency, *ahead)
+    load = {"client": rumours(consistency=consistency, mortal=0), "workers": 12, "per_node": 2, "threads": True}
+    FULL.append(Scenario(name, 810 + number, **SQUALL, **load, options=options))
+TEAMS = {"workers": 24, "per_node": 4}
+FULL += [
+    Scenario("rumours-cache", 820, ("loss", "kill", "cut"), client=rumours(), options=SMALL_CACHE, **TEAMS),
+    Scenario("rumours-disks", 821, ("hiccup", "kill"), ("old", "empty"), client=rumours(), **TEAMS),
+    Scenario("rumours-mprotect", 822, ("pause", "kill"), client=rumours(), detection="mprotect", **TEAMS),
+]
+SHORT.append(Scenario("short-rumours", 13, ("stall", "kill"), client=rumours(), threads=True, **PAIRED))

@@ -165,6 +165,26 @@ def wrong_systems(build, folder):
         require(re.search(wanted, said) if wanted else not said, f"{records.name}: the checker said: {said}")
 
 
+def wrong_rumours(build, folder):
+    """It passes on libc alone, and fails if it tells of what it never wrote, or trusts mutexes more than the job says."""
+    boasts = {"entries": "teams", "notes": "note", "pulses": "pulse", "bulletins": "safety", "batons": "changing-lock"}
+    trials = [(None, [], None), *((None, [f"boast={what}"], wanted) for what, wanted in boasts.items())]
+    trials += [
+        ("entry", ["ways=m"], "promise (publication|safety|changing-lock|teams)"),
+        ("auto", ["ways=l", "consistency=release"], "promise (publication|safety|teams)"),
+        ("release", ["ways=l", "consistency=serial"], "promise serial"),
+    ]
+    for at, (consistency, settings, wanted) in enumerate(trials):
+        records = folder / str(at)
+        records.mkdir()
+        launcher = [LOCKCLOCK, "run", "--count-main", "--workers-per-node", "2", "--consistency", consistency, "--"]
+        program = [build / "rumours_threads", f"folder={records}", f"seconds={30 if wanted else 0.3}", "threads=6"]
+        command = [*(launcher if consistency else ()), *program, "mortal=0", "shy=1", *settings]
+        subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
+        said = objection(judge_complaints, records)
+        require(re.search(wanted, said) if wanted else not said, f"{consistency} {settings}: the checker said: {said}")
+
+
 # A file of a good run of chores.c, what is done to its text, and the complaint that must follow.
 TAMPERINGS = (
     ("0.record", r"(?m)^(T .*\n)", r"\1\1", "ticket was drawn twice"),
@@ -218,6 +238,8 @@ def wrong_restarts(build, folder):
     for path, line, wanted in (machines[0].log, "step 0\n", "one run"), (folder / "1.record", "C 1\n", "a death"):
         path.write_text(path.read_text() + line)
         require(wanted in objection(job.judge), f"{line} was not noticed")
+    (folder / "0.witness").write_text("C 0\n")
+    require("done again" in objection(job.judge), "a record that went back was not noticed")
 
 
 def dying_writers(build, folder):
@@ -328,6 +350,7 @@ def weaker_consistency(build, folder):
 
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
+    short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
