@@ -247,8 +247,12 @@ def reduce(records, file):
     Path(file).write_bytes(lzma.compress(json.dumps(digest, separators=(",", ":")).encode(), preset=1))
 
 
+def load(path):
+    return json.loads(lzma.decompress(path.read_bytes()))
+
+
 def check(folder):
-    verdict = Verdict([json.loads(lzma.decompress(path.read_bytes())) for path in Path(folder).rglob("*.digest")])
+    verdict = Verdict(list(map(load, Path(folder).rglob("*.digest"))))
     seconds = range(min(verdict.per_second, default=0), max(verdict.per_second, default=-1) + 1)
     print(f"sections in each second from {seconds.start}:", *(verdict.per_second[second] for second in seconds))
     for promise, evidence in verdict.violations[:20]:

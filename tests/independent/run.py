@@ -33,7 +33,7 @@ WRAP_UNLOCK = "-Wl,--wrap=pthread_mutex_unlock,--wrap=lockclock_region"
 ISOLATE = ["unshare", "--user", "--map-root-user", "--net"]
 
 
-def compile_clients(build):
+def compile_clients(build, only=None):
     ranks = [f"-I{ROOT / 'include'}", f"-L{BUILT}", "-llockclock"]
     clients = {
         "ledger": ["ledger.c", *ranks],
@@ -72,7 +72,8 @@ def compile_clients(build):
         "scenes_threads": ["scenes.c", "-DTHREADS"],
         "echo": ["echo.c"],
     }
-    commands = (["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o", build / name, *clients[name]] for name in clients)
+    compiler = ["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o"]
+    commands = ([*compiler, build / name, *clients[name]] for name in only or clients)
     with ThreadPoolExecutor() as pool:
         list(pool.map(partial(subprocess.run, cwd=HERE, check=True), commands))
 

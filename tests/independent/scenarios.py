@@ -265,3 +265,18 @@ FULL += [
     Scenario("rumours-mprotect", 822, ("pause", "kill"), client=rumours(), detection="mprotect", **TEAMS),
 ]
 SHORT.append(Scenario("short-rumours", 13, ("stall", "kill"), client=rumours(), threads=True, **PAIRED))
+SHORT_OF_MEMORY = ("--keep-free", "1000G")  # more than there is, so that nodes always pass their pages on
+SPILLS = {
+    "halos": {"client": halos(edge=12288, interior=1 << 20, team=2, locks=1, recall=1), "workers": 12, "per_node": 2},
+    "stills": {"client": stills(recall=1, restless=1, run=3), "workers": 12, "per_node": 2},
+    "rumours": {"client": rumours(mortal=0), **TEAMS},
+    "crew": {"client": crew(cells=400_000), "workers": 12, "per_node": 2, "threads": True},
+    "parcels": {"client": parcels(), "workers": 11, "per_node": 2, "threads": True},
+}
+for number, (name, load) in enumerate(SPILLS.items()):
+    for turn, mode in enumerate(("stop",) if name == "crew" else ("stop", "continue")):
+        storm = {**SQUALL, "on_failure": mode, "options": SHORT_OF_MEMORY}
+        FULL.append(Scenario(f"spill-{name}-{mode}-storm", 830 + 2 * number + turn, **storm, **load))
+for number, client in enumerate((stills(restless=1, run=5), rumours(), halos(edge=8192, interior=1 << 20, locks=1))):
+    faults = (CALM, "kill-worker", "cut", CALM, "kill")
+    FULL.append(Scenario(f"spill-{client.name}", 845 + number, faults, client=client, options=SHORT_OF_MEMORY))
