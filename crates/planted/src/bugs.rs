@@ -122,4 +122,20 @@ pub enum Bug {
     FlushMissesPostedReleases,
     /// A worker keeps its bias though its pages have become stale.
     BiasHidesStalePages,
+    /// A checkpoint is cut without a round, and misses the releases that are on their way to the pages.
+    CutMissesRelease,
+    /// A checkpoint is cut while some of a barrier's waiters have yet to hear that they have passed.
+    CutSplitsBarrier,
+    /// A checkpoint is committed while its shares are on their way to their other keepers.
+    CountedBeforeWhole,
+    /// Output is shown before every member has the checkpoint that covers it.
+    OutputLetOutEarly,
+    /// Only the members that have taken a commit count as knowing its checkpoint, and they may all be lost.
+    ProposalIgnored,
+    /// What was written before an attempt at a checkpoint that was put off is left out of the next.
+    PutOffForgetsWrites,
+    /// A worker that is brought back takes all its locks before it stores again what it had written.
+    RedoneUnderAllLocks,
+    /// It has forgotten the mutex that it had just unlocked, which its signal then does not make a publishing one.
+    LastUnlockForgotten,
 }

@@ -62,6 +62,7 @@ impl Display for Case {
             Trial::Noise => "",
             Trial::Faults => " --faults",
             Trial::Disks => " --disks",
+            Trial::Restarts => " --restarts",
         };
         write!(out, "{}{trial}", self.seed)?;
         if self.scale != Scale::Usual {

@@ -26,12 +26,24 @@ const NEED_FAULTS: [Bug; 6] = [
     Bug::UnsavedBytesPublished,
 ];
 
+/// Bugs in checkpoints, which only a job that takes them can show.
+const NEED_RESTARTS: [Bug; 6] = [
+    Bug::CountedBeforeWhole,
+    Bug::CutMissesRelease,
+    Bug::CutSplitsBarrier,
+    Bug::OutputLetOutEarly,
+    Bug::ProposalIgnored,
+    Bug::PutOffForgetsWrites,
+];
+
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 5] = [
+const LEFT_TO_STORIES: [Bug; 7] = [
     Bug::BiasHidesStalePages,
     Bug::FlushMissesPostedReleases,
+    Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,
+    Bug::RedoneUnderAllLocks,
     Bug::SealIgnored,
 ];
 
@@ -69,6 +81,10 @@ fn first_failure(bug: Bug, seeds: u64, options: &Options) -> Option<(Case, Strin
             if trial == Trial::Noise && NEED_FAULTS.contains(&bug) {
                 return None;
             }
+            if trial == Trial::Noise && NEED_RESTARTS.contains(&bug) {
+                return None;
+            }
+            let trial = if NEED_RESTARTS.contains(&bug) { Trial::Restarts } else { trial };
             let case = Case { seed: turn / kinds, trial, scale, bug: Some(bug) };
             let reason = case.run_quietly().err()?;
             end.fetch_min(turn, Relaxed);

@@ -9,6 +9,7 @@ mod nemesis;
 mod oracle;
 mod platter;
 pub mod program;
+mod restart;
 mod resume;
 mod seed;
 mod tally;
@@ -18,6 +19,7 @@ mod world;
 
 pub use dice::Dice;
 pub use oracle::Oracle;
+pub use restart::run_restarting;
 pub use seed::{Scale, run};
 pub use tally::Tally;
 pub use trial::Trial;

@@ -23,6 +23,9 @@ struct Options {
     /// Also keep disks, stop all machines, spoil disks and resume.
     #[arg(long, global = true)]
     disks: bool,
+    /// Run under wardens, which take checkpoints and go back to them while machines fail.
+    #[arg(long, global = true)]
+    restarts: bool,
     /// The protocol's limits.
     #[arg(long, global = true, value_enum, default_value_t = Scale::Usual)]
     limits: Scale,
@@ -69,9 +72,10 @@ enum Command {
 
 impl Options {
     fn case(&self, seed: u64) -> Case {
-        let trial = match (self.disks, self.faults) {
-            (true, _) => Trial::Disks,
-            (_, true) => Trial::Faults,
+        let trial = match (self.restarts, self.disks, self.faults) {
+            (true, ..) => Trial::Restarts,
+            (_, true, _) => Trial::Disks,
+            (.., true) => Trial::Faults,
             _ => Trial::Noise,
         };
         Case {

@@ -2,7 +2,7 @@
 
 use crate::program::RandomProgram;
 use crate::trial::{Trial, draw_setup, draw_workers, play};
-use crate::{Dice, Tally, World, resume, trace};
+use crate::{Dice, Tally, World, restart, resume, trace};
 use lockclock_protocol::Limits;
 use std::rc::Rc;
 use std::time::Duration;
@@ -33,8 +33,10 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     trace::set_time(Duration::ZERO);
     trace::set_actor(trace::Actor::Fate);
     let mut dice = Dice::new(seed);
-    if trial == Trial::Disks {
-        return resume::run(scale.limits(), dice);
+    match trial {
+        Trial::Disks => return resume::run(scale.limits(), dice),
+        Trial::Restarts => return restart::run(scale.limits(), dice),
+        Trial::Noise | Trial::Faults => {}
     }
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);

@@ -70,6 +70,14 @@ tally! {
     refusals,
     /// Disks that were found damaged, and restored.
     damaged_disks,
+    /// Checkpoints that were committed, and whose pages were checked.
+    checkpoints,
+    /// Incarnations that began from one.
+    restarts,
+    /// Workers that were brought back in a section.
+    revived_holding,
+    /// Workers that were brought back in a blocked call.
+    revived_waiting,
     /// Packets sent.
     packets,
     /// A hash of every packet and its time: equal for equal runs.

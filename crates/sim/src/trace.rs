@@ -15,6 +15,8 @@ use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 pub enum Actor {
     /// Whatever makes machines fail.
     Fate,
+    /// A machine's warden, by its place in the host list.
+    Warden(u16),
     /// A node.
     Node(Slot),
     /// A worker.
@@ -82,6 +84,7 @@ impl fmt::Display for Actor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Fate => f.pad("**"),
+            Self::Warden(machine) => f.pad(&format!("m{machine}")),
             Self::Node(slot) => f.pad(&format!("n{}", slot.0)),
             Self::Worker(worker) => f.pad(&format!("w{}", worker.0)),
         }

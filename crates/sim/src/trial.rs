@@ -21,6 +21,8 @@ pub enum Trial {
     Faults,
     /// Those, in a job with disks that loses all its machines, and some disks, and is resumed.
     Disks,
+    /// The same faults, in a job that takes checkpoints and goes back to them.
+    Restarts,
 }
 
 /// Runs a job to its end, and gives the verdict on that.

@@ -46,6 +46,13 @@ fn saved_writes_outlive_jobs_and_disks() {
 }
 
 #[test]
+fn programs_finish_from_their_checkpoints() {
+    let tally = run_all(200, Trial::Restarts) + run_all_at(Scale::Shrunk, 50, Trial::Restarts);
+    assert!(tally.finished > 200 && tally.checkpoints > 1000 && tally.restarts > 100, "{tally:?}");
+    assert!(tally.resumes > 0 && tally.revived_holding > 0 && tally.revived_waiting > 0, "{tally:?}");
+}
+
+#[test]
 fn programs_are_right_with_shrunk_limits() {
     for trial in [Trial::Noise, Trial::Faults, Trial::Disks] {
         assert!(run_all_at(Scale::Shrunk, 100, trial).finished > 50);
@@ -55,4 +62,5 @@ fn programs_are_right_with_shrunk_limits() {
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(run_all(30, Trial::Faults), run_all(30, Trial::Faults));
+    assert_eq!(run_all(10, Trial::Restarts), run_all(10, Trial::Restarts));
 }

@@ -177,14 +177,9 @@ impl Setting {
         let addresses =
             machines().flat_map(|machine| &all[machine * (nodes + 1)..][..nodes]).copied().collect();
         let hosts = machines().map(|machine| self.cluster.hosts[machine].clone()).collect();
-        let mode = match self.job.mode {
-            // No rank starts by itself: the checkpoint says which are left, and where they run.
-            Mode::Ranks(_) if !incarnation.shares.is_empty() => Mode::Ranks(0),
-            mode => mode,
-        };
         Ok(Self {
             cluster: Cluster { hosts, role: Role::Member(place as u16) },
-            job: Job { machines: incarnation.members.len() as u16, copies: 1, mode, ..self.job.clone() },
+            job: incarnation.job(&self.job),
             incarnation: Some((incarnation.number, addresses)),
             data: None,
             ..self.clone()

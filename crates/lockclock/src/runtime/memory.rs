@@ -2,9 +2,10 @@
 
 use super::holes::Holes;
 use super::space;
-use lockclock_memory::{Address, Block, Image, PAGE_SIZE, Page, PageBytes, PageDiff, PageMap};
+use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, PageMap};
 use lockclock_protocol::call::{Access, Memory};
 use lockclock_protocol::job::{Job, Mode, SHARED_BASE};
+use lockclock_protocol::restart::Written;
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::pages::{Mechanism, Pages};
 use std::io;
@@ -20,13 +21,6 @@ pub(super) struct SharedMemory {
     pub holes: Holes,
     /// In a job that takes checkpoints.
     tally: Option<Written>,
-}
-
-/// The program can store only to a page that has been made writable here.
-#[derive(Default)]
-struct Written {
-    since_checkpoint: PageMap,
-    open: PageMap,
 }
 
 impl SharedMemory {
@@ -58,14 +52,15 @@ impl SharedMemory {
     }
 
     /// Keeps what the holes hold, begins a new tally with the pages that have `unsent` writes, and gives the ranges.
-    pub fn prepare(&mut self, mut unsent: PageMap) -> Vec<Range<usize>> {
-        let Written { since_checkpoint, open } = self.tally.get_or_insert_default();
-        for page in Vec::from_iter(self.holes.pages().filter(|&page| open.of(page.block()).contains(page))) {
+    pub fn prepare(&mut self, unsent: PageMap) -> Vec<Range<usize>> {
+        let tally = self.tally.get_or_insert_default();
+        for page in
+            Vec::from_iter(self.holes.pages().filter(|&page| tally.open.of(page.block()).contains(page)))
+        {
             // SAFETY: the page is open.
             unsafe { self.holes.save(page..page.next()) };
         }
-        unsent.add(open.blocks());
-        *since_checkpoint = unsent;
+        tally.prepare(unsent);
         self.pages.ranges().iter().map(|it| it.start.start().0 as usize..it.end.start().0 as usize).collect()
     }
 
@@ -77,14 +72,7 @@ impl SharedMemory {
     }
 
     fn note(&mut self, pages: &Range<Page>, is_writable: bool) {
-        match &mut self.tally {
-            Some(Written { since_checkpoint, open }) if is_writable => {
-                since_checkpoint.add(Block::covering(pages.clone()));
-                open.add(Block::covering(pages.clone()));
-            }
-            Some(Written { open, .. }) => open.remove(Block::covering(pages.clone())),
-            None => {}
-        }
+        self.tally.iter_mut().for_each(|tally| tally.note(pages, is_writable));
     }
 
     /// # Safety

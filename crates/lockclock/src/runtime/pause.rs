@@ -8,6 +8,7 @@ use super::fatal::fatal;
 use super::inside::inside;
 use super::state::{runtime, with_driver};
 use lockclock_protocol::call::Call;
+use lockclock_protocol::worker::Redo;
 use lockclock_sys::futex::Deadline;
 use lockclock_sys::warden::{Standing, Tally};
 use std::cell::Cell;
@@ -105,17 +106,19 @@ pub fn freeze(wait: impl FnOnce(Vec<Range<usize>>) -> Option<String>, await_othe
         Some(resumption)
     });
     let Some(resumption) = resumption else { return };
-    for &lock in &resumption.held {
-        calls::make(Call::Lock(lock), None).expect("no other worker held it");
-    }
-    for (page, diff) in &resumption.unsent {
-        for (offset, bytes) in diff.runs() {
+    resumption.logic.steps.iter().for_each(redo);
+    await_others();
+    with_driver(|driver| driver.resume(resumption));
+}
+
+fn redo(step: &Redo) {
+    match step {
+        &Redo::Lock(lock) => _ = calls::make(Call::Lock(lock), None).expect("no other worker held it"),
+        Redo::Store(page, diff) => diff.runs().for_each(|(offset, bytes)| {
             // SAFETY: the program stored these bytes there, and the page faults in as it did then.
             unsafe {
                 (page.start().0 as *mut u8).add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
-            };
-        }
+            }
+        }),
     }
-    await_others();
-    with_driver(|driver| driver.resume(resumption));
 }

@@ -1,8 +1,8 @@
 //! The first member's part: it starts an incarnation, takes its checkpoints, and shows the output that they make final.
 //!
-//! Why it is safe. A checkpoint is committed only when each share is with all its keepers, and its output is shown only
-//! when every member has taken the commit. No later incarnation can then begin earlier. The program's end is a
-//! checkpoint too, so what it printed last is not lost with the conductor.
+//! Why it is safe. A checkpoint is committed only when each share is with all its keepers, and its manifest with every
+//! member. Its output is shown only when every member has taken the commit, so no later incarnation can begin earlier.
+//! The program's end is a checkpoint too, so what it printed last is not lost with the conductor.
 
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
@@ -157,9 +157,9 @@ impl<D: Driver> Conductor<'_, D> {
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
         let output = self.term.change(|state| state.run.output.drain(..output).collect::<Vec<_>>())?.into();
         self.manifest = Manifest { output, output_offset: self.manifest.output_offset, ..manifest };
-        self.ask(Order::Commit(Box::new(self.manifest.clone())))
-            .await?
-            .map_err(|what| self.term.stop(what))?;
+        let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
+        planted::bug!(OutputLetOutEarly => self.term.show(self.manifest.output_offset, &self.manifest.output));
+        self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;
         self.show().await
     }
 

@@ -7,16 +7,33 @@
 //! let go there if all have noticed the same passes, and one is not waiting.
 
 use crate::WorkerId;
+use crate::call::{Barrier, Call, Question};
 use crate::registry::Roster;
-use lockclock_memory::PageMap;
+use lockclock_memory::{Block, Page, PageMap};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// A barrier's address, and its count.
 pub type BarrierName = (u64, u32);
 
 /// The name of the barrier of all living ranks.
-pub const BARRIER_OF_ALL: BarrierName = (0, u32::MAX);
+const BARRIER_OF_ALL: BarrierName = (0, u32::MAX);
+
+/// The barrier that a call waits at.
+pub fn barrier_of(call: &Call) -> Option<BarrierName> {
+    match *call {
+        Call::Ask(Question::Barrier(Barrier::At { address, count, .. })) => Some((address.0, count)),
+        Call::Ask(Question::Barrier(Barrier::All)) => Some(BARRIER_OF_ALL),
+        _ => None,
+    }
+}
+
+/// Counts one more of a worker's passes.
+pub fn note_pass(passes: &mut BTreeMap<BarrierName, u32>, barrier: BarrierName) {
+    let passes = passes.entry(barrier).or_default();
+    *passes = (*passes + 1) % barrier.1;
+}
 
 /// What one machine finds, or all of them together.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -80,6 +97,7 @@ impl Census {
 /// Whether a checkpoint may be taken after these two censuses of the whole job, which did not overlap.
 pub(super) fn is_consistent(earlier: &Census, later: &Census) -> bool {
     let barriers: BTreeSet<_> = later.standing.values().flatten().collect();
+    planted::bug!(CutSplitsBarrier => let barriers = BTreeSet::new());
     let waiting = |barrier| later.standing.values().filter(|&&at| at == Some(barrier)).count();
     let is_shut = |&barrier: &BarrierName| match barrier {
         BARRIER_OF_ALL => later.laps.len() == 1 && waiting(barrier) < later.standing.len(),
@@ -89,6 +107,33 @@ pub(super) fn is_consistent(earlier: &Census, later: &Census) -> bool {
         && later.is_complete()
         && earlier.standing.len() == later.standing.len()
         && barriers.into_iter().all(is_shut)
+}
+
+/// The pages that one worker may have written. Its program can store only to those that have been made writable.
+#[derive(Default)]
+pub struct Written {
+    /// Since it last prepared for a checkpoint.
+    pub since_checkpoint: PageMap,
+    /// Those that it can still write.
+    pub open: PageMap,
+}
+
+impl Written {
+    /// Notes what some pages allow from now on.
+    pub fn note(&mut self, pages: &Range<Page>, is_writable: bool) {
+        if is_writable {
+            self.since_checkpoint.add(Block::covering(pages.clone()));
+            self.open.add(Block::covering(pages.clone()));
+        } else {
+            self.open.remove(Block::covering(pages.clone()));
+        }
+    }
+
+    /// Begins anew, with the pages that have `unsent` writes, since those will change without another store.
+    pub fn prepare(&mut self, mut unsent: PageMap) {
+        unsent.add(self.open.blocks());
+        self.since_checkpoint = unsent;
+    }
 }
 
 /// The pages that one machine's workers may have written since the last checkpoint, by how likely it is that the

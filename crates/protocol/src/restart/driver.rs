@@ -137,7 +137,7 @@ pub trait Driver {
 
     /// Ends the incarnation, so that another is chosen.
     fn fail(&self, cause: String) {
-        let _ = self.change(|state| (state.run.is_over, state.run.cause) = (true, Some(cause)));
+        let _ = self.change(|state| state.fail(self.incarnation().number, cause));
     }
 
     /// Ends the job, which cannot be carried on.

@@ -3,9 +3,7 @@
 //! Why it is safe. A member reports only when it has done what it was told, and no order follows until all have. So no
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
 
-use super::{
-    CheckpointId, Chore, Claim, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over,
-};
+use super::{CheckpointId, Chore, Claim, Driver, Entry, Failure, Heritage, Host, Note, Order, Over};
 use super::{Report, Share, ShareId, Which};
 use crate::NodeId;
 use crate::call::Access;
@@ -48,7 +46,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Save(pages) => self.save(pages).await,
             Order::Store => self.store(&mut report).await,
             Order::Finish => Ok(self.host.await_end().await?),
-            Order::Commit(manifest) => self.commit(*manifest),
+            Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
+            Order::Commit => self.commit(),
         };
         match outcome {
             Err(Failure::Over) => return Err(Over),
@@ -65,7 +64,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     async fn recover(&mut self) -> Result<(), Failure> {
         let (term, me) = (self.term, self.term.me());
         let (incarnation, heritage) = (term.incarnation(), self.heritage(Heritage::clone).await?);
-        if incarnation.source == me && incarnation.number > 0 {
+        if incarnation.heirs[0] == me && incarnation.number > 0 {
             term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
         }
         let shares = || (0..).map(|index| (incarnation.checkpoint, index)).zip(&incarnation.shares);
@@ -142,6 +141,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
 
     async fn prepare(&mut self, id: CheckpointId, report: &mut Report) -> Result<(), Failure> {
         self.next.0 = id;
+        planted::bug!(PutOffForgetsWrites => self.claim = Claim::default());
         self.host.prepare(id, &mut self.claim, report).await?;
         report.claim = self.claim.clone();
         self.host.flush_output().await?;
@@ -184,6 +184,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         }
         (report.bytes_kept, self.next.1) = (share.bytes(), Arc::new(share));
         term.change(|state| state.shares.insert(id, self.next.1.clone()))?;
+        planted::bug!(CountedBeforeWhole => return Ok(()));
         let is_kept = |&place: &usize| incarnation.keepers(place, copies).any(|it| it == term.me());
         for place in (0..incarnation.members.len()).filter(is_kept) {
             self.await_share((id.0, place)).await?;
@@ -197,15 +198,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.term.keep(Entry::Share(id, &share)).map_err(Failure::Obstacle)
     }
 
-    fn commit(&mut self, manifest: Manifest) -> Result<(), Failure> {
-        let id = manifest.id;
-        let kept = self.term.change(|state| {
-            let heritage = state.heritage.as_mut().expect("it has been recovered");
-            heritage.undo.forget_before(id);
-            heritage.manifest = manifest;
-            state.shares.keep_only(Some(id));
-            // Within the change, so that no record goes to the file that is being replaced.
-            self.term.keep(Entry::Heritage(heritage))
+    fn commit(&mut self) -> Result<(), Failure> {
+        // Within the change, so that no record goes to the file that is being replaced.
+        let (id, kept) = self.term.change(|state| {
+            let heritage = state.commit();
+            (heritage.manifest.id, self.term.keep(Entry::Heritage(heritage)))
         })?;
         (self.last, self.claim) =
             ((Some((id, self.term.place())), std::mem::take(&mut self.next.1)), Claim::default());

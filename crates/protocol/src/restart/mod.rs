@@ -29,7 +29,7 @@ mod undo;
 pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};
 pub use conductor::{conduct, unshown};
-pub use cut::{BARRIER_OF_ALL, BarrierName, Census, Claim, add_to_claim};
+pub use cut::{BarrierName, Census, Claim, Written, add_to_claim, barrier_of, note_pass};
 pub use driver::{Driver, Entry, Failure, Host, Over, Remark, Rules, Which};
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};

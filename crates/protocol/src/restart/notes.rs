@@ -53,8 +53,10 @@ pub enum Order {
     Store,
     /// Wait until your workers have ended, and their output has been passed on.
     Finish,
-    /// This checkpoint is whole.
-    Commit(Box<Manifest>),
+    /// Keep this manifest beside the last, in case another member takes the commit and is then lost.
+    Propose(Box<Manifest>),
+    /// That checkpoint is whole.
+    Commit,
 }
 
 /// A member's answer to an order. It fills in what that order calls for.

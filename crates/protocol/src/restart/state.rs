@@ -3,7 +3,7 @@
 //! Why it is safe. A vote reports what is held here, and is cast only once the warden's part in the incarnation is
 //! over. From then on it takes no note of that incarnation, and neither its conductor nor its member gets to change anything.
 
-use super::{Agreement, Heritage, Holding, Incarnation, Note, Order, Peer, Report, Shares};
+use super::{Agreement, Heritage, Holding, Incarnation, Manifest, Note, Order, Peer, Report, Shares};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -34,9 +34,11 @@ pub struct Run {
     pub ending: Option<Ending>,
     /// How many members have kept this one's last [`Note::Undo`].
     pub noted: usize,
-    pub(super) is_over: bool,
+    is_over: bool,
     /// What this machine saw go wrong.
-    pub(super) cause: Option<String>,
+    cause: Option<String>,
+    /// The checkpoint that is about to be committed.
+    pub(super) proposal: Option<Manifest>,
     pub(super) orders: VecDeque<Order>,
     /// At the conductor: the answers to its last order, by the member's place, and the output that it holds back.
     pub(super) reports: BTreeMap<usize, Report>,
@@ -102,21 +104,43 @@ impl State {
     /// To follow every change. Acts on what the agreement has come to, and tells whether that is a new incarnation.
     /// Whatever that does not begin from is dropped.
     pub fn follow(&mut self, now: Duration) -> bool {
-        let new = self.agreement.current().filter(|current| Some(current.number) != self.number());
-        if let Some(current) = new {
-            let checkpoint = current.place_of(self.me).map(|_| current.checkpoint);
-            // A job that resumes begins as one that fails at once, and so chooses among what its machines have read.
-            let is_resuming = self.era.is_some() && current.number == 0;
-            if !is_resuming {
-                let is_stale = self.era.take().is_some() && current.source != self.me;
-                self.heritage.take_if(|heritage| is_stale || Some(heritage.manifest.id) != checkpoint);
-                self.shares.keep_only(checkpoint);
-            }
-            let incarnation = Some(Arc::new(current.clone()));
-            self.run = Run { incarnation, is_over: is_resuming || checkpoint.is_none(), ..Run::default() };
-        }
+        let new = self.agreement.current().filter(|current| Some(current.number) != self.number()).cloned();
+        let is_new = new.map(|incarnation| self.enter(incarnation)).is_some();
         self.run.is_over |= self.agreement.must_stop(now) || self.agreement.ending().is_some();
-        new.is_some()
+        is_new
+    }
+
+    fn enter(&mut self, incarnation: Incarnation) {
+        let checkpoint = incarnation.place_of(self.me).map(|_| incarnation.checkpoint);
+        // A job that resumes begins as one that fails at once, and so chooses among what its machines have read.
+        let is_resuming = self.era.is_some() && incarnation.number == 0;
+        if !is_resuming {
+            let is_heir = incarnation.heirs.contains(&self.me);
+            if is_heir && self.run.proposal.as_ref().map(|it| it.id) == checkpoint {
+                self.commit();
+            }
+            self.era = None;
+            self.heritage.take_if(|_| !is_heir);
+            self.shares.keep_only(checkpoint);
+        }
+        let is_over = is_resuming || checkpoint.is_none();
+        self.run = Run { incarnation: Some(Arc::new(incarnation)), is_over, ..Run::default() };
+    }
+
+    /// Makes the checkpoint that has been proposed the last, and drops what only the one before it needs.
+    pub(super) fn commit(&mut self) -> &Heritage {
+        let heritage = self.heritage.as_mut().expect("it has been recovered");
+        heritage.manifest = self.run.proposal.take().expect("one has been proposed");
+        heritage.undo.forget_before(heritage.manifest.id);
+        self.shares.keep_only(Some(heritage.manifest.id));
+        heritage
+    }
+
+    /// Ends its part in an incarnation, if it still works for that, so that another is chosen.
+    pub fn fail(&mut self, number: u32, cause: String) {
+        if self.number() == Some(number) && !self.run.is_over {
+            (self.run.is_over, self.run.cause) = (true, Some(cause));
+        }
     }
 
     /// Says that nothing of an incarnation runs on this machine any more.
@@ -126,6 +150,7 @@ impl State {
             let holding = Holding {
                 checkpoint: manifest.map(|it| it.id),
                 share_count: manifest.map_or(0, |it| it.share_count),
+                proposal: self.run.proposal.as_ref().map(|it| it.id),
                 era: self.era.unwrap_or(0),
                 shares: self.shares.whole(),
             };
@@ -133,7 +158,8 @@ impl State {
         }
     }
 
-    pub(super) fn post(&mut self, to: Peer, note: Note) {
+    /// Has a note sent to a member, which may be this one.
+    pub fn post(&mut self, to: Peer, note: Note) {
         self.run.outbox.push_back((to, note));
     }
 

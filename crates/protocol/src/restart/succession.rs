@@ -1,5 +1,6 @@
 //! What an incarnation is, and what the next should be, given what its machines hold.
 
+use crate::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
 
 /// Restarts in a row that may go back to one checkpoint although no machine was lost.
@@ -35,6 +36,8 @@ pub struct Holding {
     pub checkpoint: Option<CheckpointId>,
     /// How many shares that has.
     pub share_count: usize,
+    /// A later one that it has been proposed. That counts only if some member knows it to be whole.
+    pub proposal: Option<CheckpointId>,
     /// If it has read this from its disk: one more than the last incarnation that it was in.
     pub era: u32,
     /// The shares of which it has a whole copy.
@@ -63,8 +66,8 @@ pub struct Incarnation {
     pub founder: Peer,
     /// Where it begins.
     pub checkpoint: CheckpointId,
-    /// A member that knows that checkpoint.
-    pub source: Peer,
+    /// The members that know that checkpoint. The first tells the others.
+    pub heirs: Vec<Peer>,
     /// One for each of its shares.
     pub shares: Vec<Keeping>,
     /// The members of the one before that were left out.
@@ -82,16 +85,26 @@ impl Incarnation {
         let (founder, (checkpoint, shares, silent, cause)) = (members[0], Default::default());
         Self {
             number: 0,
+            heirs: members.clone(),
             members,
             founder,
             checkpoint,
-            source: founder,
             shares,
             silent,
             cause,
             obstacle: None,
             futile: 0,
         }
+    }
+
+    /// The ordinary job that it is. Its saved writes need no second copy, since any failure ends it.
+    pub fn job(&self, whole: &Job) -> Job {
+        let mode = match whole.mode {
+            // No rank starts by itself: the checkpoint says which are left, and where they run.
+            Mode::Ranks(_) if !self.shares.is_empty() => Mode::Ranks(0),
+            mode => mode,
+        };
+        Job { machines: self.members.len() as u16, copies: 1, mode, ..whole.clone() }
     }
 
     /// A member's place.
@@ -110,9 +123,13 @@ impl Incarnation {
         let members: Vec<Peer> = machines.iter().map(|(peer, _)| *peer).collect();
         let is_futile =
             checkpoint == Some(self.checkpoint) && self.members.iter().all(|it| members.contains(it));
-        let source = machines
-            .iter()
-            .find(|(_, has)| checkpoint.is_some() && (has.era, has.checkpoint) == (latest.era, checkpoint));
+        let knows = |has: &Holding| {
+            planted::bug!(ProposalIgnored if has.checkpoint != checkpoint => return false);
+            checkpoint.is_some()
+                && has.era == latest.era
+                && [has.checkpoint, has.proposal].contains(&checkpoint)
+        };
+        let heirs: Vec<Peer> = machines.iter().filter(|(_, has)| knows(has)).map(|(peer, _)| *peer).collect();
         let checkpoint = checkpoint.unwrap_or_default();
         let shares = self.deal_shares(machines, checkpoint, latest.share_count, copies);
         let mut next = Self {
@@ -122,14 +139,14 @@ impl Incarnation {
             futile: if is_futile { self.futile + 1 } else { 0 },
             ..Self::first(members)
         };
-        match (source, shares) {
+        match (heirs.is_empty(), shares) {
             _ if next.futile >= MAX_FUTILE => {
                 next.obstacle = Some(format!("it has failed {MAX_FUTILE} times since its last checkpoint"));
             }
-            (None, _) if checkpoint == CheckpointId::default() => {
+            (true, _) if checkpoint == CheckpointId::default() => {
                 next.obstacle = Some("no machine has one".into())
             }
-            (Some(&(source, _)), Some(shares)) => (next.source, next.shares) = (source, shares),
+            (false, Some(shares)) => (next.heirs, next.shares) = (heirs, shares),
             _ => next.obstacle = Some("every copy of a part of it is lost or damaged".into()),
         }
         let mains = next.shares.first().map(|share| share.runner);

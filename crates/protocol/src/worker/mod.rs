@@ -21,7 +21,7 @@ mod plan;
 mod writes;
 
 pub use crate::barrier::seat::{Arrival, Seat};
-pub use pause::Stance;
+pub use pause::{Redo, Resumption, Stance};
 
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
 use crate::types::job::{Consistency, Job};

@@ -6,8 +6,9 @@
 
 use super::Worker;
 use super::plan::Step;
+use crate::LockId;
 use crate::types::call::{Call, Memory, Question};
-use lockclock_memory::{Page, PageDiff};
+use lockclock_memory::{Changes, Page, PageDiff};
 
 /// How far a worker's call has come.
 #[derive(Clone, Debug, PartialEq)]
@@ -24,6 +25,24 @@ pub enum Stance {
     },
     /// It has more to do first, none of which depends on another worker.
     Busy,
+}
+
+/// What a worker has that is in no page, and that a new job learns by its being done again.
+#[derive(Clone, Debug)]
+pub struct Resumption {
+    /// In this order, so that each byte is bound to the same locks as before.
+    pub steps: Vec<Redo>,
+    /// A signal may yet make this mutex a publishing one.
+    just_unlocked: Option<LockId>,
+}
+
+/// One step of a [`Resumption`].
+#[derive(Clone, Debug)]
+pub enum Redo {
+    /// Take this lock, which no other worker held.
+    Lock(LockId),
+    /// Store these bytes, as the program did.
+    Store(Page, PageDiff),
 }
 
 impl Worker {
@@ -47,9 +66,31 @@ impl Worker {
         }
     }
 
-    /// The worker's writes that its node does not have, oldest first. It must hold its locks to make them again.
-    pub fn unsent(&self, memory: &impl Memory) -> Vec<(Page, PageDiff)> {
-        let compared = self.writes.iter().map(|(page, diff)| (page, diff.clone()));
-        compared.chain(self.copies.changes(memory)).filter(|(_, diff)| !diff.is_empty()).collect()
+    /// What a new worker must do to take this one's place. It must be standing still.
+    pub fn resumption(&self, memory: &impl Memory) -> Resumption {
+        let stores = |changes: Changes| changes.into_iter().map(|(page, diff)| Redo::Store(page, diff));
+        let mut steps = Vec::new();
+        for (earlier, lock) in self.writes.stages() {
+            steps.extend(stores(earlier).chain(lock.map(Redo::Lock)));
+        }
+        steps.extend(stores(self.copies.changes(memory).collect()));
+        planted::bug!(RedoneUnderAllLocks => steps.sort_by_key(|step| matches!(step, Redo::Store(..))));
+        Resumption { steps, just_unlocked: self.just_unlocked }
+    }
+
+    /// Has a new worker, which has taken the steps, go on as the old one would have.
+    pub fn resume(&mut self, resumption: &Resumption) {
+        planted::bug!(LastUnlockForgotten => return);
+        self.just_unlocked = resumption.just_unlocked;
+    }
+}
+
+impl Resumption {
+    /// The writes that the worker's node does not have, oldest first.
+    pub fn unsent(&self) -> impl Iterator<Item = (Page, &PageDiff)> {
+        self.steps.iter().filter_map(|step| match step {
+            Redo::Store(page, diff) => Some((*page, diff)),
+            Redo::Lock(_) => None,
+        })
     }
 }

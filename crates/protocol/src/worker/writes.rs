@@ -154,9 +154,17 @@ impl Writes {
         self.layers().flat_map(Changes::pages)
     }
 
-    /// Those bytes, oldest first.
-    pub fn iter(&self) -> impl Iterator<Item = (Page, &PageDiff)> {
-        self.unlocked.iter().chain(self.unreleased.iter())
+    /// Those bytes but for the posted ones, in stages: what was written before each lock was taken, and then the rest.
+    pub fn stages(&self) -> impl Iterator<Item = (Changes, Option<LockId>)> {
+        let before = |section: &Section| {
+            let within =
+                section.pages.iter().filter_map(|(&page, diff)| Some((page, (**diff.as_ref()?).clone())));
+            let mut earlier = self.unreleased.clone();
+            earlier.drop_covered(&within.collect());
+            (earlier, Some(section.lock))
+        };
+        let locked = self.sections.iter().map(before).chain([(self.unreleased.clone(), None)]);
+        [(self.unlocked.clone(), None)].into_iter().chain(locked)
     }
 
     /// Adds those bytes to what the image has of the page.

@@ -8,10 +8,10 @@ use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Barrier, Outcome, Refusal};
 use std::collections::BTreeMap;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Barriers(BTreeMap<Barrier, Vec<Round>>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Round {
     /// What each arrival knew, with all that was published by then, and the saved writes that it must pass on.
     brought: BTreeMap<WorkerId, Knowledge>,

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 pub type BatchId = usize;
 
 /// The writes that one worker makes between two steps of synchronisation. They share one fate.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Batch {
     pub writer: WorkerId,
     /// The locks that they are bound to: all that were held.
@@ -71,7 +71,7 @@ pub struct Write {
     earlier: Option<u32>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct History {
     pub batches: Vec<Batch>,
     writes: Vec<Write>,
@@ -90,11 +90,19 @@ impl History {
         self.writes.push(Write { batch, value, earlier: latest.replace(self.writes.len() as u32) });
     }
 
+    /// The pages that have been written.
+    pub fn pages(&self) -> impl Iterator<Item = Page> {
+        self.latest.keys().copied()
+    }
+
     /// The writes to a byte that are not lost, latest first.
     pub fn writes(&self, at: Address) -> impl Iterator<Item = Write> {
+        self.writes_from(self.latest.get(&at.page()).and_then(|page| page[at.offset()]))
+    }
+
+    fn writes_from(&self, latest: Option<u32>) -> impl Iterator<Item = Write> {
         let write = |index: Option<u32>| Some(self.writes[index? as usize]);
-        let latest = self.latest.get(&at.page()).and_then(|page| write(page[at.offset()]));
-        std::iter::successors(latest, move |later| write(later.earlier))
+        std::iter::successors(write(latest), move |later| write(later.earlier))
             .filter(|write| self.batches[write.batch].fate != Fate::Lost)
     }
 
@@ -103,10 +111,30 @@ impl History {
         self.writes(at).next().is_none_or(|latest| known.has(latest.batch))
     }
 
+    /// Checks a load within one page. Gives how many of its bytes were settled, or else the first that is wrong.
+    pub fn check(&self, start: Address, values: &[u8], known: &Knowledge) -> Result<u64, Address> {
+        let page = self.latest.get(&start.page()).map_or(&[None; PAGE_SIZE][..], Vec::as_slice);
+        // The last batch that was found to be known and not lost. Neighbours are often of the same one.
+        let (mut settled, mut trusted) = (0, None);
+        for ((at, &latest), &value) in (start.0..).map(Address).zip(&page[start.offset()..]).zip(values) {
+            let write = latest.map(|index| &self.writes[index as usize]);
+            if write.map_or(value == 0, |write| Some(write.batch) == trusted && write.value == Some(value)) {
+                settled += 1;
+            } else if !self.allows(latest, known, value) {
+                return Err(at);
+            } else {
+                let batch = self.writes_from(latest).next().map(|write| write.batch);
+                trusted = batch.filter(|&batch| known.has(batch));
+                settled += u64::from(trusted == batch);
+            }
+        }
+        Ok(settled)
+    }
+
     /// A load gives the latest write that the reader knows of. If it races with later ones it may give one of
     /// those instead, but never an older one, a lost one, or one from another's open section.
-    pub fn allows(&self, at: Address, known: &Knowledge, value: u8) -> bool {
-        for write in self.writes(at) {
+    fn allows(&self, latest: Option<u32>, known: &Knowledge, value: u8) -> bool {
+        for write in self.writes_from(latest) {
             let matches = write.value.is_none_or(|written| written == value);
             if known.has(write.batch) {
                 return matches;

@@ -7,6 +7,7 @@
 //! A broken promise is a panic that says which.
 
 mod barriers;
+mod checkpoint;
 mod history;
 mod resume;
 mod sections;
@@ -22,11 +23,13 @@ use lockclock_protocol::job::{Consistency, Job, Mode};
 use lockclock_protocol::{CondId, LockId, NodeId, WorkerId};
 use sections::{Lock, Release, ReleaseId};
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 use std::ops::Range;
 use tenure::Tenures;
 use tries::Tries;
 
 /// The judge of one job.
+#[derive(Clone)]
 pub struct Oracle {
     consistency: Consistency,
     /// Whether sections stay whole even when an inner publishing mutex is unlocked.
@@ -55,7 +58,7 @@ pub struct Oracle {
     pub(crate) tally: Tally,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Worker {
     /// Where it runs, once it has started.
     node: Option<NodeId>,
@@ -98,6 +101,7 @@ enum Life {
 }
 
 /// A call in progress, and how things stood when it began.
+#[derive(Clone)]
 struct Pending {
     call: Call,
     begun_alive: bool,
@@ -183,16 +187,20 @@ impl Oracle {
             return;
         }
         let known = &self.workers[id.0 as usize].known;
-        for (at, &value) in (start.0..).map(Address).zip(values) {
-            assert!(
-                self.history.allows(at, known, value),
-                "wrong byte: {id:?} loaded {value} at page {} offset {}. Its writes, latest first:{}",
+        self.tally.bytes_checked += self.check(format_args!("{id:?} loaded"), start, values, known);
+    }
+
+    /// Checks bytes within one page, and gives for how many of them just one value was right.
+    fn check(&self, what: fmt::Arguments, start: Address, values: &[u8], known: &Knowledge) -> u64 {
+        self.history.check(start, values, known).unwrap_or_else(|at| {
+            panic!(
+                "wrong byte: {what} {} at page {} offset {}. Its writes, latest first:{}",
+                values[(at.0 - start.0) as usize],
                 at.page().0,
                 at.offset(),
                 self.history.explain(at, known),
-            );
-            self.tally.bytes_checked += u64::from(self.history.is_settled(at, known));
-        }
+            )
+        })
     }
 
     /// Tells whether a worker may store this byte without a race, and if so records that it did.

@@ -16,6 +16,7 @@ use std::collections::BTreeSet;
 pub type ReleaseId = usize;
 
 /// Writes that are saved together or not at all.
+#[derive(Clone)]
 pub struct Release {
     pub maker: WorkerId,
     batches: Vec<BatchId>,
@@ -30,7 +31,7 @@ enum State {
     Lost,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Lock {
     holder: Option<WorkerId>,
     pub publishing: bool,
@@ -41,6 +42,7 @@ pub struct Lock {
 }
 
 /// A lock's state after one release.
+#[derive(Clone)]
 struct Version {
     release: ReleaseId,
     mark: u64,

@@ -16,6 +16,7 @@ const LONGEST_GAP: u64 = 4;
 const BYGONE: NodeId = NodeId(u32::MAX);
 
 /// What the last node to use a page has done there since any other did.
+#[derive(Clone)]
 struct Tenure {
     node: NodeId,
     /// For each of its workers: the last of its barriers by which the page had been rewritten, and the rewrites up to
@@ -24,7 +25,7 @@ struct Tenure {
     is_steady: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tenures {
     pages: BTreeMap<Page, Tenure>,
     barriers: BTreeMap<WorkerId, u64>,

@@ -8,7 +8,7 @@ use lockclock_protocol::call::Call;
 use lockclock_protocol::{LockId, WorkerId};
 use std::collections::BTreeSet;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tries {
     /// Workers whose try in progress has had cause to fail.
     excused: BTreeSet<WorkerId>,

@@ -208,7 +208,7 @@ impl<'a> Mix<'a> {
     /// As an allocator does: under a lock of its own, it notes the time that the next user must write after.
     async fn free(&mut self, field: &Field) -> Option<()> {
         let thread = self.thread;
-        thread.oracle.borrow_mut().free(thread.id, field.bytes.clone()).then_some(())?;
+        thread.free(field.bytes.clone()).then_some(())?;
         field.guard.set(Guard::Nobody);
         let allocator = self.arena.own_locks[thread.id.0 as usize];
         thread.lock(allocator).await;

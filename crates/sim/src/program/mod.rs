@@ -14,5 +14,5 @@ mod team;
 mod thread;
 
 pub use random::RandomProgram;
-pub(crate) use thread::Step;
+pub(crate) use thread::{Mail, Step};
 pub use thread::{Patience, Task, Thread};

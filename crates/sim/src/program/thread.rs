@@ -5,11 +5,11 @@ use lockclock_memory::{Address, Stamp};
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::Poll;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 /// A program in progress.
@@ -44,6 +44,53 @@ pub struct Mailbox {
     pub outcome: Cell<Option<Outcome>>,
     pub loaded: Cell<Vec<u8>>,
     pub time: Cell<Stamp>,
+    /// Whether the oracle has let each `free` through, since the program was last polled.
+    verdicts: RefCell<VecDeque<bool>>,
+    /// Those are given in advance, and the oracle is not asked.
+    is_replaying: Cell<bool>,
+}
+
+/// All that a program learns from one step to the next. Given the same again, it does the same again.
+#[derive(Clone, Default)]
+pub struct Mail {
+    outcome: Option<Outcome>,
+    loaded: Vec<u8>,
+    time: Stamp,
+    verdicts: VecDeque<bool>,
+}
+
+impl Mailbox {
+    /// A copy of what the program has yet to take.
+    pub fn copy(&self) -> Mail {
+        let loaded = self.loaded.take();
+        self.loaded.set(loaded.clone());
+        Mail { outcome: self.outcome.get(), loaded, time: self.time.get(), verdicts: VecDeque::new() }
+    }
+
+    pub fn fill(&self, mail: Mail) {
+        self.outcome.set(mail.outcome);
+        self.loaded.set(mail.loaded);
+        self.time.set(mail.time);
+        self.verdicts.replace(mail.verdicts);
+    }
+
+    /// Runs a program up to its next step, unless it ends. What it learns meanwhile is added to `mail`.
+    pub fn poll(&self, task: &mut Task, mail: Option<&mut Mail>) -> Option<Step> {
+        let is_done = task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready();
+        let verdicts = self.verdicts.take();
+        if let Some(mail) = mail {
+            mail.verdicts = verdicts;
+        }
+        (!is_done).then(|| self.step.take().expect("a program waits only for its steps"))
+    }
+
+    /// Has a program do again what it did with this mail. The step that it comes to is not carried out.
+    pub fn replay(&self, task: &mut Task, mail: &Mail) {
+        self.fill(mail.clone());
+        self.is_replaying.set(true);
+        self.poll(task, None);
+        self.is_replaying.set(false);
+    }
 }
 
 /// A program's handle on its worker.
@@ -110,6 +157,15 @@ impl Thread {
     /// Stores a number in 8 bytes.
     pub async fn set(&self, at: Address, value: u64) {
         self.store(at, &value.to_le_bytes()).await;
+    }
+
+    /// Takes bytes out of use, if it can do that without a race.
+    pub(crate) fn free(&self, range: Range<Address>) -> bool {
+        let mut verdicts = self.mailbox.verdicts.borrow_mut();
+        if self.mailbox.is_replaying.get() {
+            return verdicts.pop_front().expect("it does the same again");
+        }
+        *verdicts.push_back_mut(self.oracle.borrow_mut().free(self.id, range))
     }
 
     /// The locks that it holds, in order.

@@ -29,6 +29,11 @@ impl<E> Agenda<E> {
         self.at(self.now + delay, event);
     }
 
+    /// When the next event is due.
+    pub fn peek(&self) -> Option<Duration> {
+        self.due.first_key_value().map(|((time, _), _)| *time)
+    }
+
     /// Moves time on to the next event, or to `limit` if that comes first.
     pub fn next(&mut self, limit: Duration) -> Option<E> {
         let next = self.due.first_entry().filter(|next| next.key().0 <= limit);

@@ -1,12 +1,12 @@
 //! The daemon's part: drives a node with packets, rings and a clock of its own.
 
 use super::memory::SharedImage;
-use super::{Event, Setup, World};
+use super::{Event, Setup, Station, World};
 use crate::{Dice, trace};
 use lockclock_protocol::job::{Ending, Job};
 use lockclock_protocol::node::{self, Node, Transmit};
 use lockclock_protocol::types::view::Member;
-use lockclock_protocol::{NodeId, Slot, Time};
+use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
 use std::time::Duration;
 
 const MILLION: u64 = 1_000_000;
@@ -16,6 +16,7 @@ pub struct Host {
     pub node: Option<Node>,
     pub image: SharedImage,
     pub paused_until: Duration,
+    pub station: Station,
     clock: Clock,
     /// When the node asked to be woken.
     alarm: Option<Duration>,
@@ -52,6 +53,7 @@ impl Host {
             node: None,
             image: SharedImage::default(),
             paused_until: Duration::ZERO,
+            station: Station::default(),
             clock,
             alarm: None,
             draining: false,
@@ -107,7 +109,16 @@ impl World {
         let Some(node) = &mut host.node else { return };
         trace::set_actor(trace::Actor::Node(slot));
         let now = host.clock.read(self.agenda.now());
-        let events: Vec<_> = std::iter::from_fn(|| node.poll_event(now)).collect();
+        host.station.begin_chore(node, now);
+        let mut events = Vec::new();
+        while let Some(event) = node.poll_event(now) {
+            match event {
+                node::Event::Reply { worker: WorkerId::CHECKPOINTER, reply } => {
+                    host.station.handle_reply(reply, node, now)
+                }
+                event => events.push(event),
+            }
+        }
         let transmits: Vec<_> = std::iter::from_fn(|| node.poll_transmit(now)).collect();
         let wanted = node.poll_timeout().map(|time| host.clock.reaches(time));
         if let Some(time) = wanted.filter(|&time| host.alarm.is_none_or(|alarm| time < alarm)) {
@@ -117,6 +128,7 @@ impl World {
         transmits.into_iter().for_each(|transmit| self.transmit(slot, transmit));
         events.into_iter().for_each(|event| self.act_on(slot, event));
         self.wake_seats(slot);
+        self.call_warden_if(self.host(slot).station.findings.is_some(), slot);
         self.begin_disk_task(slot);
     }
 
@@ -130,6 +142,7 @@ impl World {
     fn act_on(&mut self, slot: Slot, event: node::Event) {
         if !matches!(event, node::Event::Reply { .. }) {
             tracing::info!("{event:?}");
+            self.tell_warden(slot, &event);
         }
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),

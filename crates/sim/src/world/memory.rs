@@ -2,6 +2,7 @@
 
 use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
 use lockclock_protocol::call::{Access, Memory};
+use lockclock_protocol::restart::Written;
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -88,12 +89,13 @@ pub struct Pages {
     room: usize,
     /// Pages that are never mapped, as if they had private bytes.
     unshareable: Vec<Page>,
+    pub written: Written,
 }
 
 impl Pages {
     /// Memory that is crowded once `room` pages are present.
     pub fn new(image: SharedImage, room: usize, unshareable: Vec<Page>) -> Self {
-        Self { image, present: BTreeMap::new(), room, unshareable }
+        Self { image, present: BTreeMap::new(), room, unshareable, written: Written::default() }
     }
 
     pub fn has(&self, page: Page) -> bool {
@@ -119,6 +121,7 @@ impl Pages {
     }
 
     fn remove(&mut self, pages: Range<Page>, is_copy: bool) {
+        self.written.note(&pages, false);
         for page in each(pages) {
             let old = self.present.remove(&page).expect("the page removed is present");
             assert_eq!(matches!(old, Present::Copy(_)), is_copy, "{page:?} was taken for what it is not");
@@ -144,6 +147,7 @@ impl Memory for Pages {
     }
 
     fn map(&mut self, pages: Range<Page>, access: Access) {
+        self.written.note(&pages, access == Access::Write);
         for page in each(pages) {
             let old = self.present.insert(page, Present::Mapped(access));
             assert!(
@@ -158,6 +162,7 @@ impl Memory for Pages {
     }
 
     fn install(&mut self, page: Page, bytes: &PageBytes) {
+        self.written.note(&(page..page.next()), true);
         let old = self.present.insert(page, Present::Copy(Box::new(*bytes)));
         assert!(old.is_none(), "{page:?} was installed while present");
     }
@@ -190,5 +195,6 @@ impl Memory for Pages {
             "a copy was thrown away"
         );
         self.present.clear();
+        self.written.open = Default::default();
     }
 }

@@ -6,15 +6,20 @@ mod faults;
 mod host;
 mod memory;
 mod network;
+mod pause;
 mod process;
+mod revival;
+mod station;
 
+pub(crate) use agenda::Agenda;
 pub(crate) use disks::Data;
 pub use memory::SharedImage;
 pub use network::Weather;
+pub(crate) use revival::{Lineage, Moment};
+pub(crate) use station::Station;
 
 use crate::program::{Task, Thread};
 use crate::{Dice, Oracle, Tally, trace};
-use agenda::Agenda;
 use disks::Disks;
 use host::Host;
 use lockclock_memory::Page;
@@ -23,6 +28,7 @@ use lockclock_protocol::node::Node;
 use lockclock_protocol::{Epoch, Machine, Slot, WorkerId};
 use network::Network;
 use process::Process;
+use revival::Ward;
 use std::cell::{Ref, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -62,6 +68,8 @@ pub struct World {
     network: Network,
     hosts: Vec<Host>,
     disks: Option<Disks>,
+    /// If the job is one incarnation of a job that restarts.
+    ward: Option<Ward>,
     /// See [`Self::blackout`].
     blackout: Option<bool>,
     processes: BTreeMap<WorkerId, Process>,
@@ -103,6 +111,8 @@ enum Event {
     /// A worker that waits on a seat is woken, or has waited there long enough in its n-th call.
     SeatWoken(WorkerId),
     Impatience(WorkerId, u64),
+    /// Its warden's request to stand still, or to look again, reaches a worker.
+    Pause(WorkerId),
 }
 
 impl World {
@@ -111,11 +121,18 @@ impl World {
         Self::with_data(setup, dice, main, None)
     }
 
-    pub(crate) fn with_data(setup: Setup, mut dice: Dice, main: Main, mut data: Option<Data>) -> Self {
+    pub(crate) fn with_data(setup: Setup, dice: Dice, main: Main, data: Option<Data>) -> Self {
+        let mut world = Self::switched_off(setup, dice, main, data);
+        world.machines().for_each(|machine| world.restart(machine));
+        world
+    }
+
+    fn switched_off(setup: Setup, mut dice: Dice, main: Main, mut data: Option<Data>) -> Self {
         let earlier = data.as_mut().and_then(|data| data.earlier.take());
-        let mut world = Self {
+        Self {
             hosts: Host::all(&setup, &mut dice),
             disks: data.map(|data| Disks::new(data, earlier.is_some())),
+            ward: None,
             blackout: None,
             agenda: Agenda::new(),
             network: Network::new(setup.weather.clone()),
@@ -132,9 +149,7 @@ impl World {
             setup,
             dice,
             main,
-        };
-        world.machines().for_each(|machine| world.restart(machine));
-        world
+        }
     }
 
     /// Runs until `done`, and tells whether that came within `patience`.
@@ -169,6 +184,16 @@ impl World {
             | Event::Resume(id)
             | Event::Deadline(id, _)
             | Event::SeatWoken(id)
+            | Event::Impatience(id, _)
+                if self.stands_still(id) =>
+            {
+                return self.process(id).pause.deferred.push(event);
+            }
+            Event::ToWorker(id)
+            | Event::Pause(id)
+            | Event::Resume(id)
+            | Event::Deadline(id, _)
+            | Event::SeatWoken(id)
             | Event::Impatience(id, _) => self.processes[&id].paused_until,
         };
         if paused_until > self.now() {
@@ -185,6 +210,7 @@ impl World {
             Event::Blackout => self.black_out(),
             Event::ToNode(id) => self.ring_to_node(id),
             Event::ToWorker(id) => self.ring_to_worker(id),
+            Event::Pause(id) => self.handle_pause(id),
             Event::Resume(id) => self.resume(id),
             Event::SeatWoken(id) => self.look_at_seat(id),
             Event::Impatience(id, call) => self.lose_patience(id, call),

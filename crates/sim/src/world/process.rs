@@ -1,6 +1,7 @@
 //! The runtime's part: drives a worker's page logic with a program's loads, stores and calls.
 
 use super::memory::Pages;
+use super::pause::{Pause, Phase};
 use super::{Event, World};
 use crate::program::{Patience, Step, Task, Thread};
 use crate::trace;
@@ -8,13 +9,13 @@ use lockclock_memory::{Address, Page};
 use lockclock_protocol::call::{Access, Answer, Call, Memory, Outcome};
 use lockclock_protocol::job::Exit;
 use lockclock_protocol::request::{Reply, Request};
+use lockclock_protocol::restart::{barrier_of, note_pass};
 use lockclock_protocol::worker::Worker;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
 use std::fmt;
-use std::task::{Context, Waker};
 use std::time::Duration;
 
 /// Faults for one access, beyond which it will never succeed.
@@ -30,28 +31,31 @@ pub struct Process {
     pub slot: Slot,
     pub node: NodeId,
     pub paused_until: Duration,
-    worker: Worker,
-    memory: Pages,
-    thread: Thread,
+    pub pause: Pause,
+    pub worker: Worker,
+    pub memory: Pages,
+    pub thread: Thread,
     task: Option<Task>,
     /// Whether it exits when its task is done.
     is_main: bool,
-    state: State,
-    calls: u64,
+    pub state: State,
+    pub calls: u64,
     /// The last call in which it waited on a seat, and in which it asked its node for a barrier.
     sat_in: u64,
     arrived_in: u64,
-    to_node: VecDeque<Result<Request, Exit>>,
-    to_worker: VecDeque<Reply>,
+    pub to_node: VecDeque<Result<Request, Exit>>,
+    pub to_worker: VecDeque<Reply>,
 }
 
 #[derive(Debug)]
-enum State {
+pub enum State {
     /// Its program is ready, computing, or done.
     Running,
     /// It has a call to begin once the world allows more.
     Parked(Step),
     Calling(Call, Patience),
+    /// It is taking one of its locks again, after a restart.
+    Relocking,
     /// An access faulted, for the n-th time.
     Faulting(Step, u32),
     /// It has ended, perhaps while it waited for these pages.
@@ -88,7 +92,7 @@ fn through_ring<T: Serialize + DeserializeOwned>(message: &T) -> T {
 }
 
 impl World {
-    fn process(&mut self, id: WorkerId) -> &mut Process {
+    pub(super) fn process(&mut self, id: WorkerId) -> &mut Process {
         self.processes.get_mut(&id).expect("the worker was started")
     }
 
@@ -136,9 +140,13 @@ impl World {
         self.allowance
     }
 
-    pub(super) fn spawn(&mut self, id: WorkerId, slot: Slot) {
+    pub(super) fn new_program(&self, id: WorkerId) -> (Thread, Option<Task>) {
         let thread = Thread::new(id, self.oracle.clone(), self.setup.mortal);
-        let task = (self.main)(thread.clone());
+        (thread.clone(), (self.main)(thread))
+    }
+
+    pub(super) fn spawn(&mut self, id: WorkerId, slot: Slot) {
+        let (thread, task) = self.program_of(id);
         let process = Process {
             slot,
             node: self
@@ -148,6 +156,7 @@ impl World {
                 .and_then(|node| node.status().id)
                 .expect("only members start workers"),
             paused_until: Duration::ZERO,
+            pause: self.pause_of(id),
             worker: Worker::new(id, self.job(), self.job().outlives_workers(self.disks.is_some())),
             memory: Pages::new(
                 self.host(slot).image.clone(),
@@ -202,6 +211,7 @@ impl World {
             let pages = self.dice.pick(&[0, 1, 1000]);
             self.run_short(slot, pages);
         }
+        self.call_warden_if(message.is_err(), slot);
         self.input(slot, |node, now| {
             tracing::debug!("from worker {}: {message:?}", id.0);
             match message {
@@ -280,7 +290,7 @@ impl World {
     }
 
     /// Passes on what the page logic has to say: requests to the node, and an outcome to the program.
-    fn follow_up(&mut self, id: WorkerId) {
+    pub(super) fn follow_up(&mut self, id: WorkerId) {
         while let Process { worker, memory, .. } = self.process(id)
             && let Some(request) = worker.poll_request(memory)
         {
@@ -294,6 +304,7 @@ impl World {
             self.last_outcome = self.now();
             self.finish(id, outcome);
         }
+        self.take_chance_to_pause(id);
     }
 
     fn finish(&mut self, id: WorkerId, outcome: Outcome) {
@@ -302,7 +313,15 @@ impl World {
                 assert!(outcome.is_ok(), "a fault of {id:?} ended with {outcome:?}");
                 self.access(id, access, faults);
             }
+            State::Relocking => {
+                assert!(outcome.is_ok(), "{id:?} was refused a lock that it had held: {outcome:?}");
+                self.agenda.after(Duration::ZERO, Event::Resume(id));
+            }
             State::Calling(call, _) => {
+                if let Some(barrier) = barrier_of(&call) {
+                    note_pass(&mut self.process(id).pause.passes, barrier);
+                }
+                self.print(id);
                 tracing::info!("{call:?} returns {outcome:?}");
                 let is_local = self.process(id).arrived_in != self.process(id).calls;
                 self.tally.meetings += u64::from(is_local && outcome == Ok(Answer::Passed { serial: true }));
@@ -317,20 +336,25 @@ impl World {
     /// Runs a program up to its next step, and begins that.
     pub(super) fn resume(&mut self, id: WorkerId) {
         trace::set_actor(trace::Actor::Worker(id));
-        let process = self.process(id);
+        if self.process(id).pause.phase == Phase::Reviving {
+            return self.redo(id);
+        }
+        let process = self.processes.get_mut(&id).expect("the worker was started");
         let step = match std::mem::replace(&mut process.state, State::Running) {
             State::Parked(step) => step,
             gone @ State::Gone(_) => return process.state = gone,
             State::Running => {
                 let Some(task) = &mut process.task else { return };
                 process.thread.mailbox.time.set(process.worker.time());
-                if task.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_ready() {
+                let mailbox = &process.thread.mailbox;
+                let mail = self.ward.as_mut().map(|ward| ward.note_turn(id, mailbox.copy()));
+                let Some(step) = mailbox.poll(task, mail) else {
                     process.task = None;
                     return if process.is_main {
                         self.exit(id, Exit::Status(0))
                     };
-                }
-                process.thread.mailbox.step.take().expect("a program waits only for its steps")
+                };
+                step
             }
             state => unreachable!("{id:?} was resumed while {state:?}"),
         };
@@ -349,24 +373,29 @@ impl World {
         tracing::info!("{call:?}");
         self.allowance -= 1;
         self.oracle.borrow_mut().begin(id, &call);
+        self.note_leaving(id, &call);
         self.process(id).calls += 1;
+        self.set_deadline(id, &patience);
+        self.begin(id, call.clone(), State::Calling(call, patience));
+    }
+
+    pub(super) fn set_deadline(&mut self, id: WorkerId, patience: &Patience) {
         let deadline = Event::Deadline(id, self.process(id).calls);
-        match patience {
+        match *patience {
             Patience::Endless => {}
             Patience::For(time) => self.agenda.after(time, deadline),
             Patience::WhileAlive(_) => self.agenda.after(VIGIL, deadline),
         }
-        self.begin(id, call.clone(), State::Calling(call, patience));
     }
 
-    fn begin(&mut self, id: WorkerId, call: Call, state: State) {
+    pub(super) fn begin(&mut self, id: WorkerId, call: Call, state: State) {
         let process = self.process(id);
         process.state = state;
         process.worker.begin(call, &mut process.memory);
         self.follow_up(id);
     }
 
-    fn access(&mut self, id: WorkerId, step: Step, faults: u32) {
+    pub(super) fn access(&mut self, id: WorkerId, step: Step, faults: u32) {
         assert!(faults < MOST_FAULTS, "{id:?} faults for ever on {step:?}");
         let (at, needed) = match step {
             Step::Load(at, _) => (at, Access::Read),
@@ -388,6 +417,11 @@ impl World {
         let mut oracle = self.oracle.borrow_mut();
         oracle.touch(id, at.page(), needed);
         match step {
+            // The oracle has seen this store before.
+            Step::Store(_, values) if process.pause.phase == Phase::Reviving => {
+                bytes[..values.len()].copy_from_slice(&values);
+                process.memory.put_back(at.page(), &page);
+            }
             Step::Load(_, length) => {
                 tracing::info!("loads {}", trace::Bytes(at, &bytes[..length]));
                 oracle.load(id, at, &bytes[..length]);

@@ -14,6 +14,7 @@ mod nested;
 #[cfg(feature = "planted-bugs")]
 mod planted_bugs;
 mod races;
+mod restarts;
 mod seats;
 mod spawns;
 mod spills;

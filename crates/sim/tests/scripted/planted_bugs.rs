@@ -16,6 +16,7 @@ use crate::loans::*;
 use crate::meshes::*;
 use crate::neighbours::*;
 use crate::races::*;
+use crate::restarts::*;
 use crate::seats::*;
 
 catches! {
@@ -42,5 +43,7 @@ catches! {
     lost_signal: LeavesBeforeItsSignals by a_member_does_not_leave_while_another_node_still_needs_its_signal,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
     untold_borrower: BorrowersNotTold by a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told,
+    rebound_write: RedoneUnderAllLocks by an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section,
+    forgotten_unlock: LastUnlockForgotten by a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish,
     forgotten_writer: YieldForgetsItsWriters by a_worker_may_go_on_writing_a_page_that_its_node_has_yielded,
 }

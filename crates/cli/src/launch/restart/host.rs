@@ -39,7 +39,7 @@ struct Machine<'a> {
 pub fn serve(term: Term, status: &str) -> Option<Picture> {
     let mut machine = Machine { term: term.clone(), status, nodes: None, image: PathBuf::new() };
     let (me, incarnation) = (term.warden.me, term.incarnation.clone());
-    if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.source].contains(&me) {
+    if term.warden.streams == Streams::Own && [incarnation.founder, incarnation.heirs[0]].contains(&me) {
         let term = term.clone();
         thread::spawn(move || super::input::spread(&term));
     }

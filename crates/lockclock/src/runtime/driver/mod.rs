@@ -14,6 +14,7 @@ use super::{inside, site};
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::request::{Reply, Request};
+use lockclock_protocol::restart;
 use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_protocol::worker::{Arrival, Worker};
 use lockclock_sys::channel::{Garbled, Hints, Line, State};
@@ -228,7 +229,7 @@ impl Driver {
         self.current = Some(Current {
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
-            barrier: rejoin::barrier_of(&call).filter(|_| self.memory.is_tallied()),
+            barrier: restart::barrier_of(&call).filter(|_| self.memory.is_tallied()),
             yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,
             impatience: None,
@@ -317,7 +318,7 @@ impl Driver {
                 self.line.mark(marks.end(&outcome));
             }
             if let Some(barrier) = self.current.take().and_then(|call| call.barrier) {
-                self.note_pass(barrier);
+                restart::note_pass(&mut self.passes, barrier);
             }
             self.finished.push((self.begun, outcome));
         }

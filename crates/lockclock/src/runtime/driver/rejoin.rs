@@ -3,40 +3,23 @@
 use super::{Driver, Turn, or_abort};
 use crate::runtime::join::take_line;
 use crate::runtime::state::runtime;
-use lockclock_memory::{Page, PageDiff};
-use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Barrier, Call, Question};
-use lockclock_protocol::restart::BARRIER_OF_ALL;
-use lockclock_protocol::worker::Stance;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::restart::barrier_of;
+use lockclock_protocol::worker::{self, Stance};
 use lockclock_sys::futex::Deadline;
-use lockclock_sys::warden::{BarrierName, Standing, Tally};
+use lockclock_sys::warden::{Standing, Tally};
 use std::io;
 use std::ops::Range;
 use std::os::fd::RawFd;
 
 /// What a worker must do again in a new job.
 pub struct Resumption {
-    pub held: Vec<LockId>,
-    pub unsent: Vec<(Page, PageDiff)>,
+    pub logic: worker::Resumption,
     /// With the number by which its caller awaits the outcome.
     blocked: Option<(u64, Call, Option<Deadline>)>,
 }
 
-/// The barrier that a call waits at.
-pub(super) fn barrier_of(call: &Call) -> Option<BarrierName> {
-    match *call {
-        Call::Ask(Question::Barrier(Barrier::At { address, count, .. })) => Some((address.0, count)),
-        Call::Ask(Question::Barrier(Barrier::All)) => Some(BARRIER_OF_ALL),
-        _ => None,
-    }
-}
-
 impl Driver {
-    pub(super) fn note_pass(&mut self, barrier: BarrierName) {
-        let passes = self.passes.entry(barrier).or_default();
-        *passes = (*passes + 1) % barrier.1;
-    }
-
     pub fn tally(&mut self) -> Tally {
         let (written, open) = self.memory.written();
         Tally { passes: self.passes.clone(), written, open }
@@ -65,9 +48,9 @@ impl Driver {
             }
             _ => None,
         };
-        let unsent = self.worker.unsent(&self.memory);
-        let ranges = self.memory.prepare(unsent.iter().map(|&(page, _)| page).collect());
-        (Resumption { held: self.worker.held().collect(), unsent, blocked }, ranges)
+        let logic = self.worker.resumption(&self.memory);
+        let ranges = self.memory.prepare(logic.unsent().map(|(page, _)| page).collect());
+        (Resumption { logic, blocked }, ranges)
     }
 
     /// In a copy of the process: becomes a new worker, on the line of this description.
@@ -84,6 +67,7 @@ impl Driver {
 
     /// Begins the blocked call again.
     pub fn resume(&mut self, resumption: Resumption) {
+        self.worker.resume(&resumption.logic);
         if let Some((number, call, deadline)) = resumption.blocked {
             self.begun = number - 1;
             self.begin(&mut Turn::Waiting(call, deadline));

@@ -308,7 +308,10 @@ impl Agent {
         cx: &mut Context,
     ) -> ControlFlow<Option<Task>, Task> {
         match sequel {
-            Sequel::Answer if worker == WorkerId::CHECKPOINTER => self.ask_for_round(cx),
+            Sequel::Answer if worker == WorkerId::CHECKPOINTER => {
+                planted::bug!(CutMissesRelease => return Continue(Task::PendingRequests));
+                self.ask_for_round(cx)
+            }
             Sequel::Answer => return Continue(Task::PendingRequests),
             Sequel::Ask(question) => return Continue(Task::Question(question)),
             Sequel::Spawn(start) => return Continue(self.spawn(worker, start, cx)),

@@ -1,0 +1,231 @@
+//! What befalls a fleet, and when.
+//!
+//! A checkpoint or a restart is over in a moment, beside a timeout. So most blows are aimed: they wait for one kind of
+//! note to be sent or to arrive, and fall just then, often on its sender or its receiver.
+
+use super::fleet::{Event, Fleet};
+use crate::{Dice, trace};
+use lockclock_protocol::Machine;
+use lockclock_protocol::restart::{Note, Order, Peer};
+
+/// The blows that are yet to fall. Each seed leaves out some moments and some harms, so that the others go deeper.
+pub struct Aim {
+    blows: u64,
+    moments: Vec<Moment>,
+    harms: Vec<Harm>,
+    /// What the next waits for, and how many such notes it lets pass first.
+    moment: Moment,
+    passes: u64,
+}
+
+pub enum Blow {
+    /// Harm comes to this machine. The other is at the far end, if it is to one path.
+    Strike(Harm, u16, u16),
+    Boot(u16),
+    /// A cut is over.
+    Mend,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Harm {
+    Crash,
+    /// Of one worker or node.
+    Kill,
+    Pause,
+    /// The rest of the machines cannot reach it, or be reached by it, or both.
+    Isolation,
+    Cut,
+    /// These two need `--data`.
+    Blackout,
+    Adjournment,
+}
+
+/// What a note is part of.
+#[derive(Clone, Copy, PartialEq)]
+enum Moment {
+    Recovery,
+    Launch,
+    Pause,
+    Save,
+    Store,
+    Commit,
+    Other,
+}
+
+impl Moment {
+    fn of(note: &Note) -> Self {
+        match note {
+            Note::Order(Order::Recover) | Note::Heritage(_) => Self::Recovery,
+            Note::Order(Order::Launch | Order::Revive) => Self::Launch,
+            Note::Order(Order::Pause) => Self::Pause,
+            Note::Order(Order::Prepare(_) | Order::Save(_) | Order::Go) => Self::Save,
+            Note::Order(Order::Store | Order::Finish | Order::Propose(_)) | Note::Piece(_) => Self::Store,
+            Note::Order(Order::Commit) => Self::Commit,
+            _ => Self::Other,
+        }
+    }
+
+    fn is_of_restart(self) -> bool {
+        matches!(self, Self::Recovery | Self::Launch)
+    }
+}
+
+impl Aim {
+    pub fn draw(has_data: bool, dice: &mut Dice) -> Self {
+        use {Harm::*, Moment::*};
+        let mut harms = vec![Crash, Crash, Kill, Harm::Pause, Isolation, Cut];
+        harms.extend([Blackout, Blackout, Adjournment].into_iter().filter(|_| has_data));
+        let mut moments = vec![Recovery, Recovery, Launch, Moment::Pause, Save, Store, Commit, Other];
+        harms.retain(|_| dice.chance(50));
+        moments.retain(|_| dice.chance(40));
+        harms.push(Kill);
+        moments.push(Commit);
+        // Kills cost little, so a job that suffers nothing else can go back to many different moments.
+        let blows =
+            dice.pick(if harms.iter().all(|&it| it == Kill) { &[0, 10, 30] } else { &[1, 2, 3, 4, 6, 8] });
+        let mut aim = Self { blows, moments, harms, moment: Commit, passes: 0 };
+        aim.choose_moment(false, dice);
+        aim
+    }
+
+    fn choose_moment(&mut self, may_restart: bool, dice: &mut Dice) {
+        let moments = self.moments.iter().copied().filter(|it| may_restart || !it.is_of_restart());
+        self.moment = dice.any(moments).expect("commits are among them");
+        let most = if self.moment.is_of_restart() { dice.pick(&[0, 8]) } else { dice.pick(&[0, 10, 40]) };
+        self.passes = dice.roll(0..=most);
+    }
+}
+
+impl Fleet {
+    /// A note is sent or arrives, and the next blow may have been waiting for that.
+    pub fn watch_for(&mut self, note: &Note, from: Peer, to: Peer) {
+        let (aim, dice, moment) = (&mut self.aim, &mut self.dice, Moment::of(note));
+        if aim.moment.is_of_restart() && moment == Moment::Pause {
+            aim.choose_moment(false, dice);
+        }
+        if aim.blows == 0 || moment != aim.moment {
+            return;
+        }
+        if let Some(passes) = aim.passes.checked_sub(1) {
+            return aim.passes = passes;
+        }
+        let any = dice.index(self.plan.hosts.len()) as u16;
+        let (one, other) =
+            dice.pick(&[(from.machine, to.machine), (to.machine, from.machine), (any, to.machine)]);
+        let delay = dice.up_to(self.plan.lag) * dice.pick(&[0, 0, 1, 4]);
+        self.agenda.after(delay, Event::Blow(Blow::Strike(dice.pick(&aim.harms), one, other)));
+        aim.blows -= 1;
+        // The next is aimed once this one has fallen.
+        aim.passes = u64::MAX;
+    }
+
+    pub fn strike(&mut self, blow: Blow) {
+        trace::set_actor(trace::Actor::Fate);
+        match blow {
+            Blow::Boot(machine) if self.wardens[usize::from(machine)].is_none() && self.has_majority() => {
+                tracing::info!("m{machine} starts");
+                self.boot(machine);
+            }
+            Blow::Boot(_) => {}
+            Blow::Mend => self.apply_cuts(),
+            Blow::Strike(harm, one, other) => {
+                self.aim.choose_moment(true, &mut self.dice);
+                self.harm(harm, one, other);
+            }
+        }
+    }
+
+    fn harm(&mut self, harm: Harm, machine: u16, other: u16) {
+        let Some(me) = self.wardens[usize::from(machine)].as_ref().map(|it| it.me) else { return };
+        // A job whose machines are still finding each other has nothing to lose, and promises nothing.
+        if self.latest().is_none() {
+            return;
+        }
+        let time = self.dice.up_to(self.job().failure_timeout) * self.dice.pick(&[1, 2, 3]);
+        let (until, all) = (self.now() + time, 0..self.job().machines);
+        (self.disturbed, self.tally.faults) = (self.disturbed.max(until), self.tally.faults + 1);
+        match harm {
+            Harm::Crash => {
+                self.crash(me);
+                // Mostly it comes back, or else few jobs would have a majority for long.
+                if self.dice.chance(80) {
+                    self.agenda.at(until, Event::Blow(Blow::Boot(machine)));
+                }
+            }
+            Harm::Kill => {
+                tracing::info!("a process of m{machine} is killed");
+                self.latest_world(me).into_iter().for_each(|(world, at)| world.kill_process_on(at));
+            }
+            Harm::Pause => {
+                let (warden_too, nodes_too) =
+                    self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+                tracing::info!(warden_too, nodes_too, "m{machine} pauses for {time:?}");
+                self.warden(me).filter(|_| warden_too).into_iter().for_each(|it| it.paused_until = until);
+                let workers_too = self.dice.chance(70);
+                let nodes = self.latest_world(me).filter(|_| nodes_too);
+                nodes.into_iter().for_each(|(world, at)| world.pause(at, time, workers_too));
+            }
+            Harm::Isolation if self.dice.chance(50) => {
+                self.cut(all.flat_map(|it| [(machine, it), (it, machine)]), until)
+            }
+            Harm::Isolation if self.dice.chance(50) => self.cut(all.map(|it| (it, machine)), until),
+            Harm::Isolation => self.cut(all.map(|it| (machine, it)), until),
+            Harm::Cut => self.cut(
+                [(machine, other), (other, machine)].into_iter().take(1 + usize::from(other % 2)),
+                until,
+            ),
+            Harm::Blackout => self.black_out(),
+            Harm::Adjournment => self.with(me, |state, _| {
+                tracing::info!("m{machine} is told to adjourn");
+                let incarnation = state.run.incarnation.clone().filter(|it| state.works_for(it));
+                incarnation.into_iter().for_each(|it| state.post(it.members[0], Note::Adjourn));
+            }),
+        }
+    }
+
+    fn crash(&mut self, me: Peer) {
+        tracing::info!("m{} crashes", me.machine);
+        self.latest_world(me).into_iter().for_each(|(world, at)| world.stop_machine(at));
+        self.wardens[usize::from(me.machine)] = None;
+        // Its last notes reach some, or none.
+        let loss = self.dice.pick(&[0, 50, 100]);
+        self.links.retain(|&(from, ..), _| from != me || !self.dice.chance(loss));
+    }
+
+    fn cut(&mut self, paths: impl Iterator<Item = (u16, u16)>, until: std::time::Duration) {
+        let paths = Vec::from_iter(paths.filter(|(from, to)| from != to));
+        tracing::info!("{paths:?} are cut until {until:?}");
+        self.cuts.extend(paths.into_iter().map(|path| (path, until)));
+        self.agenda.at(until, Event::Blow(Blow::Mend));
+        self.apply_cuts();
+    }
+
+    /// Gives the nodes the same network as their wardens have.
+    pub fn apply_cuts(&mut self) {
+        let now = self.now();
+        self.cuts.retain(|_, until| now < *until);
+        let Some((incarnation, world)) = &mut self.world else { return };
+        let place = |machine| {
+            incarnation.members.iter().position(|it| it.machine == machine).map(|it| Machine(it as u16))
+        };
+        world.mend();
+        self.cuts
+            .keys()
+            .filter_map(|&(from, to)| place(from).zip(place(to)))
+            .for_each(|(from, to)| world.cut(from, to));
+    }
+
+    /// Stops every machine, and resumes the job from their disks.
+    pub fn black_out(&mut self) {
+        tracing::info!("all machines stop, and the job is resumed");
+        self.end_world();
+        self.links.clear();
+        let last = Vec::from_iter(
+            self.disks.iter().map(|it| it.heritage.as_ref().map(|it| (it.0, it.1.manifest.id))),
+        );
+        self.judge.resume(last.iter().filter(|&it| Some(it) == last.iter().max()).count());
+        (self.is_resuming, self.shown_by_head, self.disturbed) = (true, 0, self.disturbed.max(self.now()));
+        self.tally.resumes += 1;
+        (0..self.job().machines).for_each(|machine| self.boot(machine));
+    }
+}

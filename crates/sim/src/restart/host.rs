@@ -1,0 +1,171 @@
+//! A simulated machine's nodes and workers, as its member reaches them.
+
+use super::fleet::Fleet;
+use super::term::Term;
+use crate::World;
+use lockclock_memory::{Image, PAGE_SIZE, Page, PageMap, runs};
+use lockclock_protocol::restart::{Census, CheckpointId, Chore, Claim, Driver, Failure, Findings, Heritage};
+use lockclock_protocol::restart::{Host, Note, Over, Peer, Report, Share, Which};
+use lockclock_protocol::{Machine, WorkerId};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// How long workers get to stand still, before a census is reported without them.
+const CENSUS_PATIENCE: Duration = Duration::from_millis(3);
+
+pub struct Machinery {
+    term: Term,
+    /// The workers whose processes are in the shares that this machine runs.
+    unborn: BTreeSet<WorkerId>,
+    attempt: CheckpointId,
+}
+
+impl Machinery {
+    pub fn new(term: Term) -> Self {
+        Self { term, unborn: BTreeSet::new(), attempt: CheckpointId::default() }
+    }
+
+    fn with<T>(&self, work: impl FnOnce(&mut World, Machine) -> T) -> Result<T, Over> {
+        let mut fleet = self.term.fleet();
+        let (world, machine) = fleet.world_of(self.term.me(), self.term.incarnation()).ok_or(Over)?;
+        Ok(work(world, machine))
+    }
+
+    /// Waits for something that may never come if the program ends.
+    async fn until<T>(&self, mut look: impl FnMut(&mut World, Machine) -> Option<T>) -> Result<T, Failure> {
+        let found = self.term.watch(Duration::MAX, |state| {
+            self.with(&mut look).ok()?.map(Some).or(state.run.ending.as_ref().map(|_| None))
+        });
+        found.await?.flatten().ok_or(Failure::Obstacle("the job has ended".into()))
+    }
+
+    fn meet_obstacle(&self) -> Result<(), Failure> {
+        let is_there = self.term.fleet().dice.chance(self.term.plan.obstacles);
+        if is_there { Err(Failure::Obstacle("something cannot be saved".into())) } else { Ok(()) }
+    }
+}
+
+impl Host for Machinery {
+    fn has_earlier_job(&self) -> bool {
+        false
+    }
+
+    fn undo(&mut self, _: &Heritage) -> Result<(), String> {
+        Ok(())
+    }
+
+    async fn start(&mut self, shares: &[Arc<Share>], _: usize) -> Result<(), Failure> {
+        self.unborn = shares.iter().flat_map(|share| share.processes.keys().copied()).collect();
+        self.term.fleet().launch(self.term.incarnation());
+        Ok(self.with(World::restart)?)
+    }
+
+    async fn do_chore(&mut self, nodes: Which, chore: Chore) -> Result<Vec<Findings>, Failure> {
+        let count = if nodes == Which::All { self.term.rules().job.nodes_per_host.into() } else { 1 };
+        self.with(|world, machine| world.assign_chore(machine, count, &chore))?;
+        self.until(|world, machine| {
+            let is_done = world.stations(machine).take(count).all(|it| it.findings.is_some());
+            is_done.then(|| world.stations(machine).filter_map(|it| it.findings.take()).collect())
+        })
+        .await
+    }
+
+    fn write_pages(&mut self, share: &Share) -> Result<(), Failure> {
+        let mut image = self.with(|world, machine| world.image_on(machine))?;
+        share.of(None).for_each(|(page, bytes)| image.write(page.start(), &bytes[..]));
+        Ok(())
+    }
+
+    async fn revive(&mut self) -> Result<(), Failure> {
+        self.until(|world, machine| world.revive(machine, &self.unborn).then_some(())).await
+    }
+
+    fn go(&mut self) -> Result<(), Over> {
+        self.with(World::go)
+    }
+
+    async fn pause(&mut self) -> Result<Census, Failure> {
+        self.with(World::ask_to_pause)?;
+        let all_stand = || self.with(|world, machine| world.all_stand(machine).then_some(())).ok()?;
+        self.term.wait(CENSUS_PATIENCE, all_stand).await?;
+        self.until(|world, machine| world.census(machine)).await
+    }
+
+    async fn prepare(&mut self, id: CheckpointId, claim: &mut Claim, _: &mut Report) -> Result<(), Failure> {
+        self.attempt = id;
+        if !self.term.fleet().judge.has_moment(id) {
+            let moment = self.with(|world, _| world.moment())?;
+            self.term.fleet().judge.see_moment(id, moment, self.term.incarnation());
+        }
+        self.with(|world, machine| world.prepare(machine, claim))?;
+        self.meet_obstacle()?;
+        self.until(|world, machine| world.leavers_are_gone(machine).then_some(())).await
+    }
+
+    async fn flush_output(&mut self) -> Result<(), Over> {
+        self.term.fleet().pass_on_output(self.term.me());
+        Ok(())
+    }
+
+    /// A worker's process is kept by the judge. The share has its name, and one private page that now and then changes.
+    fn read(&mut self, pages: &PageMap, earlier: &Share) -> Result<Vec<Share>, Failure> {
+        let (mut image, workers) = self.with(|world, at| (world.image_on(at), world.standing_on(at)))?;
+        let mut share = Share::default();
+        for run in runs(pages.pages()) {
+            let fill = |first, bytes: &mut _| {
+                image.read(first, bytes);
+                Ok::<_, Failure>(())
+            };
+            share.read(None, run, fill, earlier)?;
+        }
+        for worker in workers {
+            let fill = |_, bytes: &mut [_]| {
+                bytes.fill([(self.attempt.attempt / 2) as u8; PAGE_SIZE]);
+                Ok::<_, Failure>(())
+            };
+            share.read(Some(worker), Page(0)..Page(1), fill, earlier)?;
+            share.processes.insert(worker, Default::default());
+        }
+        self.meet_obstacle().map(|()| vec![share])
+    }
+
+    async fn await_end(&mut self) -> Result<(), Over> {
+        let is_down = || self.with(|world, machine| world.is_down(machine).then_some(())).ok()?;
+        self.term.wait(Duration::MAX, is_down).await?;
+        self.flush_output().await
+    }
+}
+
+impl Fleet {
+    /// Takes the news of a warden's nodes. Their output may stay in its pipes for now.
+    pub fn hear_nodes(&mut self, me: Peer) {
+        let Some(number) = self.world.as_ref().map(|(incarnation, _)| incarnation.number) else { return };
+        let Some((world, machine)) = self.latest_world(me) else { return };
+        let ending = world.stations(machine).find_map(|it| it.ending.clone());
+        if world.stations(machine).any(|it| it.has_failed) {
+            self.fail(me, number, "a node or a worker failed");
+        } else if let Some(ending) = ending {
+            self.with(me, |state, _| {
+                if state.number() == Some(number) {
+                    state.run.ending.get_or_insert(ending);
+                }
+            });
+        }
+        if self.dice.chance(30) {
+            self.pass_on_output(me);
+        }
+    }
+
+    fn pass_on_output(&mut self, me: Peer) {
+        let Some((incarnation, world)) = &mut self.world else { return };
+        let Some(place) = incarnation.place_of(me) else { return };
+        let output = Vec::from_iter(world.stations(Machine(place as u16)).flat_map(|it| it.output.drain(..)));
+        let incarnation = incarnation.clone();
+        self.with(me, |state, _| {
+            if !output.is_empty() && state.works_for(&incarnation) {
+                state.post(incarnation.members[0], Note::Output(output.into()));
+            }
+        });
+    }
+}

@@ -1,0 +1,166 @@
+//! The promises of `--on-failure restart`, beyond those of the memory model.
+//!
+//! A checkpoint counts only when it is whole on all its machines, and holds just what had been written. Output that is
+//! shown is never undone, and all of it comes once. The job stops only if as many machines are lost as there are copies.
+
+use crate::World;
+use crate::world::{Lineage, Moment};
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::restart::{CheckpointId, Incarnation, Manifest, Peer, Share, ShareId};
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Default)]
+pub struct Judge {
+    copies: usize,
+    /// Each attempt at a checkpoint that the job could still go back to, with the number of members that took it.
+    moments: BTreeMap<CheckpointId, (Moment, usize)>,
+    /// Their shares, with the members that have had them whole.
+    shares: BTreeMap<ShareId, (Share, BTreeSet<Peer>)>,
+    committed: BTreeSet<CheckpointId>,
+    /// All that the program has printed, once a warden has committed its end.
+    whole_output: Option<Lineage>,
+    screen: Vec<u8>,
+    /// Bytes that the user has been told may come twice, less those that have.
+    may_repeat: u64,
+    /// The members of the last incarnation to be launched, which had all its copies, and the machines lost since.
+    keepers: Vec<Peer>,
+    lost: BTreeSet<u16>,
+    /// Until a job that resumes has been launched: how many disks had the latest commit, and all who have been members.
+    resuming: Option<(usize, BTreeSet<Peer>)>,
+}
+
+impl Judge {
+    pub fn new(copies: usize) -> Self {
+        Self { copies, ..Self::default() }
+    }
+
+    /// How many checkpoints have been checked.
+    pub fn checked(&self) -> u64 {
+        self.committed.len() as u64
+    }
+
+    pub fn has_moment(&self, id: CheckpointId) -> bool {
+        self.moments.contains_key(&id)
+    }
+
+    pub fn see_moment(&mut self, id: CheckpointId, moment: Moment, incarnation: &Incarnation) {
+        // An attempt begins only when every member has taken the last commit.
+        let last = self.committed.range(..id).rfind(|it| it.incarnation == id.incarnation).copied();
+        let last = last.unwrap_or(incarnation.checkpoint);
+        self.moments.retain(|&other, _| other == last);
+        self.shares.retain(|other, _| other.0 == last);
+        self.moments.insert(id, (moment, incarnation.members.len()));
+    }
+
+    /// A member has all of a share.
+    pub fn see_share(&mut self, id: ShareId, share: &Share, keeper: Peer) {
+        let (first, keepers) = self.shares.entry(id).or_insert_with(|| (share.clone(), BTreeSet::new()));
+        assert!(first.pages == share.pages && first.processes == share.processes, "copies of {id:?} differ");
+        keepers.insert(keeper);
+    }
+
+    /// A member has made a checkpoint its last.
+    pub fn see_commit(&mut self, manifest: &Manifest, world: Option<&World>) {
+        if manifest.id == CheckpointId::default() || !self.committed.insert(manifest.id) {
+            return;
+        }
+        if manifest.ending.is_some() {
+            let world = world.expect("the program has run");
+            self.whole_output = world.oracle().all_done().then(|| world.lineage().clone());
+            return;
+        }
+        let (moment, members) = &self.moments[&manifest.id];
+        let (mut pages, mut workers) = (BTreeMap::new(), Vec::new());
+        for id in (0..*members).map(|place| (manifest.id, place)) {
+            let whole =
+                self.shares.get(&id).filter(|(_, keepers)| keepers.len() >= self.copies.min(*members));
+            let (share, _) =
+                whole.unwrap_or_else(|| panic!("a checkpoint counts before {id:?} has its copies"));
+            for (page, bytes) in share.of(None) {
+                assert!(pages.insert(page, **bytes).is_none(), "{page:?} is in two shares");
+            }
+            workers.extend(share.processes.keys().copied());
+        }
+        workers.sort();
+        assert!(
+            workers.iter().copied().eq(moment.workers()),
+            "a checkpoint has the processes of {workers:?}"
+        );
+        moment.unsent().for_each(|(page, diff)| diff.write_to(pages.entry(page).or_insert([0; PAGE_SIZE])));
+        moment.oracle.check_checkpoint(&pages);
+    }
+
+    /// A warden has learned of an incarnation.
+    pub fn enter(&mut self, incarnation: &Incarnation) {
+        if incarnation.number == 0 {
+            // Machines that resume have their disks.
+            self.keepers
+                .iter_mut()
+                .for_each(|keeper| *keeper = incarnation.members[usize::from(keeper.machine)]);
+        }
+        self.resuming.iter_mut().for_each(|(_, members)| members.extend(&incarnation.members));
+        let lost = self.keepers.iter().filter(|&&keeper| incarnation.place_of(keeper).is_none());
+        self.lost.extend(lost.map(|keeper| keeper.machine));
+    }
+
+    /// An incarnation is launched. Gives the moment that it begins from, unless that is the job's start.
+    pub fn go_back(&mut self, incarnation: &Incarnation) -> Option<Moment> {
+        (self.keepers, self.lost, self.whole_output) = (incarnation.members.clone(), BTreeSet::new(), None);
+        self.resuming = None;
+        let id = incarnation.checkpoint;
+        let moment = (id != CheckpointId::default()).then(|| {
+            assert!(self.committed.contains(&id), "the job goes back to {id:?}, which was never committed");
+            self.moments.get(&id).expect("the job goes back behind a checkpoint that all had").0.clone()
+        });
+        let printed = moment.as_ref().map_or(&[][..], |moment| &moment.lineage.printed);
+        assert!(self.has_shown_only(printed), "output that has been shown is undone");
+        moment
+    }
+
+    pub fn allow_repeats(&mut self, bytes: u64) {
+        self.may_repeat += bytes;
+    }
+
+    /// The user sees these bytes, which are meant for this place in the job's output.
+    pub fn show(&mut self, offset: u64, bytes: &[u8]) {
+        let seen = self.screen.get(offset as usize..).expect("some output has been left out");
+        let (again, new) = bytes.split_at(seen.len().min(bytes.len()));
+        assert!(seen.starts_with(again), "output that has been shown is undone");
+        self.may_repeat =
+            self.may_repeat.checked_sub(again.len() as u64).expect("output comes twice without a warning");
+        self.screen.extend(new);
+    }
+
+    /// Whether each worker's lines on the screen are the first of those that it has printed.
+    fn has_shown_only(&self, printed: &[[u8; 4]]) -> bool {
+        let of =
+            |lines: &[[u8; 4]], worker| Vec::from_iter(lines.iter().copied().filter(|it| it[0] == worker));
+        let shown = self.screen.as_chunks().0;
+        let workers = BTreeSet::from_iter(shown.iter().map(|line| line[0]));
+        workers.into_iter().all(|worker| of(printed, worker).starts_with(&of(shown, worker)))
+    }
+
+    /// The job has ended well.
+    pub fn check_success(&self) {
+        let printed = &self.whole_output.as_ref().expect("the job ended well before its program did").printed;
+        assert!(self.has_shown_only(printed), "the output is not the program's");
+        assert_eq!(self.screen.len(), printed.as_flattened().len(), "some output was never shown");
+    }
+
+    /// The job is resumed, and so many disks have its latest commit.
+    pub fn resume(&mut self, disks: usize) {
+        self.resuming = Some((disks, BTreeSet::new()));
+    }
+
+    /// Whether all the machines with those disks may have been lost before they could tell the others.
+    pub fn may_fail_to_resume(&self, last: &Incarnation) -> bool {
+        let is_lost = |peer: &&Peer| last.place_of(**peer).is_none();
+        self.resuming
+            .as_ref()
+            .is_some_and(|(disks, members)| members.iter().filter(is_lost).count() >= *disks)
+    }
+
+    pub fn may_stop(&self) -> bool {
+        self.lost.len() >= self.copies.min(self.keepers.len()).max(1)
+    }
+}

@@ -1,0 +1,91 @@
+//! What passes between wardens. Beats may be lost or overtaken. Notes come in order, until their connection breaks.
+
+use super::fleet::{Event, Fleet, Input};
+use lockclock_protocol::restart::{Beat, Note, Peer};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+/// Beats in each failure timeout.
+const BEATS: u32 = 10;
+/// How long a connection waits before it tries a cut path again, and its chance in a hundred of then breaking.
+const RETRY: Duration = Duration::from_millis(200);
+const BREAKAGE: u32 = 5;
+
+/// One member's connection to another, for one incarnation.
+pub struct Link {
+    /// It begins with this.
+    beat: Option<Beat>,
+    notes: VecDeque<Note>,
+    /// The most that a note takes on it. Some are much slower than others.
+    delay: Duration,
+    is_broken: bool,
+}
+
+impl Fleet {
+    pub fn is_cut(&self, from: u16, to: u16) -> bool {
+        self.cuts.get(&(from, to)).is_some_and(|&until| self.now() < until)
+    }
+
+    pub fn beat(&mut self, me: Peer, is_regular: bool) {
+        let others = Vec::from_iter(self.wardens.iter().flatten().map(|it| it.me).filter(|&it| it != me));
+        let beats: Vec<_> = self.with(me, |state, now| {
+            state.agreement.advance(now);
+            others.iter().map(|&to| (to, state.agreement.beat_for(to.machine, now))).collect()
+        });
+        for (to, beat) in beats {
+            if !self.is_cut(me.machine, to.machine) && !self.dice.chance(self.plan.setup.weather.loss) {
+                self.soon(to, Input::Beat(Box::new(beat)));
+            }
+        }
+        if is_regular {
+            self.agenda.after(self.job().failure_timeout / BEATS, Event::For(me, Input::Tick(true)));
+        }
+    }
+
+    pub fn send_notes(&mut self, me: Peer) {
+        while let Some((to, note)) = self.warden(me).and_then(|warden| warden.state.poll_note()) {
+            self.watch_for(&note, me, to);
+            let warden = self.wardens[usize::from(me.machine)].as_mut().expect("it lives");
+            if to == me {
+                warden.state.handle_note(me, note);
+                continue;
+            }
+            let number = warden.state.number().expect("it works for an incarnation");
+            let link = self.links.entry((me, to, number)).or_insert_with(|| Link {
+                beat: Some(warden.state.agreement.beat_for(to.machine, warden.clock(self.agenda.now()))),
+                notes: VecDeque::new(),
+                is_broken: false,
+                delay: self.plan.lag * if self.dice.chance(self.plan.slow_links) { 8 } else { 1 },
+            });
+            link.notes.push_back(note);
+            let delay = self.plan.setup.weather.latency + self.dice.up_to(link.delay);
+            self.agenda.after(delay, Event::For(to, Input::Note(me, number)));
+        }
+    }
+
+    /// Has the next note on a connection arrive, if it can.
+    pub fn deliver(&mut self, from: Peer, me: Peer, number: u32) {
+        let (is_cut, is_senders_dead) = (self.is_cut(from.machine, me.machine), self.warden(from).is_none());
+        let Some(link) = self.links.get_mut(&(from, me, number)).filter(|link| !link.is_broken) else {
+            return;
+        };
+        if is_senders_dead && (is_cut || self.dice.chance(20)) {
+            return link.is_broken = true;
+        }
+        if is_cut && self.dice.chance(BREAKAGE) {
+            link.is_broken = true;
+            return self.agenda.after(Duration::ZERO, Event::For(from, Input::Break(number)));
+        }
+        if is_cut {
+            return self.agenda.after(RETRY, Event::For(me, Input::Note(from, number)));
+        }
+        let (beat, note) = (link.beat.take(), link.notes.pop_front().expect("it has one"));
+        beat.into_iter().for_each(|beat| self.with(me, |state, now| state.agreement.handle_beat(beat, now)));
+        self.watch_for(&note, from, me);
+        self.with(me, |state, _| {
+            if state.run.incarnation.clone().is_some_and(|it| it.number == number && state.works_for(&it)) {
+                state.handle_note(from, note);
+            }
+        });
+    }
+}

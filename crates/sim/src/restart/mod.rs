@@ -1,0 +1,196 @@
+//! One seed of `--on-failure restart`: wardens run a program to its end, while their machines fail.
+//!
+//! The wardens' agreement, state, conductor and member are the real ones, and so are the nodes and workers of each
+//! incarnation, which is a [`World`](crate::World). A `fleet` of machines gives them what they ask of a driver (`term`) and of a `host`.
+//! The `faults` are aimed at the steps of checkpoints and restarts, and the `judge` sees what is saved and what is shown.
+
+mod faults;
+mod fleet;
+mod host;
+mod judge;
+mod links;
+mod term;
+
+use crate::program::{RandomProgram, Task, Thread};
+use crate::trial::{draw_setup, draw_workers};
+use crate::{Dice, Main, Setup, Tally, Trial, trace};
+use fleet::Fleet;
+use host::Machinery;
+use lockclock_protocol::Limits;
+use lockclock_protocol::job::{Consistency, Ending, Mode, OnFailure};
+use lockclock_protocol::restart::{self, Driver, Peer};
+use std::cell::RefCell;
+use std::num::NonZeroU16;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+use term::Term;
+
+/// Failure timeouts without a fault and without any call returning, after which a job has hung.
+const TIMEOUTS_TO_HANG: u32 = 30;
+/// The same, after which wardens that have lost their majority are given up.
+const TIMEOUTS_TO_GIVE_UP: u32 = 3;
+
+/// All that is fixed about a seed's job.
+struct Plan {
+    /// With every machine, and the copies of a checkpoint.
+    setup: Setup,
+    /// Gives the same each time, as it is before it has run.
+    program: Box<dyn Fn() -> Main>,
+    every: Duration,
+    has_data: bool,
+    has_head: bool,
+    /// The most that a note usually takes, and that a warden's thread is kept waiting.
+    lag: Duration,
+    /// Connections that are much slower than that, in a hundred.
+    slow_links: u32,
+    /// Steps of a checkpoint that meet an obstacle, in a hundred.
+    obstacles: u32,
+    hosts: Vec<String>,
+}
+
+/// A warden's threads.
+#[derive(Default)]
+struct Threads {
+    /// Which warden's, and the last incarnation that it has served in.
+    served: Option<(Peer, u32)>,
+    member: Option<Pin<Box<dyn Future<Output = ()>>>>,
+    conductor: Option<Pin<Box<dyn Future<Output = ()>>>>,
+}
+
+struct Run {
+    plan: Rc<Plan>,
+    fleet: Rc<RefCell<Fleet>>,
+    threads: Vec<Threads>,
+}
+
+impl Plan {
+    fn draw(mut setup: Setup, program: Box<dyn Fn() -> Main>, dice: &mut Dice) -> Self {
+        (setup.job.on_failure, setup.job.run_ahead, setup.job.cache) = (OnFailure::Stop, true, None);
+        (setup.mortal, setup.shortages) = (false, 0);
+        let (weather, lag) = (&setup.weather, Duration::from_micros(dice.pick(&[0, 100, 1000, 10_000])));
+        let hop = weather.latency + weather.jitter + weather.ring + weather.batch;
+        let straggle = weather.straggle * (weather.stragglers + weather.loss + weather.jams as u32 / 3) / 30;
+        let plan = Self {
+            every: (hop + straggle) * dice.pick(&[10, 30, 100, 300]),
+            hosts: (0..setup.job.machines).map(|machine| format!("m{machine}")).collect(),
+            has_data: dice.chance(30),
+            has_head: dice.chance(50),
+            slow_links: dice.pick(&[0, 25, 100]),
+            obstacles: dice.pick(&[0, 0, 5]),
+            setup,
+            program,
+            lag,
+        };
+        let Self { setup, every, has_data, has_head, .. } = &plan;
+        tracing::info!(?every, has_data, has_head, ?lag, "{setup:?}");
+        plan
+    }
+}
+
+/// Runs a random program.
+pub fn run(limits: Limits, mut dice: Dice) -> Tally {
+    let (workers, seed) = (draw_workers(&mut dice), dice.roll(0..=u64::MAX));
+    let mut setup = draw_setup(workers, Trial::Restarts, limits, &mut dice);
+    setup.job.mode = dice.pick(&[Mode::Threads, Mode::Ranks(workers)]);
+    let mode = setup.job.mode;
+    let draw = move || Rc::new(RandomProgram::draw(mode, workers, &mut Dice::new(seed)));
+    setup.unshareable = draw().draw_pages(&mut dice);
+    let program = move || {
+        let program = draw();
+        Box::new(move |thread| Some(program.clone().task(thread))) as Main
+    };
+    play(Plan::draw(setup, Box::new(program), &mut dice), dice)
+}
+
+/// Runs a program of two threads under `auto`, on the machines and with the faults that a seed stands for.
+///
+/// # Panics
+/// As [`run`](crate::run).
+pub fn run_restarting(seed: u64, program: fn(Thread) -> Task) -> Tally {
+    let mut dice = Dice::new(seed);
+    let mut setup = draw_setup(2, Trial::Restarts, Limits::USUAL, &mut dice);
+    let job = &mut setup.job;
+    (job.mode, job.consistency, job.count_main) = (Mode::Threads, Consistency::Auto, true);
+    job.workers_per_node = NonZeroU16::MIN;
+    play(Plan::draw(setup, Box::new(move || Box::new(move |thread| Some(program(thread)))), &mut dice), dice)
+}
+
+fn play(plan: Plan, dice: Dice) -> Tally {
+    let (threads, plan) = (plan.hosts.iter().map(|_| Threads::default()).collect(), Rc::new(plan));
+    let mut run = Run { fleet: Rc::new(RefCell::new(Fleet::new(plan.clone(), dice))), plan, threads };
+    loop {
+        let ending = run.await_ending();
+        let mut fleet = run.fleet.borrow_mut();
+        if !fleet.may_resume(ending.as_ref()) {
+            return fleet.verdict(ending);
+        }
+        fleet.black_out();
+    }
+}
+
+impl Run {
+    /// Runs until a warden knows how the job has ended, or too few of them are left.
+    fn await_ending(&mut self) -> Option<Ending> {
+        let timeout = self.plan.setup.job.failure_timeout;
+        loop {
+            let woken = self.fleet.borrow_mut().step();
+            woken.into_iter().for_each(|machine| self.poll(machine));
+            let fleet = self.fleet.borrow();
+            if let Some(ending) =
+                woken.and_then(|machine| fleet.wardens[machine].as_ref()?.state.agreement.ending())
+            {
+                return Some(ending.clone());
+            }
+            if fleet.stalled_for() > timeout * TIMEOUTS_TO_GIVE_UP && !fleet.has_majority() {
+                return None;
+            }
+            assert!(fleet.stalled_for() < timeout * TIMEOUTS_TO_HANG, "the job hangs{}", fleet.describe());
+        }
+    }
+
+    /// Runs a warden's threads for as long as they change anything.
+    fn poll(&mut self, machine: usize) {
+        let (threads, context) = (&mut self.threads[machine], &mut Context::from_waker(Waker::noop()));
+        let Some(me) = self.fleet.borrow().wardens[machine].as_ref().map(|warden| warden.me) else { return };
+        if threads.served.is_some_and(|(peer, _)| peer != me) {
+            *threads = Threads::default();
+        }
+        loop {
+            trace::set_actor(trace::Actor::Warden(me.machine));
+            let changes = self.fleet.borrow().changes;
+            threads.conductor.take_if(|thread| thread.as_mut().poll(context).is_ready());
+            threads.member.take_if(|thread| thread.as_mut().poll(context).is_ready());
+            let term = Term::current(&self.plan, &self.fleet, me);
+            let is_new = |term: &Term| threads.served != Some((me, term.incarnation().number));
+            if let Some(term) = term.filter(|term| threads.member.is_none() && is_new(term)) {
+                *threads = Threads::start(term);
+            } else if self.fleet.borrow().changes == changes {
+                return;
+            }
+        }
+    }
+}
+
+impl Threads {
+    fn start(term: Term) -> Self {
+        let (served, place) =
+            ((term.me(), term.incarnation().number), term.incarnation().place_of(term.me()));
+        tracing::info!("{:?}", term.incarnation());
+        term.fleet().judge.enter(term.incarnation());
+        let conductor = term.clone();
+        let conduct = async move { _ = restart::conduct(&conductor).await };
+        let serve = async move {
+            restart::serve(&term, &mut Machinery::new(term.clone())).await;
+            term.fleet().stop_nodes(term.me(), term.incarnation());
+            term.dawdle().await;
+            term.fleet().with(term.me(), |state, now| state.vote(term.incarnation(), now));
+        };
+        Self {
+            served: Some(served),
+            member: place.map(|_| Box::pin(serve) as _),
+            conductor: (place == Some(0)).then(|| Box::pin(conduct) as _),
+        }
+    }
+}

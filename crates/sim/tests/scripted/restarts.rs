@@ -1,0 +1,99 @@
+//! Programs that linger where a random one seldom is when its job goes back. Each runs with many seeds' faults.
+
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::call::{Question, Start};
+use lockclock_protocol::job::SHARED_BASE;
+use lockclock_protocol::{CondId, LockId, WorkerId};
+use lockclock_sim::program::{Task, Thread};
+use lockclock_sim::run_restarting;
+use std::time::Duration;
+
+const SEEDS: u64 = 60;
+const ROUNDS: u64 = 20;
+const WHILE: Duration = Duration::from_millis(100);
+
+/// Each on a page of its own.
+fn word(index: u64) -> Address {
+    Address(SHARED_BASE.0 + index * PAGE_SIZE as u64)
+}
+
+/// Has `main` and one thread each do their part of every round.
+fn pair(
+    t: Thread,
+    main: impl AsyncFn(&Thread, u64) + 'static,
+    other: impl AsyncFn(&Thread, u64) + 'static,
+) -> Task {
+    Box::pin(async move {
+        let is_main = t.id == WorkerId(0);
+        if is_main {
+            _ = t.ask(Question::Spawn { start: Start { bytes: vec![1], place: None } }).await;
+        }
+        for round in 1..=ROUNDS {
+            if is_main { main(&t, round).await } else { other(&t, round).await }
+        }
+        if is_main {
+            _ = t.ask(Question::Join(WorkerId(1))).await;
+        }
+        _ = t
+            .ask(if is_main {
+                Question::End { status: 0, reason: None }
+            } else {
+                Question::Leave { value: 0 }
+            })
+            .await;
+    })
+}
+
+fn run_seeds(program: fn(Thread) -> Task) {
+    assert!((0..SEEDS).map(|seed| run_restarting(seed, program).restarts).sum::<u64>() > 0);
+}
+
+#[test]
+pub fn an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section() {
+    run_seeds(|t| {
+        let (outer, inner, x) = (LockId(word(0)), LockId(word(1)), word(2));
+        let main = async move |t: &Thread, round| {
+            t.lock(outer).await;
+            t.set(x, round).await;
+            t.lock(inner).await;
+            t.compute(WHILE).await;
+            t.unlock(inner).await;
+            t.compute(WHILE).await;
+            t.unlock(outer).await;
+        };
+        pair(t, main, async move |t, _| {
+            t.lock(inner).await;
+            t.get(x).await;
+            t.unlock(inner).await;
+            t.compute(WHILE * 3 / 2).await;
+        })
+    });
+}
+
+#[test]
+pub fn a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish() {
+    run_seeds(|t| {
+        let (x, cond) = (word(0), CondId(word(1)));
+        let lock = |round| LockId(word(1 + round));
+        let main = async move |t: &Thread, round| {
+            t.lock(lock(round)).await;
+            t.unlock(lock(round)).await;
+            t.compute(WHILE).await;
+            t.signal(cond, false).await;
+            t.set(x, round).await;
+            t.lock(lock(round)).await;
+            t.set(lock(round).0, 1).await;
+            t.unlock(lock(round)).await;
+        };
+        pair(t, main, async move |t, round| {
+            let mut is_set = false;
+            while !is_set {
+                t.compute(WHILE / 4).await;
+                t.lock(lock(round)).await;
+                is_set = t.get(lock(round).0).await == 1;
+                t.get(x).await;
+                t.unlock(lock(round)).await;
+            }
+        })
+    });
+}
