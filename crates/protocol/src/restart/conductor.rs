@@ -134,16 +134,20 @@ impl<D: Driver> Conductor<'_, D> {
         }
     }
 
+    /// Shows what is left of the manifest's output, and gives its end once it is known to be out.
+    async fn let_out(&self) -> Result<u64, Over> {
+        let (term, Manifest { output, output_offset, .. }) = (self.term, &self.manifest);
+        let rest = unshown(output, *output_offset, term.change(|state| state.agreement.shown())?);
+        let end = output_offset + output.len() as u64;
+        term.show(end - rest.len() as u64, rest);
+        term.until(|state| (state.agreement.shown() >= end).then_some(end)).await
+    }
+
     /// Shows the last checkpoint's output, and ends the job if that was the program's end.
     async fn show(&mut self) -> Result<(), Over> {
-        let (term, output) = (self.term, std::mem::take(&mut self.manifest.output));
-        let rest =
-            unshown(&output, self.manifest.output_offset, term.change(|state| state.agreement.shown())?);
-        let end = self.manifest.output_offset + output.len() as u64;
-        term.show(end - rest.len() as u64, rest);
-        term.until(|state| (state.agreement.shown() >= end).then_some(())).await?;
+        let (term, end) = (self.term, self.let_out().await?);
         term.keep(Entry::Shown(end)).map_err(|what| term.stop(what))?;
-        self.manifest.output_offset = end;
+        (self.manifest.output_offset, self.manifest.output) = (end, Default::default());
         let Some(ending) = self.manifest.ending.clone() else { return Ok(()) };
         term.change(|state| state.agreement.end(ending)).and(Err(Over))
     }
@@ -158,7 +162,7 @@ impl<D: Driver> Conductor<'_, D> {
         let output = self.term.change(|state| state.run.output.drain(..output).collect::<Vec<_>>())?.into();
         self.manifest = Manifest { output, output_offset: self.manifest.output_offset, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
-        planted::bug!(OutputLetOutEarly => self.term.show(self.manifest.output_offset, &self.manifest.output));
+        planted::bug!(OutputLetOutEarly => self.let_out().await?);
         self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;
         self.show().await
     }
