@@ -175,6 +175,7 @@ fn program(worker: WorkerId, step: u64) -> Request {
     };
     let acquire = |lock, wait| Request::Acquire { lock, wait, written: Vec::new() };
     let release = |lock, changes| Request::Release {
+        joined: 0,
         lock,
         changes,
         opened: Vec::new(),

@@ -109,6 +109,19 @@ impl PageDiff {
         self.merge_with(other, Some(clock))
     }
 
+    /// As [`Self::merge_at`], and gives the bytes whose value that has changed. A byte that had none counts as zero.
+    pub fn merge_news(&mut self, other: &Self, clock: Clock) -> Self {
+        let span = other.values.span();
+        self.values.widen(span.clone());
+        let mut news = Values { first: span.start, lines: self.values.of(span.clone()).to_vec() };
+        self.merge_at(other, clock);
+        let mut bits = [0; LINES];
+        line::take_differences(&mut news.lines, self.values.of(span.clone()), &mut bits);
+        let mask = Mask::new(span.start, &bits[..span.len()]);
+        news.narrow(mask.span());
+        Self::of_one_write(mask, news, Stamp::ZERO)
+    }
+
     /// Walks both diffs from the latest layer to the oldest; each byte goes to the first layer that claims it.
     fn merge_with(&mut self, other: &Self, clock: Option<Clock>) -> bool {
         let contested = other.values.span();
@@ -249,6 +262,12 @@ impl PageDiff {
         let mut page = [0; PAGE_SIZE];
         line::of_mut(&mut page)[self.values.span()].copy_from_slice(&self.values.lines);
         page
+    }
+
+    /// The part of [`Self::page`] that holds all the bytes of `other`, with its offset. This diff must have them too.
+    pub fn around(&self, other: &Self) -> (usize, &[u8]) {
+        let span = other.values.span();
+        (span.start * LINE_SIZE, self.values.of(span).as_flattened())
     }
 
     /// Each run of bytes that have a value, with its offset.

@@ -8,7 +8,7 @@ use std::fmt;
 use std::ops::Range;
 
 /// The offsets from the first line in which two pages differ to the last. Empty if they are equal.
-pub fn changed_span(old: &PageBytes, new: &PageBytes) -> Range<usize> {
+fn changed_span(old: &PageBytes, new: &PageBytes) -> Range<usize> {
     let lines = || line::of(old).iter().zip(line::of(new));
     let Some(first) = lines().position(|(old, new)| old != new) else { return 0..0 };
     let last = lines().rposition(|(old, new)| old != new).unwrap_or(first);

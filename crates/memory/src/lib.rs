@@ -22,7 +22,7 @@ pub use address::{Address, BLOCK_PAGES, Block, HUGE_PAGES, PAGE_SIZE, Page, Page
 pub use changes::Changes;
 pub use diff::PageDiff;
 pub use encoded_diff::EncodedDiff;
-pub use excerpts::{Excerpts, changed_span};
+pub use excerpts::Excerpts;
 pub use image::{Image, WORDS, Word};
 pub use order::{Clock, Stamp};
 pub use page_map::PageMap;

@@ -22,6 +22,18 @@ impl Values {
         self.first..self.first + self.lines.len()
     }
 
+    /// Some of those.
+    pub(crate) fn of(&self, lines: Range<usize>) -> &[Line] {
+        &self.lines[lines.start.saturating_sub(self.first)..][..lines.len()]
+    }
+
+    /// Keeps only those.
+    pub(crate) fn narrow(&mut self, lines: Range<usize>) {
+        self.lines.drain(..lines.start.saturating_sub(self.first));
+        self.lines.truncate(lines.len());
+        self.first = lines.start;
+    }
+
     /// Makes room for `lines` too.
     pub(crate) fn widen(&mut self, lines: Range<usize>) {
         let old = self.span();

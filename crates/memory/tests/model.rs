@@ -139,6 +139,18 @@ proptest! {
     }
 
     #[test]
+    fn news_are_the_values_that_a_merge_changes(mut pair in layered(), other in layered(), clock in clock()) {
+        let (before, mut merged) = (pair.diff.page(), pair.diff.clone());
+        let news = merged.merge_news(&other.diff, clock);
+        pair.merge(&other, Some(clock));
+        prop_assert_eq!(&merged, &pair.diff);
+        prop_assert_eq!(&news, &PageDiff::diff(&before, &merged.page(), Stamp::ZERO));
+        let (mut page, (offset, bytes)) = (before, merged.around(&news));
+        page[offset..][..bytes.len()].copy_from_slice(bytes);
+        prop_assert_eq!(page, merged.page());
+    }
+
+    #[test]
     fn clocks_select_bytes(mut pair in layered(), clock in clock()) {
         let newer = pair.diff.since(clock);
         prop_assert_eq!(pair.diff.len_since(clock), newer.len());

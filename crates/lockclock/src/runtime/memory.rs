@@ -71,6 +71,10 @@ impl SharedMemory {
         Ok(Self { pages, image, holes: std::mem::take(&mut self.holes), tally: Some(Written::default()) })
     }
 
+    fn covers(&self, pages: &Range<Page>) -> bool {
+        self.ranges().any(|range| range.start <= pages.start && pages.end <= range.end)
+    }
+
     fn note(&mut self, pages: &Range<Page>, is_writable: bool) {
         self.tally.iter_mut().for_each(|tally| tally.note(pages, is_writable));
     }
@@ -127,16 +131,17 @@ impl Memory for SharedMemory {
         diff.write_to(unsafe { &mut *(page.start().0 as *mut PageBytes) });
     }
 
-    fn discard(&mut self, pages: Range<Page>) {
+    fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
+        let around = if self.covers(&around) { around } else { pages.clone() };
         self.note(&pages, false);
         unsafe {
             self.holes.save(pages.clone());
-            self.pages.discard(pages);
+            self.pages.discard(pages, around);
         }
     }
 
     fn vacate(&mut self, table: Range<Page>) {
-        if self.ranges().any(|range| range.start <= table.start && table.end <= range.end) {
+        if self.covers(&table) {
             unsafe { self.pages.vacate(table) }
         }
     }

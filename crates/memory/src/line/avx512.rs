@@ -54,6 +54,13 @@ operations! {
         bits
     }
 
+    fn take_differences(old: &mut [Line], new: &[Line], bits: &mut [u64]) {
+        for ((old, new), bits) in old.iter_mut().zip(new).zip(bits) {
+            *bits = _mm512_cmpneq_epi8_mask(load(old), load(new));
+            *old = store(_mm512_maskz_mov_epi8(*bits, load(new)));
+        }
+    }
+
     fn count(bits: &[u64]) -> usize {
         bits.iter().map(|word| word.count_ones() as usize).sum()
     }

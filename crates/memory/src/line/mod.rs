@@ -76,6 +76,11 @@ pub fn differences(one: &PageBytes, other: &PageBytes) -> [u64; LINES] {
     fastest!(differences(one, other))
 }
 
+/// Sets a bit for each byte in which `new` differs from `old`. Leaves only those bytes of `new` in `old`, among zeroes.
+pub fn take_differences(old: &mut [Line], new: &[Line], bits: &mut [u64]) {
+    fastest!(take_differences(old, new, bits))
+}
+
 /// How many bits are set.
 pub fn count(bits: &[u64]) -> usize {
     fastest!(count(bits))
@@ -119,6 +124,12 @@ mod tests {
             portable::blend(&mut of_mut(&mut slow)[index..], &[other; 3], &bits);
             prop_assert_eq!(fast, slow);
             prop_assert_eq!(differences(&before, &fast), portable::differences(&before, &fast));
+
+            let new = [other, one, of(&fast)[index]];
+            let (mut fast, mut slow) = (([one; 3], [0; 3]), ([one; 3], [0; 3]));
+            take_differences(&mut fast.0, &new, &mut fast.1);
+            portable::take_differences(&mut slow.0, &new, &mut slow.1);
+            prop_assert_eq!(fast, slow);
 
             let (mut fast, mut slow) = (vec![7], vec![7]);
             pack(&[one, other, one], &bits, &mut fast);

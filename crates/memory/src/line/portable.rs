@@ -22,6 +22,14 @@ pub fn differences(one: &PageBytes, other: &PageBytes) -> [u64; LINES] {
     std::array::from_fn(|index| differences_in_line(&of(one)[index], &of(other)[index]))
 }
 
+pub fn take_differences(old: &mut [Line], new: &[Line], bits: &mut [u64]) {
+    for ((old, new), bits) in old.iter_mut().zip(new).zip(bits) {
+        *bits = differences_in_line(old, new);
+        *old = BLANK;
+        blend_line(old, new, *bits);
+    }
+}
+
 fn differences_in_line(one: &Line, other: &Line) -> u64 {
     /// Multiplying by this gathers the lowest bit of every byte in the top byte.
     const GATHER: u64 = 0x0102_0408_1020_4080;

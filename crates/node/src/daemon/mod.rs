@@ -18,7 +18,7 @@ use crate::workers::{Stop, Workers};
 use lockclock_protocol::call::{Answer, Refusal};
 use lockclock_protocol::job::{Exit, Mode, Welcome};
 use lockclock_protocol::node::{Event, Node};
-use lockclock_protocol::request::{Done, Reply};
+use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::image::ImageFile;
@@ -218,13 +218,25 @@ impl<'a> Daemon<'a> {
         }
     }
 
+    /// Each request waits until the next is read, in case the two can be joined.
     fn receive_requests(&mut self) {
+        let mut last: Option<(WorkerId, Request)> = None;
         while let Some((worker, request)) = self.workers.receive() {
             trace!("from worker {}: {request:?}", worker.0);
+            let mut join =
+                |request: &_| last.as_mut().is_some_and(|(from, last)| *from == worker && last.join(request));
             match request {
-                Ok(request) => self.node.handle_request(worker, request, now()),
+                Ok(request) if join(&request) => {}
+                Ok(request) => self.pass_on(last.replace((worker, request))),
                 Err(garbled) => self.complain(format!("worker {} is stopped: {garbled}", worker.0)),
             }
+        }
+        self.pass_on(last);
+    }
+
+    fn pass_on(&mut self, request: Option<(WorkerId, Request)>) {
+        if let Some((worker, request)) = request {
+            self.node.handle_request(worker, request, now());
         }
     }
 

@@ -235,7 +235,8 @@ pub trait Memory {
     fn patch(&mut self, page: Page, diff: &PageDiff);
 
     /// Makes copies absent.
-    fn discard(&mut self, pages: Range<Page>);
+    /// The other pages `around` them are absent. If those fill a page table, it is freed too.
+    fn discard(&mut self, pages: Range<Page>, around: Range<Page>);
 
     /// Frees the page table of these pages, which are all absent.
     fn vacate(&mut self, table: Range<Page>);

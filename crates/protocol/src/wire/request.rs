@@ -56,6 +56,9 @@ pub enum Request {
         withheld: bool,
         /// The lock is biased to the worker, which does not wait for an answer.
         is_posted: bool,
+        /// How many later releases the node has [joined](Request::join) to this one.
+        #[serde(skip)]
+        joined: u32,
     },
     /// Put me in a condition variable's queue.
     Enqueue(CondId),
@@ -130,6 +133,34 @@ impl Request {
     /// Whether it can wait until the node wakes for some other reason.
     pub fn is_posted(&self) -> bool {
         matches!(self, Self::Release { is_posted: true, .. })
+    }
+
+    /// Makes one release of two that a worker has posted in a row, if that is what these are. Nobody can have been
+    /// let in between them, and committing costs a node several times as much as this.
+    pub fn join(&mut self, next: &Self) -> bool {
+        let (
+            Self::Release { lock, changes, opened, keep: false, withheld, is_posted: true, joined },
+            Self::Release {
+                lock: same,
+                changes: later,
+                opened: more,
+                keep: false,
+                withheld: also,
+                is_posted: true,
+                ..
+            },
+        ) = (self, next)
+        else {
+            return false;
+        };
+        if lock == same {
+            changes.merge(later);
+            opened.extend(more);
+            opened.sort_unstable();
+            opened.dedup();
+            (*withheld, *joined) = (*withheld | also, *joined + 1);
+        }
+        lock == same
     }
 
     /// Whether it leaves the worker with no unlocked write that is still unpublished.

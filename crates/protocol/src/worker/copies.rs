@@ -8,7 +8,7 @@
 use crate::Limits;
 use crate::types::call::Memory;
 use lockclock_memory::{BLOCK_PAGES, Block, Page, PageBytes, PageDiff, PageSet, Stamp};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 /// Twins that are kept for reuse. More are freed.
@@ -20,6 +20,8 @@ const SILENT_PATIENCE: u8 = 32;
 /// The same for one that was made for a store between two sections. Such stores often change nothing, as when a buffer
 /// is cleared, and opening the page for each would cost more than so many comparisons.
 const UNLOCKED_PATIENCE: u8 = 16;
+/// After so many copies in a row that only one section changed, a first change earns no patience.
+const MOST_DISAPPOINTMENTS: usize = 8;
 
 struct Copy {
     twin: Box<PageBytes>,
@@ -47,6 +49,8 @@ pub(super) struct Copies {
     faults: Option<usize>,
     /// The same between the last two acquires.
     earlier_faults: Option<usize>,
+    /// The last copies to go, as far back as only one section changed each and none has been wanted again.
+    disappointments: VecDeque<Page>,
 }
 
 impl Copies {
@@ -107,6 +111,9 @@ impl Copies {
 
     /// Makes an absent page a copy.
     pub fn make(&mut self, page: Page, bytes: &PageBytes, is_for_load: bool, memory: &mut impl Memory) {
+        if self.disappointments.contains(&page) {
+            self.disappointments.clear();
+        }
         let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; _]));
         twin.copy_from_slice(bytes);
         memory.install(page, bytes);
@@ -125,7 +132,12 @@ impl Copies {
         diff.write_to(&mut copy.twin);
         if (in_section || self.faults.is_some()) && !diff.is_empty() {
             copy.changes = copy.changes.saturating_add(1);
-            copy.patience = copy.patience.max(copy.changes.min(MOST_PATIENCE));
+            if copy.changes > 1 {
+                self.disappointments.clear();
+            }
+            if self.disappointments.len() < MOST_DISAPPOINTMENTS {
+                copy.patience = copy.patience.max(copy.changes.min(MOST_PATIENCE));
+            }
         }
         diff
     }
@@ -176,6 +188,10 @@ impl Copies {
     /// Drops a copy that has just been compared. Its memory is the caller's to discard.
     pub fn remove(&mut self, page: Page) {
         let copy = self.copies.remove(&page).expect("the page is a copy");
+        if copy.changes == 1 {
+            self.disappointments.truncate(MOST_DISAPPOINTMENTS - 1);
+            self.disappointments.push_front(page);
+        }
         if self.spare.len() < SPARE_TWINS {
             self.spare.push(copy.twin);
         }

@@ -58,6 +58,7 @@ pub struct Worker {
     time: Stamp,
     mappings: Mappings,
     copies: Copies,
+    tables: pages::RecentTables,
     writes: Writes,
     footprint: Footprint,
     meetings: Meetings,
@@ -95,6 +96,7 @@ impl Worker {
             time: Stamp::ZERO,
             mappings: Mappings::default(),
             copies: Copies::default(),
+            tables: Default::default(),
             writes: Writes::default(),
             footprint: Footprint::default(),
             meetings: Meetings::default(),
@@ -317,7 +319,7 @@ impl Worker {
             self.writes.posted.merge(&changes);
             self.steps.push_front(Step::Rest);
         }
-        let request = Request::Release { lock, changes, opened, keep, withheld, is_posted };
+        let request = Request::Release { lock, changes, opened, keep, withheld, is_posted, joined: 0 };
         if !is_posted {
             return Some(request);
         }

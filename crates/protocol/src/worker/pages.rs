@@ -5,6 +5,27 @@ use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Request};
 use lockclock_memory::{Block, HUGE_PAGES, Page, PageSet, runs};
+use std::ops::Range;
+
+/// Page tables that are remembered after they have fallen out of use.
+const RECENT_TABLES: usize = 32;
+
+/// The first pages of such tables. One displaces another that has the same place here.
+#[derive(Default)]
+pub(super) struct RecentTables([Option<Page>; RECENT_TABLES]);
+
+impl RecentTables {
+    /// A table has fallen out of use. Tells whether it did so lately too, and so is worth keeping.
+    fn is_frequent(&mut self, first: Page) -> bool {
+        self.0[(first.0 / HUGE_PAGES) as usize % RECENT_TABLES].replace(first) == Some(first)
+    }
+}
+
+/// The pages that share a page table with this one.
+fn table_of(page: Page) -> Range<Page> {
+    let first = page.0 / HUGE_PAGES * HUGE_PAGES;
+    Page(first)..Page(first + HUGE_PAGES)
+}
 
 impl Worker {
     /// Makes a page fit for an access, or asks the node for it.
@@ -33,9 +54,8 @@ impl Worker {
         let own: Vec<Page> = self.writes.pages().chain(memory.unshareable()).collect();
         let covered: Vec<_> = memory.ranges().collect();
         let eligible = |block: Block| {
-            let clip = |range: &std::ops::Range<Page>| {
-                range.start.max(block.start())..range.end.min(block.next().start())
-            };
+            let clip =
+                |range: &Range<Page>| range.start.max(block.start())..range.end.min(block.next().start());
             let inside = covered.iter().filter_map(|range| Block::covering(clip(range)).next());
             let inside = inside.fold(PageSet::NONE, |all, (_, pages)| all | pages);
             let own: PageSet = own.iter().copied().filter(|page| page.block() == block).collect();
@@ -120,9 +140,16 @@ impl Worker {
         self.drop_copies(idle.iter().map(|idle| idle.page).collect(), memory);
     }
 
+    /// A page table goes with its last page, or a worker that writes all over its memory would keep one for every 2 MB.
     fn drop_copies(&mut self, pages: Vec<Page>, memory: &mut impl Memory) {
         pages.iter().for_each(|&page| self.copies.remove(page));
-        runs(pages).for_each(|run| memory.discard(run));
+        let mut runs = runs(pages).peekable();
+        while let Some(run) = runs.next() {
+            let table = table_of(run.start);
+            let is_last = run.end <= table.end && runs.peek().is_none_or(|next| next.start >= table.end);
+            let goes_too = is_last && !self.uses(&table) && !self.tables.is_frequent(table.start);
+            memory.discard(run.clone(), if goes_too { table } else { run });
+        }
     }
 
     /// Brings every copy up to date with the image.
@@ -154,13 +181,14 @@ impl Worker {
 
     /// With `--cache`, frees a block's page table if nothing needs it any more.
     fn vacate(&mut self, block: Block, memory: &mut impl Memory) {
-        let first = block.start().0 / HUGE_PAGES * HUGE_PAGES;
-        let table = Page(first)..Page(first + HUGE_PAGES);
-        let is_used =
-            || self.mappings.has_mapped(table.clone()) || self.copies.within(table.clone()).next().is_some();
-        if self.has_cache_limit && !is_used() {
+        let table = table_of(block.start());
+        if self.has_cache_limit && !self.uses(&table) {
             memory.vacate(table);
         }
+    }
+
+    fn uses(&self, pages: &Range<Page>) -> bool {
+        self.copies.within(pages.clone()).next().is_some() || self.mappings.has_mapped(pages.clone())
     }
 
     fn shed_if_crowded(&mut self, memory: &mut impl Memory) {

@@ -177,8 +177,9 @@ impl Memory for Pages {
         diff.write_to(bytes);
     }
 
-    fn discard(&mut self, pages: Range<Page>) {
+    fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
         self.remove(pages, true);
+        self.vacate(around);
     }
 
     fn vacate(&mut self, table: Range<Page>) {

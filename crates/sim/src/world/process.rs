@@ -206,7 +206,12 @@ impl World {
 
     pub(super) fn ring_to_node(&mut self, id: WorkerId) {
         let process = self.process(id);
-        let (slot, Some(message)) = (process.slot, process.to_node.pop_front()) else { return };
+        let (slot, Some(mut message)) = (process.slot, process.to_node.pop_front()) else { return };
+        while let (Ok(request), Some(Ok(next))) = (&mut message, process.to_node.front())
+            && request.join(next)
+        {
+            process.to_node.pop_front();
+        }
         if self.setup.shortages > 0 && self.dice.chance(self.setup.shortages) {
             let pages = self.dice.pick(&[0, 1, 1000]);
             self.run_short(slot, pages);

@@ -1,62 +1,33 @@
 //! A node's image as a sparse memory file, in which each byte lies at its own address.
 //!
 //! Workers map its pages where the program expects them (`pages`). The runtime and the node mostly copy in and out
-//! with system calls, which cost them no page tables and allocate nothing for a page that is only read.
+//! with system calls, which cost them no page tables and allocate nothing for a page that is only read. The few
+//! pages that section after section works on go through `windows` instead.
 
 mod prefault;
+mod windows;
 
 use crate::descriptor::out_of_the_way;
 use lockclock_memory::{Address, Image, PAGE_SIZE, Page, PageBytes, PageDiff, WORDS, Word};
 use prefault::Prefaulter;
-use rustc_hash::FxHashMap;
 use rustix::fs::{
     FallocateFlags, MemfdFlags, SealFlags, fallocate, fcntl_add_seals, ftruncate, memfd_create,
 };
 use rustix::io::{pread, pwrite, retry_on_intr};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Resource, getrlimit};
 use rustix::thread::futex;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::ptr::{NonNull, null_mut};
 use std::sync::atomic::AtomicU32;
-
-/// Bytes of the file that are mapped together for storing diffs, and how many such windows are kept.
-const WINDOW_BYTES: u64 = 256 << 10;
-const MAX_WINDOWS: usize = 512;
-
-/// A part of the file, mapped wherever the kernel likes.
-struct Window {
-    start: NonNull<u8>,
-    length: usize,
-}
-
-// SAFETY: the mapping belongs to the whole process, and others change its bytes anyway.
-unsafe impl Send for Window {}
-
-impl Window {
-    fn map(file: impl AsFd, offset: u64, length: usize) -> io::Result<Self> {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel picks a free address, so nothing is replaced.
-        let start = unsafe { mmap(null_mut(), length, access, MapFlags::SHARED, file, offset) }?;
-        Ok(Self { start: NonNull::new(start.cast()).expect("nothing is mapped at zero"), length })
-    }
-}
-
-impl Drop for Window {
-    fn drop(&mut self) {
-        // SAFETY: this is our own mapping, and no borrow of it outlives `self`.
-        unsafe { munmap(self.start.as_ptr().cast(), self.length) }.expect("it was mapped");
-    }
-}
+use windows::{Window, Windows};
 
 /// One process's handle on an image. Its methods panic when the kernel refuses, which leaves no way on.
 pub struct ImageFile {
     file: OwnedFd,
     /// They lie at the start of the file, where no program has memory. They stay mapped for the life of the process.
     words: &'static [AtomicU32],
-    windows: FxHashMap<u64, Window>,
+    windows: Windows,
     /// Started when it is first wanted.
     prefaulter: Option<Prefaulter>,
 }
@@ -87,25 +58,12 @@ impl ImageFile {
             std::mem::ManuallyDrop::new(Window::map(&file, 0, WORDS as usize * size_of::<AtomicU32>())?);
         // SAFETY: the window is that long, aligned and never unmapped, and any bits are a valid atomic.
         let words = unsafe { std::slice::from_raw_parts(window.start.as_ptr().cast(), WORDS as usize) };
-        Ok(Self { file, words, windows: FxHashMap::default(), prefaulter: None })
+        Ok(Self { file, words, windows: Windows::default(), prefaulter: None })
     }
 
     /// The same as [`Image::word`], for sleeping on.
     pub fn lasting_word(&self, word: Word) -> &'static AtomicU32 {
         &self.words[word.0 as usize]
-    }
-
-    /// Where a page is mapped for this handle's own use.
-    fn window_on(&mut self, page: Page) -> *mut u8 {
-        let (number, offset) = (page.start().0 / WINDOW_BYTES, page.start().0 % WINDOW_BYTES);
-        if self.windows.len() >= MAX_WINDOWS && !self.windows.contains_key(&number) {
-            self.windows.clear();
-        }
-        let map = || {
-            Window::map(&self.file, number * WINDOW_BYTES, WINDOW_BYTES as usize)
-                .expect("cannot map the image")
-        };
-        self.windows.entry(number).or_insert_with(map).start.as_ptr().wrapping_add(offset as usize)
     }
 }
 
@@ -126,6 +84,13 @@ impl Image for ImageFile {
     }
 
     fn write(&mut self, Address(mut at): Address, mut bytes: &[u8]) {
+        if Address(at).offset() + bytes.len() <= PAGE_SIZE
+            && bytes.len() < PAGE_SIZE
+            && let Some(start) = self.windows.if_frequent(&self.file, Address(at))
+        {
+            // SAFETY: the bytes lie within one page, which the window holds.
+            return unsafe { start.copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+        }
         while !bytes.is_empty() {
             let count = retry_on_intr(|| pwrite(&self.file, bytes, at))
                 .expect("cannot fill the image; is memory exhausted?");
@@ -133,8 +98,18 @@ impl Image for ImageFile {
         }
     }
 
+    fn page(&mut self, page: Page) -> PageBytes {
+        let Some(start) = self.windows.if_frequent(&self.file, page.start()) else {
+            let mut bytes = [[0; PAGE_SIZE]];
+            self.read(page, &mut bytes);
+            return bytes[0];
+        };
+        // SAFETY: the window holds the page, and any bits are valid bytes.
+        unsafe { start.cast::<PageBytes>().read() }
+    }
+
     fn store(&mut self, page: Page, diff: &PageDiff) {
-        let start = self.window_on(page);
+        let start = self.windows.on(&self.file, page.start());
         // SAFETY: a run lies within its page, which the window holds. A copy stores no byte outside its destination.
         diff.runs().for_each(|(offset, bytes)| unsafe {
             start.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())

@@ -170,18 +170,18 @@ impl Pages {
         self.runs.set(pages, Kind::Copy);
     }
 
-    /// Makes copies absent, and frees their memory.
+    /// Makes copies absent, and frees their memory, with what is kept for the absent pages `around` them.
     ///
     /// # Safety
     /// See [`Self::map`].
-    pub unsafe fn discard(&mut self, pages: Range<Page>) {
+    pub unsafe fn discard(&mut self, pages: Range<Page>, around: Range<Page>) {
         // SAFETY: the caller's promise.
         unsafe {
             if self.userfault.is_none() {
                 protect(&pages, MprotectFlags::empty());
-                self.runs.set(pages.clone(), Kind::Absent);
+                self.runs.set(pages, Kind::Absent);
             }
-            self.vacate(pages);
+            self.vacate(around);
         }
     }
 

@@ -229,9 +229,8 @@ impl LockUser {
         self.revisits.note(last.is_some_and(|last| self.turns - last <= cx.job.limits.revisit_sections));
     }
 
-    /// Counts a section whose worker has asked to end it.
-    pub fn note_release(&mut self, lock: LockId, changes: &Changes, keep: bool, cx: &mut Context) {
-        cx.counters.sections += u64::from(!keep);
+    /// Notes what a section has written.
+    pub fn note_release(&mut self, lock: LockId, changes: &Changes, cx: &mut Context) {
         cx.counters.changed_bytes += changes.len() as u64;
         self.mutex_page_writes.note(changes.get(lock.0.page()).is_some());
     }

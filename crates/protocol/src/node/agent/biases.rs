@@ -67,9 +67,9 @@ impl Agent {
         }
     }
 
-    /// A release that a worker posted has been committed.
-    pub(super) fn count_posted(&mut self, worker: WorkerId, cx: &mut Context) {
-        self.biases.granted.entry(worker).and_modify(|bias| bias.committed += 1);
+    /// So many releases that a worker posted have been committed.
+    pub(super) fn count_posted(&mut self, worker: WorkerId, count: u32, cx: &mut Context) {
+        self.biases.granted.entry(worker).and_modify(|bias| bias.committed += count);
         self.end_bias_if_due(worker, cx);
     }
 

@@ -59,6 +59,8 @@ pub(super) struct Release {
     pub opened: Vec<Page>,
     pub keep: bool,
     pub is_posted: bool,
+    /// How many later ones are part of it.
+    pub joined: u32,
     /// The last of the node's requests about pages that it waits for.
     pub after: RequestId,
 }

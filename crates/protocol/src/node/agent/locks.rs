@@ -85,10 +85,11 @@ impl Agent {
 
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
-        let Release { lock, changes, opened, keep, after, .. } = &mut release;
+        let Release { lock, changes, opened, keep, joined, after, .. } = &mut release;
+        cx.counters.sections += u64::from(*joined) + u64::from(!*keep);
         *after = self.pages.prepare_release(*lock, changes, opened, cx);
         self.pages.note_section(worker, changes.pages());
-        self.locks.note_release(*lock, changes, *keep, cx);
+        self.locks.note_release(*lock, changes, cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
         self.locks.write_back_handovers(worker, *lock, lies_beneath, cx);
         self.client(worker).task = Task::Release(release);

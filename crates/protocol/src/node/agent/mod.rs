@@ -234,10 +234,10 @@ impl Agent {
             Task::Rewrite { range, .. } if range.is_empty() => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
-            Task::Release(release @ Release { is_posted: true, .. }) => {
+            Task::Release(release @ Release { is_posted: true, joined, .. }) => {
                 let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
                 self.pages.press(worker);
-                self.count_posted(worker, cx);
+                self.count_posted(worker, 1 + joined, cx);
                 return Continue(task);
             }
             Task::SavePosted(lock, clock) if self.may_return(worker, lock, clock, cx) => {

@@ -84,7 +84,7 @@ impl Agent {
                 self.sweep_if_due(worker, cx);
                 self.acquire(worker, lock, wait, cx);
             }
-            Request::Release { lock, changes, opened, keep, withheld, is_posted } => {
+            Request::Release { lock, changes, opened, keep, withheld, is_posted, joined } => {
                 if withheld && !keep {
                     self.warnings.note_withheld(worker, lock);
                     // A signal made just after an unlock can find the next section begun.
@@ -94,7 +94,7 @@ impl Agent {
                 }
                 self.release(
                     worker,
-                    Release { lock, changes, opened, keep, is_posted, after: Default::default() },
+                    Release { lock, changes, opened, keep, is_posted, joined, after: Default::default() },
                     cx,
                 );
             }

@@ -11,41 +11,70 @@ use crate::LockId;
 use crate::context::Context;
 use crate::wire::{Borrowing, Extent, Fetched, ToLockHome, ToPageHome};
 use lockclock_memory::{
-    Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp, changed_span,
+    Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp,
 };
 
 /// The stamp of the bytes that a page had when it stopped being owned here. They stand in until its home is heard.
 const PROVISIONAL: Stamp = Stamp(1);
 
 impl CachedBlock {
-    /// Changes a page's frame, and keeps the image in step.
-    fn change_frame(&mut self, page: Page, change: impl FnOnce(&mut PageDiff), cx: &mut Context) {
-        let before = self.imaged.contains(page).then(|| self.twin(page));
-        self.change_twin(page, change, cx);
-        let Some(before) = before else { return };
-        let after = self.twin(page);
-        planted::bug!(MergeBuriesUnlockedWrite => return cx.image.write(page.start(), &after));
-        let span = changed_span(&before, &after);
-        if !span.is_empty() && self.writers().contains(page) {
-            cx.image.store(page, &PageDiff::diff(&before, &after, Stamp::ZERO));
-        } else if !span.is_empty() {
-            cx.image.write(Address(page.start().0 + span.start as u64), &after[span]);
+    /// Merges into a page's frame, and keeps the image in step.
+    fn merge(&mut self, page: Page, diff: &PageDiff, cx: &mut Context) {
+        if !self.imaged.contains(page) {
+            return self.change_twin(page, |bytes| _ = bytes.merge_at(diff, Clock::ZERO), cx);
+        }
+        let news = self.change_twin(page, |bytes| bytes.merge_news(diff, Clock::ZERO), cx);
+        self.show(page, &news, cx);
+    }
+
+    /// Merges what its home has of a page, in place of any provisional bytes.
+    fn merge_fetched(&mut self, page: Page, diff: &PageDiff, cx: &mut Context) {
+        if !self.is_provisional(page) {
+            return self.merge(page, diff, cx);
+        }
+        let before = self.twin(page);
+        self.change_twin(page, |bytes| *bytes = bytes.stamped_after(PROVISIONAL), cx);
+        self.change_twin(page, |bytes| bytes.merge_at(diff, Clock::ZERO), cx);
+        let news = PageDiff::diff(&before, &self.twin(page), Stamp::ZERO);
+        if self.imaged.contains(page) && !news.is_empty() {
+            cx.image.store(page, &news);
+        }
+    }
+
+    fn is_provisional(&self, page: Page) -> bool {
+        self.frames.get(&page).is_some_and(|frame| frame.bytes.oldest() == Some(PROVISIONAL))
+    }
+
+    /// Stores in the image the bytes that a merge has changed. Those between them may go too, if no worker writes there.
+    fn show(&self, page: Page, news: &PageDiff, cx: &mut Context) {
+        planted::bug!(MergeBuriesUnlockedWrite => return cx.image.write(page.start(), &self.twin(page)));
+        if !news.is_empty() && self.writers().contains(page) {
+            cx.image.store(page, news);
+        } else if !news.is_empty() {
+            let (offset, bytes) = self.frames[&page].bytes.around(news);
+            cx.image.write(Address(page.start().0 + offset as u64), bytes);
         }
     }
 
     /// Changes a page's frame alone.
-    pub(super) fn change_twin(&mut self, page: Page, change: impl FnOnce(&mut PageDiff), cx: &mut Context) {
+    pub(super) fn change_twin<T>(
+        &mut self,
+        page: Page,
+        change: impl FnOnce(&mut PageDiff) -> T,
+        cx: &mut Context,
+    ) -> T {
         let is_settled = (self.valid & !self.delegations.delegated).contains(page);
         let frame = self.frames.entry(page).or_default();
         if is_settled && frame.bytes.layers() > cx.job.limits.stamps_per_page {
             frame.bytes.collapse(cx.low_watermark);
         }
-        change(&mut frame.bytes);
+        let outcome = change(&mut frame.bytes);
         cx.time = cx.time.max(frame.bytes.latest());
         if cx.job.cache.is_some() {
             frame.weigh();
         }
         self.ownership.disturb(PageSet::of(page));
+        outcome
     }
 
     /// A page that was owned here is homed from now on, and `twin` is what others have or will have of it.
@@ -66,7 +95,7 @@ impl PageUser {
                 Ok(index) => locks[index].1 = diff.clock().max(locks[index].1),
                 Err(index) => locks.insert(index, (lock, diff.clock())),
             }
-            cached.change_frame(page, |bytes| _ = bytes.merge_at(diff, Clock::ZERO), cx);
+            cached.merge(page, diff, cx);
             planted::bug!(UnsavedBytesPublished => self.unpublished.add(page, diff.clone()));
             self.recharge(page.block(), cx);
         }
@@ -173,23 +202,16 @@ impl PageUser {
     pub(super) fn handle_fetched(&mut self, block: Block, fetched: &Fetched, cx: &mut Context) {
         let cached = self.blocks.entry(block).or_default();
         let given = fetched.given & cached.fetching;
-        let is_provisional = |bytes: &PageDiff| bytes.oldest() == Some(PROVISIONAL);
         let mut unmentioned = given;
         fetched.changes.for_each(|page, diff| {
             if page.block() == block && given.contains(page) {
                 unmentioned &= !PageSet::of(page);
-                let merge = |bytes: &mut PageDiff| {
-                    if is_provisional(bytes) {
-                        *bytes = bytes.stamped_after(PROVISIONAL);
-                    }
-                    bytes.merge_at(diff, Clock::ZERO);
-                };
-                cached.change_frame(page, merge, cx);
+                cached.merge_fetched(page, diff, cx);
             }
         });
         for page in block.pages(unmentioned) {
-            if cached.frames.get(&page).is_some_and(|frame| is_provisional(&frame.bytes)) {
-                cached.change_frame(page, |bytes| *bytes = bytes.stamped_after(PROVISIONAL), cx);
+            if cached.is_provisional(page) {
+                cached.merge_fetched(page, &PageDiff::default(), cx);
             }
         }
         cached
