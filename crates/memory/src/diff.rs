@@ -264,7 +264,12 @@ impl PageDiff {
         page
     }
 
-    /// The part of [`Self::page`] that holds all the bytes of `other`, with its offset. This diff must have them too.
+    /// The part of [`Self::page`] that holds all the bytes, with its offset.
+    pub fn span(&self) -> (usize, &[u8]) {
+        self.around(self)
+    }
+
+    /// The part that holds all the bytes of `other`, which this diff must have too.
     pub fn around(&self, other: &Self) -> (usize, &[u8]) {
         let span = other.values.span();
         (span.start * LINE_SIZE, self.values.of(span).as_flattened())

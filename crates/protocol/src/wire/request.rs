@@ -1,8 +1,8 @@
 //! What a worker and its node say to each other, in order and without loss.
 //!
 //! A worker has one request outstanding at a time, and each is answered by one [`Reply::Done`]. The
-//! exceptions are marked: they are never answered, and may be sent at any time. No page travels this way, since both
-//! have the image.
+//! exceptions are marked: they are never answered, and may be sent at any time. Both have the image, so a page
+//! travels this way only as a [`Glimpse`].
 
 use crate::types::bias::Bias;
 use crate::types::call::{Access, Answer, Barrier, Outcome, Question, Start};
@@ -260,6 +260,8 @@ pub struct Done {
     pub granted: Vec<(Block, PageSet, Access)>,
     /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.
     pub costly: Vec<Block>,
+    /// Pages that it may copy for this section, though they are not granted.
+    pub glimpses: Vec<Glimpse>,
     /// Pages that this section will probably write.
     pub predicted: Vec<Page>,
     /// After a barrier: all the seats that the worker now has.
@@ -272,6 +274,18 @@ pub struct Done {
     pub awaited: bool,
 }
 
+/// A page that is not in the image, for one section.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Glimpse {
+    /// The page.
+    pub page: Page,
+    /// Where its bytes begin. It has zeroes on either side of them.
+    pub offset: u16,
+    /// Those bytes.
+    #[serde(with = "serde_bytes")]
+    pub bytes: Vec<u8>,
+}
+
 impl Default for Done {
     fn default() -> Self {
         Self {
@@ -281,6 +295,7 @@ impl Default for Done {
             closed: Vec::new(),
             granted: Vec::new(),
             costly: Vec::new(),
+            glimpses: Vec::new(),
             predicted: Vec::new(),
             seats: Vec::new(),
             bias: None,

@@ -62,8 +62,12 @@ impl Copies {
         self.copies.contains_key(&page)
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = Page> {
+        self.copies.keys().copied()
+    }
+
     pub fn pages(&self) -> Vec<Page> {
-        self.copies.keys().copied().collect()
+        self.iter().collect()
     }
 
     pub fn within(&self, pages: Range<Page>) -> impl Iterator<Item = Page> {

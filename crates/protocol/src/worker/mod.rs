@@ -280,6 +280,7 @@ impl Worker {
             self.refresh_copies(memory);
         }
         if !memory.crowded() {
+            done.glimpses.iter().for_each(|glimpse| self.take_glimpse(glimpse, memory));
             done.predicted.iter().for_each(|&page| self.copy(page, Access::Write, memory));
         }
         if done.outcome != Ok(Answer::Done) {

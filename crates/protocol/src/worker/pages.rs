@@ -3,8 +3,8 @@
 use super::Worker;
 use super::plan::Step;
 use crate::types::call::{Access, Memory};
-use crate::wire::request::{Done, Request};
-use lockclock_memory::{Block, HUGE_PAGES, Page, PageSet, runs};
+use crate::wire::request::{Done, Glimpse, Request};
+use lockclock_memory::{Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageSet, runs};
 use std::ops::Range;
 
 /// Page tables that are remembered after they have fallen out of use.
@@ -89,11 +89,34 @@ impl Worker {
     pub(super) fn copy(&mut self, page: Page, access: Access, memory: &mut impl Memory) {
         let is_covered = memory.ranges().any(|range| range.contains(&page));
         if is_covered && !self.copies.has(page) && self.mappings.allows(page, Access::Read) {
-            self.mappings.unmap(page.block(), PageSet::of(page), memory);
             let mut bytes = memory.image().page(page);
-            self.writes.overlay(page, &mut bytes);
-            self.copies.make(page, &bytes, access == Access::Read, memory);
+            self.make_copy(page, &mut bytes, access, memory);
         }
+    }
+
+    /// Makes a copy of a page that is not granted, if that can go again at the unlock. Otherwise a fault asks again.
+    pub(super) fn take_glimpse(&mut self, glimpse: &Glimpse, memory: &mut impl Memory) {
+        let &Glimpse { page, offset, ref bytes } = glimpse;
+        let is_covered = memory.ranges().any(|range| range.contains(&page));
+        let can_go = self.writes.in_section() && memory.unshareable().all(|other| other != page);
+        if is_covered && can_go && !self.copies.has(page) && self.copies.len() < self.limits.copies_for_loads
+        {
+            let mut whole = [0; PAGE_SIZE];
+            whole[offset.into()..][..bytes.len()].copy_from_slice(bytes);
+            self.make_copy(page, &mut whole, Access::Write, memory);
+        }
+    }
+
+    fn make_copy(&mut self, page: Page, bytes: &mut PageBytes, access: Access, memory: &mut impl Memory) {
+        self.mappings.unmap(page.block(), PageSet::of(page), memory);
+        self.writes.overlay(page, bytes);
+        self.copies.make(page, bytes, access == Access::Read, memory);
+    }
+
+    /// The copies that were made of glimpses. The node would not say when they are stale.
+    fn glimpsed(&self) -> Vec<Page> {
+        planted::bug!(GlimpseKept => return Vec::new());
+        self.copies.iter().filter(|&page| !self.mappings.allows(page, Access::Read)).collect()
     }
 
     /// Binds what has been written in these copies to the locks now held.
@@ -135,6 +158,7 @@ impl Worker {
 
     /// Drops the copies that have not changed for a while. All have just been compared.
     pub(super) fn age_copies(&mut self, memory: &mut impl Memory) {
+        self.drop_copies(self.glimpsed(), memory);
         let idle = self.copies.age(&self.limits, |page| memory.unshareable().all(|other| other != page));
         idle.iter().for_each(|idle| self.mappings.set_only_read(idle.page, idle.was_only_read));
         self.drop_copies(idle.iter().map(|idle| idle.page).collect(), memory);
@@ -154,6 +178,11 @@ impl Worker {
 
     /// Brings every copy up to date with the image.
     pub(super) fn refresh_copies(&mut self, memory: &mut impl Memory) {
+        let glimpsed = self.glimpsed();
+        if !glimpsed.is_empty() {
+            self.compare(glimpsed.iter().copied(), memory);
+            self.drop_copies(glimpsed, memory);
+        }
         for page in self.copies.pages() {
             let mut fresh = memory.image().page(page);
             self.writes.overlay(page, &mut fresh);

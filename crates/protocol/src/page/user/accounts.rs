@@ -45,6 +45,14 @@ pub(super) struct Account {
     pub strides: Strides,
 }
 
+impl Account {
+    /// A page of this block lingers with the worker, though it was never granted.
+    pub fn note_glimpse(&mut self, block: Block) {
+        self.blocks.insert(block);
+        self.revoked.push(block);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Accounts {
     accounts: FxHashMap<WorkerId, Account>,

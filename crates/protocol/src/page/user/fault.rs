@@ -70,6 +70,10 @@ impl PageUser {
         }
         let cached = self.block(fault.page.block());
         if fault.can_have(cached).contains(fault.page) {
+            let is_lone = stream.is_new() && matches!(fault.need, Need::InSection(_));
+            if is_lone && self.glimpse(worker, fault.page, &mut done, cx) {
+                return Some(done);
+            }
             for (block, pages) in Block::covering(stream.to_grant()) {
                 self.grant_stream(worker, fault, stream, (block, pages), &mut done, cx);
             }
@@ -221,7 +225,9 @@ impl PageUser {
         for &page in predicted {
             self.prefetch(page, cx);
             let pages = PageSet::of(page) & self.block(page.block()).ready();
-            self.grant(worker, (page.block(), pages, Access::Read), &mut done, cx);
+            if !pages.is_empty() && !self.glimpse(worker, page, &mut done, cx) {
+                self.grant(worker, (page.block(), pages, Access::Read), &mut done, cx);
+            }
         }
         done
     }

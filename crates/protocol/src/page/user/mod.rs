@@ -15,6 +15,7 @@ mod delegations;
 mod evict;
 mod fault;
 mod forget;
+mod glimpses;
 mod in_flight;
 mod lend;
 mod merge;
@@ -51,7 +52,7 @@ pub(crate) enum PageEvent {
 
 #[derive(Default)]
 pub(crate) struct PageUser {
-    blocks: FxHashMap<Block, CachedBlock>,
+    blocks: FxHashMap<Block, Box<CachedBlock>>,
     accounts: Accounts,
     unpublished: Unpublished,
     in_flight: InFlight,
@@ -63,6 +64,8 @@ pub(crate) struct PageUser {
     spill: spill::Spill,
     /// The blocks with delegated pages that the next round will make doubtful.
     vouched: Vec<Block>,
+    /// The last few pages of which workers were given glimpses.
+    glimpsed: VecDeque<Page>,
     /// For pages that are copied out of the image.
     buffer: Vec<PageBytes>,
 }
