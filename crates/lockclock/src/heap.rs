@@ -1,7 +1,7 @@
 //! A heap that the runtime can use at any moment. libc's may be locked when a signal handler faults, and in a
 //! threads program it is shared.
 
-use crate::runtime::{on_private_stack, privately};
+use crate::runtime::{is_driving, on_private_stack, privately};
 use dlmalloc::Dlmalloc;
 use lockclock_memory::PAGE_SIZE;
 use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap_anonymous, mremap, munmap};
@@ -35,7 +35,8 @@ impl Heap {
 
     /// Neither a fault nor a signal handler can come while the lock is held.
     fn with<T>(&self, work: impl FnOnce(&mut Dlmalloc<Kernel>) -> T) -> T {
-        on_private_stack(move || privately(|| work(&mut ARENA.lock().expect("never poisoned"))))
+        let locked = move || work(&mut ARENA.lock().expect("never poisoned"));
+        if is_driving() { locked() } else { on_private_stack(move || privately(locked)) }
     }
 }
 

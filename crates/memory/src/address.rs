@@ -27,7 +27,24 @@ pub struct Block(pub u64);
 
 /// Some of one block's pages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Shifted", into = "Shifted")]
 pub struct PageSet(pub u64);
+
+/// A set as it is encoded: the place of its first page, and the bits after that. One page then takes two bytes.
+#[derive(Serialize, Deserialize)]
+struct Shifted(u8, u64);
+
+impl From<PageSet> for Shifted {
+    fn from(PageSet(bits): PageSet) -> Self {
+        Self(bits.trailing_zeros() as u8, bits.unbounded_shr(bits.trailing_zeros() + 1))
+    }
+}
+
+impl From<Shifted> for PageSet {
+    fn from(Shifted(first, rest): Shifted) -> Self {
+        Self((rest << 1 | 1).unbounded_shl(first.into()))
+    }
+}
 
 impl Address {
     /// The page that holds this byte.

@@ -251,6 +251,11 @@ impl Workers {
         Some((id, request))
     }
 
+    /// Has [`Self::receive`] give what a worker has left on its line without calling.
+    pub fn collect(&mut self, id: WorkerId) {
+        self.workers.get(&id).inspect(|worker| self.switchboard.look_at(worker.line));
+    }
+
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply) {
         let shares_core = !self.leave_room();

@@ -36,6 +36,7 @@ pub use lockclock_sys::futex::Deadline;
 pub use signals::{action_of, adopt_thread, in_handler, signals_relayed};
 pub use site::called_from;
 pub use space::{is_shared, overlaps_shared, shared_ranges};
+pub(crate) use state::is_driving;
 pub use state::{forbid_faults, joined, may_fault, on_private_stack};
 
 use lockclock_memory::{Address, PAGE_SIZE};

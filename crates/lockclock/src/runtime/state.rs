@@ -53,6 +53,11 @@ pub fn may_fault() -> bool {
     !DRIVING.get() && !IS_RUNTIMES.get()
 }
 
+/// Whether this thread has the driver. It is then inside the runtime, and on a private stack.
+pub(crate) fn is_driving() -> bool {
+    DRIVING.get()
+}
+
 /// Says that the calling thread will never touch shared memory.
 pub fn forbid_faults() {
     IS_RUNTIMES.set(true);

@@ -300,6 +300,7 @@ impl<'a> Daemon<'a> {
                 }
                 self.workers.send(worker, &reply);
             }
+            Event::Collect(worker) => self.workers.collect(worker),
             Event::Start { worker, start } if self.phase == Phase::Running => {
                 let job = self.node.job().clone();
                 let outlives_workers = job.outlives_workers(self.plan.data.is_some());

@@ -38,6 +38,8 @@ pub enum Output {
         /// The reply.
         reply: Reply,
     },
+    /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
+    Collect(WorkerId),
     /// Start a worker.
     Start {
         /// Its name.

@@ -51,6 +51,8 @@ pub enum Event {
         /// The reply.
         reply: Reply,
     },
+    /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
+    Collect(WorkerId),
     /// Start a worker.
     Start {
         /// Its name.
@@ -373,6 +375,7 @@ impl Node {
             match output {
                 Output::Send { .. } => unreachable!("the service sends messages itself"),
                 Output::Reply { worker, reply } => self.to_workers.push_back(Event::Reply { worker, reply }),
+                Output::Collect(worker) => self.to_workers.push_back(Event::Collect(worker)),
                 Output::Start { worker, start } => self.to_workers.push_back(Event::Start { worker, start }),
                 Output::Filled { shard, epoch } => self.membership.handle_filled(shard, epoch),
                 Output::Warning(warning) => self.events.push_back(Event::Warning(warning)),

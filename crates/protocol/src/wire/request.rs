@@ -130,7 +130,7 @@ impl Request {
         !(self.is_posted() || matches!(self, Self::Cancel | Self::Mail(..) | Self::HeldBack { .. }))
     }
 
-    /// Whether it can wait until the node wakes for some other reason.
+    /// Whether it can lie on the line until another request follows, or the node comes to collect it.
     pub fn is_posted(&self) -> bool {
         matches!(self, Self::Release { is_posted: true, .. })
     }

@@ -107,13 +107,11 @@ impl Line {
         Ok(self.outbox.is_empty())
     }
 
-    /// The same, but a node that sleeps is left to find it when it next wakes, unless it has to make room.
+    /// The same, but the node is not told, unless it has to make room.
     pub fn flush_quietly(&mut self) -> Result<(), Garbled> {
         self.outbox.flush(&self.wires.to_node)?;
-        if self.outbox.is_empty() {
-            self.board.call(self.index)
-        } else {
-            self.call_node()
+        if !self.outbox.is_empty() {
+            self.call_node();
         }
         Ok(())
     }

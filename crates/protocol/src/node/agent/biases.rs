@@ -6,7 +6,7 @@
 //! its worker but a fault. So all else in the node can ignore biases.
 
 use super::Agent;
-use crate::context::Context;
+use crate::context::{Context, Output};
 use crate::types::bias::{Bias, BiasState, BiasWord};
 use crate::wire::request::Request;
 use crate::{LockId, WorkerId};
@@ -75,7 +75,11 @@ impl Agent {
 
     pub(super) fn revoke_bias(&mut self, worker: WorkerId, cx: &mut Context) {
         if let Some(bias) = self.biases.granted.get_mut(&worker) {
-            bias.revoked.get_or_insert_with(|| bias.word.revoke(&*cx.image));
+            if bias.revoked.is_none()
+                && bias.revoked.insert(bias.word.revoke(&*cx.image)).posted > bias.committed
+            {
+                cx.emit(Output::Collect(worker));
+            }
             self.end_bias_if_due(worker, cx);
         }
     }

@@ -200,13 +200,15 @@ impl PageUser {
     /// Looks a last time at the pages of a block that a worker has stopped writing.
     fn retire(&mut self, worker: WorkerId, block: Block, cx: &mut Context) {
         let retiring = self.block(block).reader(worker).retiring;
-        self.capture(block, retiring, cx);
-        let cached = self.blocks.entry(block).or_default();
-        cached.reader(worker).retiring = PageSet::NONE;
-        if cached.loans.has_twins(retiring) {
-            *self.loose.entry(block).or_default() |= retiring;
+        if !retiring.is_empty() {
+            self.capture(block, retiring, cx);
+            let cached = self.blocks.entry(block).or_default();
+            cached.reader(worker).retiring = PageSet::NONE;
+            if cached.loans.has_twins(retiring) {
+                *self.loose.entry(block).or_default() |= retiring;
+            }
+            self.free_zeroes(block, cx);
         }
-        self.free_zeroes(block, cx);
         self.tidy(block, cx);
     }
 
