@@ -24,8 +24,6 @@ pub enum Bug {
     GatheredReleaseDropped,
     /// A worker keeps the copy that it made of a glimpse, as if the page were granted.
     GlimpseKept,
-    /// A glimpse is given of a page that is in the image, and lacks the unlocked writes there.
-    GlimpseMissesTheImage,
     /// A grant leaves out the oldest release that the acquirer lacks.
     GrantOneClockShort,
     /// A node serves its workers whether or not it holds its lease.

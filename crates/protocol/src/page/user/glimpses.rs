@@ -18,7 +18,6 @@ impl PageUser {
     pub(super) fn glimpse(&mut self, worker: WorkerId, page: Page, done: &mut Done, cx: &Context) -> bool {
         let (block, cached) = (page.block(), self.blocks.entry(page.block()).or_default());
         let is_in_image = (cached.imaged | cached.plain()).contains(page);
-        planted::bug!(GlimpseMissesTheImage => let is_in_image = cached.plain().contains(page));
         let asks_again = cached.find_reader(worker).is_some_and(|reader| reader.lingering.contains(page));
         if is_in_image || asks_again || self.glimpsed.iter().any(|other| other.0.abs_diff(page.0) <= 1) {
             return false;
