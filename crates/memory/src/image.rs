@@ -42,6 +42,11 @@ pub trait Image {
         bytes[0]
     }
 
+    /// The same for a page that sections work on, and that may be wanted again and again. It may be given memory.
+    fn busy_page(&mut self, page: Page) -> PageBytes {
+        self.page(page)
+    }
+
     /// Copies some of a block's pages out, in order, into a buffer that is kept from one use to the next.
     fn gather<'a>(
         &mut self,

@@ -89,7 +89,7 @@ impl Worker {
     pub(super) fn copy(&mut self, page: Page, access: Access, memory: &mut impl Memory) {
         let is_covered = memory.ranges().any(|range| range.contains(&page));
         if is_covered && !self.copies.has(page) && self.mappings.allows(page, Access::Read) {
-            let mut bytes = memory.image().page(page);
+            let mut bytes = memory.image().busy_page(page);
             self.make_copy(page, &mut bytes, access, memory);
         }
     }
@@ -184,7 +184,7 @@ impl Worker {
             self.drop_copies(glimpsed, memory);
         }
         for page in self.copies.pages() {
-            let mut fresh = memory.image().page(page);
+            let mut fresh = memory.image().busy_page(page);
             self.writes.overlay(page, &mut fresh);
             self.copies.refresh(page, &fresh, memory);
         }

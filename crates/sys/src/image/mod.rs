@@ -98,12 +98,8 @@ impl Image for ImageFile {
         }
     }
 
-    fn page(&mut self, page: Page) -> PageBytes {
-        let Some(start) = self.windows.if_frequent(&self.file, page.start()) else {
-            let mut bytes = [[0; PAGE_SIZE]];
-            self.read(page, &mut bytes);
-            return bytes[0];
-        };
+    fn busy_page(&mut self, page: Page) -> PageBytes {
+        let Some(start) = self.windows.if_frequent(&self.file, page.start()) else { return self.page(page) };
         // SAFETY: the window holds the page, and any bits are valid bytes.
         unsafe { start.cast::<PageBytes>().read() }
     }
