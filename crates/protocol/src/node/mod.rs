@@ -99,7 +99,7 @@ enum Phase {
         leave_at: Time,
     },
     /// The last event, held back until the last packets have been polled.
-    Leaving(Event),
+    Leaving(Box<Event>),
     Gone,
 }
 
@@ -246,7 +246,7 @@ impl Node {
 
     fn take_last_event(&mut self) -> Option<Event> {
         let Phase::Leaving(event) = &self.phase else { return None };
-        let event = (!self.membership.has_transmit()).then(|| event.clone())?;
+        let event = (!self.membership.has_transmit()).then(|| Event::clone(event))?;
         self.phase = Phase::Gone;
         Some(event)
     }
@@ -420,8 +420,8 @@ impl Node {
     fn stop(&mut self, last: Event) {
         self.membership.leave(None);
         match self.phase {
-            Phase::Running => self.phase = Phase::Leaving(last),
-            Phase::Ended { .. } => self.phase = Phase::Leaving(Event::Finished),
+            Phase::Running => self.phase = Phase::Leaving(last.into()),
+            Phase::Ended { .. } => self.phase = Phase::Leaving(Event::Finished.into()),
             Phase::Leaving(_) | Phase::Gone => {}
         }
     }
