@@ -78,6 +78,7 @@ static void by_lock(struct teller *me) {
     struct team *near = near_team(me);
     acquire(&me->worker, &near->post_lock);
     if (serial) count_serially(me);
+    glance(me);
     if (publishing) read_letter(me, &near->post.letter, 0);
     else hear(me, &near->post.letter);
     if (draw(&me->worker, 4)) write_letter(me, &near->post.letter, 0);

@@ -23,7 +23,7 @@ enum { ROLES = 3, LOCKS = 16, WORDS = 16, PAGE = 4096, BULK = 1 << 22 };
 static struct shared {
     pthread_mutex_t locks[LOCKS];
     pthread_cond_t changed;
-    pthread_barrier_t all, pair;
+    pthread_barrier_t all, pair, alone[ROLES];
     uint64_t word[WORDS];
     void *pointer;
     _Alignas(PAGE) uint8_t bulk[BULK];
@@ -84,6 +84,7 @@ static void *perform(void *role) {
 static void set_stage(void) {
     pthread_barrier_init(&s->all, NULL, ROLES);
     pthread_barrier_init(&s->pair, NULL, 2);
+    for (int role = 0; role < ROLES; role++) pthread_barrier_init(&s->alone[role], NULL, 1);
 }
 
 #ifdef THREADS
