@@ -297,6 +297,11 @@ impl Node {
         self.service.as_mut().expect("the node is a member").engine.reinstate(roster);
     }
 
+    /// As [`Engine::read_ahead`], likewise.
+    pub fn read_ahead(&mut self, pages: &lockclock_memory::PageMap) {
+        self.service.as_mut().expect("the node is a member").engine.read_ahead(pages);
+    }
+
     /// The latest view that this node knows, once it is a member.
     pub fn view(&self) -> Option<&View> {
         self.service.as_ref().map(|_| self.membership.configuration().view())

@@ -56,6 +56,7 @@ impl Chores {
                 return None;
             }
             Chore::Hold(wanted, access) => {
+                node.read_ahead(&wanted);
                 self.0 = Some(Gathering { lacking: wanted.clone(), wanted, access })
             }
             Chore::LetGo => node.handle_exit(WorkerId::CHECKPOINTER, Exit::Status(0), now),

@@ -9,7 +9,7 @@ use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Ov
 use crate::job::Ending;
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tracing::info;
+use tracing::{debug, info};
 
 /// By default the job runs this many times as long as its last checkpoint took, and at least so long.
 const RUN_PER_COST: u32 = 33;
@@ -49,12 +49,14 @@ pub fn unshown(output: &[u8], offset: u64, shown: u64) -> &[u8] {
 impl<D: Driver> Conductor<'_, D> {
     /// Gives every member an order, and gives their reports in order.
     async fn ask(&self, order: Order) -> Result<Outcome<Vec<Report>>, Over> {
+        let start = self.term.now();
         self.term.broadcast(|| Note::Order(order.clone()))?;
         let count = self.term.incarnation().members.len();
         let all = |state: &mut State| {
             (state.run.reports.len() == count).then(|| std::mem::take(&mut state.run.reports))
         };
         let reports = self.term.until(all).await?.into_values();
+        debug!(order = order.name(), took = ?(self.term.now() - start), "every member has reported");
         Ok(reports.map(|mut report| report.obstacle.take().map_or(Ok(report), Err)).collect())
     }
 

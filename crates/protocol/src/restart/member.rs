@@ -10,6 +10,7 @@ use crate::call::Access;
 use crate::registry::Roster;
 use lockclock_memory::PageMap;
 use std::sync::Arc;
+use tracing::debug;
 
 /// One machine in one incarnation.
 struct Member<'a, D, H> {
@@ -121,9 +122,15 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     /// Writes this machine's shared pages, as a worker would.
     async fn load(&mut self) -> Result<(), Failure> {
         let pages = self.last.1.of(None).map(|(page, _)| page).collect();
+        let start = self.term.now();
         self.host.do_chore(Which::First, Chore::Hold(pages, Access::Write)).await?;
+        let held = self.term.now();
         self.host.write_pages(&self.last.1)?;
-        self.publish(Which::First).await
+        let written = self.term.now();
+        self.publish(Which::First).await?;
+        let (claim, write, publish) = (held - start, written - held, self.term.now() - written);
+        debug!(pages = self.last.1.pages.len(), ?claim, ?write, ?publish, "loaded its shares");
+        Ok(())
     }
 
     async fn publish(&mut self, nodes: Which) -> Result<(), Failure> {
@@ -150,9 +157,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
 
     /// Reads what may have changed.
     async fn save(&mut self, dealt: Vec<PageMap>) -> Result<(), Failure> {
-        let own = &dealt[self.term.place()];
+        let (own, start) = (&dealt[self.term.place()], self.term.now());
         self.host.do_chore(Which::First, Chore::Hold(own.clone(), Access::Read)).await?;
-        let parts = self.host.read(own, &self.last.1);
+        let (held, parts) = (self.term.now(), self.host.read(own, &self.last.1));
+        debug!(pages = own.pages().count(), fetch = ?(held - start), read = ?(self.term.now() - held), "read its share");
         self.host.do_chore(Which::First, Chore::LetGo).await?;
         (self.parts, self.dealt) = (parts?, dealt);
         Ok(())

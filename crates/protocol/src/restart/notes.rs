@@ -59,6 +59,23 @@ pub enum Order {
     Commit,
 }
 
+impl Order {
+    pub(super) fn name(&self) -> &'static str {
+        match self {
+            Self::Recover => "recover",
+            Self::Launch => "launch",
+            Self::Revive => "revive",
+            Self::Go => "go",
+            Self::Pause => "pause",
+            Self::Prepare(_) => "prepare",
+            Self::Save(_) => "save",
+            Self::Store => "store",
+            Self::Finish => "finish",
+            Self::Commit(_) => "commit",
+        }
+    }
+}
+
 /// A member's answer to an order. It fills in what that order calls for.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Report {

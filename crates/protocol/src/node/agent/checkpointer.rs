@@ -11,6 +11,7 @@ use crate::registry::{Ask, Roster};
 use crate::types::call::Question;
 use crate::wire::ToCoordinator;
 use crate::{ShardId, WorkerId};
+use lockclock_memory::PageMap;
 
 impl Agent {
     pub(super) fn admit_checkpointer(&mut self, cx: &Context) {
@@ -39,6 +40,11 @@ impl Agent {
         let checkpointer = self.client(WorkerId::CHECKPOINTER);
         checkpointer.task = Task::Answer { question: Question::Frontier, sent: false };
         cx.tell_coordinator(ToCoordinator::WantRound(cx.me));
+    }
+
+    /// Asks at once for all the pages that the checkpointer is to read, which would fetch one run at a time.
+    pub fn read_ahead(&mut self, pages: &PageMap, cx: &mut Context) {
+        self.pages.read_ahead(pages, cx);
     }
 
     pub fn reinstate(&mut self, roster: Roster, cx: &mut Context) {

@@ -127,6 +127,12 @@ impl Engine {
         self.run();
     }
 
+    /// Starts to fetch the pages that a checkpoint is to read here.
+    pub fn read_ahead(&mut self, pages: &lockclock_memory::PageMap) {
+        self.agent.read_ahead(pages, &mut self.cx);
+        self.run();
+    }
+
     /// Whether [`Self::handle_tick`] should be called within [`TICK`].
     pub fn wants_tick(&self) -> bool {
         !self.halted

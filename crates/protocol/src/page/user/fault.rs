@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::Done;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Address, BLOCK_PAGES, Block, Page, PageDiff, PageSet, Stamp};
+use lockclock_memory::{Address, BLOCK_PAGES, Block, Page, PageDiff, PageMap, PageSet, Stamp};
 use std::ops::Range;
 
 /// What a worker needs a page for.
@@ -210,6 +210,11 @@ impl PageUser {
             self.request(block, PageSet::NONE, pages, false, cx);
             self.read_gaps(block, pages, PageSet::NONE, cx);
         }
+    }
+
+    /// Starts to bring pages that are about to be read, outside any section.
+    pub fn read_ahead(&mut self, pages: &PageMap, cx: &mut Context) {
+        pages.blocks().for_each(|(block, pages)| self.request(block, PageSet::NONE, pages, true, cx));
     }
 
     /// The pages' part of the answer to an acquire: what the worker must give up, and what it is `predicted` to write.
