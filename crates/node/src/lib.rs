@@ -17,7 +17,7 @@ pub mod plan;
 pub mod program;
 mod room;
 pub mod seal;
-mod shortage;
+pub mod shortage;
 pub mod snapshot;
 mod source;
 pub mod trace;

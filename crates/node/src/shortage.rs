@@ -12,6 +12,7 @@ const GAP: Duration = Duration::from_millis(20);
 const FREE_SHARE: u64 = 16;
 const GROUPS: &str = "/sys/fs/cgroup";
 
+/// Looks at the memory that this process could still have.
 pub struct Gauge {
     keep_free: Option<u64>,
     /// The control groups around this process that have a limit, each with that limit.
@@ -20,6 +21,7 @@ pub struct Gauge {
 }
 
 impl Gauge {
+    /// So many bytes are to stay free, or else a share of all.
     pub fn new(keep_free: Option<u64>) -> Self {
         let listed = read_to_string("/proc/self/cgroup").unwrap_or_default();
         let own = listed.lines().find_map(|line| line.strip_prefix("0::/")).unwrap_or_default();
@@ -34,11 +36,20 @@ impl Gauge {
     pub fn poll(&mut self, now: Time) -> Option<usize> {
         (now >= self.due).then(|| {
             self.due = now + GAP;
-            let rooms = self.groups.iter().filter_map(|(folder, limit)| room_in_group(folder, *limit));
-            let lack =
-                |(size, free): (u64, u64)| self.keep_free.unwrap_or(size / FREE_SHARE).saturating_sub(free);
-            rooms.chain(room_in_machine()).map(lack).max().unwrap_or(0) as usize / PAGE_SIZE
+            self.surplus().min(0).unsigned_abs() as usize / PAGE_SIZE
         })
+    }
+
+    /// The bytes that can be had beyond what is to stay free.
+    pub fn spare(&self) -> u64 {
+        self.surplus().max(0) as u64
+    }
+
+    fn surplus(&self) -> i64 {
+        let rooms = self.groups.iter().filter_map(|(folder, limit)| room_in_group(folder, *limit));
+        let surplus =
+            |(size, free): (u64, u64)| free.checked_signed_diff(self.keep_free.unwrap_or(size / FREE_SHARE));
+        rooms.chain(room_in_machine()).map(|room| surplus(room).unwrap_or(i64::MIN)).min().unwrap_or(i64::MAX)
     }
 }
 

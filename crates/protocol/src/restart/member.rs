@@ -170,9 +170,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     fn compose_share(&mut self) -> Share {
         let mut changed = PageMap::default();
         self.dealt.drain(..).for_each(|pages| changed.add(pages.blocks()));
-        let unchanged = self.last.1.of(None).filter(|(page, _)| !changed.of(page.block()).contains(*page));
-        let mut share =
-            Share { pages: unchanged.map(|it| ((None, it.0), it.1.clone())).collect(), ..Share::default() };
+        let mut share = Share { pages: self.last.1.pages.clone(), ..Share::default() };
+        share.pages.retain(|&(owner, page), _| owner.is_none() && !changed.of(page.block()).contains(page));
         for mut part in self.parts.drain(..) {
             share.pages.extend(part.pages);
             share.processes.append(&mut part.processes);

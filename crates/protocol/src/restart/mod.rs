@@ -33,7 +33,7 @@ pub use cut::{BarrierName, Census, Claim, Written, add_to_claim, barrier_of, not
 pub use driver::{Driver, Entry, Failure, Host, Over, Remark, Rules, Which};
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};
-pub use shares::{Piece, Share, Shares};
+pub use shares::{Contents, Piece, Share, Shares};
 pub use state::{Input, Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Keeping, Peer, ShareId};
 pub use undo::{Place, Record, UndoLog, Was};

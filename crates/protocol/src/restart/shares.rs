@@ -25,7 +25,7 @@ pub type Key = (Option<WorkerId>, Page);
 #[derive(Clone, Default)]
 pub struct Share {
     /// Its memory.
-    pub pages: BTreeMap<Key, Arc<PageBytes>>,
+    pub pages: BTreeMap<Key, Contents>,
     /// The rest of each worker, in whatever form its host likes.
     pub processes: BTreeMap<WorkerId, ByteBuf>,
 }
@@ -41,7 +41,18 @@ pub struct Piece {
 }
 
 /// A page's bytes, which are copied only as they are sent. So pieces that wait for the network take no room.
-struct Contents(Arc<PageBytes>);
+#[derive(Clone)]
+#[expect(
+    clippy::redundant_allocation,
+    reason = "beside its counts, a page would take a block that is a quarter larger"
+)]
+pub struct Contents(Arc<Box<PageBytes>>);
+
+impl Contents {
+    fn of(bytes: &[u8]) -> Option<Self> {
+        Some(Self(Arc::new(Box::<[u8]>::from(bytes).try_into().ok()?)))
+    }
+}
 
 impl Serialize for Contents {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -51,8 +62,8 @@ impl Serialize for Contents {
 
 impl<'de> Deserialize<'de> for Contents {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = Arc::<[u8]>::from(<&[u8]>::deserialize(deserializer)?);
-        bytes.try_into().map(Self).map_err(|_| D::Error::custom("it is not as long as a page"))
+        Self::of(<&[u8]>::deserialize(deserializer)?)
+            .ok_or_else(|| D::Error::custom("it is not as long as a page"))
     }
 }
 
@@ -79,9 +90,9 @@ impl Share {
             fill(Page(first), buffer)?;
             for (key, bytes) in (first..).map(|page| (owner, Page(page))).zip(&*buffer) {
                 match earlier.pages.get(&key) {
-                    Some(known) if **known == *bytes => self.pages.insert(key, known.clone()),
+                    Some(known) if **known.0 == *bytes => self.pages.insert(key, known.clone()),
                     _ if owner.is_none() && *bytes == [0; PAGE_SIZE] => None,
-                    _ => self.pages.insert(key, Arc::new(*bytes)),
+                    _ => self.pages.insert(key, Contents::of(bytes).expect("it is a page")),
                 };
             }
         }
@@ -89,26 +100,28 @@ impl Share {
     }
 
     /// The pages of one owner, in order.
-    pub fn of(&self, owner: Option<WorkerId>) -> impl Iterator<Item = (Page, &Arc<PageBytes>)> {
-        self.pages.range((owner, Page(0))..(owner, Page(u64::MAX))).map(|(key, bytes)| (key.1, bytes))
+    pub fn of(&self, owner: Option<WorkerId>) -> impl Iterator<Item = (Page, &PageBytes)> {
+        self.pages.range((owner, Page(0))..(owner, Page(u64::MAX))).map(|(key, bytes)| (key.1, &**bytes.0))
     }
 
-    pub(super) fn bytes(&self) -> u64 {
+    /// The size of its pages.
+    pub fn bytes(&self) -> u64 {
         (self.pages.len() * PAGE_SIZE) as u64
     }
 
     /// What makes this share of `base`, for a machine that has that. Gives the bytes in those pieces too.
     pub fn pieces(&self, id: ShareId, base: Option<(ShareId, &Self)>) -> (impl Iterator<Item = Piece>, u64) {
         let earlier = base.map(|(_, share)| &share.pages);
-        let is_new =
-            |key, bytes| earlier.and_then(|it| it.get(key)).is_none_or(|known| !Arc::ptr_eq(known, bytes));
+        let is_new = |key, bytes: &Contents| {
+            earlier.and_then(|it| it.get(key)).is_none_or(|known| !Arc::ptr_eq(&known.0, &bytes.0))
+        };
         let new: Vec<_> = self.pages.iter().filter(|&(key, bytes)| is_new(key, bytes)).collect();
         let gone = earlier.into_iter().flat_map(BTreeMap::keys).filter(|key| !self.pages.contains_key(key));
         let (mut rest, base) = (Some((gone.copied().collect(), self.processes.clone())), base.map(|it| it.0));
         let (last, bytes) = (new.len() / PIECE_PAGES, (new.len() * PAGE_SIZE) as u64);
         let pieces = (0..=last).map(move |index| {
             let pages = new[index * PIECE_PAGES..].iter().take(PIECE_PAGES);
-            let pages = pages.map(|&(key, bytes)| (*key, Contents(bytes.clone()))).collect();
+            let pages = pages.map(|&(key, bytes)| (*key, bytes.clone())).collect();
             Piece { id, base, pages, rest: rest.take_if(|_| index == last) }
         });
         (pieces, bytes)
@@ -137,7 +150,7 @@ impl Shares {
     pub fn take(&mut self, Piece { id, base, pages, rest }: Piece) {
         let base = || base.map_or_else(Share::default, |base| Share::clone(&self.whole[&base]));
         let mut share = self.partial.remove(&id).unwrap_or_else(base);
-        share.pages.extend(pages.into_iter().map(|(key, contents)| (key, contents.0)));
+        share.pages.extend(pages);
         let Some((gone, processes)) = rest else { return drop(self.partial.insert(id, share)) };
         gone.iter().for_each(|key| drop(share.pages.remove(key)));
         self.insert(id, Arc::new(Share { processes, ..share }));

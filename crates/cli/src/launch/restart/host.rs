@@ -1,5 +1,6 @@
 //! This machine's nodes, workers and files, as a member's orders reach them.
 
+use super::budget::{self, Budget};
 use super::files::{self, Recorder};
 use super::folder::Folder;
 use super::nodes::Running;
@@ -127,6 +128,7 @@ impl Host for Machine<'_> {
 
     async fn start(&mut self, shares: &[Arc<Share>], input_read: usize) -> Result<(), Failure> {
         let term = &self.term;
+        budget::afford(shares.iter().map(|share| share.bytes()).sum(), term.host(term.me()))?;
         term.with(|state| {
             let interval = CheckpointId { incarnation: term.incarnation.number, attempt: 0 };
             state.run.workers.recorder = Arc::new(Recorder::new(interval, term.warden.me.disks).into());
@@ -229,19 +231,27 @@ impl Host for Machine<'_> {
         let (job, image) = (&self.term.warden.setting.job, File::open(&self.image)?);
         let (blocks, workers) = (Vec::from_iter(pages.blocks()), self.prepared()?);
         let threads = workers.len().clamp(1, thread::available_parallelism().map_or(1, usize::from));
+        let budget = Budget::new(job.copies);
         let read = |index: usize| {
             let mut part = Share::default();
             for &(block, pages) in
                 blocks.chunks(blocks.len().div_ceil(threads).max(1)).nth(index).unwrap_or_default()
             {
                 runs(block.pages(pages))
-                    .try_for_each(|run| part.read(None, run, process::pages_of(&image), earlier))?;
+                    .try_for_each(|run| part.read(None, run, process::pages_of(&image, &budget), earlier))?;
             }
             for (worker, pid, shared) in workers.iter().skip(index).step_by(threads) {
-                process::read(*worker, *pid, shared.as_deref().unwrap_or_default(), &mut part, earlier)
-                    .map_err(|error| {
-                        Failure::Obstacle(format!("{} cannot be saved: {error}", job.name_of(*worker)))
-                    })?;
+                process::read(
+                    *worker,
+                    *pid,
+                    shared.as_deref().unwrap_or_default(),
+                    &mut part,
+                    earlier,
+                    &budget,
+                )
+                .map_err(|error| {
+                    Failure::Obstacle(format!("{} cannot be saved: {error}", job.name_of(*worker)))
+                })?;
             }
             Ok(part)
         };

@@ -4,9 +4,10 @@
 //! passes on their streams. What they decide is in [`lockclock_protocol::restart`], and here is their I/O.
 //!
 //! A warden's threads share its `state`, and reach other wardens over the `network`. As a `host` it runs its machine's
-//! `nodes`, serves their `workers`, reads each one's `process`, puts `files` back, and gives `main` its `input`. With
+//! `nodes`, serves their `workers`, reads each one's `process` within a `budget`, puts `files` back, and gives `main` its `input`. With
 //! `--data`, each machine has a copy of its part of the checkpoint in a `folder`.
 
+mod budget;
 mod files;
 mod folder;
 pub mod head;

@@ -1,5 +1,6 @@
 //! Reading the private memory of a worker that stands still, as a debugger would: its warden is its ancestor.
 
+use super::budget::Budget;
 use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes, runs};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::WorkerId;
@@ -40,6 +41,7 @@ pub fn read(
     shared: &[Range<usize>],
     share: &mut Share,
     earlier: &Share,
+    budget: &Budget,
 ) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{pid}/{name}"));
     let (pagemap, memory, mut mappings) = (open("pagemap")?, open("mem")?, Vec::new());
@@ -60,9 +62,9 @@ pub fn read(
                 _ if name.starts_with(MEMORY_FILES) && access.contains('r') => vec![pages_in(&range)],
                 _ => written(&range, &pagemap)?,
             };
-            written
-                .iter()
-                .try_for_each(|run| share.read(Some(worker), run.clone(), pages_of(&memory), earlier))?;
+            written.iter().try_for_each(|run| {
+                share.read(Some(worker), run.clone(), pages_of(&memory, budget), earlier)
+            })?;
             let allowed =
                 [('r', ProtFlags::READ), ('w', ProtFlags::WRITE), ('x', ProtFlags::EXEC)].into_iter();
             let protection = allowed.filter(|it| access.contains(it.0)).map(|it| it.1.bits() as i32).sum();
@@ -84,8 +86,11 @@ pub fn blueprint(worker: WorkerId, share: &Share) -> Blueprint {
 }
 
 /// A way to read pages from a file in which each lies at its address.
-pub fn pages_of(file: &File) -> impl Fn(Page, &mut [PageBytes]) -> io::Result<()> {
-    |first, pages| file.read_exact_at(pages.as_flattened_mut(), first.start().0)
+pub fn pages_of(file: &File, budget: &Budget) -> impl Fn(Page, &mut [PageBytes]) -> io::Result<()> {
+    |first, pages| {
+        budget.spend(pages.len())?;
+        file.read_exact_at(pages.as_flattened_mut(), first.start().0)
+    }
 }
 
 fn blank(range: Range<usize>, protection: ProtFlags) -> Mapping {

@@ -1,0 +1,43 @@
+//! Keeps checkpoints from running a machine out of memory, which would kill its warden and lose what that keeps.
+
+use crate::units::show_size;
+use lockclock_node::shortage::Gauge;
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Pages that are read between two looks at the free memory.
+const PAGES_PER_LOOK: usize = 4096;
+
+/// What one machine's share may take as it is read.
+pub struct Budget {
+    gauge: Gauge,
+    /// What must be left for the shares of other machines, which will probably be as large.
+    reserve: u64,
+    pages: AtomicUsize,
+}
+
+impl Budget {
+    pub fn new(copies: u8) -> Self {
+        let gauge = Gauge::new(None);
+        let spare = gauge.spare();
+        Self { gauge, reserve: spare - spare / u64::from(copies), pages: AtomicUsize::new(0) }
+    }
+
+    /// To be told before so many pages are read.
+    pub fn spend(&self, pages: usize) -> io::Result<()> {
+        let is_due = self.pages.fetch_add(pages, Relaxed) % PAGES_PER_LOOK + pages >= PAGES_PER_LOOK;
+        match is_due && self.gauge.spare() <= self.reserve {
+            true => Err(io::Error::other("a machine has too little memory free for what has changed")),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Refuses to load more than this machine has room for.
+pub fn afford(bytes: u64, host: &str) -> io::Result<()> {
+    let spare = Gauge::new(None).spare();
+    (bytes <= spare).then_some(()).ok_or_else(|| {
+        let (bytes, spare) = (show_size(bytes as f64), show_size(spare as f64));
+        io::Error::other(format!("{host} needs {bytes} of memory to run its part, and has {spare} to spare"))
+    })
+}
