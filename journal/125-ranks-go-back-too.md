@@ -21,6 +21,7 @@ So a rank is saved by the same code as a thread. It only has to join the job bef
 - **libc's own locks** may bear their holder's id, which changes when a thread is brought back. A checkpoint now waits until none is held.
   That includes the loader's lock, so threads programs had this bug too, for a checkpoint in the middle of a `dlopen`. It was found by reading.
 - **Other threads** of a rank run the program, so they are let go last, and a new interval of the undo log begins only once they stand still.
+  At first their open files were listed before that. After 55 faults that went well, a storm met one that was closed in between.
 - **Unfinished lines** were kept by the launcher, which would have had to put them in the checkpoint. The rank keeps its own instead.
 
 ## Devito

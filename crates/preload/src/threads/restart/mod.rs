@@ -155,24 +155,33 @@ fn stand_still() {
     });
 }
 
+/// Halts the other threads, and gives what the kernel knows of the process.
+fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
+    let capture = || {
+        let own = [CONTROL.load(Relaxed), files::socket(), bell];
+        Ok((Surroundings::capture()?, Descriptors::capture(&own)?))
+    };
+    // A rank's threads change all that until they are halted. The runtime's do not, but may be halted while they allocate.
+    if rank::is_rank() {
+        threads::halt_others().and_then(|()| capture().inspect_err(|_| threads::release()))
+    } else {
+        capture().and_then(|kept| threads::halt_others().map(|()| kept))
+    }
+}
+
 /// Returns when the warden says go: in this process, or in a copy of it.
 fn prepare() {
-    let own = [CONTROL.load(Relaxed), files::socket(), pause::bell()];
-    let kept = Surroundings::capture().and_then(|it| Ok((it, Descriptors::capture(&own)?)));
+    let bell = pause::bell();
     let wait = |ranges: Vec<Range<usize>>| {
-        let outcome = kept.and_then(|kept| {
-            let message = encode(&FromWorker::Prepared(Ok(ranges)));
-            let is_copy = threads::suspend_all(&mut || {
-                script::forget();
-                drop(ask(CONTROL.load(Relaxed), &message));
-            })?;
-            Ok(is_copy.then_some(kept))
-        });
+        let message = encode(&FromWorker::Prepared(Ok(ranges)));
         let refuse = |obstacle| drop(ask_control(&FromWorker::Prepared(Err(obstacle))));
-        outcome
-            .map_err(refuse)
-            .ok()?
-            .map(|(surroundings, descriptors)| come_back(&surroundings, &descriptors))
+        let (surroundings, descriptors) = capture(bell).map_err(refuse).ok()?;
+        let is_copy = threads::suspend(&mut || {
+            script::forget();
+            drop(ask(CONTROL.load(Relaxed), &message));
+        });
+        (!is_copy).then(threads::release);
+        is_copy.then(|| come_back(&surroundings, &descriptors))
     };
     pause::freeze(wait, || {
         signals::note_moved();

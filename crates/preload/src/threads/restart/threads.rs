@@ -91,7 +91,7 @@ fn own_record() -> usize {
 }
 
 /// Lists the calling thread, and runs `wait`. True if it has returned in a copy of the process.
-fn suspend(wait: &mut dyn FnMut()) -> bool {
+pub fn suspend(wait: &mut dyn FnMut()) -> bool {
     extern "C" fn run(work: &mut &mut dyn FnMut()) {
         work();
     }
@@ -177,9 +177,8 @@ pub fn release() {
     let _ = futex::wake(&ROUND, futex::Flags::PRIVATE, i32::MAX as u32);
 }
 
-/// Runs `wait` while every thread stands still. It must not allocate, since another may be doing so. True if this has
-/// returned in a copy of the process, whose caller must then [`release`] the others.
-pub fn suspend_all(wait: &mut dyn FnMut()) -> Result<bool, String> {
+/// Has every other thread stand still until [`release`]. One of the runtime's may be in the middle of allocating.
+pub fn halt_others() -> Result<(), String> {
     listed().iter().for_each(|thread| thread.id.store(0, SeqCst));
     COUNT.store(0, SeqCst);
     ROUND.fetch_add(1, SeqCst);
@@ -195,11 +194,7 @@ pub fn suspend_all(wait: &mut dyn FnMut()) -> Result<bool, String> {
         release();
         return Err("is loading a library, or holds a private read-write lock or recursive mutex".into());
     }
-    let is_copy = suspend(wait);
-    if !is_copy {
-        release();
-    }
-    Ok(is_copy)
+    Ok(())
 }
 
 /// Signals the threads that do not yet stand still, and counts them.
