@@ -71,7 +71,8 @@ impl Order {
             Self::Save(_) => "save",
             Self::Store => "store",
             Self::Finish => "finish",
-            Self::Commit(_) => "commit",
+            Self::Propose(_) => "propose",
+            Self::Commit => "commit",
         }
     }
 }
