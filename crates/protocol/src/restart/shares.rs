@@ -41,7 +41,7 @@ pub struct Piece {
 }
 
 /// A page's bytes, which are copied only as they are sent. So pieces that wait for the network take no room.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 #[expect(
     clippy::redundant_allocation,
     reason = "beside its counts, a page would take a block that is a quarter larger"

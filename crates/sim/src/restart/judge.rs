@@ -77,7 +77,7 @@ impl Judge {
             let (share, _) =
                 whole.unwrap_or_else(|| panic!("a checkpoint counts before {id:?} has its copies"));
             for (page, bytes) in share.of(None) {
-                assert!(pages.insert(page, **bytes).is_none(), "{page:?} is in two shares");
+                assert!(pages.insert(page, *bytes).is_none(), "{page:?} is in two shares");
             }
             workers.extend(share.processes.keys().copied());
         }
