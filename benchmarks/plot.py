@@ -3,6 +3,7 @@
 
 plot.py compare  RESULTS PICTURE    the lines that compare.py printed: medians as bars, runs as dots
 plot.py timeline RESULTS PICTURE    lines of `lockclock bench --json`: rate and longest wait over time
+plot.py speedup  RESULTS PICTURE    lines with a mode, machines, seconds and native_seconds: speed-up over machines
 """
 
 import collections
@@ -60,8 +61,31 @@ def timeline(results):
     waits.set(xlabel="seconds", ylabel="longest section, ms", yscale="log")
 
 
+def speedup(results):
+    """Each machine is given as much work as the native run had."""
+    modes = collections.defaultdict(lambda: collections.defaultdict(list))
+    for result in results:
+        machines = result["machines"]
+        modes[result["mode"]][machines].append(result["native_seconds"] * machines / result["seconds"])
+    _, axis = pyplot.subplots(figsize=(6.5, 4), layout="constrained")
+    sizes = sorted({result["machines"] for result in results})
+    axis.plot(sizes, sizes, ":", color=OTHERS, label="perfect")
+    for (mode, runs), colour in zip(modes.items(), [OURS, "#1f4e8c"]):
+        medians = {machines: statistics.median(runs[machines]) for machines in sorted(runs)}
+        axis.plot(medians.keys(), medians.values(), color=colour, label=mode)
+        for machines, median in medians.items():
+            axis.plot([machines] * len(runs[machines]), runs[machines], ".", color=colour)
+            offset = (-20, 6) if colour == OURS else (6, -10)
+            axis.annotate(f"{median:.1f}", (machines, median), offset, textcoords="offset points", color=colour)
+    axis.set(xscale="log", yscale="log", xlabel="machines", ylabel="times one machine's native speed")
+    for scale in axis.xaxis, axis.yaxis:
+        scale.set_ticks(sizes, map(str, sizes))
+        scale.set_minor_locator(ticker.NullLocator())
+    axis.legend(frameon=False)
+
+
 def main():
-    plots = {"compare": compare, "timeline": timeline}
+    plots = {"compare": compare, "timeline": timeline, "speedup": speedup}
     if len(sys.argv) != 4 or sys.argv[1] not in plots:
         sys.exit(__doc__)
     pyplot.rcParams.update({"axes.spines.top": False, "axes.spines.right": False, "svg.fonttype": "none"})
