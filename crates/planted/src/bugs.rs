@@ -10,6 +10,8 @@ pub enum Bug {
     EmptyNodeServes,
     /// In a job that outlives its workers, a node comes to own a page at its first publication.
     OwnedTooSoon,
+    /// A page is claimed after one rewrite between barriers on a seat.
+    SampledOnce,
     /// A new epoch does not ask again for the threads that the registry has yet to number.
     SpawnsNotAskedAgain,
     /// Messages of earlier epochs are handled like any other.

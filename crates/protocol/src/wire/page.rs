@@ -58,6 +58,8 @@ pub enum ToPageHome {
         /// Which.
         notice_batch: u64,
     },
+    /// I may soon claim these pages, unless another node uses them from now on. The acknowledgement has those that none uses now.
+    Watch(RequestId, PageSet),
 }
 
 /// To a node that uses a block. It is from the block's home, unless it says otherwise.

@@ -111,6 +111,11 @@ pub enum Request {
     Alive(WorkerId),
     /// Which of my pages are stale? The answer also shows that all that I have posted is taken in.
     Refresh,
+    /// The same, after a barrier on a seat. Also look at which pages I have rewritten since the barrier before.
+    Sample {
+        /// I did not ask this at that one.
+        is_first: bool,
+    },
     /// Not answered: carry this to another worker.
     Mail(Peer, Mail),
     /// Not answered: refuse my `Acquire`, `Sleep` or join, if it is still waiting.
@@ -272,6 +277,8 @@ pub struct Done {
     pub publishing: bool,
     /// Another node waits for the lock granted.
     pub awaited: bool,
+    /// The worker should ask for a sample after its next barrier too.
+    pub keeps_sampling: bool,
 }
 
 /// A page that is not in the image, for one section.
@@ -301,6 +308,7 @@ impl Default for Done {
             bias: None,
             publishing: false,
             awaited: false,
+            keeps_sampling: false,
         }
     }
 }

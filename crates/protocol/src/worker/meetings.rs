@@ -19,6 +19,8 @@ pub(super) struct Meetings {
     /// The barriers that it has passed on seats since it last told its node.
     pub passed: u32,
     pub is_in_debt: bool,
+    /// Its node sampled its pages after its last barrier, and wants to again.
+    pub is_sampled: bool,
     /// Since its last barrier it has held no lock and joined no thread.
     pub has_only_stepped: bool,
 }
@@ -70,7 +72,13 @@ impl Worker {
         let (_, seat, seen) = self.meetings.seats.iter_mut().find(|seat| seat.0 == barrier)?;
         let invalidations = seat.invalidations(memory.image());
         planted::bug!(SeatIgnoresInvalidations => let invalidations = *seen);
-        if std::mem::replace(seen, invalidations) != invalidations {
+        let has_stale_pages = std::mem::replace(seen, invalidations) != invalidations;
+        let period = self.limits.barriers_per_sampling;
+        if self.meetings.is_sampled || self.sections_stay_whole && self.meetings.passed % period == period / 8
+        {
+            return Some(Request::Sample { is_first: !self.meetings.is_sampled });
+        }
+        if has_stale_pages {
             return Some(Request::Refresh);
         }
         self.refresh_copies(memory);

@@ -272,6 +272,9 @@ impl Worker {
             self.note_use(lock);
             self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
         }
+        if let Step::LeaveSeat(_) | Step::Arrive(_) = step {
+            self.meetings.is_sampled = done.keeps_sampling;
+        }
         if let Step::Arrive(_) = step {
             self.meetings.set_seats(&done.seats);
         }

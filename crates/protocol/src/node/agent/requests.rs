@@ -141,6 +141,11 @@ impl Agent {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
             }
+            Request::Sample { is_first } => {
+                let keeps_sampling = self.pages.sample(worker, is_first, cx);
+                let pages = self.pages.take_back(worker, true, cx);
+                self.reply(worker, Ok(Answer::Done), Done { keeps_sampling, ..pages }, cx);
+            }
             Request::Mail(..) => unreachable!("the engine gives it to the post"),
             Request::Cancel => self.cancel(worker, cx),
             Request::HeldBack { outer, inner } => self.warnings.handle_held_back(outer, inner, cx),

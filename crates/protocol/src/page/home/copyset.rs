@@ -107,15 +107,7 @@ impl Copyset {
         let shared = if cx.outlives_workers() { shared } else { PageSet::NONE };
         self.break_streaks(changed, Some(writer));
         self.break_streaks(shared, None);
-        let index = self
-            .streaks
-            .iter()
-            .position(|streak| (streak.writer, streak.stepper) == (writer, stepper))
-            .unwrap_or_else(|| {
-                self.streaks.push(Streak { writer, stepper, once: PageSet::NONE, twice: PageSet::NONE });
-                self.streaks.len() - 1
-            });
-        let (streak, changed) = (&mut self.streaks[index], changed & !shared);
+        let (streak, changed) = (self.streak(writer, stepper), changed & !shared);
         if are_whole && !cx.outlives_workers() {
             (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed);
         }
@@ -125,6 +117,24 @@ impl Copyset {
         streak.once |= changed;
         let twice = streak.twice & changed;
         thrice & self.inquire(block, twice, writer, cx)
+    }
+
+    /// Lets a node that counts the rewrites itself claim these pages, for as long as no other uses them. Gives those that none does.
+    pub fn watch(&mut self, block: Block, pages: PageSet, writer: NodeId, cx: &mut Context) -> PageSet {
+        let unused = self.inquire(block, pages, writer, cx);
+        let streak = self.streak(writer, None);
+        (streak.once, streak.twice) = (streak.once | unused, streak.twice | unused);
+        unused
+    }
+
+    fn streak(&mut self, writer: NodeId, stepper: Option<WorkerId>) -> &mut Streak {
+        let found =
+            self.streaks.iter().position(|streak| (streak.writer, streak.stepper) == (writer, stepper));
+        let index = found.unwrap_or_else(|| {
+            self.streaks.push(Streak { writer, stepper, once: PageSet::NONE, twice: PageSet::NONE });
+            self.streaks.len() - 1
+        });
+        &mut self.streaks[index]
     }
 
     pub fn handle_using(&mut self, node: NodeId, pages: PageSet) {

@@ -94,6 +94,10 @@ impl Pages {
             }
             ToPageHome::Using(pages) => self.entry(block).copyset.handle_using(from, pages),
             ToPageHome::Forgotten => self.handle_forgotten(from, block),
+            ToPageHome::Watch(id, pages) => {
+                let unused = self.entry(block).copyset.watch(block, pages, from, cx);
+                cx.send(from, acknowledgement(block, id, unused))
+            }
             ToPageHome::Claim(id, claim) => self.handle_claim(from, block, id, claim, chains, cx),
             ToPageHome::Yielded { transfer, given, borrowers } => {
                 let entry = self.entry(block);

@@ -6,6 +6,7 @@
 use super::PageUser;
 use super::block::CachedBlock;
 use super::publish::Publication;
+use super::samples::Samples;
 use super::streaks::Streaks;
 use super::strides::Strides;
 use crate::WorkerId;
@@ -40,6 +41,7 @@ pub(super) struct Account {
     is_asleep: bool,
     pub publication: Option<Publication>,
     pub streaks: Streaks,
+    pub samples: Option<Samples>,
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
     pub strides: Strides,

@@ -19,6 +19,7 @@ pub(super) enum Sent {
         stepper: Option<WorkerId>,
     },
     Surrender(Arc<Surrender>),
+    Watch(PageSet),
     Claim(Claim),
     /// To a node that has borrowed pages.
     Update(NodeId),
@@ -30,7 +31,7 @@ impl Sent {
         match self {
             Self::Publish { diff, .. } => diff.page_count(),
             Self::Surrender(surrender) => surrender.pages.len(),
-            Self::Claim(_) | Self::Update(_) => 0,
+            Self::Watch(_) | Self::Claim(_) | Self::Update(_) => 0,
         }
     }
 
@@ -42,6 +43,7 @@ impl Sent {
             Self::Surrender(surrender) => {
                 cx.tell_page_home(block, ToPageHome::Surrender(id, surrender.clone()))
             }
+            Self::Watch(pages) => cx.tell_page_home(block, ToPageHome::Watch(id, *pages)),
             Self::Claim(claim) => cx.tell_page_home(block, ToPageHome::Claim(id, *claim)),
             Self::Update(_) => {}
         }

@@ -21,6 +21,7 @@ mod lend;
 mod merge;
 mod publish;
 mod read_ahead;
+mod samples;
 mod spill;
 mod streaks;
 mod strides;
@@ -132,6 +133,7 @@ impl PageUser {
             Sent::Publish { claimable, .. } => self.claim_homed(block, pages & claimable, cx),
             Sent::Surrender(surrender) => cached.ownership.surrendering &= !surrender.pages,
             Sent::Update(_) => cached.loans.unsubscribe(from, pages),
+            Sent::Watch(asked) => self.restart_samples(block, asked & pages, true),
             Sent::Claim(_) => {}
         }
         self.tidy(block, cx);

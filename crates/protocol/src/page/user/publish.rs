@@ -193,6 +193,7 @@ impl PageUser {
     ) {
         if let Some((diff, oldest)) = self.unpublished.take(block) {
             cx.counters.published_bytes += diff.len() as u64;
+            self.restart_samples(block, diff.pages().collect(), false);
             self.send(block, Sent::Publish { diff: Arc::new(diff), oldest, claimable, stepper }, cx);
         }
     }

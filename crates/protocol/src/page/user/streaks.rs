@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
 /// The most barriers from one rewrite to the next: a step may have two, and two buffers may take turns.
-const LONGEST_GAP: usize = 4;
+pub(super) const LONGEST_GAP: usize = 4;
 
 /// What one worker has published for each of its last few barriers, the latest first.
 #[derive(Default)]
