@@ -12,6 +12,22 @@ pub enum Bug {
     OwnedTooSoon,
     /// A page is claimed after one rewrite between barriers on a seat.
     SampledOnce,
+    /// A round that has already begun counts as writing back what is saved now.
+    RoundUnderWayTrusted,
+    /// A barrier's round is deferred, though a member has heard of saved writes that its node lacks.
+    HorizonIgnored,
+    /// A deferred round passes on its members' locks, and not those that they have heard of from neighbours.
+    NeighboursLocksNotOwed,
+    /// A release does not name the published writes that its worker has only heard of.
+    HeardRangesNotPassedOn,
+    /// A token leaves without word of the writes that barriers on its node have published.
+    TokenLeavesOwedRangesBehind,
+    /// Pages that a token names as published are withheld from its holder, and not from the holder's team.
+    WithheldOnlyFromTheHolder,
+    /// A thread is created or ends, or publishes, while a round that its team has deferred is still to come.
+    PublicationLeavesRoundDeferred,
+    /// A new epoch grants locks before the round that stands in for what their tokens had carried.
+    DeferredRoundLostWithItsEpoch,
     /// A new epoch does not ask again for the threads that the registry has yet to number.
     SpawnsNotAskedAgain,
     /// Messages of earlier epochs are handled like any other.

@@ -37,14 +37,23 @@ const NEED_RESTARTS: [Bug; 6] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 7] = [
+const LEFT_TO_STORIES: [Bug; 16] = [
     Bug::BiasHidesStalePages,
+    Bug::DeferredRoundLostWithItsEpoch,
     Bug::FlushMissesPostedReleases,
+    Bug::HeardRangesNotPassedOn,
+    Bug::HorizonIgnored,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,
+    Bug::NeighboursLocksNotOwed,
+    Bug::PublicationLeavesRoundDeferred,
     Bug::RedoneUnderAllLocks,
+    Bug::RoundUnderWayTrusted,
+    Bug::SampledOnce,
     Bug::SealIgnored,
+    Bug::TokenLeavesOwedRangesBehind,
+    Bug::WithheldOnlyFromTheHolder,
 ];
 
 /// Prints the first case that catches each bug, and tells whether there always was one.

@@ -5,11 +5,9 @@
 
 use crate::WorkerId;
 use crate::types::call::Barrier;
+use crate::types::past::RoundNumber;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
-
-/// Counts the rounds of one epoch, from 1.
-pub(crate) type RoundNumber = u64;
 
 #[derive(Default)]
 pub(crate) struct Arrivals {

@@ -8,6 +8,7 @@ use crate::store::BYGONE;
 use crate::transport::piggybacks::Piggybacks;
 use crate::types::bias::BiasWord;
 use crate::types::job::{Death, Ending, Job, OnFailure};
+use crate::types::past::Rounds;
 use crate::types::view::View;
 use crate::wire::request::Reply;
 use crate::wire::{Message, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
@@ -128,6 +129,7 @@ pub(crate) struct Context {
     pub time: Stamp,
     /// Every write earlier than this is at its page's home, unless the page is delegated, and every cache of it has had a notice.
     pub low_watermark: Stamp,
+    pub rounds: Rounds,
     pub counters: Counters,
     /// The last request for any token. A token cannot count its own, since it may be forgotten.
     visit: Visit,
@@ -151,6 +153,7 @@ impl Context {
             image,
             time: Stamp::ZERO,
             low_watermark: Stamp::ZERO,
+            rounds: Rounds::default(),
             counters: Counters::default(),
             visit: Visit::default(),
             log_writer: None,

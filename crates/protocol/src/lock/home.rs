@@ -6,6 +6,7 @@
 
 use crate::context::Context;
 use crate::replication::chain::Chains;
+use crate::types::past::CausalPast;
 use crate::wire::{Op, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 use crate::{LockId, NodeId, ShardId};
 use lockclock_memory::Clock;
@@ -43,8 +44,9 @@ struct Line {
     pool: VecDeque<(NodeId, TokenRequest)>,
     /// The token is with a node that has a place.
     out: bool,
-    /// The clock at which it came back.
+    /// The clock at which it came back, and the past that came with it.
     due: Clock,
+    past: CausalPast,
     /// The node that returned it, if some releases had yet to come. It keeps them until they are saved.
     debtor: Option<NodeId>,
     /// Releases that are logged and not confirmed, and releases that came before their predecessors.
@@ -61,7 +63,7 @@ pub(crate) struct Locks {
     lines: FxHashMap<LockId, Line>,
     /// Nodes that may have had a token or unlogged releases in an earlier epoch, until the job has settled.
     former: FxHashMap<LockId, Vec<NodeId>>,
-    /// Shards taken over since the job last settled, of whose tokens nothing is known.
+    /// Shards of whose tokens too little is known until the job has settled, such as those that were taken over.
     inherited: BTreeSet<ShardId>,
 }
 
@@ -88,6 +90,12 @@ impl Locks {
             || self.former.get(&lock).is_some_and(|nodes| nodes.iter().any(|&node| !cx.view.has(node)))
     }
 
+    /// Tokens that were lost with the last epoch may have told of deferred rounds, and the job settles only after one.
+    pub fn suspect_all(&mut self, cx: &Context) {
+        planted::bug!(DeferredRoundLostWithItsEpoch => return);
+        self.inherited.extend(cx.view.shards().filter(|&shard| cx.is_primary(shard)));
+    }
+
     pub fn handle_settled(&mut self, chains: &Chains, cx: &mut Context) {
         self.former.clear();
         self.inherited.clear();
@@ -100,7 +108,7 @@ impl Locks {
     pub fn expects(&self, from: NodeId, lock: LockId, message: &ToLockHome) -> bool {
         let line = || self.lines.get(&lock);
         match *message {
-            ToLockHome::Return(visit, _) => line().is_some_and(|line| line.position(from, visit).is_some()),
+            ToLockHome::Return(visit, ..) => line().is_some_and(|line| line.position(from, visit).is_some()),
             ToLockHome::Holding { .. } => line().is_none_or(|line| !line.out),
             _ => true,
         }
@@ -135,11 +143,12 @@ impl Locks {
                 line.places.drain(..line.position(from, visit).map_or(0, |index| index + 1));
                 line.probe(lock, End::Last, trier, chains, cx);
             }
-            ToLockHome::Return(visit, clock) => {
+            ToLockHome::Return(visit, clock, past) => {
                 let returner = line.position(from, visit);
                 line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
                 debug!(%lock, node = from.0, clock = clock.0, "the token is back");
-                (line.out, line.due) = (false, clock);
+                cx.rounds.were_deferred |= !past.published.0.is_empty();
+                (line.out, line.due, line.past) = (false, clock, past);
                 line.debtor = (line.logged(saved) < clock).then_some(from);
             }
             ToLockHome::Keeping(visit) => _ = line.places.drain(..line.position(from, visit).unwrap_or(0)),
@@ -359,10 +368,7 @@ impl Line {
         debug!(%lock, node = first.node.0, clock = lock_update.clock.0, in_a_row = grants, "granting the token");
         self.regular = Some((first.node, grants));
         self.out = true;
-        cx.tell_lock_user(
-            first.node,
-            lock,
-            ToLockUser::Token { lock_update, keep: grants >= cx.job.limits.grants_to_keep },
-        );
+        let (keep, past) = (grants >= cx.job.limits.grants_to_keep, std::mem::take(&mut self.past));
+        cx.tell_lock_user(first.node, lock, ToLockUser::Token { lock_update, keep, past });
     }
 }

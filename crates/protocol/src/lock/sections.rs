@@ -2,6 +2,7 @@
 
 use super::guesses::Guesses;
 use crate::LockId;
+use crate::types::past::RoundNumber;
 use crate::types::shared::{Shared, change_all};
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
@@ -21,6 +22,10 @@ pub(super) struct Held {
 pub(super) struct Sections {
     pub held: Vec<Held>,
     pub guesses: Guesses,
+    /// The round that writes back the saved writes which it has only heard of.
+    pub horizon: RoundNumber,
+    /// The same for those that its neighbours have been shown, which are in this node's pages.
+    pub local_horizon: RoundNumber,
     /// Locks whose bytes it has met since its last publication.
     used: FxHashSet<LockId>,
     /// The publishing mutexes among them.
@@ -77,8 +82,18 @@ impl Sections {
         }
     }
 
-    /// A barrier has written back every lock.
+    pub fn has_used_another(&self, lock: LockId) -> bool {
+        self.used.len() > usize::from(self.used.contains(&lock))
+    }
+
+    /// The locks that it has used and that may not be written back yet.
+    pub fn not_written_back(&self) -> impl Iterator<Item = LockId> {
+        self.used.iter().copied().chain(self.writing_back.iter().map(|&(lock, _)| lock))
+    }
+
+    /// A barrier has written back every lock, or its node has taken that on.
     pub fn pass_barrier(&mut self) {
+        (self.horizon, self.local_horizon) = Default::default();
         self.used.clear();
         self.used_publishing.retain(|&lock| self.held.iter().any(|held| held.lock == lock));
     }

@@ -7,7 +7,7 @@
 use super::front;
 use super::tries::Tries;
 use crate::context::Context;
-
+use crate::types::past::{CausalPast, DirtyRange, DirtyRanges, RoundNumber};
 use crate::wire::{
     Extent, LockUpdate, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit,
 };
@@ -15,6 +15,7 @@ use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Local waiters that are woken ahead of their turn.
@@ -77,6 +78,11 @@ pub(super) struct Token {
     pub predicted: SmallVec<[Page; PREDICTED_PAGES]>,
     /// Through this clock the lock is known to be written back.
     pub written_back: Clock,
+    /// Where the lock's own bytes lie, as far as this node has been shown them.
+    dirty: DirtyRanges,
+    /// What its holders have heard from other nodes, and what they have heard of bytes that this node has.
+    pub past: CausalPast,
+    pub local_past: CausalPast,
 }
 
 impl Token {
@@ -126,7 +132,9 @@ impl Token {
     pub fn cost(&self) -> usize {
         let changes = self.state.changes.len() + self.state.changes.page_count() * DIFF_BYTES;
         let lazy = self.state.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
-        2 * size_of::<(LockId, Self)>() + changes + lazy.sum::<usize>()
+        let ranges = [&self.dirty, &self.past.published, &self.local_past.published]
+            .map(|it| it.0.capacity() * size_of::<DirtyRange>());
+        2 * size_of::<(LockId, Self)>() + changes + lazy.chain(ranges).sum::<usize>()
     }
 
     /// Whether nobody here has a use for it, and all that it has shown is in the pages.
@@ -251,7 +259,8 @@ impl Token {
         update.forget_through(successor.written_back);
         planted::bug!(PassForgetsSavedBytes => update.forget_through(successor.saved));
         update.lighten_behind_the_front(cx.job.limits.push_limit(self.section));
-        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update: update, keep: false });
+        let past = self.take_past(lock, cx);
+        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update: update, keep: false, past });
         cx.counters.tokens_passed += 1;
         self.depart(cx);
     }
@@ -259,8 +268,35 @@ impl Token {
     fn give_back(&mut self, lock: LockId, cx: &mut Context) {
         self.submit(lock, cx);
         self.await_saved(lock, cx);
-        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.state.clock));
+        let past = self.take_past(lock, cx);
+        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.state.clock, past));
         self.depart(cx);
+    }
+
+    /// The past that leaves with the token.
+    fn take_past(&mut self, lock: LockId, cx: &Context) -> CausalPast {
+        let (mut past, local) = (std::mem::take(&mut self.past), std::mem::take(&mut self.local_past));
+        planted::bug!(TokenLeavesOwedRangesBehind => let local = CausalPast { horizon: local.horizon, ..CausalPast::default() });
+        past.add(lock, local.horizon, &local.published, &cx.rounds, &cx.job.limits);
+        past
+    }
+
+    fn note_dirty(&mut self, lock: LockId, ranges: impl Iterator<Item = Range<Page>>, cx: &Context) {
+        for pages in ranges {
+            self.dirty
+                .add(DirtyRange { pages, round: RoundNumber::UNKNOWN, lock: Some(lock) }, &cx.job.limits);
+        }
+    }
+
+    /// Where those of the lock's bytes may lie that have been shown to workers whose unlocks have returned.
+    pub fn dirty_ranges(&mut self, cx: &Context) -> Vec<DirtyRange> {
+        let mut ranges = self.dirty.clone();
+        ranges.0.iter_mut().for_each(|range| range.round = range.round.min(cx.rounds.covering()));
+        ranges.0.retain(|range| range.round > cx.rounds.over && self.written_back < self.clock());
+        if cx.job.run_ahead || self.is_saved(self.clock()) {
+            self.dirty = ranges.clone();
+        }
+        ranges.0
     }
 
     fn depart(&mut self, cx: &Context) {
@@ -314,6 +350,7 @@ impl Token {
         let (after, through) = (self.state.clock, self.state.clock.next());
         changes.set_clock(through);
         merge(NewBytes::Present { lock, changes: &changes }, cx);
+        self.note_dirty(lock, changes.pages().map(|page| page..page.next()), cx);
         self.state.changes.merge(&changes);
         self.state.clock = through;
         self.state.nested |= nested;
@@ -444,6 +481,8 @@ impl Token {
         cx.counters.lazy_grants += u64::from(!update.lazy.is_empty());
         if update.clock > self.state.clock {
             merge(NewBytes::Present { lock, changes: &update.changes }, cx);
+            let named = update.lazy.iter().map(Extent::pages);
+            self.note_dirty(lock, update.changes.pages().map(|page| page..page.next()).chain(named), cx);
         }
         for extent in update.lazy.iter().filter(|extent| extent.through > self.state.clock) {
             merge(NewBytes::Omitted { lock, since: self.state.clock, extent }, cx);

@@ -7,11 +7,12 @@
 //! ask again.
 
 use crate::barrier::Founder;
-use crate::barrier::arrivals::{Arrivals, RoundNumber};
+use crate::barrier::arrivals::Arrivals;
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question, Start};
 use crate::types::job::Exit;
+use crate::types::past::RoundNumber;
 use crate::wire::{Arrival, FromCoordinator, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::Stamp;
@@ -33,11 +34,13 @@ struct Waiting {
     deaths: Vec<Ask>,
     /// A barrier will be waiting too, once the registry has confirmed its last arrival.
     expected: bool,
+    /// The job is settled by it.
+    settles: bool,
 }
 
 impl Waiting {
     fn is_empty(&self) -> bool {
-        self.answers.is_empty() && self.deaths.is_empty() && !self.expected
+        self.answers.is_empty() && self.deaths.is_empty() && !self.expected && !self.settles
     }
 }
 
@@ -56,6 +59,8 @@ pub(crate) struct Coordinator {
     weighed: usize,
     recovered: usize,
     begun: RoundNumber,
+    /// The last round that a worker waits for by its number.
+    needed: RoundNumber,
     round: Option<Round>,
     next: Waiting,
     arrivals: Arrivals,
@@ -81,6 +86,10 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
+    pub fn new(cx: &Context) -> Self {
+        Self { begun: RoundNumber::start_of(cx.view.epoch), ..Self::default() }
+    }
+
     pub fn handle_report(&mut self, from: NodeId, facts: u32) {
         self.told.insert(from, facts as usize);
     }
@@ -95,6 +104,7 @@ impl Coordinator {
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
             ToCoordinator::Spawns { creator, .. } => registry.knows(creator),
+            ToCoordinator::NeedRound(round) => *round <= self.begun.next().next(),
             ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
             _ => true,
         }
@@ -125,6 +135,9 @@ impl Coordinator {
             }
             ToCoordinator::Stepped => self.roundless = cx.job.limits.barriers_per_round,
             ToCoordinator::MeshClosed { barrier, meetings } => self.founder.handle_closed(barrier, meetings),
+            ToCoordinator::NeedRound(round) => {
+                self.needed = self.needed.max(round).max(RoundNumber::start_of(cx.view.epoch).next())
+            }
             ToCoordinator::Recovered => {
                 self.recovered += 1;
                 if self.recovered == cx.view.members.len() {
@@ -138,7 +151,8 @@ impl Coordinator {
     /// Gives out what a confirmed change to the registry has settled.
     pub fn handle_applied(&mut self, answered: Vec<WorkerId>, registry: &Registry, cx: &mut Context) {
         self.tell_facts(registry, cx);
-        let (mut now, mut teams, mut least) = (Vec::new(), BTreeMap::<_, (RoundNumber, Vec<_>)>::new(), 0);
+        let (mut now, mut teams, mut least) =
+            (Vec::new(), BTreeMap::<_, (RoundNumber, Vec<_>)>::new(), RoundNumber(0));
         for worker in answered {
             let record = &registry.workers[worker.0 as usize];
             let Some(verdict) = record.verdict else { continue };
@@ -147,10 +161,10 @@ impl Coordinator {
             match verdict.outcome {
                 Ok(Answer::Passed { .. }) => {
                     // Of a worker that came in an earlier epoch, neither the barrier nor the need is known.
-                    least = if arrival.is_some() { least } else { self.begun + 1 };
+                    least = if arrival.is_some() { least } else { self.begun.next() };
                     let (barrier, round) = arrival.unzip();
                     let (needed, replies) = teams.entry(barrier).or_default();
-                    *needed = round.unwrap_or(0).max(*needed);
+                    *needed = round.unwrap_or_default().max(*needed);
                     replies.push(reply);
                 }
                 _ if verdict.after_round => self.next.answers.push(reply),
@@ -211,7 +225,7 @@ impl Coordinator {
         self.founder.handle_arrival(barrier, cx);
         self.updating.extend(is_updating.then_some(worker));
         let (gathered, round) =
-            self.arrivals.add(worker, barrier, if needs_round { self.begun + 1 } else { 0 });
+            self.arrivals.add(worker, barrier, if needs_round { self.begun.next() } else { RoundNumber(0) });
         let count = if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };
         self.next.expected |= gathered >= count && round > self.begun;
         self.asks.push(Ask::Question(worker, number, Question::Barrier(barrier)));
@@ -250,8 +264,11 @@ impl Coordinator {
         if may_have_lost_releases(registry, cx) {
             return;
         }
-        info!(epoch = cx.view.epoch.0, "every node has recovered, and the job is settled");
-        cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled));
+        // A team may have deferred a round, and word of that was in the last epoch's tokens.
+        self.next.settles = registry.has_had_teams();
+        if !self.next.settles {
+            announce_settled(cx);
+        }
     }
 
     /// A node hears of threads that start elsewhere only with the next fact that concerns it.
@@ -281,10 +298,12 @@ impl Coordinator {
             self.farewells = Some(members);
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Farewell));
         }
-        let wanted = self.roundless >= cx.job.limits.barriers_per_round || !self.next.is_empty();
+        let wanted = self.roundless >= cx.job.limits.barriers_per_round
+            || !self.next.is_empty()
+            || self.needed > self.begun;
         if wanted && self.round.is_none() && !registry.ended && !may_have_lost_releases(registry, cx) {
             let waiting = std::mem::take(&mut self.next);
-            self.begun += 1;
+            self.begun = self.begun.next();
             self.roundless = 0;
             let unflushed = if cx.job.run_ahead { members } else { 0 };
             self.round = Some(Round { waiting, unflushed, outstanding: members, floor: Stamp(u64::MAX) });
@@ -311,6 +330,10 @@ impl Coordinator {
         round.outstanding -= 1;
         if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
             self.low_watermark = std::mem::replace(&mut self.floor, round.floor);
+            cx.broadcast(&Message::FromCoordinator(FromCoordinator::RoundOver(self.begun)));
+            if round.waiting.settles {
+                announce_settled(cx);
+            }
             answer(round.waiting.answers, cx);
             self.asks.extend(round.waiting.deaths);
         }
@@ -331,6 +354,11 @@ fn may_have_lost_releases(registry: &Registry, cx: &Context) -> bool {
     planted::bug!(GoesOnWithoutReleases => return false);
     cx.job.run_ahead
         && registry.workers.iter().any(|record| record.life == Life::Living && !cx.view.has(record.node))
+}
+
+fn announce_settled(cx: &mut Context) {
+    info!(epoch = cx.view.epoch.0, "every node has recovered, and the job is settled");
+    cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled));
 }
 
 fn answer(replies: Vec<Reply>, cx: &mut Context) {

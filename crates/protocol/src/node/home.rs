@@ -60,7 +60,7 @@ impl Home {
             conds: Conds::default(),
             write_backs: WriteBacks::default(),
             early_write_backs: Vec::new(),
-            coordinator: Coordinator::default(),
+            coordinator: Coordinator::new(cx),
             round_finished: false,
         }
     }
@@ -73,7 +73,8 @@ impl Home {
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
         self.write_backs.enter(previous, cx);
-        (self.conds, self.coordinator, self.early_write_backs) = Default::default();
+        self.coordinator = Coordinator::new(cx);
+        (self.conds, self.early_write_backs) = Default::default();
     }
 
     pub fn is_serving(&self) -> bool {
@@ -99,11 +100,14 @@ impl Home {
         }
     }
 
-    pub fn handle_report(&mut self, from: NodeId, facts: u32, cx: &mut Context) {
+    pub fn handle_report(&mut self, from: NodeId, facts: u32, were_rounds_deferred: bool, cx: &mut Context) {
         let Stage::Gathering(unreported) = self.stage else {
             unreachable!("a member reports once in an epoch")
         };
         self.coordinator.handle_report(from, facts);
+        if were_rounds_deferred {
+            self.locks.suspect_all(cx);
+        }
         self.stage = Stage::Gathering(unreported - 1);
         if unreported == 1 {
             let shards: Vec<ShardId> = cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect();

@@ -4,8 +4,10 @@ use super::{
     Fetched, FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCoordinator, ToCopy,
     ToLockHome, ToLockUser, ToPageHome, ToPageUser,
 };
+use crate::Limits;
 use crate::registry::Ask;
 use crate::types::call::Question;
+use crate::types::past::{CausalPast, DirtyRange};
 use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, Stamp};
 
 /// No clock, stamp or log gets this far. It is well above the stamps that a node takes from its own workers.
@@ -37,6 +39,7 @@ impl WellFormed for ToLockHome {
     fn is_well_formed(&self) -> bool {
         match self {
             Self::Submit(batch) => batch.is_well_formed(),
+            Self::Return(.., past) => past.is_well_formed(),
             Self::Holding { since, .. } => since.is_well_formed(),
             Self::Read { block, .. } => block.is_well_formed(),
             Self::Check { page, .. } => page.is_well_formed(),
@@ -48,12 +51,20 @@ impl WellFormed for ToLockHome {
 impl WellFormed for ToLockUser {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Token { lock_update, .. } | Self::CatchUp(lock_update) => lock_update.is_well_formed(),
+            Self::Token { lock_update, past, .. } => lock_update.is_well_formed() && past.is_well_formed(),
+            Self::CatchUp(lock_update) => lock_update.is_well_formed(),
             Self::Expect(pages) => pages.iter().all(Page::is_well_formed),
             Self::Checked(page, _, changes) => page.is_well_formed() && changes.is_well_formed(),
             Self::Bytes { block, changes, .. } => block.is_well_formed() && changes.is_well_formed(),
             _ => true,
         }
+    }
+}
+
+impl WellFormed for CausalPast {
+    fn is_well_formed(&self) -> bool {
+        let is_sound = |range: &DirtyRange| range.pages.start < range.pages.end;
+        self.published.0.len() <= Limits::USUAL.dirty_ranges && self.published.0.iter().all(is_sound)
     }
 }
 

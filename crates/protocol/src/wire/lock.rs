@@ -2,6 +2,7 @@
 
 use crate::NodeId;
 use crate::store::{LockUpdate, ReleaseBatch};
+use crate::types::past::CausalPast;
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -59,7 +60,7 @@ pub enum ToLockHome {
     /// Tell me when this clock, which another node has submitted, is saved.
     Await(Clock),
     /// Here is the token back, at this clock.
-    Return(Visit, Clock),
+    Return(Visit, Clock, CausalPast),
     /// The token of this visit has come, and may stay without a release.
     Keeping(Visit),
     /// At the start of an epoch: a worker of mine is inside a section.
@@ -100,6 +101,8 @@ pub enum ToLockUser {
         lock_update: LockUpdate,
         /// Keep it until somebody else asks.
         keep: bool,
+        /// What else its holders had heard of.
+        past: CausalPast,
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),

@@ -30,6 +30,7 @@ pub use purpose::Purpose;
 
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Barrier, Outcome};
+use crate::types::past::RoundNumber;
 use crate::{CondId, Epoch, LockId, ShardId, WorkerId};
 use lockclock_memory::{Block, Clock, Stamp};
 use serde::{Deserialize, Serialize};
@@ -50,6 +51,8 @@ pub enum Message {
     Reported {
         /// How many of the registry's facts it has.
         facts: u32,
+        /// Whether it has ever known of a round that was deferred.
+        were_rounds_deferred: bool,
     },
     /// To a lock's home.
     LockHome(LockId, ToLockHome),
@@ -144,6 +147,8 @@ pub enum ToCoordinator {
         /// How often its team passed that.
         meetings: u64,
     },
+    /// A worker of the sender waits until this round is over.
+    NeedRound(RoundNumber),
 }
 
 /// A worker's arrival at a barrier.
@@ -192,6 +197,8 @@ pub enum FromCoordinator {
     FoundMesh(Founding),
     /// Somebody waits at the registry for this mesh's barrier.
     CloseMesh(MeshId),
+    /// Every node has done its part of this round.
+    RoundOver(RoundNumber),
 }
 
 impl Message {

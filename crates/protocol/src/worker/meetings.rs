@@ -2,7 +2,8 @@
 //!
 //! Why it is safe. The team shares the image, so each member sees the others' unlocked writes at once. Other nodes do
 //! not, so the worker is then *in debt*: it has the node publish for its team before it synchronises in any other way.
-//! A member that has so synchronised may know of saved writes that only a round can bring, so it goes to the registry.
+//! A member that has so synchronised may know of saved writes that only a round can bring. It goes to the registry,
+//! unless its node lets it [defer](crate::types::past) that round.
 
 use super::Worker;
 use super::plan::Step;
@@ -21,7 +22,7 @@ pub(super) struct Meetings {
     pub is_in_debt: bool,
     /// Its node sampled its pages after its last barrier, and wants to again.
     pub is_sampled: bool,
-    /// Since its last barrier it has held no lock and joined no thread.
+    /// Since its last barrier, or its last deferral, it has held no lock and joined no thread.
     pub has_only_stepped: bool,
 }
 
@@ -38,13 +39,24 @@ impl Meetings {
 impl Worker {
     /// Arrives at a barrier, on its seat if that can be.
     pub(super) fn meet(&mut self, barrier: Barrier, memory: &mut impl Memory) {
-        let may_sit = self.meetings.has_only_stepped && !self.writes.in_section();
-        planted::bug!(SeatTakenAfterLock => let may_sit = !self.writes.in_section());
-        let fate = match (barrier, self.meetings.seats.iter().find(|seat| seat.0 == barrier)) {
-            (Barrier::At { count, .. }, Some((_, seat, _))) if may_sit => seat.arrive(count, memory.image()),
+        let seat = self.meetings.seats.iter().find(|seat| seat.0 == barrier && !self.writes.in_section());
+        planted::bug!(SeatTakenAfterLock => self.meetings.has_only_stepped |= seat.is_some());
+        let fate = match (barrier, seat) {
+            (Barrier::At { count, .. }, Some((_, seat, _))) if self.meetings.has_only_stepped => {
+                seat.arrive(count, memory.image())
+            }
+            (_, Some((_, seat, _))) if !seat.is_closed(memory.image()) => {
+                return self.steps.push_front(Step::DeferRound(barrier));
+            }
             _ => Fate::Closed,
         };
         self.follow(fate, barrier);
+    }
+
+    /// The node has answered whether a barrier can do without its round.
+    pub(super) fn follow_deferral(&mut self, barrier: Barrier, is_deferred: bool) {
+        self.meetings.has_only_stepped = is_deferred;
+        self.steps.push_front(if is_deferred { Step::Meet(barrier) } else { Step::Arrive(barrier) });
     }
 
     /// Looks at the seat that the worker waits on, if any.

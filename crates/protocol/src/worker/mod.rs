@@ -230,6 +230,7 @@ impl Worker {
             Step::PayDebt => {}
             Step::Publish(except) => return self.publish(WriteBack::Used { except }, memory),
             Step::Meet(barrier) => self.meet(barrier, memory),
+            Step::DeferRound(_) => return Some(Request::DeferRound),
             Step::LeaveSeat(barrier) => return self.leave_seat(barrier, memory),
             Step::Arrive(barrier) => {
                 let within = self.note_publication(Used::None, memory);
@@ -274,6 +275,9 @@ impl Worker {
         }
         if let Step::LeaveSeat(_) | Step::Arrive(_) = step {
             self.meetings.is_sampled = done.keeps_sampling;
+        }
+        if let Step::DeferRound(barrier) = *step {
+            self.follow_deferral(barrier, std::mem::replace(&mut done.outcome, Ok(Answer::Done)).is_ok());
         }
         if let Step::Arrive(_) = step {
             self.meetings.set_seats(&done.seats);
@@ -345,6 +349,8 @@ impl Worker {
     /// Asks for a publication, unless there is nothing to pass on.
     fn publish(&mut self, write_back: WriteBack, memory: &mut impl Memory) -> Option<Request> {
         let left = match write_back {
+            // The team may have deferred a round, which this does not make up for.
+            WriteBack::Nothing if self.meetings.is_in_debt => Used::Many,
             WriteBack::Nothing => self.used,
             WriteBack::Used { except } => except.map_or(Used::None, Used::One),
         };

@@ -42,8 +42,9 @@ pub(super) enum Step {
     PayDebt,
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
-    /// Turns into one of the next two.
+    /// Turns into one of the next three.
     Meet(Barrier),
+    DeferRound(Barrier),
     LeaveSeat(Barrier),
     Arrive(Barrier),
     Spawn(Start),
@@ -60,6 +61,7 @@ impl Step {
         matches!(
             self,
             Self::Acquire { .. }
+                | Self::DeferRound(_)
                 | Self::LeaveSeat(_)
                 | Self::Arrive(_)
                 | Self::Spawn(_)
@@ -200,7 +202,9 @@ impl Worker {
             Question::Join(_) | Question::TryJoin(_) => {
                 self.meetings.has_only_stepped = false;
                 // The barriers of the other workers will show this one's saved writes, though it is not at them.
-                self.then(if self.used == Used::None { Step::PayDebt } else { Step::Publish(None) });
+                if self.used != Used::None || self.meetings.is_in_debt {
+                    self.then(Step::Publish(None));
+                }
             }
             _ => {}
         }

@@ -11,10 +11,27 @@ use std::collections::BTreeMap;
 #[derive(Clone, Default)]
 pub struct Barriers(BTreeMap<Barrier, Vec<Round>>);
 
+/// What happened before a release, through any chain of locks and barriers.
+#[derive(Clone, Default)]
+pub struct Past {
+    /// Any write. A barrier must show those of them that are saved.
+    heard: Knowledge,
+    /// Those that a barrier within a node has published. An acquire must show them.
+    pub published: Knowledge,
+}
+
+impl Past {
+    pub fn learn(&mut self, other: &Self) {
+        self.heard.learn(&other.heard);
+        self.published.learn(&other.published);
+    }
+}
+
 #[derive(Clone, Default)]
 struct Round {
     /// What each arrival knew, with all that was published by then, and the saved writes that it must pass on.
-    brought: BTreeMap<WorkerId, Knowledge>,
+    /// Beside that, those that were earlier only by the clock, which a team on several nodes is shown too.
+    brought: BTreeMap<WorkerId, (Knowledge, Knowledge)>,
     /// Whether those who passed heard of a death.
     broken: Option<bool>,
     passed: usize,
@@ -22,25 +39,40 @@ struct Round {
 }
 
 impl Oracle {
+    pub(super) fn past_of(&self, id: WorkerId) -> Past {
+        let worker = self.worker(id);
+        let mut past = worker.past.clone();
+        past.heard.learn(&worker.known.without(&worker.open));
+        past
+    }
+
     pub(super) fn enter(&mut self, id: WorkerId, barrier: Barrier) {
         self.save_so_far(id);
         let mut brought = self.worker(id).known.clone();
         brought.learn(&self.published);
         brought.learn(&self.worker(id).bequeathed);
         // A member can have heard of any other saved write only through a lock or a join.
-        let worker = self.worker_mut(id);
-        if !std::mem::replace(&mut worker.has_only_stepped, worker.held.is_empty()) || barrier == Barrier::All
-        {
-            brought.learn(&self.saved);
-        }
+        let worker = &mut self.workers[id.0 as usize];
+        let has_only_locked = std::mem::replace(&mut worker.has_only_locked, true) && worker.held.is_empty();
+        let has_only_stepped = std::mem::replace(&mut worker.has_only_stepped, worker.held.is_empty());
+        let earlier = if has_only_stepped && barrier != Barrier::All {
+            Knowledge::default()
+        } else {
+            self.saved.clone()
+        };
+        brought.learn(&if has_only_locked {
+            earlier.among(|batch| worker.past.heard.has(batch))
+        } else {
+            earlier.clone()
+        });
         let rounds = self.barriers.0.entry(barrier).or_default();
         let count = if let Barrier::At { count, .. } = barrier { count as usize } else { usize::MAX };
         let has_room = |round: &Round| round.brought.len() < count && !round.brought.contains_key(&id);
         if !rounds.last().is_some_and(has_room) {
             rounds.push(Round::default());
         }
-        let round = rounds.iter_mut().find(|round| has_room(round));
-        round.expect("one was just added").brought.insert(id, brought);
+        let round = rounds.iter_mut().find(|round| has_room(round)).expect("one was just added");
+        round.brought.insert(id, (brought, earlier));
     }
 
     pub(super) fn pass(&mut self, id: WorkerId, barrier: Barrier, outcome: Outcome) {
@@ -76,13 +108,21 @@ impl Oracle {
         // A counted barrier that is broken lets its waiters go one by one, and the dead may not have arrived.
         let met = |other| !broken || other == id || (barrier == Barrier::All && !self.is_dead(other));
         let mut learnt = Knowledge::default();
-        round.brought.iter().filter(|&(&other, _)| met(other)).for_each(|(_, brought)| learnt.learn(brought));
-        self.worker_mut(id).known.learn(&learnt);
         let is_here = |&other: &WorkerId| self.worker(other).node == self.worker(id).node;
-        if !broken && barrier != Barrier::All && round.brought.keys().all(is_here) {
+        let is_local = !broken && barrier != Barrier::All && round.brought.keys().all(is_here);
+        for (_, (brought, earlier)) in round.brought.iter().filter(|&(&other, _)| met(other)) {
+            learnt.learn(brought);
+            if !is_local {
+                learnt.learn(earlier);
+            }
+        }
+        self.worker_mut(id).known.learn(&learnt);
+        if is_local {
             self.confirm(id);
-            let owed = self.offer_private(id);
-            self.worker_mut(id).owed.learn(&owed);
+            let published = self.offer_private(id);
+            let unlocked = published.among(|batch| self.history.batches[batch].locks.is_empty());
+            self.worker_mut(id).owed.learn(&unlocked);
+            self.worker_mut(id).past.published.learn(&published);
         } else {
             self.publish(id);
         }

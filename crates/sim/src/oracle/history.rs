@@ -55,6 +55,10 @@ impl Knowledge {
         self.0.contains(batch)
     }
 
+    pub fn among(&self, is_kept: impl Fn(BatchId) -> bool) -> Self {
+        Self(self.0.ones().filter(|&batch| is_kept(batch)).collect())
+    }
+
     pub fn without(&self, batches: &[BatchId]) -> Self {
         let mut rest = self.clone();
         batches.iter().for_each(|&batch| rest.0.remove(batch));

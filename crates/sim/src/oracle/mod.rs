@@ -15,7 +15,7 @@ mod tenure;
 mod tries;
 
 use crate::Tally;
-use barriers::Barriers;
+use barriers::{Barriers, Past};
 use history::{BatchId, Fate, History, Knowledge};
 use lockclock_memory::{Address, Page};
 use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question, Refusal};
@@ -71,12 +71,15 @@ struct Worker {
     open: Vec<BatchId>,
     /// The bytes whose value each open batch changed.
     changed: Vec<(BatchId, Address)>,
-    /// What barriers within its node have published to its team alone. Its next acquire publishes that to all.
+    /// The unlocked writes that barriers within its node have published to its team alone. Its next acquire publishes them to all.
     owed: Knowledge,
+    /// What it passes on to whoever takes a lock after it.
+    past: Past,
     /// The saved writes of those whom it was told are dead. Its barriers must show them.
     bequeathed: Knowledge,
-    /// Since its last barrier it has met other workers in no other way.
+    /// Since its last barrier it has met other workers in no other way, or only through locks.
     has_only_stepped: bool,
+    has_only_locked: bool,
     /// The pages that its node's workers have stored to unlocked since its last barrier.
     rewritten: BTreeSet<Page>,
     /// The locks that it holds, and whether each is sure to publish.
@@ -309,11 +312,15 @@ impl Oracle {
                 *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
             }
             Call::Publish => self.save_so_far(id),
-            Call::Ask(Question::Join(_)) => self.worker_mut(id).has_only_stepped = false,
+            Call::Ask(Question::Join(_)) => {
+                let worker = self.worker_mut(id);
+                (worker.has_only_stepped, worker.has_only_locked) = (false, false);
+            }
             &Call::Ask(Question::Barrier(barrier)) => self.enter(id, barrier),
             Call::Ask(Question::Spawn { .. }) => {
                 self.save_so_far(id);
-                self.workers.push(Worker { known: self.worker(id).known.clone(), ..Worker::default() });
+                let (known, past) = (self.worker(id).known.clone(), self.past_of(id));
+                self.workers.push(Worker { known, past, ..Worker::default() });
             }
             &Call::Ask(Question::Leave { value }) => {
                 self.discard_sections(id);
@@ -381,7 +388,8 @@ impl Oracle {
                 let Worker { life, known, .. } = self.worker(child);
                 let left = [Life::Left(value), Life::Dead { left: Some(value) }].contains(life);
                 assert!(left, "{child:?} was joined with {value}, but it is {life:?}");
-                let known = known.clone();
+                let (known, past) = (known.clone(), self.past_of(child));
+                self.worker_mut(id).past.learn(&past);
                 self.worker_mut(id).known.learn(&known);
             }
             (&Question::Join(child), Err(Refusal::OwnerDead)) => self.reported_dead(child),
@@ -417,6 +425,7 @@ impl Oracle {
 
     fn wake(&mut self, id: WorkerId, cond: CondId, signalled: bool) {
         self.tally.waits += 1;
+        self.worker_mut(id).has_only_locked = false;
         if signalled && !self.troubled {
             let wakeups = self.wakeups.entry(cond).or_default();
             assert!(*wakeups > 0, "{id:?} woke from {cond:?} with no signal and no failure");

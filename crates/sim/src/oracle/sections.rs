@@ -5,6 +5,7 @@
 //! loads that word, and from then on everything must agree with what it saw: the section is whole or absent,
 //! through every lock and at every later time.
 
+use super::barriers::Past;
 use super::history::{Batch, BatchId, Fate, Knowledge};
 use super::{Oracle, Pending, addresses};
 use lockclock_memory::Address;
@@ -47,6 +48,7 @@ struct Version {
     release: ReleaseId,
     mark: u64,
     carries: Knowledge,
+    past: Past,
 }
 
 impl Oracle {
@@ -156,6 +158,8 @@ impl Oracle {
         let worker = &mut self.workers[id.0 as usize];
         if let Some(last) = self.locks[&lock].versions.last() {
             worker.known.learn(&last.carries);
+            worker.known.learn(&last.past.published);
+            worker.past.learn(&last.past);
             worker.depends_on.push(last.release);
         }
     }
@@ -180,9 +184,12 @@ impl Oracle {
         if self.releases[release].batches.is_empty() {
             self.add_version(lock, release);
         }
+        let past = self.past_of(id);
         let state = self.lock(lock);
         state.holder = None;
-        state.versions.last_mut().expect("one was just added").carries.learn(&passed_on);
+        let version = state.versions.last_mut().expect("one was just added");
+        version.carries.learn(&passed_on);
+        version.past.learn(&past);
         self.worker_mut(id).held.remove(&lock);
         self.worker_mut(id).last_unlocked = Some(lock);
     }
@@ -230,12 +237,13 @@ impl Oracle {
 
     fn add_version(&mut self, lock: LockId, release: ReleaseId) {
         let versions = &mut self.locks.entry(lock).or_default().versions;
-        let mut carries = versions.last().map(|last| last.carries.clone()).unwrap_or_default();
+        let (mut carries, past) =
+            versions.last().map(|last| (last.carries.clone(), last.past.clone())).unwrap_or_default();
         let batches = self.releases[release].batches.iter().copied();
         batches
             .filter(|&batch| self.history.batches[batch].locks.contains(&lock))
             .for_each(|batch| carries.add(batch));
-        versions.push(Version { release, mark: self.history.word(lock.0), carries });
+        versions.push(Version { release, mark: self.history.word(lock.0), carries, past });
     }
 
     /// An unlock or a publication returned, so all that the worker released or was shown is saved.

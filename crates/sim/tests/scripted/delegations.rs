@@ -21,7 +21,7 @@ fn delegated() -> (Story, LockId, Address) {
     for value in 1..=4 {
         before = written_back_bytes(&story);
         story.writes(1, lock, x, value);
-        story.meet(&[1]);
+        story.meet_afresh(&[1]);
     }
     assert_eq!(written_back_bytes(&story), before, "the last barrier wrote nothing back");
     (story, lock, x)
@@ -127,7 +127,7 @@ fn other_workers_barriers_do_not_starve_a_reader_of_a_delegated_page() {
     story.cut(3, 2);
     let reader = story.blocks(2, async move |t| t.get(x).await);
     story.writes(1, lock, x, 5);
-    story.meet(&[1]);
+    story.meet_afresh(&[1]);
     story.world.mend();
     story.cut(2, 3);
     story.world.run_for(TIMEOUT / 2);

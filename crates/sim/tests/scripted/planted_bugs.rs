@@ -12,6 +12,7 @@ macro_rules! catches {
 }
 
 use crate::ahead::*;
+use crate::deferred::*;
 use crate::loans::*;
 use crate::meshes::*;
 use crate::neighbours::*;
@@ -32,6 +33,15 @@ catches! {
     overtaken_loan: OvertakenLoanKept by a_page_that_a_borrower_passes_on_is_dropped_if_its_owner_s_notice_overtakes_it,
     dead_debtor: DebtDiesWithItsWorker by a_node_pays_the_debt_of_a_worker_that_is_killed_at_its_seat,
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
+    unheard_write: HorizonIgnored by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
+    early_round: RoundUnderWayTrusted by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
+    silent_token: TokenLeavesOwedRangesBehind by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
+    broken_chain: HeardRangesNotPassedOn by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
+    untold_team: WithheldOnlyFromTheHolder by a_team_sees_what_another_has_published_before_one_member_s_lock,
+    unowed_lock: NeighboursLocksNotOwed by a_team_passes_on_what_it_has_heard_of_from_a_neighbour,
+    early_publication: PublicationLeavesRoundDeferred by a_publication_waits_for_the_round_that_its_team_has_deferred,
+    lost_past: DeferredRoundLostWithItsEpoch by word_of_a_deferred_round_is_not_lost_with_its_token,
+    hasty_sample: SampledOnce by a_seated_team_comes_to_own_only_what_it_keeps_rewriting,
     stale_seat: SeatIgnoresInvalidations by a_member_passes_on_what_another_barrier_has_shown_it,
     overtaken_halo: MeshOvertakesUpdates by only_the_node_that_lacks_its_halo_waits_for_it,
     forgotten_borrower: MeshForgetsOtherBorrowers by all_wait_for_a_borrower_outside_the_mesh,

@@ -215,7 +215,13 @@ impl Story {
             t.lock(own).await;
             t.unlock(own).await;
         });
-        self.meet(workers);
+        self.meet_afresh(workers);
+    }
+
+    /// These workers meet at a barrier that is new, so they have no seat on which to defer a round.
+    pub fn meet_afresh(&mut self, workers: &[u32]) {
+        let (address, instance) = (Address(u64::MAX), self.world.tally().barriers);
+        self.meet_at(Barrier::At { address, count: workers.len() as u32, instance }, workers);
     }
 
     /// A worker waits until it is told that another has died.

@@ -7,11 +7,13 @@
 
 mod ahead;
 mod bias;
+mod past;
 mod write_back;
 
 use super::sections::Sections;
 use super::token::{NewBytes, Token};
 use crate::context::Context;
+use crate::types::past::DirtyRanges;
 use crate::wire::ToLockUser;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
@@ -81,6 +83,8 @@ pub(crate) struct LockUser {
     /// Mutexes that have been used with a condition variable, so that their unlocks publish.
     publishing: FxHashSet<LockId>,
     ahead: ahead::Ahead,
+    /// Saved writes that barriers on seats have passed on, without the round that would write them back.
+    owed: DirtyRanges,
     /// Sections write the page that their mutex lies on. It is then fetched while a new lock's token is on its way.
     mutex_page_writes: Habit,
     /// Sections take a lock that this node took a short while ago. Tokens then stay until another node asks.
@@ -151,7 +155,9 @@ impl LockUser {
     ) -> LockEvent {
         let token = self.token(lock);
         match message {
-            ToLockUser::Token { lock_update, keep } => {
+            ToLockUser::Token { lock_update, keep, past } => {
+                cx.rounds.were_deferred |= !past.published.0.is_empty();
+                token.past = past;
                 token.handle_token(lock, lock_update, keep, &mut merge, cx)
             }
             ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, &mut merge, cx),
@@ -218,6 +224,7 @@ impl LockUser {
         };
         let shown = token.clock();
         self.note_turn(lock, cx);
+        self.learn_horizon(holder, lock, cx);
         self.sections(holder).begin(lock, shown, publishing);
         Some(grant)
     }

@@ -3,6 +3,7 @@
 use crate::page::Fault;
 use crate::types::call::{Outcome, Question, Start};
 use crate::types::job::Exit;
+use crate::types::past::RoundNumber;
 use crate::wire::RequestId;
 use crate::wire::request::Request;
 use crate::{LockId, WorkerId};
@@ -23,6 +24,8 @@ pub(super) enum Task {
         /// The rounds that had begun when it was asked for.
         round: u64,
     },
+    /// For a round, before this request can be begun.
+    Round(RoundNumber, Box<Request>),
     Acquire(LockId),
     Release(Release),
     Save(LockId, Clock),

@@ -74,6 +74,7 @@ impl Agent {
         else {
             return;
         };
+        self.pages.withhold(holder, self.locks.published_before(lock), cx);
         let pages = self.pages.begin_section(holder, lock, &predicted, cx);
         let bias = if publishing { None } else { self.grant_bias(holder, lock, cx) };
         self.reply(holder, Ok(Answer::Done), Done { predicted, bias, awaited, publishing, ..pages }, cx);
@@ -111,6 +112,7 @@ impl Agent {
     /// Makes a worker's release, lets the next worker in, and gives the clock that must be saved.
     pub(super) fn commit(&mut self, worker: WorkerId, release: Release, cx: &mut Context) -> Clock {
         let Release { lock, changes, keep, .. } = release;
+        self.locks.pass_on_past(worker, lock, self.pages.withheld(worker), cx);
         let clock = self.locks.commit(worker, (lock, changes, keep), merge_into(&mut self.pages), cx);
         if !keep {
             self.advance_lock(lock, cx);

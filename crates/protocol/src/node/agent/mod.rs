@@ -12,6 +12,7 @@ mod meshes;
 mod pages;
 mod questions;
 mod requests;
+mod rounds;
 mod spawns;
 mod sweep;
 mod warnings;
@@ -227,6 +228,10 @@ impl Agent {
             self.pages.rewrite(worker, range, *after, *round, cx);
         }
         let (outcome, done) = match task {
+            Task::Round(round, request) if self.await_round(round, cx) => {
+                self.begin_task(worker, *request, cx);
+                return Continue(std::mem::take(&mut self.client(worker).task));
+            }
             Task::Fault(ref fault) => match self.pages.fault(worker, fault, self.locks.held_by(worker), cx) {
                 Some(done) => (Ok(Answer::Done), done),
                 None => return Break(Some(task)),
@@ -263,7 +268,10 @@ impl Agent {
                 self.condvars.dequeue(worker, cx);
                 return Continue(Task::Dequeue);
             }
-            Task::Dequeue if is_answered => (self.condvars.end_wait(worker), Done::default()),
+            Task::Dequeue if is_answered => {
+                self.locks.raise_horizon(worker, cx);
+                (self.condvars.end_wait(worker), Done::default())
+            }
             Task::Wake(outcome) if self.meshes.unseal(worker) => {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, Vec::new(), cx));
                 return Continue(Task::Idle);

@@ -173,6 +173,9 @@ impl Agent {
         seats: Vec<(Barrier, Seat)>,
         cx: &mut Context,
     ) {
+        if matches!(outcome, Ok(Answer::Joined(_)) | Err(_)) {
+            self.locks.raise_horizon(worker, cx);
+        }
         let client = self.client(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
@@ -215,6 +218,7 @@ impl Agent {
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
         self.clients.insert(worker, Client { floor: cx.time, task: Task::Wake(None), ..Client::default() });
         self.condvars.add_worker(worker);
+        self.locks.raise_horizon(worker, cx);
         cx.emit(Output::Start { worker, start });
         self.advance(worker, cx);
     }

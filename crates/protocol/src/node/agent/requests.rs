@@ -9,6 +9,7 @@ use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::request::{Done, Request, Within, WriteBack};
 use crate::wire::{Message, ToCondHome};
+use tracing::debug;
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
 const SIGSYS: i32 = 31;
@@ -57,7 +58,11 @@ impl Agent {
         self.advance_task(worker, cx);
     }
 
-    fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
+    pub(super) fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
+        if let Some(round) = self.round_before(worker, &request, cx) {
+            debug!(worker = worker.0, round = round.0, "a request waits for a round that was deferred");
+            return self.client(worker).task = Task::Round(round, Box::new(request));
+        }
         let client = self.clients.get_mut(&worker).expect("the worker is this node's");
         let publish = |occasion, write_back, sequel| {
             Task::Publish(Publication { occasion, write_back, within: Within::Anywhere, sequel })
@@ -113,12 +118,14 @@ impl Agent {
             }
             Request::Arrive { barrier, needs_round, passed, within, oldest } => {
                 self.barriers.unseat(worker, barrier, cx);
-                (client.oldest, client.needs_round) = (oldest, needs_round);
+                client.oldest = oldest;
                 // If there are locks to write back, the barrier's round does that.
                 let sequel = Sequel::Ask(Question::Barrier(barrier));
                 let (occasion, write_back) = (Occasion::Barrier { passed }, WriteBack::Nothing);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
+                self.client(worker).needs_round = needs_round || self.deferred_round(worker, cx).is_some();
             }
+            Request::DeferRound => self.defer_round(worker, cx),
             Request::Spawn { start, oldest } => {
                 client.oldest = oldest;
                 client.task =
@@ -134,6 +141,7 @@ impl Agent {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
             }
             Request::Alive(other) => {
+                self.locks.raise_horizon(worker, cx);
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Alive(!self.retired.contains_key(&other))), pages, cx);
             }
@@ -188,6 +196,7 @@ impl Agent {
             Request::Acquire { lock, .. } => !holds(*lock),
             Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.run_ahead => false,
             Request::Release { lock, .. } => holds(*lock),
+            Request::DeferRound => !self.locks.holds_any(worker),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),
             Request::Sleep => self.condvars.is_waiting(worker),
             _ => true,

@@ -16,6 +16,7 @@ pub use crate::lock::LockStatus;
 use crate::registry::Roster;
 use crate::replication::Startup;
 use crate::types::job::{Ending, Exit, Job};
+use crate::types::past::RoundNumber;
 use crate::types::view::View;
 use crate::wire::request::Request;
 use crate::wire::{
@@ -181,13 +182,16 @@ impl Engine {
         info!(epoch = view.epoch.0, members = view.members.len(), "entering an epoch");
         self.cx.view = view;
         self.cx.piggybacks = Default::default();
+        (self.cx.rounds.begun, self.cx.rounds.asked) =
+            (RoundNumber::start_of(self.cx.view.epoch), RoundNumber(0));
         self.parked.clear();
         self.cx.greet_joiners();
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
         self.post.enter(&mut self.cx);
-        self.cx.broadcast_once_synced(&Message::Reported { facts: self.agent.facts() });
+        let (facts, were_rounds_deferred) = (self.agent.facts(), self.cx.rounds.were_deferred);
+        self.cx.broadcast_once_synced(&Message::Reported { facts, were_rounds_deferred });
         for (from, epoch, message) in std::mem::take(&mut self.early) {
             self.admit(from, epoch, message);
         }
@@ -285,7 +289,9 @@ impl Engine {
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
             Message::Entered(_) | Message::Disk(_) => {}
-            Message::Reported { facts } => home.handle_report(from, facts, cx),
+            Message::Reported { facts, were_rounds_deferred } => {
+                home.handle_report(from, facts, were_rounds_deferred, cx)
+            }
             Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
             Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
             Message::Cond(cond, request_id, message) => home.handle_cond(from, cond, request_id, message, cx),
@@ -322,9 +328,11 @@ impl Engine {
                 cx.time = cx.time.max(time);
                 cx.low_watermark = cx.low_watermark.max(low_watermark);
                 cx.counters.rounds += 1;
+                cx.rounds.begun = cx.rounds.begun.next();
                 agent.begin_round();
                 home.begin_round();
             }
+            FromCoordinator::RoundOver(round) => agent.handle_round_over(round, cx),
             FromCoordinator::Settled => {
                 home.handle_settled(cx);
                 // With `--data` they have waited until now, when all that was restored is in its pages.

@@ -4,7 +4,7 @@
 //! is taken back still counts until the worker's next request.
 
 use super::PageUser;
-use super::block::CachedBlock;
+use super::block::{CachedBlock, Reader};
 use super::publish::Publication;
 use super::samples::Samples;
 use super::streaks::Streaks;
@@ -12,6 +12,7 @@ use super::strides::Strides;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
+use crate::types::past::DirtyRanges;
 use crate::wire::request::Done;
 use lockclock_memory::{Block, Page, PageSet};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -45,6 +46,8 @@ pub(super) struct Account {
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
     pub strides: Strides,
+    /// Pages that it may not have until a round is over.
+    withheld: DirtyRanges,
 }
 
 impl Account {
@@ -81,11 +84,15 @@ impl Accounts {
     /// Has every worker that has some of these pages look at their block when it next synchronises.
     pub fn outdate(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
         for reader in cached.readers.iter_mut().filter(|reader| !(reader.granted & pages).is_empty()) {
-            if !std::mem::replace(&mut reader.is_outdated, true) {
-                let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
-                self.newly_outdated.extend(outdated.is_empty().then_some(reader.worker));
-                outdated.push(block);
-            }
+            self.outdate_reader(block, reader);
+        }
+    }
+
+    fn outdate_reader(&mut self, block: Block, reader: &mut Reader) {
+        if !std::mem::replace(&mut reader.is_outdated, true) {
+            let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
+            self.newly_outdated.extend(outdated.is_empty().then_some(reader.worker));
+            outdated.push(block);
         }
     }
 
@@ -120,6 +127,7 @@ impl PageUser {
         done: &mut Done,
         cx: &mut Context,
     ) {
+        let pages = pages & !self.withheld(worker).within(block, &cx.rounds);
         if pages.is_empty() {
             return;
         }
@@ -143,6 +151,31 @@ impl PageUser {
         done.granted.extend((!(pages & !had).is_empty()).then_some((block, pages, access)));
         self.accounts.outdate(block, cached, pages & !cached.ready());
         self.recharge(block, cx);
+    }
+
+    pub fn withheld(&mut self, worker: WorkerId) -> &DirtyRanges {
+        &self.accounts.of(worker).withheld
+    }
+
+    /// These pages may lack saved writes that a worker must see, so it is to give them up as if they were stale.
+    pub fn withhold(&mut self, worker: WorkerId, ranges: &DirtyRanges, cx: &Context) {
+        if ranges.pending(&cx.rounds).next().is_none() {
+            return;
+        }
+        let account = self.accounts.of(worker);
+        account.withheld.forget_clean(&cx.rounds);
+        let add =
+            |has_grown, range: &_| account.withheld.add(Clone::clone(range), &cx.job.limits) | has_grown;
+        if ranges.pending(&cx.rounds).fold(false, add) {
+            let is_withheld = |block: &Block| !account.withheld.within(*block, &cx.rounds).is_empty();
+            let blocks: BTreeSet<Block> = account.blocks.iter().copied().filter(is_withheld).collect();
+            for block in blocks {
+                let readers = self.blocks.get_mut(&block).into_iter().flat_map(|cached| &mut cached.readers);
+                readers
+                    .filter(|it| it.worker == worker)
+                    .for_each(|it| self.accounts.outdate_reader(block, it));
+            }
+        }
     }
 
     /// The part of an answer that takes pages back. Unless the worker is `synchronising`, it keeps its stale pages
@@ -174,7 +207,8 @@ impl PageUser {
     /// Pages that have become ready again stay with the worker, which finds their new bytes in the image.
     fn take_stale(&mut self, worker: WorkerId, block: Block, cx: &mut Context) -> PageSet {
         let Some(cached) = self.blocks.get_mut(&block) else { return PageSet::NONE };
-        let kept = cached.ready() & !cached.subscription.unproven();
+        let withheld = self.accounts.of(worker).withheld.within(block, &cx.rounds);
+        let kept = cached.ready() & !cached.subscription.unproven() & !withheld;
         let reader = cached.reader(worker);
         let stale = reader.granted & !kept;
         (reader.granted, reader.lingering) = (reader.granted & kept, reader.lingering | stale);

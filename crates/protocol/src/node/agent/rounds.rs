@@ -1,0 +1,82 @@
+//! Rounds that a team on a seat has [deferred](crate::types::past), and the requests that must wait for them after all.
+//!
+//! Why it is safe. The pages that a token names as published are *withheld* from its holder, and from every team that the holder
+//! then meets on a seat. They are taken back like stale ones, and granted again only once their round is over. A worker
+//! waits for all such rounds before it can be heard by any way other than a token.
+
+use super::Agent;
+use super::client::Task;
+use crate::WorkerId;
+use crate::context::Context;
+use crate::types::call::{Answer, Question, Refusal};
+use crate::types::past::RoundNumber;
+use crate::wire::ToCoordinator;
+use crate::wire::request::{Request, WriteBack};
+use lockclock_memory::Page;
+use tracing::debug;
+
+impl Agent {
+    /// A worker that has used locks wants to meet its team on a seat.
+    pub(super) fn defer_round(&mut self, worker: WorkerId, cx: &mut Context) {
+        let is_deferred = self.locks.defer_round(worker, cx);
+        debug!(worker = worker.0, is_deferred, "a worker that has used locks comes to its seat");
+        let withheld = self.pages.withheld(worker).clone();
+        for member in self.team_of(worker).into_iter().filter(|_| is_deferred) {
+            planted::bug!(WithheldOnlyFromTheHolder => continue);
+            self.pages.withhold(member, &withheld, cx);
+            // Each must come for the node's time, so that what it writes is stamped later than what it has been shown.
+            self.barriers.note_stale_pages(member, cx);
+        }
+        let pages = self.pages.take_back(worker, true, cx);
+        self.reply(worker, if is_deferred { Ok(Answer::Done) } else { Err(Refusal::Busy) }, pages, cx);
+    }
+
+    /// The last round that has been deferred and concerns what a worker may have seen, unless it is over.
+    pub(super) fn deferred_round(&mut self, worker: WorkerId, cx: &Context) -> Option<RoundNumber> {
+        let all = [self.locks.owed(), self.pages.withheld(worker)];
+        all.into_iter().filter_map(|ranges| ranges.round_for(Page(0)..Page::END, &cx.rounds)).max()
+    }
+
+    /// The round that must be over before a request can be begun.
+    pub(super) fn round_before(
+        &mut self,
+        worker: WorkerId,
+        request: &Request,
+        cx: &Context,
+    ) -> Option<RoundNumber> {
+        let pages = match request {
+            Request::Fetch { page, .. } => *page..page.next(),
+            Request::Rewrite { range, .. } => range.start.page()..range.end.page().next(),
+            Request::Publish { write_back: WriteBack::Used { except: None }, .. }
+            | Request::Spawn { .. }
+            | Request::Signal { .. }
+            | Request::Ask { question: Question::Leave { .. }, .. } => {
+                planted::bug!(PublicationLeavesRoundDeferred => return None);
+                return self.deferred_round(worker, cx);
+            }
+            _ => return None,
+        };
+        self.pages.withheld(worker).round_for(pages, &cx.rounds)
+    }
+
+    /// Asks for a round, unless that has been done, and tells whether it is over.
+    pub(super) fn await_round(&mut self, round: RoundNumber, cx: &mut Context) -> bool {
+        if round > cx.rounds.over.max(cx.rounds.asked) {
+            cx.rounds.asked = round;
+            cx.tell_coordinator(ToCoordinator::NeedRound(round));
+        }
+        round <= cx.rounds.over
+    }
+
+    pub fn handle_round_over(&mut self, round: RoundNumber, cx: &mut Context) {
+        cx.rounds.over = cx.rounds.over.max(round);
+        if cx.rounds.asked > RoundNumber::default() {
+            let waiting = self.clients.iter().filter(|(_, client)| matches!(client.task, Task::Round(..)));
+            waiting
+                .map(|(&worker, _)| worker)
+                .collect::<Vec<_>>()
+                .into_iter()
+                .for_each(|it| self.advance(it, cx));
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! Rounds that a team on a seat defers. Workers 2 and 3 are on machine 1, and 4 and 5 on machine 2.
+
+use crate::story::{Story, read};
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use lockclock_protocol::job::OnFailure;
+use lockclock_sim::program::Patience;
+
+struct Scene {
+    story: Story,
+    /// A word that every worker has read, and its lock.
+    x: Address,
+    lock: LockId,
+    /// Two more of each, on other pages.
+    flags: [(LockId, Address); 2],
+}
+
+impl Scene {
+    /// Both teams are seated, and have heard nothing since.
+    fn new(on_failure: OnFailure) -> Self {
+        let mut story = Story::in_pairs(on_failure);
+        let (x, pages) = (story.page_at(&[3]), [story.page_at(&[0]), story.page_at(&[4])]);
+        let lock = story.lock_at(&[0], x);
+        let flags = pages.map(|page| (story.lock_at(&[3], page), page));
+        story.seat(&[2, 3]);
+        story.seat(&[4, 5]);
+        for _ in 0..2 {
+            story.meet_with_round(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]);
+        }
+        (0..10).for_each(|worker| assert_eq!(story.gets(worker, x), 0));
+        Self { story, x, lock, flags }
+    }
+
+    /// Worker 2 saves `x`, and its team's barrier publishes that without a round.
+    fn publish_x(&mut self) {
+        self.story.writes(2, self.lock, self.x, 5);
+        self.story.meet_on_seat(&[2, 3]);
+    }
+
+    fn tell(&mut self, flag: usize, from: u32, to: u32) {
+        let (lock, at) = self.flags[flag];
+        self.story.writes(from, lock, at, 1);
+        assert_eq!(self.story.reads(to, lock, at), 1);
+    }
+}
+
+#[test]
+fn teams_that_take_turns_at_a_queue_need_no_round() {
+    let Scene { mut story, x, lock, .. } = Scene::new(OnFailure::Continue);
+    let rounds = story.total(|it| it.rounds);
+    for (shot, team) in (1..=20).zip([[2, 3], [4, 5]].iter().cycle()) {
+        story.writes(team[0], lock, x, shot);
+        story.meet_on_seat(team);
+        assert_eq!(story.gets(team[1], x), shot);
+    }
+    assert_eq!(story.total(|it| it.rounds), rounds);
+}
+
+#[test]
+pub fn what_a_seat_has_published_is_seen_through_a_chain_of_other_locks() {
+    let mut scene = Scene::new(OnFailure::Continue);
+    scene.publish_x();
+    scene.tell(0, 3, 6);
+    scene.tell(1, 6, 8);
+
+    assert_eq!(scene.story.gets(8, scene.x), 5);
+}
+
+#[test]
+pub fn a_team_sees_what_another_has_published_before_one_member_s_lock() {
+    let mut scene = Scene::new(OnFailure::Stop);
+    scene.publish_x();
+    scene.tell(0, 3, 4);
+    scene.story.meet_on_seat(&[4, 5]);
+
+    assert_eq!(scene.story.gets(5, scene.x), 5);
+}
+
+#[test]
+pub fn a_team_passes_on_what_it_has_heard_of_from_a_neighbour() {
+    let mut scene = Scene::new(OnFailure::Stop);
+    let (shared, at) = scene.flags[0];
+    scene.story.seat(&[3]);
+    scene.story.writes(2, scene.lock, scene.x, 5);
+    scene.story.does(2, async move |t| t.lock(shared).await);
+    let neighbour = scene.story.blocks(3, async move |t| read(&t, shared, at).await);
+    scene.story.does(2, async move |t| t.unlock(shared).await);
+    scene.story.finishes(neighbour);
+    scene.story.meet_on_seat(&[3]);
+    scene.tell(1, 3, 6);
+
+    assert_eq!(scene.story.gets(6, scene.x), 5);
+}
+
+#[test]
+pub fn a_publication_waits_for_the_round_that_its_team_has_deferred() {
+    let mut scene = Scene::new(OnFailure::Stop);
+    scene.publish_x();
+    let (lock, at) = scene.flags[0];
+    scene
+        .story
+        .does(3, async |t| t.call(Call::Publish, Patience::Endless).await)
+        .expect("it is never refused");
+    scene.story.reads(6, lock, at);
+
+    assert_eq!(scene.story.gets(6, scene.x), 5);
+}
+
+#[test]
+pub fn a_barrier_with_another_node_makes_up_for_a_deferred_round() {
+    let mut scene = Scene::new(OnFailure::Stop);
+    scene.publish_x();
+    scene.story.meet(&[3, 6]);
+
+    assert_eq!(scene.story.gets(6, scene.x), 5);
+}
+
+#[test]
+pub fn word_of_a_deferred_round_is_not_lost_with_its_token() {
+    for machine in [1, 3, 4] {
+        let mut scene = Scene::new(OnFailure::Continue);
+        scene.publish_x();
+        let (lock, at) = scene.flags[0];
+        scene.story.writes(3, lock, at, 1);
+        scene.story.crash(machine);
+        let epoch = scene.story.view().epoch;
+        scene.story.until("the view changes", |world| {
+            world.nodes().any(|(_, it)| it.view().is_some_and(|it| it.epoch > epoch))
+        });
+        let x = scene.x;
+        let seen = scene.story.does(4, async move |t| (read(&t, lock, at).await, t.get(x).await));
+
+        assert_eq!(seen, (1, 5));
+    }
+}
+
+#[test]
+pub fn a_seated_team_comes_to_own_only_what_it_keeps_rewriting() {
+    let mut story = Story::in_pairs(OnFailure::Continue);
+    let (steady, seldom) = (story.page_at(&[3]), story.page_at(&[4]));
+    story.seat(&[2, 3]);
+    for step in 1..=90 {
+        story.does(2, async move |t| {
+            t.set(steady, step).await;
+            t.set(seldom, step / 5 + 1).await;
+        });
+        story.settle();
+        story.meet_on_seat(&[2, 3]);
+    }
+
+    assert_eq!(story.total(|it| it.pages_claimed), 1);
+}
