@@ -29,6 +29,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Pages that a node owns, lends and yields](87-owned-pages.md)
 - [One barrier](88-one-barrier.md)
 - [Teams that share cores take turns](89-teams-take-turns.md)
+- [Deferring a round](92-deferring-a-round.md)
 
 ## Locks
 

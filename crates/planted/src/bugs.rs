@@ -15,7 +15,7 @@ pub enum Bug {
     /// A round that has already begun counts as writing back what is saved now.
     RoundUnderWayTrusted,
     /// A barrier's round is deferred, though a member has heard of saved writes that its node lacks.
-    HorizonIgnored,
+    HeardWritesIgnored,
     /// A deferred round passes on its members' locks, and not those that they have heard of from neighbours.
     NeighboursLocksNotOwed,
     /// A release does not name the published writes that its worker has only heard of.

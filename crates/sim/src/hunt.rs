@@ -42,7 +42,7 @@ const LEFT_TO_STORIES: [Bug; 16] = [
     Bug::DeferredRoundLostWithItsEpoch,
     Bug::FlushMissesPostedReleases,
     Bug::HeardRangesNotPassedOn,
-    Bug::HorizonIgnored,
+    Bug::HeardWritesIgnored,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,

@@ -23,9 +23,9 @@ pub(super) struct Sections {
     pub held: Vec<Held>,
     pub guesses: Guesses,
     /// The round that writes back the saved writes which it has only heard of.
-    pub horizon: RoundNumber,
+    pub needed_round: RoundNumber,
     /// The same for those that its neighbours have been shown, which are in this node's pages.
-    pub local_horizon: RoundNumber,
+    pub local_needed_round: RoundNumber,
     /// Locks whose bytes it has met since its last publication.
     used: FxHashSet<LockId>,
     /// The publishing mutexes among them.
@@ -93,7 +93,7 @@ impl Sections {
 
     /// A barrier has written back every lock, or its node has taken that on.
     pub fn pass_barrier(&mut self) {
-        (self.horizon, self.local_horizon) = Default::default();
+        (self.needed_round, self.local_needed_round) = Default::default();
         self.used.clear();
         self.used_publishing.retain(|&lock| self.held.iter().any(|held| held.lock == lock));
     }

@@ -276,8 +276,8 @@ impl Token {
     /// The past that leaves with the token.
     fn take_past(&mut self, lock: LockId, cx: &Context) -> CausalPast {
         let (mut past, local) = (std::mem::take(&mut self.past), std::mem::take(&mut self.local_past));
-        planted::bug!(TokenLeavesOwedRangesBehind => let local = CausalPast { horizon: local.horizon, ..CausalPast::default() });
-        past.add(lock, local.horizon, &local.published, &cx.rounds, &cx.job.limits);
+        planted::bug!(TokenLeavesOwedRangesBehind => let local = CausalPast { needed_round: local.needed_round, ..CausalPast::default() });
+        past.add(lock, local.needed_round, &local.published, &cx.rounds, &cx.job.limits);
         past
     }
 

@@ -124,7 +124,7 @@ impl DirtyRanges {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CausalPast {
     /// The round that writes back those which no barrier has passed on. The next holder's barrier must show them.
-    pub horizon: RoundNumber,
+    pub needed_round: RoundNumber,
     /// Where those lie that a barrier has passed on. The next holder must see them at once.
     pub published: DirtyRanges,
 }
@@ -134,12 +134,12 @@ impl CausalPast {
     pub(crate) fn add(
         &mut self,
         lock: LockId,
-        horizon: RoundNumber,
+        needed_round: RoundNumber,
         published: &DirtyRanges,
         rounds: &Rounds,
         limits: &Limits,
     ) {
-        self.horizon = self.horizon.max(horizon);
+        self.needed_round = self.needed_round.max(needed_round);
         self.published.forget_clean(rounds);
         for range in published.pending(rounds).filter(|range| range.lock != Some(lock)) {
             self.published.add(range.clone(), limits);

@@ -33,7 +33,7 @@ catches! {
     overtaken_loan: OvertakenLoanKept by a_page_that_a_borrower_passes_on_is_dropped_if_its_owner_s_notice_overtakes_it,
     dead_debtor: DebtDiesWithItsWorker by a_node_pays_the_debt_of_a_worker_that_is_killed_at_its_seat,
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
-    unheard_write: HorizonIgnored by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
+    unheard_write: HeardWritesIgnored by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
     early_round: RoundUnderWayTrusted by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
     silent_token: TokenLeavesOwedRangesBehind by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
     broken_chain: HeardRangesNotPassedOn by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,

@@ -224,7 +224,7 @@ impl LockUser {
         };
         let shown = token.clock();
         self.note_turn(lock, cx);
-        self.learn_horizon(holder, lock, cx);
+        self.learn_past(holder, lock, cx);
         self.sections(holder).begin(lock, shown, publishing);
         Some(grant)
     }

@@ -1,7 +1,7 @@
 //! Keeping the [causal past](crate::types::past) of a node's workers and tokens.
 //!
 //! Why it is safe. A saved write happens before a worker either under a lock that one of this node's workers has used, or by way of
-//! another node. The first kind is in this node's pages. The second raises the worker's horizon, and a worker whose horizon
+//! another node. The first kind is in this node's pages. The second raises the worker's needed round, and a worker whose needed round
 //! is not over defers nothing. What a deferred round would have passed on is *owed* by the node: every release made here names
 //! it from then on, and any other publication waits for that round.
 
@@ -14,18 +14,18 @@ use std::collections::BTreeSet;
 
 impl LockUser {
     /// A worker has heard from others by some way that carries no summary, so it may know of any saved write.
-    pub fn raise_horizon(&mut self, worker: WorkerId, cx: &Context) {
-        self.sections(worker).horizon = cx.rounds.covering();
+    pub fn assume_all_heard(&mut self, worker: WorkerId, cx: &Context) {
+        self.sections(worker).needed_round = cx.rounds.covering();
     }
 
     /// Lets a worker's next barrier do without a round, if this node has every saved write that the worker must be shown.
     pub fn defer_round(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
-        planted::bug!(HorizonIgnored => self.sections(worker).horizon = RoundNumber::default());
-        let Sections { horizon, local_horizon, .. } = *self.sections(worker);
-        if horizon > cx.rounds.over {
+        planted::bug!(HeardWritesIgnored => self.sections(worker).needed_round = RoundNumber::default());
+        let Sections { needed_round, local_needed_round, .. } = *self.sections(worker);
+        if needed_round > cx.rounds.over {
             return false;
         }
-        let has_heard_neighbours = local_horizon > cx.rounds.over;
+        let has_heard_neighbours = local_needed_round > cx.rounds.over;
         planted::bug!(NeighboursLocksNotOwed => let has_heard_neighbours = false);
         let heard = self.sections.iter().filter(|&(&other, _)| other == worker || has_heard_neighbours);
         let locks: BTreeSet<LockId> = heard.flat_map(|(_, sections)| sections.not_written_back()).collect();
@@ -54,17 +54,18 @@ impl LockUser {
     pub fn pass_on_past(&mut self, worker: WorkerId, lock: LockId, published: &DirtyRanges, cx: &Context) {
         let sections = self.sections.entry(worker).or_default();
         let local =
-            if sections.has_used_another(lock) { cx.rounds.covering() } else { sections.local_horizon };
+            if sections.has_used_another(lock) { cx.rounds.covering() } else { sections.local_needed_round };
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
         token.local_past.add(lock, local, &self.owed, &cx.rounds, &cx.job.limits);
         planted::bug!(HeardRangesNotPassedOn => let published = &DirtyRanges::default());
-        token.past.add(lock, sections.horizon, published, &cx.rounds, &cx.job.limits);
+        token.past.add(lock, sections.needed_round, published, &cx.rounds, &cx.job.limits);
     }
 
     /// A worker has been granted a lock. A token's past is lost with its epoch, so the next round stands in for that.
-    pub(super) fn learn_horizon(&mut self, worker: WorkerId, lock: LockId, cx: &Context) {
+    pub(super) fn learn_past(&mut self, worker: WorkerId, lock: LockId, cx: &Context) {
         let (token, sections) = (&self.tokens[&lock], self.sections.entry(worker).or_default());
-        sections.horizon = sections.horizon.max(token.past.horizon).max(RoundNumber::start_of(cx.view.epoch));
-        sections.local_horizon = sections.local_horizon.max(token.local_past.horizon);
+        sections.needed_round =
+            sections.needed_round.max(token.past.needed_round).max(RoundNumber::start_of(cx.view.epoch));
+        sections.local_needed_round = sections.local_needed_round.max(token.local_past.needed_round);
     }
 }

@@ -269,7 +269,7 @@ impl Agent {
                 return Continue(Task::Dequeue);
             }
             Task::Dequeue if is_answered => {
-                self.locks.raise_horizon(worker, cx);
+                self.locks.assume_all_heard(worker, cx);
                 (self.condvars.end_wait(worker), Done::default())
             }
             Task::Wake(outcome) if self.meshes.unseal(worker) => {

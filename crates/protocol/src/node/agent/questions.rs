@@ -174,7 +174,7 @@ impl Agent {
         cx: &mut Context,
     ) {
         if matches!(outcome, Ok(Answer::Joined(_)) | Err(_)) {
-            self.locks.raise_horizon(worker, cx);
+            self.locks.assume_all_heard(worker, cx);
         }
         let client = self.client(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
@@ -218,7 +218,7 @@ impl Agent {
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
         self.clients.insert(worker, Client { floor: cx.time, task: Task::Wake(None), ..Client::default() });
         self.condvars.add_worker(worker);
-        self.locks.raise_horizon(worker, cx);
+        self.locks.assume_all_heard(worker, cx);
         cx.emit(Output::Start { worker, start });
         self.advance(worker, cx);
     }

@@ -141,7 +141,7 @@ impl Agent {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
             }
             Request::Alive(other) => {
-                self.locks.raise_horizon(worker, cx);
+                self.locks.assume_all_heard(worker, cx);
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Alive(!self.retired.contains_key(&other))), pages, cx);
             }

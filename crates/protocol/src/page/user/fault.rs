@@ -130,6 +130,7 @@ impl PageUser {
             };
             let need = if block == home_block { page & !fault.can_have(cached) } else { PageSet::NONE };
             self.request(block, need, ahead, fault.may_borrow(), cx);
+            self.read_gaps(block, ahead, PageSet::NONE, cx);
             if fault.access() == Access::Write {
                 self.claim_borrowed(block, need | ahead, cx);
             }
@@ -152,6 +153,7 @@ impl PageUser {
         for start in stride.next_starts() {
             for (block, pages) in Block::covering(start..Page(start.0 + width).min(Page::END)) {
                 self.request(block, PageSet::NONE, pages, fault.may_borrow(), cx);
+                self.read_gaps(block, pages, PageSet::NONE, cx);
             }
         }
     }
