@@ -187,7 +187,7 @@ impl Coordinator {
                 self.roundless += 1;
                 if let Some(barrier) = barrier {
                     let team = replies.iter().map(|&(node, (worker, ..))| (node, worker)).collect();
-                    let is_plain = needed == 0 && !self.arrivals.has_waiters(barrier);
+                    let is_plain = needed == RoundNumber(0) && !self.arrivals.has_waiters(barrier);
                     self.founder.handle_meeting(barrier, team, is_plain, cx);
                 }
                 self.waiting_for(needed).map_or(&mut now, |round| &mut round.answers).extend(replies);

@@ -62,7 +62,7 @@ mod tests {
 
     /// The ticks that a message waits, if no packet comes.
     fn wait(piggybacks: &mut Piggybacks) -> usize {
-        piggybacks.add(PEER, Message::Reported { facts: 0 });
+        piggybacks.add(PEER, Message::Reported { facts: 0, were_rounds_deferred: false });
         std::iter::repeat_with(|| piggybacks.handle_tick()).take_while(Vec::is_empty).count()
     }
 
@@ -70,7 +70,7 @@ mod tests {
     fn they_wait_only_while_their_way_is_travelled() {
         let mut piggybacks = Piggybacks::default();
         assert_eq!(wait(&mut piggybacks), 0);
-        piggybacks.add(PEER, Message::Reported { facts: 0 });
+        piggybacks.add(PEER, Message::Reported { facts: 0, were_rounds_deferred: false });
         assert_eq!(piggybacks.board(NodeId(2)).count(), 0);
         assert_eq!(piggybacks.board(PEER).count(), 1);
         assert_eq!([(); 6].map(|()| wait(&mut piggybacks)), [2, 2, 2, 2, 0, 0]);

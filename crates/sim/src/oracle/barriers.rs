@@ -15,7 +15,7 @@ pub struct Barriers(BTreeMap<Barrier, Vec<Round>>);
 #[derive(Clone, Default)]
 pub struct Past {
     /// Any write. A barrier must show those of them that are saved.
-    heard: Knowledge,
+    pub heard: Knowledge,
     /// Those that a barrier within a node has published. An acquire must show them.
     pub published: Knowledge,
 }

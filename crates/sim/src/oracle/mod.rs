@@ -75,6 +75,8 @@ struct Worker {
     owed: Knowledge,
     /// What it passes on to whoever takes a lock after it.
     past: Past,
+    /// While it waits on a condition variable: what happened before every signal that could be the one to wake it.
+    signalled: Option<Knowledge>,
     /// The saved writes of those whom it was told are dead. Its barriers must show them.
     bequeathed: Knowledge,
     /// Since its last barrier it has met other workers in no other way, or only through locks.
@@ -301,6 +303,7 @@ impl Oracle {
         if !begun_alive {
             return;
         }
+        self.meet_signals(id, call);
         match call {
             &(Call::Unlock(lock) | Call::Wait { lock, publishes: true, .. }) => {
                 self.save_outer(id, lock, publishes);
@@ -392,7 +395,10 @@ impl Oracle {
                 self.worker_mut(id).past.learn(&past);
                 self.worker_mut(id).known.learn(&known);
             }
-            (&Question::Join(child), Err(Refusal::OwnerDead)) => self.reported_dead(child),
+            (&Question::Join(child), Err(Refusal::OwnerDead)) => {
+                self.reported_dead(child);
+                self.bequeath(child, id);
+            }
             _ => panic!("{id:?} asked {question:?} and got {outcome:?}"),
         }
     }
@@ -403,6 +409,8 @@ impl Oracle {
     }
 
     fn bequeath(&mut self, dead: WorkerId, heir: WorkerId) {
+        let heard = self.past_of(dead).heard.among(|batch| self.saved.has(batch));
+        self.worker_mut(heir).past.heard.learn(&heard);
         let batches = self.history.batches.iter().enumerate();
         for (batch, _) in batches.filter(|&(batch, it)| it.writer == dead && self.saved.has(batch)) {
             self.workers[heir.0 as usize].bequeathed.add(batch);
@@ -423,9 +431,31 @@ impl Oracle {
         }
     }
 
+    /// Pairs a wait or a signal that begins with the signals or waits that are under way on its condition variable.
+    fn meet_signals(&mut self, id: WorkerId, call: &Call) {
+        for other in self.workers().collect::<Vec<_>>() {
+            let (waiter, signaller) = match (call, self.worker(other).call.as_ref().map(|it| &it.call)) {
+                (Call::Wait { cond, .. }, Some(Call::Signal { cond: same, .. })) if cond == same => {
+                    (id, other)
+                }
+                (Call::Signal { cond, .. }, Some(Call::Wait { cond: same, .. })) if cond == same => {
+                    (other, id)
+                }
+                _ => continue,
+            };
+            let (heard, signalled) = (self.past_of(signaller).heard, &mut self.worker_mut(waiter).signalled);
+            *signalled =
+                Some(signalled.take().map_or(heard.clone(), |others| others.among(|it| heard.has(it))));
+        }
+    }
+
     fn wake(&mut self, id: WorkerId, cond: CondId, signalled: bool) {
         self.tally.waits += 1;
-        self.worker_mut(id).has_only_locked = false;
+        let (troubled, worker) = (self.troubled, self.worker_mut(id));
+        worker.has_only_locked = false;
+        if let Some(heard) = worker.signalled.take().filter(|_| signalled && !troubled) {
+            worker.past.heard.learn(&heard);
+        }
         if signalled && !self.troubled {
             let wakeups = self.wakeups.entry(cond).or_default();
             assert!(*wakeups > 0, "{id:?} woke from {cond:?} with no signal and no failure");
