@@ -34,7 +34,15 @@ impl Excerpts {
 
     /// Adds the part of a page that differs from `base`. Pages must come in order.
     pub fn add(&mut self, page: Page, base: &PageBytes, now: &PageBytes) {
-        let span = changed_span(base, now);
+        self.add_span(page, changed_span(base, now), now);
+    }
+
+    /// The same for all of a page.
+    pub fn add_whole(&mut self, page: Page, now: &PageBytes) {
+        self.add_span(page, 0..PAGE_SIZE, now);
+    }
+
+    fn add_span(&mut self, page: Page, span: Range<usize>, now: &PageBytes) {
         let start = ((page.0 % BLOCK_PAGES) as usize * PAGE_SIZE + span.start) as u32;
         match self.runs.last_mut() {
             _ if span.is_empty() => return,

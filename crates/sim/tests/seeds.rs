@@ -55,7 +55,8 @@ fn programs_finish_from_their_checkpoints() {
 #[test]
 fn programs_are_right_with_shrunk_limits() {
     for trial in [Trial::Noise, Trial::Faults, Trial::Disks] {
-        assert!(run_all_at(Scale::Shrunk, 100, trial).finished > 50);
+        let tally = run_all_at(Scale::Shrunk, 100, trial);
+        assert!(tally.finished > 50 && (tally.pages_kept > 0 || trial != Trial::Faults), "{tally:?}");
     }
 }
 

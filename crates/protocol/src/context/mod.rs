@@ -102,6 +102,8 @@ pub struct Counters {
     pub pages_yielded: u64,
     /// Pages that it sent to their readers, as their owner or as another reader.
     pub pages_lent: u64,
+    /// Changed pages that it sent to their keepers.
+    pub pages_kept: u64,
     /// Lent pages that it compared with their twins.
     pub pages_compared: u64,
     /// Blocks that it evicted to stay within `--cache`.
@@ -139,6 +141,8 @@ pub(crate) struct Context {
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
     pub piggybacks: Piggybacks,
+    /// From the start of an epoch until the job is settled, if it has keepers.
+    pub unreported_fills: Option<Vec<ShardId>>,
     pub pending: PendingRequests,
     /// A worker keeps its bias word for life, since it may look there at any time.
     pub bias_words: BTreeMap<WorkerId, BiasWord>,
@@ -160,6 +164,7 @@ impl Context {
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             piggybacks: Piggybacks::default(),
+            unreported_fills: None,
             pending: PendingRequests::default(),
             bias_words: BTreeMap::new(),
         }
@@ -269,6 +274,23 @@ impl Context {
     /// Whether the job's data is still wanted after a worker's death: by the others, or by a later job.
     pub fn outlives_workers(&self) -> bool {
         self.job.on_failure == OnFailure::Continue || self.log_writer.is_some()
+    }
+
+    /// Whether such a job lets a halo's reader stand for its second copy. A spare is not on disk, nor within `--cache`.
+    pub fn has_keepers(&self) -> bool {
+        self.outlives_workers()
+            && self.log_writer.is_none()
+            && self.job.copies <= 2
+            && self.job.cache.is_none()
+    }
+
+    /// Tells the driver that a new copy is whole. Pages that had keepers must be back first, or the job would count as
+    /// repaired while they have one copy.
+    pub fn report_filled(&mut self, shard: ShardId) {
+        match &mut self.unreported_fills {
+            Some(fills) => fills.push(shard),
+            None => self.emit(Output::Filled { shard, epoch: self.view.epoch }),
+        }
     }
 
     pub fn is_founder(&self) -> bool {

@@ -42,7 +42,7 @@ impl Scratch {
                     .chain(delegated)
                     .all(|page| self.has(page))
             }
-            Op::Own(block, pages, _) => block.pages(*pages).all(|page| self.has(page)),
+            Op::Own(block, pages, ..) => block.pages(*pages).all(|page| self.has(page)),
             Op::Save(..) | Op::Forget(_) | Op::Mark => false,
         }
     }

@@ -20,7 +20,7 @@ use crate::{LockId, ShardId, WorkerId};
 use lockclock_memory::{Address, Block, Clock, PageSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -68,6 +68,15 @@ impl Store {
         self.blocks.get(&block).unwrap_or_else(|| &UNUSED)
     }
 
+    /// The blocks that have pages with a keeper, in order.
+    pub fn kept_blocks(&self) -> BTreeMap<Block, &HomeBlock> {
+        self.blocks
+            .iter()
+            .filter(|(_, stored)| !stored.kept().is_empty())
+            .map(|(&block, it)| (block, it))
+            .collect()
+    }
+
     pub fn dirty(&self) -> impl Iterator<Item = LockId> {
         self.dirty.iter().copied()
     }
@@ -82,8 +91,8 @@ impl Store {
                 let home_block = self.blocks.entry(write.block).or_default();
                 return Effect::Changed(home_block.write(seq, write, whole, &job.limits));
             }
-            Op::Own(block, pages, owner) => {
-                self.blocks.entry(*block).or_default().set_owner(seq, *block, *pages, Some(*owner));
+            Op::Own(block, pages, owner, keeper) => {
+                self.blocks.entry(*block).or_default().set_owner(seq, *block, *pages, Some(*owner), *keeper);
             }
             Op::Register(asks) => return Effect::Answered(self.registry.apply(asks, job)),
             Op::Mark => {}

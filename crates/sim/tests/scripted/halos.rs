@@ -1,4 +1,4 @@
-//! Halos in a job that outlives its workers, where they go by way of their homes.
+//! Halos in a job that outlives its workers. These change too little to have keepers, and so go by way of their homes.
 
 use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};

@@ -8,6 +8,7 @@ mod failures;
 mod found;
 mod golden;
 mod halos;
+mod keepers;
 mod loans;
 mod meshes;
 mod neighbours;

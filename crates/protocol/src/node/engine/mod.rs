@@ -184,6 +184,7 @@ impl Engine {
         self.cx.piggybacks = Default::default();
         (self.cx.rounds.begun, self.cx.rounds.asked) =
             (RoundNumber::start_of(self.cx.view.epoch), RoundNumber(0));
+        self.cx.unreported_fills = self.cx.has_keepers().then(Vec::new);
         self.parked.clear();
         self.cx.greet_joiners();
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
@@ -335,6 +336,7 @@ impl Engine {
             FromCoordinator::RoundOver(round) => agent.handle_round_over(round, cx),
             FromCoordinator::Settled => {
                 home.handle_settled(cx);
+                cx.unreported_fills.take().into_iter().flatten().for_each(|shard| cx.report_filled(shard));
                 // With `--data` they have waited until now, when all that was restored is in its pages.
                 agent.start_first_workers(cx);
             }

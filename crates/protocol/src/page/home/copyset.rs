@@ -1,13 +1,13 @@
 //! Which nodes have a block's homed pages, and so which pages one of them may claim.
 //!
 //! A node may claim a page that it has published three times with no other node writing it. In a job that outlives its
-//! workers the page could then be lost, so no other node may be using it at all. In other jobs once is enough
-//! for pages that were published whole, as reused memory is: they are as good as new, and may not change for a long time.
+//! workers the page could then be lost, so either no other node is using it at all, or one that reads it becomes its keeper.
+//! In other jobs once is enough for pages that were published whole, as reused memory is: they are as good as new, and may not change for a long time.
 
 use crate::context::Context;
 use crate::wire::ToPageUser;
 use crate::{NodeId, WorkerId};
-use lockclock_memory::{Block, PageSet};
+use lockclock_memory::{Block, EncodedDiff, PageSet};
 use smallvec::SmallVec;
 
 /// The pages that a node has published once, and twice, with no other node's use between.
@@ -20,29 +20,67 @@ struct Streak {
 }
 
 #[derive(Default)]
+struct Streaks(Vec<Streak>);
+
+impl Streaks {
+    fn interrupt(&mut self, pages: PageSet, except: Option<NodeId>) {
+        for streak in self.0.iter_mut().filter(|streak| Some(streak.writer) != except) {
+            (streak.once, streak.twice) = (streak.once & !pages, streak.twice & !pages);
+        }
+        self.0.retain(|streak| !streak.once.is_empty());
+    }
+
+    fn of(&mut self, writer: NodeId, stepper: Option<WorkerId>) -> &mut Streak {
+        let found = self.0.iter().position(|streak| (streak.writer, streak.stepper) == (writer, stepper));
+        let index = found.unwrap_or_else(|| {
+            self.0.push(Streak { writer, stepper, once: PageSet::NONE, twice: PageSet::NONE });
+            self.0.len() - 1
+        });
+        &mut self.0[index]
+    }
+
+    fn twice(&self, writer: NodeId) -> PageSet {
+        let streaks = self.0.iter().filter(|streak| streak.writer == writer);
+        streaks.fold(PageSet::NONE, |all, streak| all | streak.twice)
+    }
+}
+
+impl Streak {
+    /// Counts a publication, and gives the pages that it is at least the third of.
+    fn count(&mut self, pages: PageSet) -> PageSet {
+        let thrice = self.twice & pages;
+        self.twice |= self.once & pages;
+        self.once |= pages;
+        thrice
+    }
+}
+
+#[derive(Default)]
 pub(super) struct Copyset {
     /// The pages that each node has up to date.
     cachers: SmallVec<[(NodeId, PageSet); 1]>,
     /// The pages that each node has fetched and not yet said that it has done with. A notice does not end
     /// that: a worker keeps its old copy until it synchronises, and may write it.
     users: SmallVec<[(NodeId, PageSet); 1]>,
-    streaks: Vec<Streak>,
+    streaks: Streaks,
+    /// The same, but only of large publications that another node had to be told of.
+    halos: Streaks,
 }
 
 impl Copyset {
     pub fn enter(&mut self, cx: &Context) {
         self.cachers.retain(|(node, _)| cx.view.has(*node));
         self.users.retain(|(node, _)| cx.view.has(*node));
-        self.streaks.clear();
+        (self.streaks, self.halos) = Default::default();
     }
 
     pub fn list(&mut self, node: NodeId, pages: PageSet) {
-        for list in [&mut self.cachers, &mut self.users] {
-            match list.iter_mut().find(|(listed, _)| *listed == node) {
-                Some((_, had)) => *had |= pages,
-                None => list.push((node, pages)),
-            }
-        }
+        add(&mut self.cachers, node, pages);
+        self.list_user(node, pages);
+    }
+
+    pub fn list_user(&mut self, node: NodeId, pages: PageSet) {
+        add(&mut self.users, node, pages);
     }
 
     /// Lists the nodes that have borrowed some of these pages, so that they hear of the change of owner.
@@ -55,19 +93,13 @@ impl Copyset {
     /// These pages are owned, so no node has them up to date from here.
     pub fn unlist(&mut self, pages: PageSet) {
         self.cachers.iter_mut().for_each(|(_, cached)| *cached &= !pages);
-        self.break_streaks(pages, None);
-    }
-
-    fn break_streaks(&mut self, pages: PageSet, except: Option<NodeId>) {
-        for streak in self.streaks.iter_mut().filter(|streak| Some(streak.writer) != except) {
-            (streak.once, streak.twice) = (streak.once & !pages, streak.twice & !pages);
-        }
-        self.streaks.retain(|streak| !streak.once.is_empty());
+        self.streaks.interrupt(pages, None);
+        self.halos.interrupt(pages, None);
     }
 
     pub fn note_read(&mut self, reader: NodeId, pages: PageSet, cx: &Context) {
         if cx.outlives_workers() {
-            self.break_streaks(pages, Some(reader));
+            self.streaks.interrupt(pages, Some(reader));
         }
     }
 
@@ -101,40 +133,35 @@ impl Copyset {
         (writer, stepper): (NodeId, Option<WorkerId>),
         changed: PageSet,
         shared: PageSet,
-        are_whole: bool,
+        diff: &EncodedDiff,
         cx: &mut Context,
     ) -> PageSet {
         let shared = if cx.outlives_workers() { shared } else { PageSet::NONE };
-        self.break_streaks(changed, Some(writer));
-        self.break_streaks(shared, None);
-        let (streak, changed) = (self.streak(writer, stepper), changed & !shared);
-        if are_whole && !cx.outlives_workers() {
+        self.halos.interrupt(changed, Some(writer));
+        let is_dense = diff.len() >= diff.page_count() * cx.job.limits.kept_change_bytes;
+        let halos = if cx.has_keepers() && is_dense {
+            self.halos.of(writer, None).count(changed & shared)
+        } else {
+            PageSet::NONE
+        };
+        self.streaks.interrupt(changed, Some(writer));
+        self.streaks.interrupt(shared, None);
+        let (streak, changed) = (self.streaks.of(writer, stepper), changed & !shared);
+        if diff.is_whole() && !cx.outlives_workers() {
             (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed);
         }
         planted::bug!(OwnedTooSoon => (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed));
-        let thrice = streak.twice & changed;
-        streak.twice |= streak.once & changed;
-        streak.once |= changed;
+        let thrice = streak.count(changed);
         let twice = streak.twice & changed;
-        thrice & self.inquire(block, twice, writer, cx)
+        halos | (thrice & self.inquire(block, twice, writer, cx))
     }
 
     /// Lets a node that counts the rewrites itself claim these pages, for as long as no other uses them. Gives those that none does.
     pub fn watch(&mut self, block: Block, pages: PageSet, writer: NodeId, cx: &mut Context) -> PageSet {
         let unused = self.inquire(block, pages, writer, cx);
-        let streak = self.streak(writer, None);
+        let streak = self.streaks.of(writer, None);
         (streak.once, streak.twice) = (streak.once | unused, streak.twice | unused);
         unused
-    }
-
-    fn streak(&mut self, writer: NodeId, stepper: Option<WorkerId>) -> &mut Streak {
-        let found =
-            self.streaks.iter().position(|streak| (streak.writer, streak.stepper) == (writer, stepper));
-        let index = found.unwrap_or_else(|| {
-            self.streaks.push(Streak { writer, stepper, once: PageSet::NONE, twice: PageSet::NONE });
-            self.streaks.len() - 1
-        });
-        &mut self.streaks[index]
     }
 
     pub fn handle_using(&mut self, node: NodeId, pages: PageSet) {
@@ -179,8 +206,25 @@ impl Copyset {
 
     /// The written pages that a node may claim.
     pub fn claimable(&self, node: NodeId, cx: &Context) -> PageSet {
-        let streaks = self.streaks.iter().filter(|streak| streak.writer == node);
         let used = if cx.outlives_workers() { self.used_by_others(node) } else { PageSet::NONE };
-        streaks.fold(PageSet::NONE, |all, streak| all | streak.twice) & !used
+        self.streaks.twice(node) & !used
+    }
+
+    /// A reader on another machine that could keep some of these pages for their writer, with those pages.
+    pub fn find_keeper(&self, writer: NodeId, pages: PageSet, cx: &Context) -> Option<(NodeId, PageSet)> {
+        let (halos, machine) = (pages & self.halos.twice(writer), cx.job.machine_of_node(writer));
+        let is_apart = |&&(node, _): &&(NodeId, PageSet)| {
+            planted::bug!(KeeperOnSameMachine => return node != writer);
+            cx.job.machine_of_node(node) != machine
+        };
+        let readers = self.cachers.iter().filter(is_apart).map(|&(node, cached)| (node, cached & halos));
+        readers.filter(|(_, pages)| !pages.is_empty()).max_by_key(|(_, pages)| pages.len())
+    }
+}
+
+fn add(list: &mut SmallVec<[(NodeId, PageSet); 1]>, node: NodeId, pages: PageSet) {
+    match list.iter_mut().find(|(listed, _)| *listed == node) {
+        Some((_, had)) => *had |= pages,
+        None => list.extend((!pages.is_empty()).then_some((node, pages))),
     }
 }

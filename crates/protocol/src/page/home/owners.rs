@@ -49,6 +49,10 @@ impl Handovers {
                 let pages = wanted & stored.owned_by(owner);
                 self.recalled |= pages;
                 cx.tell_page_user(owner, block, ToPageUser::Recall(pages));
+            } else if let Some(keeper) = stored.keeper(page) {
+                let pages = wanted & stored.owned_by(owner) & stored.kept_by(keeper);
+                self.recalled |= pages;
+                cx.tell_page_user(keeper, block, ToPageUser::RecallSpares(owner, pages));
             } else {
                 self.refuse(page, owner, stored, cx);
             }
@@ -97,43 +101,46 @@ impl DirectoryEntry {
         stored.owned() | self.handovers.reserved
     }
 
-    /// Passes a fetch on to the owners of the pages that can be borrowed, and gives those pages.
+    /// Passes a fetch on to the owners of the pages that can be borrowed, and gives those pages. What another node reads
+    /// must have a second copy, if the job outlives its workers.
     pub(super) fn forward(
-        &self,
+        &mut self,
         block: Block,
         reader: NodeId,
         borrowing: Borrowing,
         stored: &HomeBlock,
         cx: &mut Context,
     ) -> PageSet {
-        let mut forwarded = PageSet::NONE;
+        let (mut forwarded, lendable) =
+            (PageSet::NONE, if cx.outlives_workers() { stored.kept() } else { PageSet::ALL });
         for (owner, owned) in stored.owners() {
-            let pages = borrowing.pages & owned & !self.handovers.in_transit();
+            let pages = borrowing.pages & owned & lendable & !self.handovers.in_transit();
             if !pages.is_empty() && owner != reader && cx.view.has(owner) {
                 cx.tell_page_user(owner, block, ToPageUser::Lend(reader, Borrowing { pages, ..borrowing }));
                 forwarded |= pages;
             }
         }
+        self.copyset.list_user(reader, forwarded);
         forwarded
     }
 
-    /// Reserves what it can of a claim on homed pages. Gives those pages, and the ones that nobody else has ever had.
+    /// Reserves what it can of a claim on homed pages. Gives those pages, the ones that nobody else has ever had,
+    /// and their keeper if they need one.
     pub(super) fn reserve(
         &mut self,
         heir: NodeId,
         pages: PageSet,
         stored: &HomeBlock,
         cx: &Context,
-    ) -> (PageSet, PageSet) {
+    ) -> (PageSet, PageSet, Option<NodeId>) {
         let unwritten = if cx.outlives_workers() { PageSet::NONE } else { stored.unwritten() };
         let up_to_date = self.copyset.cached_by(|node| node == heir);
-        let pages = pages
-            & up_to_date
-            & (unwritten | self.copyset.claimable(heir, cx))
-            & !stored.saved()
-            & !self.away(stored);
+        let free = pages & up_to_date & !stored.saved() & !self.away(stored);
+        let alone = free & (unwritten | self.copyset.claimable(heir, cx));
+        let (keeper, kept) = self.copyset.find_keeper(heir, free, cx).filter(|_| alone.is_empty()).unzip();
+        let pages = kept.unwrap_or(alone);
         self.handovers.reserved |= pages;
-        (pages, pages & unwritten & !self.copyset.used_by_others(heir))
+        (pages, pages & unwritten & !self.copyset.used_by_others(heir), keeper)
     }
 
     /// Reserves what it can of a claim on another node's pages, and asks that node for them. False if there is none.
@@ -146,7 +153,7 @@ impl DirectoryEntry {
         cx: &mut Context,
     ) -> bool {
         transfer.pages &= stored.owned_by(owner) & !self.handovers.in_transit() & !self.moves.twice;
-        let is_possible = !transfer.pages.is_empty() && cx.view.has(owner);
+        let is_possible = !transfer.pages.is_empty() && cx.view.has(owner) && !cx.outlives_workers();
         if is_possible {
             self.handovers.reserved |= transfer.pages;
             cx.tell_page_user(owner, block, ToPageUser::Yield(transfer));

@@ -22,6 +22,7 @@ mod merge;
 mod publish;
 mod read_ahead;
 mod samples;
+mod spares;
 mod spill;
 mod streaks;
 mod strides;
@@ -67,6 +68,7 @@ pub(crate) struct PageUser {
     vouched: Vec<Block>,
     /// The last few pages of which workers were given glimpses.
     glimpsed: VecDeque<Page>,
+    spares: FxHashMap<Page, spares::Spare>,
     /// For pages that are copied out of the image.
     buffer: Vec<PageBytes>,
 }
@@ -106,6 +108,7 @@ impl PageUser {
             ToPageUser::Inquiry => cx.tell_page_home(block, ToPageHome::Using(self.in_use(block))),
             ToPageUser::Claimed(claimed) => self.handle_claimed(block, &claimed, cx),
             ToPageUser::Recall(pages) => self.surrender(block, pages, cx),
+            ToPageUser::RecallSpares(owner, pages) => self.send_spares(block, owner, pages, cx),
             ToPageUser::Yield(transfer) => self.handle_yield(block, transfer, cx),
             ToPageUser::Lend(reader, borrowing) => self.handle_lend(block, reader, borrowing, cx),
             ToPageUser::Relay(reader, pages) => self.handle_relay(block, from, reader, pages, cx),
@@ -132,8 +135,11 @@ impl PageUser {
         match sent {
             Sent::Publish { claimable, .. } => self.claim_homed(block, pages & claimable, cx),
             Sent::Surrender(surrender) => cached.ownership.surrendering &= !surrender.pages,
-            Sent::Update(_) => cached.loans.unsubscribe(from, pages),
             Sent::Watch(asked) => self.restart_samples(block, asked & pages, true),
+            Sent::Update(_) => {
+                let unread = cached.loans.unsubscribe(from, pages);
+                self.surrender(block, unread, cx);
+            }
             Sent::Claim(_) => {}
         }
         self.tidy(block, cx);
@@ -170,6 +176,7 @@ impl PageUser {
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         let mut blocks: Vec<Block> = self.blocks.keys().copied().collect();
         blocks.sort_unstable();
+        let kept: Vec<_> = blocks.iter().map(|block| (*block, self.blocks[block].loans.kept())).collect();
         for block in blocks {
             let has_moved = cx.view.has_new_primary(cx.view.shard_of_block(block), previous);
             let cached = self.block(block);
@@ -187,6 +194,11 @@ impl PageUser {
         for block in self.in_flight.enter(cx) {
             self.block(block).requests -= 1;
         }
+        // Their keepers may have missed the last updates, so those publications now wait for the homes.
+        kept.into_iter().for_each(|(block, pages)| self.surrender(block, pages, cx));
+        planted::bug!(VoidUpdateCountsAsKept => return);
+        let last = self.in_flight.last();
+        self.accounts.publications().for_each(|publication| publication.prolong(last));
     }
 
     /// The pages that this node's workers could write, or may have written, without their home hearing first.
@@ -194,7 +206,11 @@ impl PageUser {
         let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
         let awake = cached.readers.iter().filter(|reader| !self.accounts.is_asleep(reader.worker));
         let held = awake.fold(cached.writers(), |all, reader| all | reader.granted | reader.lingering);
-        held | cached.valid | cached.fetching | cached.locked() | self.unpublished.pages(block)
+        held | cached.borrowed.pages()
+            | cached.valid
+            | cached.fetching
+            | cached.locked()
+            | self.unpublished.pages(block)
     }
 
     /// The workers whose faults wait on a block, and should look again.

@@ -7,7 +7,7 @@
 
 mod durable;
 
-use crate::context::{Context, Output};
+use crate::context::Context;
 use crate::disk::{Entry, Record};
 
 use crate::registry::Registry;
@@ -77,7 +77,7 @@ fn has_enough_copies(shard: ShardId, cx: &Context) -> bool {
 fn acknowledge_pieces(shard: ShardId, last: bool, cx: &mut Context) {
     if last {
         debug!(shard = shard.0, "this node's new copy is filled");
-        cx.emit(Output::Filled { shard, epoch: cx.view.epoch });
+        cx.report_filled(shard);
     } else if let Some(before) = place(shard, cx).and_then(|place| place.before) {
         cx.send(before, Message::Copy(shard, ToCopy::More));
     }
