@@ -27,7 +27,9 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 
 - [One image for each node](86-one-image-for-each-node.md)
 - [Pages that a node owns, lends and yields](87-owned-pages.md)
-- [One barrier](88-one-barrier.md)
+- [One barrier](88-one-barrier.md) (continued in [90](90-meshes.md))
+- [A team's nodes meet among themselves](90-meshes.md)
+- [A halo's reader is its second copy](91-keepers.md)
 - [Teams that share cores take turns](89-teams-take-turns.md)
 - [Deferring a round](92-deferring-a-round.md)
 
