@@ -61,6 +61,7 @@ impl Display for Case {
         let trial = match self.trial {
             Trial::Noise => "",
             Trial::Faults => " --faults",
+            Trial::Halos => " --halos",
             Trial::Disks => " --disks",
             Trial::Restarts => " --restarts",
         };

@@ -36,8 +36,11 @@ const NEED_RESTARTS: [Bug; 6] = [
     Bug::PutOffForgetsWrites,
 ];
 
+/// Bugs in keepers, which do harm only if a machine fails while its workers step.
+const NEED_HALOS: [Bug; 3] = [Bug::KeeperOnSameMachine, Bug::KeptPagesLeftWithOneCopy, Bug::SparesNotKept];
+
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 16] = [
+const LEFT_TO_STORIES: [Bug; 17] = [
     Bug::BiasHidesStalePages,
     Bug::DeferredRoundLostWithItsEpoch,
     Bug::FlushMissesPostedReleases,
@@ -53,6 +56,7 @@ const LEFT_TO_STORIES: [Bug; 16] = [
     Bug::SampledOnce,
     Bug::SealIgnored,
     Bug::TokenLeavesOwedRangesBehind,
+    Bug::VoidUpdateCountsAsKept,
     Bug::WithheldOnlyFromTheHolder,
 ];
 
@@ -90,10 +94,11 @@ fn first_failure(bug: Bug, seeds: u64, options: &Options) -> Option<(Case, Strin
             if trial == Trial::Noise && NEED_FAULTS.contains(&bug) {
                 return None;
             }
-            if trial == Trial::Noise && NEED_RESTARTS.contains(&bug) {
+            if trial == Trial::Noise && (NEED_RESTARTS.contains(&bug) || NEED_HALOS.contains(&bug)) {
                 return None;
             }
             let trial = if NEED_RESTARTS.contains(&bug) { Trial::Restarts } else { trial };
+            let trial = if NEED_HALOS.contains(&bug) { Trial::Halos } else { trial };
             let case = Case { seed: turn / kinds, trial, scale, bug: Some(bug) };
             let reason = case.run_quietly().err()?;
             end.fetch_min(turn, Relaxed);

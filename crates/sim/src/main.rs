@@ -26,6 +26,9 @@ struct Options {
     /// Run under wardens, which take checkpoints and go back to them while machines fail.
     #[arg(long, global = true)]
     restarts: bool,
+    /// Make machines fail in a job that does little but step.
+    #[arg(long, global = true)]
+    halos: bool,
     /// The protocol's limits.
     #[arg(long, global = true, value_enum, default_value_t = Scale::Usual)]
     limits: Scale,
@@ -73,6 +76,7 @@ enum Command {
 impl Options {
     fn case(&self, seed: u64) -> Case {
         let trial = match (self.restarts, self.disks, self.faults) {
+            _ if self.halos => Trial::Halos,
             (true, ..) => Trial::Restarts,
             (_, true, _) => Trial::Disks,
             (.., true) => Trial::Faults,

@@ -36,11 +36,16 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     match trial {
         Trial::Disks => return resume::run(scale.limits(), dice),
         Trial::Restarts => return restart::run(scale.limits(), dice),
-        Trial::Noise | Trial::Faults => {}
+        Trial::Noise | Trial::Faults | Trial::Halos => {}
     }
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
-    let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
+    let mut program = RandomProgram::draw(setup.job.mode, workers, &mut dice);
+    if trial == Trial::Halos {
+        (setup.job.copies, setup.job.cache, setup.job.limits.kept_change_bytes) = (2, None, 1);
+        program.begin_with_steps(&mut dice);
+    }
+    let program = Rc::new(program);
     setup.unshareable = program.draw_pages(&mut dice);
     tracing::info!("{setup:?}");
     let main = program.clone();

@@ -23,12 +23,14 @@ pub enum Trial {
     Disks,
     /// The same faults, in a job that takes checkpoints and goes back to them.
     Restarts,
+    /// The same faults, in a job that does little but step, and whose halos may have keepers.
+    Halos,
 }
 
 /// Runs a job to its end, and gives the verdict on that.
 pub(crate) fn play(world: &mut World, program: &RandomProgram, trial: Trial, dice: Dice) -> Tally {
     let mut excuses = Excuses::default();
-    if trial == Trial::Faults {
+    if matches!(trial, Trial::Faults | Trial::Halos) {
         let underway = |world: &World| world.workers().next().is_some() && program.bears_deaths();
         if run_while_alive(world, |world| underway(world) || world.ending().is_some()) {
             excuses = Nemesis::new(world, dice).run();

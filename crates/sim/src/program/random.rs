@@ -139,6 +139,15 @@ impl RandomProgram {
         Self { seed, mode, workers, arena, habits, stages, everyone, teams }
     }
 
+    /// Has all workers step before they do anything else, so that the faults fall there.
+    pub fn begin_with_steps(&mut self, dice: &mut Dice) {
+        let workers: Vec<_> = (0..self.workers).map(WorkerId).collect();
+        for _ in 0..3 {
+            let steps = Steps::draw(workers.clone(), self.everyone, &mut self.arena, dice);
+            self.stages.insert(1, Stage::Steps(vec![steps]));
+        }
+    }
+
     /// None of its pages, or one or two.
     pub fn draw_pages(&self, dice: &mut Dice) -> Vec<Page> {
         let ranges: Vec<_> =
