@@ -24,7 +24,7 @@ static void tell(int host, uint32_t stage) {
 
 static void await(uint32_t stage, uint32_t count) {
     for (Message message; heard[barrier % 2][stage] < count; heard[message.barrier % 2][message.stage]++)
-        require(recv(datagrams, &message, sizeof message, 0) > 0, "a datagram was lost");
+        require(recv(datagrams, &message, sizeof message, 0) > 0 && message.stage < STAGES, "a datagram was lost, or foreign");
     heard[barrier % 2][stage] = 0;
 }
 
