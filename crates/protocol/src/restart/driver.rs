@@ -162,6 +162,9 @@ pub trait Host {
     /// Whether `--data` holds an earlier job.
     fn has_earlier_job(&self) -> bool;
 
+    /// Says so if this machine has no room for so many more bytes.
+    fn afford(&self, bytes: u64) -> Result<(), String>;
+
     /// Puts back those of the files that fall to this machine.
     fn undo(&mut self, heritage: &Heritage) -> Result<(), String>;
 

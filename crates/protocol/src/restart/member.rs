@@ -75,7 +75,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
                 share.pieces(id, None).0.try_for_each(|piece| term.send(keeper, Note::Piece(piece)))?;
             }
         }
-        for (id, _) in shares().filter(|(_, keeping)| keeping.lacking.contains(&me)) {
+        let lacking = || shares().filter(|(_, keeping)| keeping.lacking.contains(&me));
+        let usual_bytes = heritage.manifest.cost.bytes_kept / shares().count().max(1) as u64;
+        // They are on their way already, so this cannot wait for the other members' reports.
+        self.host.afford(usual_bytes * lacking().count() as u64).map_err(|what| term.stop(what))?;
+        for (id, _) in lacking() {
             self.await_share(id).await?;
         }
         if incarnation.number == 0 && self.host.has_earlier_job() {
@@ -97,6 +101,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         })?;
         let (roster, input_read) =
             self.heritage(|it| (it.manifest.roster.clone(), it.manifest.input_read)).await?;
+        self.host.afford(shares.iter().map(|share| share.bytes()).sum()).map_err(Failure::Obstacle)?;
         self.host.start(&shares, input_read).await?;
         let pages = shares.iter().flat_map(|share| share.pages.clone()).collect();
         self.last = (None, Arc::new(Share { pages, ..Share::default() }));

@@ -104,8 +104,7 @@ impl Share {
         self.pages.range((owner, Page(0))..(owner, Page(u64::MAX))).map(|(key, bytes)| (key.1, &**bytes.0))
     }
 
-    /// The size of its pages.
-    pub fn bytes(&self) -> u64 {
+    pub(super) fn bytes(&self) -> u64 {
         (self.pages.len() * PAGE_SIZE) as u64
     }
 

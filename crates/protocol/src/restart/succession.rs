@@ -174,10 +174,11 @@ impl Incarnation {
             let mut order: Vec<Peer> = machines.iter().map(|(peer, _)| *peer).collect();
             let source = order.iter().copied().find(has)?;
             let load = |peer: &Peer| runners.iter().filter(|&runner| runner == peer).count();
-            order.sort_by_key(|peer| (*peer != earlier, load(peer), !has(peer)));
+            let sent = |peer: &Peer| shares.iter().filter(|it: &&Keeping| it.lacking.contains(peer)).count();
+            order.sort_by_key(|peer| (*peer != earlier, load(peer), !has(peer), sent(peer)));
             let runner = order[0];
             runners[index] = runner;
-            order[1..].sort_by_key(|peer| !has(peer));
+            order[1..].sort_by_key(|peer| (!has(peer), sent(peer)));
             let lacking = order.into_iter().take(copies).filter(|peer| !has(peer)).collect();
             shares.push(Keeping { source, runner, lacking });
         }

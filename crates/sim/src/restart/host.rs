@@ -51,6 +51,10 @@ impl Host for Machinery {
         false
     }
 
+    fn afford(&self, _: u64) -> Result<(), String> {
+        Ok(())
+    }
+
     fn undo(&mut self, _: &Heritage) -> Result<(), String> {
         Ok(())
     }

@@ -33,11 +33,13 @@ impl Budget {
     }
 }
 
-/// Refuses to load more than this machine has room for.
-pub fn afford(bytes: u64, host: &str) -> io::Result<()> {
+/// Refuses to take more than this machine has room for.
+pub fn afford(bytes: u64, host: &str) -> Result<(), String> {
     let spare = Gauge::new(None).spare();
     (bytes <= spare).then_some(()).ok_or_else(|| {
         let (bytes, spare) = (show_size(bytes as f64), show_size(spare as f64));
-        io::Error::other(format!("{host} needs {bytes} of memory to run its part, and has {spare} to spare"))
+        format!(
+            "{host} needs {bytes} more of memory for its part of the checkpoint, and has {spare} to spare"
+        )
     })
 }

@@ -122,13 +122,16 @@ impl Host for Machine<'_> {
         self.term.warden.folder.as_ref().is_some_and(Folder::is_used)
     }
 
+    fn afford(&self, bytes: u64) -> Result<(), String> {
+        budget::afford(bytes, self.term.host(self.term.me()))
+    }
+
     fn undo(&mut self, heritage: &Heritage) -> Result<(), String> {
         files::undo(&heritage.undo, &heritage.manifest.files, self.term.me(), &self.term.incarnation.members)
     }
 
     async fn start(&mut self, shares: &[Arc<Share>], input_read: usize) -> Result<(), Failure> {
         let term = &self.term;
-        budget::afford(shares.iter().map(|share| share.bytes()).sum(), term.host(term.me()))?;
         term.with(|state| {
             let interval = CheckpointId { incarnation: term.incarnation.number, attempt: 0 };
             state.run.workers.recorder = Arc::new(Recorder::new(interval, term.warden.me.disks).into());
