@@ -25,7 +25,7 @@ pub fn ring(input: &[u8]) {
             board.sweep();
             while board.receive::<Request>().is_some() {}
             board.send(line, &bytes);
-            board.flush();
+            board.flush(true);
         }
         board.disconnect::<Request>(line);
     });

@@ -1,13 +1,16 @@
 //! How a machine's cores are shared among its nodes, and whether any are spare for waiting without sleeping.
 
 use crate::plan::Plan;
-use lockclock_protocol::Slot;
+use lockclock_protocol::{Slot, Time};
 use lockclock_sys::spin::Manner;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use std::num::NonZeroU16;
+use std::time::Duration;
 
 /// The most waiting workers that take turns on one core. With more, a turn comes later than a wake-up would.
 const SHARERS: usize = 4;
+/// Workers that stay running for so long count as computing.
+const SPAN: Duration = Duration::from_millis(50);
 
 /// The cores that fall to one node and its workers.
 #[derive(Clone, Copy, Default)]
@@ -63,6 +66,29 @@ impl CoreShare {
         } else {
             Manner::Sleep
         }
+    }
+}
+
+/// How many workers compute, as against those that only go from one request to the next.
+#[derive(Default)]
+pub struct Computing {
+    /// The fewest that were running at any request of the last span, and of this one so far.
+    earlier: usize,
+    fewest: usize,
+    span_ends: Option<Time>,
+}
+
+impl Computing {
+    /// A request has come, and so many workers are not waiting for an answer.
+    pub fn note(&mut self, running: usize, now: Time) {
+        if self.span_ends.is_none_or(|end| now >= end) {
+            (self.earlier, self.fewest, self.span_ends) = (self.fewest, running, Some(now + SPAN));
+        }
+        self.fewest = self.fewest.min(running);
+    }
+
+    pub fn count(&self) -> usize {
+        self.earlier.min(self.fewest)
     }
 }
 

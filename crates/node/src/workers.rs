@@ -4,7 +4,7 @@ use crate::activity::{Activity, Tally};
 use crate::clock;
 use crate::figures::Figures;
 use crate::program::{NICENESS, Program};
-use crate::room::CoreShare;
+use crate::room::{Computing, CoreShare};
 use crate::snapshot::{LockUse, WorkerState};
 use crate::source::Source;
 use crate::trace::{Recorder, Sample};
@@ -94,6 +94,7 @@ pub struct Workers {
     /// The workers that wait for an answer, and when the last request came.
     waiting: FxHashSet<WorkerId>,
     last_heard: Time,
+    computing: Computing,
     /// The team that was last ranked, and how many turns come before its own.
     last_ranked: Option<(Seat, usize)>,
     spinner: Spinner,
@@ -144,6 +145,7 @@ impl Workers {
             awaited: Vec::new(),
             waiting: FxHashSet::default(),
             last_heard: Time(0),
+            computing: Computing::default(),
             last_ranked: None,
             spinner: Spinner::default(),
             stopping: None,
@@ -245,6 +247,7 @@ impl Workers {
                 self.waiting.extend(request.is_answered().then_some(id));
                 worker.activity.handle_request(request, self.last_heard);
                 self.tally.handle_request(request);
+                self.computing.note(self.workers.len() - self.waiting.len(), self.last_heard);
             }
             Err(Garbled) => worker.kill(),
         }
@@ -340,8 +343,9 @@ impl Workers {
         self.switchboard.is_quiet()
     }
 
+    /// The wake thread spins, so it is used only if that leaves a core to each worker that computes, and one to spare.
     pub fn flush(&mut self) {
-        self.switchboard.flush();
+        self.switchboard.flush(self.room.fits(self.computing.count() + 2));
     }
 
     /// Whether no request waits. If so, the next one wakes the node.

@@ -52,7 +52,7 @@ fn messages_of_any_size_come_back_whole_and_in_order() {
                 switchboard.send(id, &message.unwrap());
                 echoed += 1;
             }
-            switchboard.flush();
+            switchboard.flush(true);
         }
     });
 }

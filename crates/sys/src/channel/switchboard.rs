@@ -114,7 +114,7 @@ impl Switchboard {
         self.lines[index] =
             Some(End { wires: Arc::new(wires), inbox, outbox, marks, urgent: false, garbled: false });
         self.send(LineId(index), welcome);
-        self.flush();
+        self.flush(false);
         Ok((LineId(index), Plug { index, wires: file, inherited: Arc::clone(&self.inherited) }))
     }
 
@@ -208,11 +208,12 @@ impl Switchboard {
     }
 
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.
-    pub fn flush(&mut self) {
+    /// The wake thread does the waking if there is a `spare_core` for it.
+    pub fn flush(&mut self, spare_core: bool) {
         self.post();
         for line in self.posted.drain(..) {
             match (&self.lines[line.0], &mut self.wake_thread) {
-                (Some(end), Some(wake_thread)) if self.manner != Manner::Yield => {
+                (Some(end), Some(wake_thread)) if spare_core && self.manner != Manner::Yield => {
                     wake_thread.wake(&end.wires)
                 }
                 (Some(end), _) => end.wires.news.wake(),
