@@ -53,10 +53,10 @@ test: needs quick
 needs:
 	@tests/scripts/needs.sh
 
-# Proves that the simulator still catches each bug of crates/planted.
+# Proves that the simulator still catches each bug of crates/planted. The first line builds its command too.
 planted-bugs:
 	$(CARGO) test --profile sim --package lockclock-sim --features planted-bugs --test scripted
-	$(CARGO) run --profile sim --package lockclock-sim --features planted-bugs -- bugs
+	target/sim/lockclock-sim bugs
 
 fuzz:
 	fuzz/run.sh

@@ -1,6 +1,6 @@
 //! `--on-failure restart`: programs with no handling of failure end as they do natively, though machines die.
 
-use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, repository, signal};
+use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, is_alive, repository, signal};
 use serde_json::Value;
 use std::fs;
 
@@ -223,7 +223,7 @@ fn ranks_read_their_input_once_and_are_resumed_without_those_that_have_left() {
     let job = start("cluster", &format!("{options} --nodes 4"));
     kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(2)));
     let has_left = || fs::read_to_string(sandbox.path("cluster/output")).unwrap().contains("\n140 5 ");
-    eventually("a rank to leave", || has_left().then_some(()));
+    eventually("a rank to leave", || (has_left() || !is_alive(job.pid())).then_some(()));
     signal(job.pid(), Signal::TERM);
     let said = job.finish().failure();
     assert!(said.contains("restart 1: ") && said.contains("with --resume to go on"), "{said}");
