@@ -7,10 +7,11 @@ import signal
 import socket
 import subprocess
 import threading
+import time
 from functools import partial
 from pathlib import Path
 
-from machines import HANG_S, LOCKCLOCK, Violation, family, status, wait_until
+from machines import HANG_S, LOCKCLOCK, Violation, family, send, status, wait_until
 
 BENCH_FIELDS = "ok sections_per_s acquire_p50_us acquire_p99_us unlock_p99_us changed_bytes wire_bytes"
 ADDR_NO_RANDOMIZE = 0x40000
@@ -37,6 +38,10 @@ BAD_OPTIONS = (
     "--workers-per-node 0",
     "--run-ahead --on-failure continue",
     "--run-ahead --ranks 2 --data data",
+    "--consistency serial --on-failure continue",
+    "--consistency serial --ranks 2",
+    "--on-failure restart --cache 8M",
+    "--on-failure restart --keep-free 1G",
     "--no-such-option",
 )
 
@@ -157,6 +162,40 @@ def openmp_needs_all_its_threads(build, folder):
     require(job.returncode != 0 and "OpenMP" in job.stderr and not os.listdir(folder), job)
 
 
+def logging(build, folder):
+    command = ["env", "LOCKCLOCK_LOG=debug", LOCKCLOCK, "run", "--", build / "echo", "0"]
+    job = subprocess.run(command, cwd=folder, input="in\n", capture_output=True, text=True, timeout=HANG_S, check=False)
+    require(job.returncode == 0 and job.stdout == "in\n" and "DEBUG" in job.stderr.upper(), job)
+
+
+def input_is_given_again(style, build, folder):
+    """The program is killed after each of its first lines of input, and must still copy all of them once."""
+    name, lines = f"{os.getpid()}-{folder.name}", [f"line {number}\n" * 3000 for number in range(6)]
+    options = ["--name", name, "--on-failure", "restart", "--checkpoint-every", "300ms", *style]
+    command = [LOCKCLOCK, "run", *options, "--", build / "echo", "0"]
+
+    def reader(restarts):
+        seen = status(name)
+        return seen and seen["restart"]["restarts"] == restarts and seen["nodes"] and seen["nodes"][0]["workers"]
+
+    with (folder / "out").open("w") as out, (folder / "log").open("w") as log:
+        with subprocess.Popen(command, cwd=folder, stdin=subprocess.PIPE, stdout=out, stderr=log, text=True) as job:
+            for restarts, line in enumerate(lines):
+                pids = wait_until("the program runs", partial(reader, restarts))
+                job.stdin.write(line), job.stdin.flush(), time.sleep(0.1 * restarts)
+                send(pids, signal.SIGKILL)
+            wait_until("the program runs", partial(reader, len(lines)))
+    require(job.returncode == 0 and (folder / "out").read_text() == "".join(lines), job)
+
+
+def spilling(build, folder):
+    """The jobs that are short of memory would prove nothing if no page were passed on."""
+    program = [build / "halos", "seconds=2", "interior=1048576"]
+    job = lockclock(folder, "run", "--ranks", 3, "--keep-free", "1000G", "--report", "report", "--", *program)
+    counters = json.loads((folder / "report").read_text())["counters"]
+    require(job.returncode == 0 and any(count for name, count in counters.items() if "spil" in name), counters)
+
+
 def port_in_use(_build, folder):
     """As if a node that was killed kept its port for another second."""
     with socket.create_server(("", 0)) as holder:
@@ -174,7 +213,7 @@ def bench(workload, _build, folder):
 
 def checks(build, full):
     found = {check.__name__: check for check in (streams_and_statuses, bad_input, report, disk_refusals)}
-    found |= {check.__name__: check for check in (placement, openmp_needs_all_its_threads)}
+    found |= {check.__name__: check for check in (placement, openmp_needs_all_its_threads, logging)}
     found |= {number.name: partial(ended_by, number) for number in (signal.SIGINT, signal.SIGKILL)}
     workloads = (
         "records --skew 1 --barrier-ms 50",
@@ -184,7 +223,8 @@ def checks(build, full):
         "stencil",
     )
     found |= {f"bench{at}": partial(bench, workload) for at, workload in enumerate(workloads) if full}
-    found |= {"port_in_use": port_in_use} if full else {}
+    found |= {check.__name__: check for check in (port_in_use, spilling) if full}
+    found |= {f"input{at}": partial(input_is_given_again, ["--ranks", "1"] * at) for at in range(2) if full}
     layouts = {"": False, "--ranks 1": True, "--ranks 2": False, "--ranks 2 --random-addresses": True}
     found |= {f"addresses{at}": partial(randomisation, *each) for at, each in enumerate(layouts.items()) if full}
     return ((f"command-{name}", partial(check, build)) for name, check in found.items())

@@ -70,6 +70,7 @@ def compile_clients(build, only=None):
         "crew_no_barriers": ["crew.c", "no_barriers.c", "-DTHREADS", "-fopenmp"],
         "scenes_ranks": ["scenes.c", *ranks],
         "scenes_threads": ["scenes.c", "-DTHREADS"],
+        "scenes_no_teams": ["scenes.c", *ranks, "-include", "no_teams.h"],
         "echo": ["echo.c"],
     }
     compiler = ["cc", "-O2", "-Wall", "-Wextra", "-pthread", "-o"]

@@ -43,7 +43,7 @@ RULES = {
     "hand_made_queue": Rule(("auto", "release")),
     "first_signal_after_unlock": Rule(("auto", "release")),
     "release_is_transitive": Rule(("release",)),
-    "publication_leaves_out_held_writes": Rule(("release",), GO_ON),
+    "publication_leaves_out_held_writes": Rule(("release",), GO_ON, warns=r"mutex .*(0x|global).* lock .*(0x|global)"),
     "owned_page_dies_with_its_machine": Rule(options=GO_ON, may_stop=True, says="lost"),
     "a_death_stops_the_job": Rule(ends=NOT_ZERO, says=r"(rank|thread) \d.*(KILL|signal 9)"),
     "roamer_stays_within_the_cache": Rule(options=("--cache", "8M"), slow=True),
@@ -110,7 +110,7 @@ def injure(folder, name, nodes):
 
 def play(build, scene, style, options, rule, folder):
     name, nodes = f"{os.getpid()}-{folder.name}", []
-    ranks = ["--ranks", "3"] if style == "ranks" else []
+    ranks = ["--ranks", "3"] if style != "threads" else []
     command = [
         LOCKCLOCK,
         "run",

@@ -57,7 +57,10 @@ static void step_alone(int role, const char *cue) {
 static void write_once_it_steps(void) { hear("stepping"); UNDER(A, memset(s->bulk, 7, PAGE)); }
 static void pass_the_word(void) { UNDER(B, s->word[1] = 1); tell("passed"); }
 
-static void expect_at_its_own_barrier(int role) { pthread_barrier_wait(&s->alone[role]), expect_bulk(s->bulk, PAGE, 7); }
+/* The others wait for this, since an exit would publish. */
+static void expect_at_its_own_barrier(int role) {
+    pthread_barrier_wait(&s->alone[role]), expect_bulk(s->bulk, PAGE, 7), tell("checked");
+}
 
 static void take_the_word(int role) {
     step_alone(role, "passed");
@@ -69,12 +72,13 @@ SCENE(team_hears_through_a_death_and_a_lock) {
     if (role == 1) write_once_it_steps(), die();
     if (role == 0) await_death(1), pass_the_word();
     if (role == 2) take_the_word(role);
+    hear("checked");
 }
 
 SCENE(team_hears_what_the_dead_had_heard) {
     if (role == 2) write_once_it_steps(), pass_the_word(), hear("checked");
     if (role == 1) poll_under(B, &s->word[1], 1), tell("dying"), die();
-    if (role == 0) step_alone(role, "dying"), await_death(1), expect_at_its_own_barrier(role), tell("checked");
+    if (role == 0) step_alone(role, "dying"), await_death(1), expect_at_its_own_barrier(role);
 }
 
 /* The signaller never takes the waiter's mutex. */
@@ -84,17 +88,15 @@ SCENE(team_hears_through_a_signal_and_a_lock) {
     if (role == 1) hear("waiting"), write_once_it_steps();
     while (role == 1 && !heard("woken")) pthread_cond_signal(&s->changed), usleep(1000);
     if (role == 2) take_the_word(role);
+    hear("checked");
 }
 
-/* Role 1's barrier must show role 0's write, so its next barrier passes that on, to one who reads it in a system call. */
-SCENE(team_passes_on_what_it_never_read) {
+SCENE(team_is_shown_in_a_system_call) {
     uint8_t copy[PAGE];
     int ends[2];
-    if (role == 0) write_once_it_steps(), pass_the_word(), hear("checked");
-    if (role == 2) (void)*(volatile uint8_t *)s->bulk;
-    if (role == 1) step_alone(role, "passed"), poll_under(B, &s->word[1], 1), pthread_barrier_wait(&s->alone[role]);
-    if (role) pthread_barrier_wait(&s->pair);
-    if (role != 2) return;
+    if (role == 0) write_once_it_steps(), pass_the_word();
+    if (role != 1) return hear("checked");
+    step_alone(role, "passed"), poll_under(B, &s->word[1], 1), pthread_barrier_wait(&s->alone[role]);
     EXPECT(pipe(ends), 0), EXPECT(write(ends[1], s->bulk, PAGE), PAGE), EXPECT(read(ends[0], copy, PAGE), PAGE);
     expect_bulk(copy, PAGE, 7), tell("checked");
 }

@@ -348,9 +348,19 @@ def weaker_consistency(build, folder):
     raise Violation("the scene did not notice")
 
 
+def teams_that_never_meet(build, folder):
+    """Without its own barrier, a role is not shown what it has only heard of."""
+    for scene in "team_hears_through_a_signal_and_a_lock", "team_is_shown_in_a_system_call":
+        (folder / scene).mkdir()
+        entry = "--consistency", "entry"
+        said = objection(scenes.play, build, scene, "no_teams", entry, scenes.Rule(), folder / scene)
+        require("not 0x7" in said, f"{scene} did not notice: {said}")
+
+
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
     short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
+    long += (teams_that_never_meet,)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
