@@ -188,14 +188,6 @@ def input_is_given_again(style, build, folder):
     require(job.returncode == 0 and (folder / "out").read_text() == "".join(lines), job)
 
 
-def spilling(build, folder):
-    """The jobs that are short of memory would prove nothing if no page were passed on."""
-    program = [build / "halos", "seconds=2", "interior=1048576"]
-    job = lockclock(folder, "run", "--ranks", 3, "--keep-free", "1000G", "--report", "report", "--", *program)
-    counters = json.loads((folder / "report").read_text())["counters"]
-    require(job.returncode == 0 and any(count for name, count in counters.items() if "spil" in name), counters)
-
-
 def port_in_use(_build, folder):
     """As if a node that was killed kept its port for another second."""
     with socket.create_server(("", 0)) as holder:
@@ -223,7 +215,7 @@ def checks(build, full):
         "stencil",
     )
     found |= {f"bench{at}": partial(bench, workload) for at, workload in enumerate(workloads) if full}
-    found |= {check.__name__: check for check in (port_in_use, spilling) if full}
+    found |= {"port_in_use": port_in_use} if full else {}
     found |= {f"input{at}": partial(input_is_given_again, ["--ranks", "1"] * at) for at in range(2) if full}
     layouts = {"": False, "--ranks 1": True, "--ranks 2": False, "--ranks 2 --random-addresses": True}
     found |= {f"addresses{at}": partial(randomisation, *each) for at, each in enumerate(layouts.items()) if full}

@@ -61,6 +61,7 @@ class Scenario:
     per_node: int = 1  # consecutive workers that stay together
     on_failure: str = "continue"
     fatal: str = None  # a last fault, which must end a job that does not outlive its workers
+    counter: str = None  # one of the job's own, which must have risen for the run to prove anything
 
 
 class Job:
@@ -326,7 +327,12 @@ class Job:
             raise Violation(f"after a death the launchers exited with {statuses}, and said: {said}")
         self.tally[f"fatal-{kind}"] += 1
 
+    def count(self):
+        return (status(self.name, self.spared[0].enter) or {}).get("counters", {}).get(self.scenario.counter)
+
     def finish(self):
+        if self.scenario.counter:
+            self.tally[self.scenario.counter] = wait_until(f"{self.scenario.counter} rises", self.count)
         (self.folder / "stop").touch()
         wait_until("the job ends", lambda: not any(machine.running() for machine in self.machines))
         statuses = [machine.launcher.returncode for machine in self.spared]

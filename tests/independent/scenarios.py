@@ -265,18 +265,16 @@ FULL += [
     Scenario("rumours-mprotect", 822, ("pause", "kill"), client=rumours(), detection="mprotect", **TEAMS),
 ]
 SHORT.append(Scenario("short-rumours", 13, ("stall", "kill"), client=rumours(), threads=True, **PAIRED))
-SHORT_OF_MEMORY = ("--keep-free", "1000G")  # more than there is, so that nodes always pass their pages on
+SHORT_OF_MEMORY = ("--keep-free", "1000G")  # more than there is, so that nodes pass on all but some tens of megabytes
 SPILLS = {
-    "halos": {"client": halos(edge=12288, interior=1 << 20, team=2, locks=1, recall=1), "workers": 12, "per_node": 2},
-    "stills": {"client": stills(recall=1, restless=1, run=3), "workers": 12, "per_node": 2},
-    "rumours": {"client": rumours(mortal=0), **TEAMS},
-    "crew": {"client": crew(cells=400_000), "workers": 12, "per_node": 2, "threads": True},
-    "parcels": {"client": parcels(), "workers": 11, "per_node": 2, "threads": True},
+    "halos": {"client": halos(edge=12288, interior=40 << 20, locks=1, recall=1), "workers": 4},
+    "halos-together": {"client": halos(edge=12288, interior=20 << 20, team=2, recall=1), "workers": 8, "per_node": 2},
+    "flood": {"client": flood(megabytes=288), "workers": 4},
+    "crew": {"client": crew(cells=8_000_000), "workers": 4, "threads": True},
 }
 for number, (name, load) in enumerate(SPILLS.items()):
-    for turn, mode in enumerate(("stop",) if name == "crew" else ("stop", "continue")):
-        storm = {**SQUALL, "on_failure": mode, "options": SHORT_OF_MEMORY}
-        FULL.append(Scenario(f"spill-{name}-{mode}-storm", 830 + 2 * number + turn, **storm, **load))
-for number, client in enumerate((stills(restless=1, run=5), rumours(), halos(edge=8192, interior=1 << 20, locks=1))):
-    faults = (CALM, "kill-worker", "cut", CALM, "kill")
-    FULL.append(Scenario(f"spill-{client.name}", 845 + number, faults, client=client, options=SHORT_OF_MEMORY))
+    job = {**SQUALL, "machines": 4, "options": SHORT_OF_MEMORY, "timeout_s": 10, "counter": "pages_spilled"}
+    FULL.append(Scenario(f"spill-{name}", 830 + number, **job, **load))
+for number, client in enumerate((halos(edge=8192, interior=40 << 20, locks=1), flood(megabytes=400))):
+    job = {"client": client, "workers": 6, "options": SHORT_OF_MEMORY, "timeout_s": 2, "dither_s": 1}
+    FULL.append(Scenario(f"spill-{client.name}-deaths", 840 + number, (CALM, CALM, "cut", CALM, "kill"), **job))
