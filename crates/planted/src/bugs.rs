@@ -12,6 +12,8 @@ pub enum Bug {
     OwnedTooSoon,
     /// A page is claimed after one rewrite between barriers on a seat.
     SampledOnce,
+    /// A node keeps a page through a write-back, though it has only older bytes of that lock.
+    OlderBytesKeepAPage,
     /// A round that has already begun counts as writing back what is saved now.
     RoundUnderWayTrusted,
     /// A barrier's round is deferred, though a member has heard of saved writes that its node lacks.

@@ -176,6 +176,11 @@ impl Locks {
         }
     }
 
+    /// The node that has a lock's token or is the last in line for it.
+    pub fn keeper(&self, lock: LockId) -> Option<NodeId> {
+        Some(self.lines.get(&lock)?.places.back()?.node)
+    }
+
     /// The clock of a lock's last release in the log, confirmed or not.
     pub fn logged(&self, lock: LockId, chains: &Chains, cx: &Context) -> Clock {
         let saved = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock).clock();

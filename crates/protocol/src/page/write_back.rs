@@ -9,7 +9,7 @@ use super::delegations::Delegates;
 use crate::context::Context;
 
 use crate::replication::chain::{Chains, Then};
-use crate::wire::{Op, RequestId, ToPageHome};
+use crate::wire::{Op, Origin, RequestId, ToPageHome};
 use crate::{Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Changes, Clock, Page};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +35,27 @@ struct Batch {
     /// The locks not yet sent, once the marks are confirmed.
     todo: Option<Vec<LockId>>,
     sent: Vec<(LockId, Clock)>,
+}
+
+/// What a window has for one block.
+#[derive(Default)]
+struct BlockWrite {
+    changes: Changes,
+    wishes: Vec<(Page, LockId, bool)>,
+    /// Each with the node that has its lock's token.
+    origins: Vec<(Option<NodeId>, Origin)>,
+}
+
+impl BlockWrite {
+    /// A page's origins go with it only if one node has the tokens of all. That node can then be spared a fetch.
+    fn into_message(mut self) -> ToPageHome {
+        self.changes.set_clock(Clock::ZERO);
+        self.origins.sort_unstable_by_key(|(_, origin)| (origin.page, origin.lock));
+        let pages = self.origins.chunk_by(|(_, one), (_, other)| one.page == other.page);
+        let kept = pages.filter(|page| page.iter().all(|&(keeper, _)| keeper == page[0].0)).flatten();
+        let origins = kept.filter_map(|&(keeper, origin)| Some((keeper?, origin))).collect();
+        ToPageHome::WriteBack(Arc::new((&self.changes).into()), self.wishes, origins)
+    }
 }
 
 #[derive(Default)]
@@ -76,14 +97,20 @@ impl WriteBacks {
     }
 
     /// Does what can be done, and gives the occasions of a batch that is complete.
-    pub fn advance(&mut self, chains: &mut Chains, cx: &mut Context) -> Option<Vec<Occasion>> {
+    /// `keeper` gives the node that has a lock's token, or soon will.
+    pub fn advance(
+        &mut self,
+        keeper: impl Fn(LockId) -> Option<NodeId>,
+        chains: &mut Chains,
+        cx: &mut Context,
+    ) -> Option<Vec<Occasion>> {
         if self.batch.is_none() && !self.next.is_empty() {
             self.batch = Some(Batch::begin(std::mem::take(&mut self.next), chains, cx));
         }
         let batch = self.batch.as_mut()?;
         if batch.outstanding == 0 {
             batch.forget_sent(chains, cx);
-            batch.send_window(&mut self.delegates, chains, cx);
+            batch.send_window(&mut self.delegates, keeper, chains, cx);
         }
         let occasions = self.batch.take_if(|batch| batch.outstanding == 0)?.occasions;
         if occasions.contains(&Occasion::Round) {
@@ -133,13 +160,19 @@ impl Batch {
         Self { occasions, outstanding: shards.len(), todo: None, sent: Vec::new() }
     }
 
-    fn send_window(&mut self, delegates: &mut Delegates, chains: &Chains, cx: &mut Context) {
+    fn send_window(
+        &mut self,
+        delegates: &mut Delegates,
+        keeper: impl Fn(LockId) -> Option<NodeId>,
+        chains: &Chains,
+        cx: &mut Context,
+    ) {
         let todo = self.todo.get_or_insert_with(|| {
             let locks: BTreeSet<LockId> =
                 self.occasions.iter().flat_map(|occasion| occasion.locks(delegates, chains, cx)).collect();
             locks.into_iter().collect()
         });
-        let (mut blocks, mut bytes) = (BTreeMap::<Block, (Changes, Vec<_>)>::new(), 0);
+        let (mut blocks, mut bytes) = (BTreeMap::<Block, BlockWrite>::new(), 0);
         while bytes < cx.job.limits.write_back_window_bytes
             && let Some(lock) = todo.pop()
         {
@@ -147,12 +180,14 @@ impl Batch {
             for (page, diff) in lock_state.changes().iter() {
                 planted::bug!(DelegationEndsWithoutBytes if self.occasions == [Occasion::Round]
                     && delegates.covers(lock, lock_state) => continue);
-                blocks.entry(page.block()).or_default().0.add(page, diff);
+                let write = blocks.entry(page.block()).or_default();
+                write.changes.add(page, diff);
+                write.origins.push((keeper(lock), Origin { page, lock, clock: diff.clock() }));
                 bytes += diff.len();
             }
             if self.occasions.contains(&Occasion::Round) {
                 for (page, wanted) in delegates.renew(lock, lock_state) {
-                    blocks.entry(page.block()).or_default().1.push((page, lock, wanted));
+                    blocks.entry(page.block()).or_default().wishes.push((page, lock, wanted));
                 }
             }
             if !lock_state.changes().is_empty() {
@@ -163,15 +198,12 @@ impl Batch {
             let &Occasion::Delegation(lock) = occasion else { continue };
             for page in delegates.ask_early(lock, chains.store(cx.view.shard_of_lock(lock)).lock_state(lock))
             {
-                blocks.entry(page.block()).or_default().1.push((page, lock, true));
+                blocks.entry(page.block()).or_default().wishes.push((page, lock, true));
             }
         }
         cx.counters.written_back_bytes += bytes as u64;
         self.outstanding = blocks.len();
-        for (block, (mut changes, wishes)) in blocks {
-            changes.set_clock(Clock::ZERO);
-            cx.tell_page_home(block, ToPageHome::WriteBack(Arc::new((&changes).into()), wishes));
-        }
+        blocks.into_iter().for_each(|(block, write)| cx.tell_page_home(block, write.into_message()));
     }
 
     /// The primary forgets at once. A backup that takes over before it hears only writes back the same again.

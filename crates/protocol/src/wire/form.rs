@@ -72,8 +72,10 @@ impl ToPageHome {
     fn stays_in(&self, block: Block) -> bool {
         match self {
             Self::Publish(_, changes, _) => is_of(block, changes),
-            Self::WriteBack(changes, wishes) => {
-                is_of(block, changes) && wishes.iter().all(|(page, ..)| page.block() == block)
+            Self::WriteBack(changes, wishes, origins) => {
+                let pages =
+                    wishes.iter().map(|wish| wish.0).chain(origins.iter().map(|(_, origin)| origin.page));
+                is_of(block, changes) && pages.into_iter().all(|page| page.block() == block)
             }
             Self::Written { page, .. } => page.block() == block,
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
@@ -87,6 +89,7 @@ impl ToPageHome {
 impl ToPageUser {
     fn stays_in(&self, block: Block) -> bool {
         match self {
+            Self::WriteNotice { origins, .. } => origins.iter().all(|origin| origin.page.block() == block),
             Self::Lent(lent) => lent.contents.is_sound() && lent.time.is_well_formed(),
             Self::Update(update) => update.contents.is_sound(),
             Self::Claimed(claimed) => claimed.time.is_well_formed(),

@@ -24,8 +24,8 @@ pub enum ToPageHome {
     /// workers names the worker whose barrier they are for.
     Publish(RequestId, Arc<EncodedDiff>, Option<WorkerId>),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
-    /// Each lock named wants the page beside it delegated to it, or does not.
-    WriteBack(Arc<EncodedDiff>, Vec<(Page, LockId, bool)>),
+    /// Each lock named wants the page beside it delegated to it, or does not. The nodes named probably have these bytes.
+    WriteBack(Arc<EncodedDiff>, Vec<(Page, LockId, bool)>, Vec<(NodeId, Origin)>),
     /// This lock writes this page. If it asks, and no other lock does, answer [`ToPageUser::Delegable`].
     Written {
         /// The page.
@@ -84,6 +84,8 @@ pub enum ToPageUser {
         notice_batch: u64,
         /// The pages.
         pages: PageSet,
+        /// For some of them, all that the change consists of. Word of those goes on, so whoever has the bytes may keep them.
+        origins: Vec<Origin>,
     },
     /// From the home: the request is on all copies, and every other node that had its pages has had a notice.
     /// From a borrower: it has the update, and wants only notices of these pages from now on.
@@ -110,6 +112,17 @@ pub enum ToPageUser {
     Lent(Lent),
     /// From their owner: borrowed pages have changed.
     Update(Update),
+}
+
+/// A lock's bytes on a page, through a clock.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The page.
+    pub page: Page,
+    /// The lock.
+    pub lock: LockId,
+    /// The clock.
+    pub clock: Clock,
 }
 
 /// Homed pages, for a node that has fetched them.

@@ -8,7 +8,7 @@ use lockclock_sim::program::{Task, Thread};
 use lockclock_sim::run_restarting;
 use std::time::Duration;
 
-const SEEDS: u64 = 60;
+const SEEDS: u64 = 200;
 const ROUNDS: u64 = 20;
 const WHILE: Duration = Duration::from_millis(100);
 

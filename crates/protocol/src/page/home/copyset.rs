@@ -5,7 +5,7 @@
 //! In other jobs once is enough for pages that were published whole, as reused memory is: they are as good as new, and may not change for a long time.
 
 use crate::context::Context;
-use crate::wire::ToPageUser;
+use crate::wire::{Origin, ToPageUser};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, EncodedDiff, PageSet};
 use smallvec::SmallVec;
@@ -103,12 +103,13 @@ impl Copyset {
         }
     }
 
-    /// Tells every cacher but the writer, and gives those told and the pages that they had.
+    /// Tells every cacher but the writer, and gives those told and the pages that they had. A node that may already
+    /// have the new bytes of a page stays listed for it.
     pub fn send_notices(
         &mut self,
-        block: Block,
-        changed: PageSet,
+        (block, changed): (Block, PageSet),
         writer: Option<NodeId>,
+        origins: &[(NodeId, Origin)],
         notice_batch: u64,
         cx: &mut Context,
     ) -> (Vec<NodeId>, PageSet) {
@@ -116,10 +117,13 @@ impl Copyset {
         self.cachers.retain(|(node, cached)| {
             let pages = *cached & changed;
             if !pages.is_empty() && Some(*node) != writer {
-                cx.tell_page_user(*node, block, ToPageUser::WriteNotice { notice_batch, pages });
+                let own =
+                    origins.iter().filter(|(keeper, origin)| keeper == node && pages.contains(origin.page));
+                let origins: Vec<Origin> = own.map(|&(_, origin)| origin).collect();
+                *cached &= !pages | origins.iter().map(|origin| origin.page).collect();
+                cx.tell_page_user(*node, block, ToPageUser::WriteNotice { notice_batch, pages, origins });
                 told.push(*node);
                 shared |= pages;
-                *cached &= !pages;
             }
             !cached.is_empty()
         });

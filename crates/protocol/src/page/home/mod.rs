@@ -16,8 +16,8 @@ use crate::context::Context;
 use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
 use crate::wire::{
-    Borrowing, Claim, Claimed, Fetched, Message, Op, PageWrite, RequestId, Source, ToPageHome, ToPageUser,
-    Transfer,
+    Borrowing, Claim, Claimed, Fetched, Message, Op, Origin, PageWrite, RequestId, Source, ToPageHome,
+    ToPageUser, Transfer,
 };
 use crate::{NodeId, WorkerId};
 use copyset::Copyset;
@@ -199,18 +199,19 @@ impl Pages {
                 return entry.fetch(from, block, need | ahead, &have, stored, cx);
             }
             ToPageHome::Publish(id, changes, stepper) => {
-                let shared = self.begin_notice_batch(block, need, Some(from), cx);
+                let shared = self.begin_notice_batch(block, need, Some(from), &[], cx);
                 self.entry(block).coming.push_back(Coming { shared, stepper, fetches: Vec::new() });
                 self.notice_batches.advance(shard, cx);
                 (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, id))
             }
-            ToPageHome::WriteBack(changes, wishes) => {
+            ToPageHome::WriteBack(changes, wishes, mut origins) => {
                 let delegates =
                     self.writers.decide(&wishes, stored, entry.away(stored), chains.unconfirmed(shard));
                 let delegated =
                     delegates.iter().filter_map(|&(page, delegate)| Some((page, delegate?))).collect();
                 let answer = Message::PageUser(block, ToPageUser::WrittenBack(delegated));
-                (write(changes, Source::WriteBack, delegates), Then::Send(from, answer))
+                origins.retain(|(_, origin)| delegates.iter().all(|&(page, _)| page != origin.page));
+                (write(changes, Source::WriteBack, delegates), Then::WrittenBack(from, answer, origins))
             }
             ToPageHome::Written { page, lock, asks } => {
                 let is_free = stored.delegate(page).is_none_or(|delegate| delegate == lock);
@@ -242,7 +243,8 @@ impl Pages {
         let (block, shard) = (write.block, cx.view.shard_of_block(write.block));
         let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
         let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
-        let shared = self.begin_notice_batch(block, changed | returned, writer, cx);
+        let origins = if let Some(Then::WrittenBack(.., origins)) = &then { &origins[..] } else { &[] };
+        let shared = self.begin_notice_batch(block, changed | returned, writer, origins, cx);
         let answer = match then {
             Some(Then::Published(node, id)) => {
                 let entry = self.entry(block);
@@ -258,7 +260,9 @@ impl Pages {
                 );
                 Some((node, acknowledgement(block, id, offer), came.fetches))
             }
-            Some(Then::Send(node, message)) => Some((node, message, Vec::new())),
+            Some(Then::Send(node, message) | Then::WrittenBack(node, message, _)) => {
+                Some((node, message, Vec::new()))
+            }
             _ => None,
         };
         let (answer, fetches) = answer.map(|(node, message, fetches)| ((node, message), fetches)).unzip();
@@ -278,10 +282,12 @@ impl Pages {
         block: Block,
         pages: PageSet,
         writer: Option<NodeId>,
+        origins: &[(NodeId, Origin)],
         cx: &mut Context,
     ) -> PageSet {
         let number = self.notice_batches.last() + 1;
-        let (unheard, shared) = self.entry(block).copyset.send_notices(block, pages, writer, number, cx);
+        let (unheard, shared) =
+            self.entry(block).copyset.send_notices((block, pages), writer, origins, number, cx);
         self.notice_batches.begin(cx.view.shard_of_block(block), unheard);
         shared
     }
@@ -295,7 +301,7 @@ impl Pages {
         cx: &mut Context,
     ) {
         let shard = cx.view.shard_of_block(block);
-        self.begin_notice_batch(block, pages, Some(owner), cx);
+        self.begin_notice_batch(block, pages, Some(owner), &[], cx);
         if let Some(Then::Claimed { id, private }) = then {
             let time = chains.store(shard).home_block(block).time();
             cx.tell_page_user(

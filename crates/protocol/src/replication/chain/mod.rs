@@ -22,7 +22,12 @@ use tracing::debug;
 pub(crate) enum Then {
     Send(NodeId, Message),
     Published(NodeId, RequestId),
-    Claimed { id: RequestId, private: lockclock_memory::PageSet },
+    Claimed {
+        id: RequestId,
+        private: lockclock_memory::PageSet,
+    },
+    /// With the answer to a write-back, and the nodes that probably have its bytes.
+    WrittenBack(NodeId, Message, Vec<(NodeId, crate::wire::Origin)>),
     WriteBack,
     Recover,
 }
