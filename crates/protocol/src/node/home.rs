@@ -73,7 +73,7 @@ impl Home {
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
         self.write_backs.enter(previous, cx);
-        self.coordinator = Coordinator::new(cx);
+        (self.coordinator, self.round_finished) = (Coordinator::new(cx), false);
         (self.conds, self.early_write_backs) = Default::default();
     }
 

@@ -52,6 +52,8 @@ limits! {
     /// Rounds after which a lock writes back and asks again, so that a delegation ends once the lock is idle or
     /// the page is shared. If it is neither halfway through, the term starts afresh.
     delegation_rounds: u64 = 64, 3;
+    /// Delegated pages that a node checks as part of each round, so that its workers can keep them.
+    rechecked_pages: usize = 8, 1;
 
     // Pages.
 

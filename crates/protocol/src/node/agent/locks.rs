@@ -31,7 +31,9 @@ impl Agent {
             LockEvent::Checked { page, round, changes } => {
                 cx.counters.received_bytes += changes.len() as u64;
                 self.pages.merge(&changes, lock, cx);
-                self.pages.handle_checked(page, lock, round, cx);
+                if self.pages.handle_checked(page, lock, round, cx) {
+                    self.revoke_biases(cx);
+                }
                 return self.retry_faults(page.block(), cx);
             }
             LockEvent::Read { block, pages, changes, others, covers } => {

@@ -18,8 +18,12 @@ impl Agent {
         self.facts
     }
 
-    pub fn begin_round(&mut self) {
-        self.pages.doubt_delegations();
+    pub fn begin_round(&mut self, cx: &mut Context) {
+        self.pages.doubt_delegations(cx);
+    }
+
+    pub fn holds_up_round(&self) -> bool {
+        self.pages.is_rechecking()
     }
 
     /// Tells the coordinator that this node's home has written back its locks.

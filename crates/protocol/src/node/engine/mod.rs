@@ -250,7 +250,7 @@ impl Engine {
                 info!(epoch = self.cx.view.epoch.0, "this node has recovered");
                 self.cx.tell_coordinator(ToCoordinator::Recovered);
             }
-            if self.home.take_finished_round() {
+            if !self.agent.holds_up_round() && self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
             }
             self.agent.advance_meshes(&mut self.cx);
@@ -330,7 +330,7 @@ impl Engine {
                 cx.low_watermark = cx.low_watermark.max(low_watermark);
                 cx.counters.rounds += 1;
                 cx.rounds.begun = cx.rounds.begun.next();
-                agent.begin_round();
+                agent.begin_round(cx);
                 home.begin_round();
             }
             FromCoordinator::RoundOver(round) => agent.handle_round_over(round, cx),

@@ -4,6 +4,7 @@
 //! when it has asked the lock's home. A fault needs only the rounds that began before it did, so an answer
 //! serves it however many rounds have begun since.
 
+use super::PageUser;
 use crate::LockId;
 use crate::context::Context;
 use crate::wire::ToLockHome;
@@ -86,5 +87,56 @@ impl Delegations {
     pub fn doubt(&mut self) -> PageSet {
         planted::bug!(DelegationNeverDoubted => return PageSet::NONE);
         std::mem::take(&mut self.current)
+    }
+}
+
+impl PageUser {
+    /// This node has all that `lock` had saved when the last round began.
+    pub(super) fn vouch(&mut self, page: Page, lock: LockId) {
+        let Some(cached) = self.blocks.get_mut(&page.block()) else { return };
+        let was_listed = cached.delegations.is_sure_of_any();
+        cached.delegations.vouch(page, lock);
+        self.vouched.extend((!was_listed && cached.delegations.is_sure_of_any()).then_some(page.block()));
+    }
+
+    /// A page's delegate has answered what was asked of it after `round` began. Tells whether the round waited for that.
+    pub fn handle_checked(&mut self, page: Page, lock: LockId, round: u64, cx: &Context) -> bool {
+        self.block(page.block()).delegations.handle_checked(page, lock, round);
+        if round == cx.counters.rounds {
+            self.vouch(page, lock);
+        }
+        let was_rechecked = round == cx.counters.rounds && self.rechecking.remove(&page);
+        if was_rechecked {
+            self.outdate_unless_ready(page);
+        }
+        was_rechecked
+    }
+
+    /// A round has begun. A few pages that are read outside sections are checked at once, as part of the round, and stay
+    /// with their workers. Otherwise every round would stop a team that reads a page of globals with a busy lock on it.
+    pub fn doubt_delegations(&mut self, cx: &mut Context) {
+        for block in self.vouched.drain(..) {
+            let cached = self.blocks.entry(block).or_default();
+            let pages = cached.delegations.doubt();
+            let granted = cached.readers.iter().fold(PageSet::NONE, |all, reader| all | reader.granted);
+            let read = pages & granted & cached.subscription.used() & !cached.delegations.checking;
+            let rechecked: PageSet =
+                block.pages(read).take(cx.job.limits.rechecked_pages - self.rechecking.len()).collect();
+            self.rechecking.extend(block.pages(rechecked));
+            cached.delegations.check(rechecked, cx);
+            self.accounts.outdate(block, cached, pages & !rechecked);
+        }
+    }
+
+    /// Whether this node's part of the round must wait for such checks.
+    pub fn is_rechecking(&self) -> bool {
+        planted::bug!(RoundEndsBeforeItsChecks => return false);
+        !self.rechecking.is_empty()
+    }
+
+    pub(super) fn outdate_unless_ready(&mut self, page: Page) {
+        let cached = self.blocks.entry(page.block()).or_default();
+        let pages = PageSet::of(page) & !cached.ready();
+        self.accounts.outdate(page.block(), cached, pages);
     }
 }

@@ -262,29 +262,4 @@ impl PageUser {
         let frame = self.blocks.get(&page.block()).and_then(|cached| cached.frames.get(&page));
         frame.is_some_and(|frame| frame.locks.binary_search_by_key(&lock, |&(merged, _)| merged).is_ok())
     }
-
-    /// This node has all that `lock` had saved when the last round began.
-    pub(super) fn vouch(&mut self, page: Page, lock: LockId) {
-        let Some(cached) = self.blocks.get_mut(&page.block()) else { return };
-        let was_listed = cached.delegations.is_sure_of_any();
-        cached.delegations.vouch(page, lock);
-        self.vouched.extend((!was_listed && cached.delegations.is_sure_of_any()).then_some(page.block()));
-    }
-
-    /// A page's delegate has answered what was asked of it after `round` began.
-    pub fn handle_checked(&mut self, page: Page, lock: LockId, round: u64, cx: &Context) {
-        self.block(page.block()).delegations.handle_checked(page, lock, round);
-        if round == cx.counters.rounds {
-            self.vouch(page, lock);
-        }
-    }
-
-    /// A round has begun.
-    pub fn doubt_delegations(&mut self) {
-        for block in self.vouched.drain(..) {
-            let cached = self.blocks.entry(block).or_default();
-            let pages = cached.delegations.doubt();
-            self.accounts.outdate(block, cached, pages);
-        }
-    }
 }

@@ -41,6 +41,7 @@ use block::CachedBlock;
 use in_flight::{InFlight, Sent};
 use lockclock_memory::{Block, Clock, Page, PageBytes, PageSet};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 use unpublished::Unpublished;
 
@@ -66,6 +67,8 @@ pub(crate) struct PageUser {
     spill: spill::Spill,
     /// The blocks with delegated pages that the next round will make doubtful.
     vouched: Vec<Block>,
+    /// The doubtful pages that workers still have, and that the round waits for.
+    rechecking: BTreeSet<Page>,
     /// The last few pages of which workers were given glimpses.
     glimpsed: VecDeque<Page>,
     spares: FxHashMap<Page, spares::Spare>,
@@ -176,6 +179,7 @@ impl PageUser {
 
     /// Requests of the last epoch are void, and so are loans. A new primary does not know who uses its pages.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
+        std::mem::take(&mut self.rechecking).into_iter().for_each(|page| self.outdate_unless_ready(page));
         let mut blocks: Vec<Block> = self.blocks.keys().copied().collect();
         blocks.sort_unstable();
         let kept: Vec<_> = blocks.iter().map(|block| (*block, self.blocks[block].loans.kept())).collect();

@@ -29,6 +29,10 @@ impl Subscription {
         self.pages
     }
 
+    pub fn used(&self) -> PageSet {
+        self.used
+    }
+
     pub fn unproven(&self) -> PageSet {
         self.unproven
     }
