@@ -63,7 +63,7 @@ fn a_try_fails_only_while_a_biased_lock_is_held() {
 pub fn an_acquire_of_a_biased_lock_shows_what_has_been_published() {
     let (mut story, lock, _) = with_a_bias();
     let y = story.page_at(&[3]);
-    assert_eq!(story.reads(2, lock, y), 0);
+    (0..3).for_each(|_| assert_eq!(story.reads(2, lock, y), 0));
     story.sets(4, y, 7);
     story.does(4, async |t| t.just(Call::Publish).await);
 
