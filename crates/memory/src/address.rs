@@ -173,6 +173,11 @@ impl PageSet {
         self.0.count_ones() as usize
     }
 
+    /// How many runs of consecutive pages it has.
+    pub fn run_count(self) -> usize {
+        (self.0 & !(self.0 << 1)).count_ones() as usize
+    }
+
     /// Whether no page is a member.
     pub fn is_empty(self) -> bool {
         self.0 == 0

@@ -62,11 +62,13 @@ limits! {
     /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
     least_blocks: usize = 4, 1;
     /// The blocks that workers began to write last stay however short the machine is. They may still be filling them.
-    unspilled_blocks: usize = 256, 0;
+    unspilled_blocks: usize = 256, 1;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;
     /// A page goes into the image if a section wants it, or its neighbour, within so many glimpses of the last time.
     recent_glimpses: usize = 64, 1;
+    /// So many short runs of stores, close together, show that other nodes write the pages between them.
+    interleaved_runs: usize = 24, 2;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.
     relayed_pages: usize = 8, 1;
     /// The most changes of a page that are sent to a subscriber before faults must prove again that it is read.

@@ -201,6 +201,8 @@ pub struct Claim {
     pub pages: PageSet,
     /// The node that they are borrowed from, unless they are homed.
     pub from: Option<NodeId>,
+    /// The claimant writes their whole block, so it need not have published them first.
+    pub is_reclaim: bool,
 }
 
 /// What a claim has been granted.

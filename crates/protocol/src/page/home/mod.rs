@@ -168,7 +168,7 @@ impl Pages {
                     Op::Write(write) if write.block == block => all | write.pages(),
                     _ => all,
                 });
-                entry.reserve(heir, claim.pages & !changing, stored, cx)
+                entry.reserve(heir, Claim { pages: claim.pages & !changing, ..claim }, stored, cx)
             }
         };
         chains.append(shard, Op::Own(block, pages, heir, keeper), Some(Then::Claimed { id, private }), cx);

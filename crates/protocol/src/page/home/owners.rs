@@ -4,7 +4,7 @@ use super::DirectoryEntry;
 use crate::NodeId;
 use crate::context::Context;
 use crate::store::HomeBlock;
-use crate::wire::{Borrowing, Surrender, ToPageHome, ToPageUser, Transfer};
+use crate::wire::{Borrowing, Claim, Surrender, ToPageHome, ToPageUser, Transfer};
 use lockclock_memory::{Block, Changes, Page, PageSet};
 
 /// The pages of a block that are changing hands, and the requests that wait for them.
@@ -129,14 +129,15 @@ impl DirectoryEntry {
     pub(super) fn reserve(
         &mut self,
         heir: NodeId,
-        pages: PageSet,
+        claim: Claim,
         stored: &HomeBlock,
         cx: &Context,
     ) -> (PageSet, PageSet, Option<NodeId>) {
         let unwritten = if cx.outlives_workers() { PageSet::NONE } else { stored.unwritten() };
         let up_to_date = self.copyset.cached_by(|node| node == heir);
-        let free = pages & up_to_date & !stored.saved() & !self.away(stored);
-        let alone = free & (unwritten | self.copyset.claimable(heir, cx));
+        let free = claim.pages & up_to_date & !stored.saved() & !self.away(stored);
+        let is_earned = claim.is_reclaim && !cx.outlives_workers();
+        let alone = if is_earned { free } else { free & (unwritten | self.copyset.claimable(heir, cx)) };
         let (keeper, kept) = self.copyset.find_keeper(heir, free, cx).filter(|_| alone.is_empty()).unzip();
         let pages = kept.unwrap_or(alone);
         self.handovers.reserved |= pages;

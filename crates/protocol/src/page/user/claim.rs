@@ -1,6 +1,7 @@
 //! How a node comes to own pages, and how it gives them up.
 //!
-//! A node claims a page that nobody has ever written, one that it alone keeps publishing, or one that it has borrowed
+//! A node claims a page that nobody has ever written, one that it alone keeps publishing or whose whole block it writes,
+//! or one that it has borrowed
 //! and now wants to write. It *yields* a page to such a borrower, and *surrenders* it to its home when two write it.
 //!
 //! Why it is safe. The home's log alone says who owns a page, and the home keeps the page as it was when it was first
@@ -27,6 +28,8 @@ pub(super) struct Ownership {
     disturbed: PageSet,
     /// Pages whose last claim failed.
     pub refused: PageSet,
+    /// How often the whole block has been reclaimed.
+    pub reclaims: u8,
     pub surrendering: PageSet,
     /// Pages on their way from this node to another, and from another to this one.
     pub yielded: PageSet,
@@ -71,11 +74,15 @@ impl PageUser {
     /// Claims those of these pages whose frames are the same as what their home has.
     pub(super) fn claim_homed(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         if !pages.is_empty() {
-            let unsent = self.unpublished.pages(block) | self.in_flight.publishing(block);
-            let cached = self.block(block);
-            let pages = pages & cached.valid & cached.imaged & !cached.locked() & !unsent;
-            self.claim(block, Claim { pages, from: None }, cx);
+            let pages = self.same_as_at_home(block, pages);
+            self.claim(block, Claim { pages, from: None, is_reclaim: false }, cx);
         }
+    }
+
+    pub(super) fn same_as_at_home(&self, block: Block, pages: PageSet) -> PageSet {
+        let (cached, unsent) =
+            (&self.blocks[&block], self.unpublished.pages(block) | self.in_flight.publishing(block));
+        pages & cached.valid & cached.imaged & !cached.locked() & !unsent
     }
 
     /// Claims those of these pages that are borrowed, from their owners.
@@ -83,11 +90,11 @@ impl PageUser {
         let cached = self.block(block);
         let pages = pages & !cached.ownership.refused;
         for (owner, borrowed) in cached.borrowed.by_owner() {
-            self.claim(block, Claim { pages: pages & borrowed, from: Some(owner) }, cx);
+            self.claim(block, Claim { pages: pages & borrowed, from: Some(owner), is_reclaim: false }, cx);
         }
     }
 
-    fn claim(&mut self, block: Block, mut claim: Claim, cx: &mut Context) {
+    pub(super) fn claim(&mut self, block: Block, mut claim: Claim, cx: &mut Context) {
         let ownership = &mut self.block(block).ownership;
         claim.pages &= !(ownership.claiming | ownership.surrendering);
         if !claim.pages.is_empty() {

@@ -61,8 +61,15 @@ impl PageUser {
         held.for_each(|lock| self.vouch(fault.page, lock));
         let mut done = self.take_back(worker, false, cx);
         let stream = self.stream(worker, fault, cx);
-        self.bring(fault, stream, cx);
-        if stream.is_new() && fault.access() == Access::Read && cx.job.cache.is_none() {
+        let may_interleave = fault.access() == Access::Write && stream.is_short();
+        let trail = may_interleave.then(|| self.trail(worker, fault.page.block(), cx)).flatten();
+        let stream = if trail.is_some() { stream.without_window() } else { stream };
+        if let Some(trail) = trail {
+            self.bring_interleaved(fault.page, trail, cx);
+        } else {
+            self.bring(fault, stream, cx);
+        }
+        if stream.is_new() && trail.is_none() && cx.job.cache.is_none() {
             self.bring_next_runs(worker, fault, cx);
         }
         if let Some(pages) = stream.to_expect().filter(|_| cx.job.cache.is_none()) {
@@ -76,6 +83,9 @@ impl PageUser {
             }
             for (block, pages) in Block::covering(stream.to_grant()) {
                 self.grant_stream(worker, fault, stream, (block, pages), &mut done, cx);
+                if fault.access() == Access::Write && trail.is_none() {
+                    self.claim_granted(worker, block, pages, cx);
+                }
             }
             return Some(done);
         }
@@ -119,7 +129,7 @@ impl PageUser {
             // Another node writes this page too, so it must go home.
             let refused = cached.ownership.refused & stream.to_fetch()[0].1;
             self.make_homed(home_block, refused, cx);
-            return self.request(home_block, page, refused, false, cx);
+            self.request(home_block, page | refused, PageSet::NONE, false, cx);
         }
         for (block, window) in stream.to_fetch() {
             let cached = self.block(block);
@@ -186,8 +196,12 @@ impl PageUser {
             cached.subscription.note_use(pages & !owned, &cx.job.limits);
         }
         self.grant(worker, (block, pages, fault.access()), done, cx);
-        if fault.access() == Access::Write {
-            self.claim_unwritten(block, pages, cx);
+    }
+
+    fn claim_granted(&mut self, worker: WorkerId, block: Block, window: PageSet, cx: &mut Context) {
+        if let Some(reader) = self.blocks.get(&block).and_then(|cached| cached.find_reader(worker)) {
+            self.claim_unwritten(block, reader.writable & window, cx);
+            self.reclaim(block, cx);
         }
     }
 

@@ -171,7 +171,7 @@ impl InFlight {
         let void = void.map(|(block, _)| block).collect();
         for (&id, (block, sent)) in &mut self.requests {
             if let Sent::Claim(claim) = sent {
-                *claim = Claim { pages: PageSet::NONE, from: None };
+                *claim = Claim { pages: PageSet::NONE, from: None, is_reclaim: false };
             }
             sent.send(id, *block, cx);
         }

@@ -17,6 +17,7 @@ mod fault;
 mod forget;
 mod glimpses;
 mod in_flight;
+mod interleaving;
 mod lend;
 mod merge;
 mod publish;

@@ -48,6 +48,15 @@ impl Stream {
         self.length == 0
     }
 
+    pub fn is_short(self) -> bool {
+        self.length < BLOCK_PAGES / 2
+    }
+
+    /// The same stream, for which no page comes but the fault's own.
+    pub fn without_window(self) -> Self {
+        Self { most: 1, ..self }
+    }
+
     /// The longer the run, the smaller the share of it that is risked on its going on.
     fn window(self) -> u64 {
         let (short, long) = ((GROWTH * self.length).min(BLOCK_PAGES), (self.length / 2).min(2 * HUGE_PAGES));

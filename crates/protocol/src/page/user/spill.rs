@@ -1,7 +1,7 @@
 //! Giving memory back when the machine is short of it, as it is when one thread sets up the arrays of a whole cluster.
 //!
 //! A node goes through the blocks that its workers have written, the oldest first. What costs no message goes first: blocks
-//! that have passed to other nodes, and owned pages that are all zeroes, which stay owned. After those, owned pages are
+//! that are stored elsewhere, and owned pages that are all zeroes, which stay owned. After those, owned pages are
 //! *spilled*: sent to their homes, and evicted. Pages that a worker writes publication after publication stay.
 //!
 //! Why it is safe. A spill is a surrender and then an eviction, and either may happen at any moment. A page that has no
@@ -31,10 +31,13 @@ impl Spill {
 }
 
 impl CachedBlock {
-    /// The owned pages that no worker is in the habit of writing.
+    /// The pages that some worker is in the habit of writing.
+    fn habitual(&self) -> PageSet {
+        self.readers.iter().fold(PageSet::NONE, |all, reader| all | (reader.writable & reader.long_writable))
+    }
+
     fn cold(&self) -> PageSet {
-        let habits = self.readers.iter().map(|reader| reader.writable & reader.long_writable);
-        habits.fold(self.ownership.owned, |cold, pages| cold & !pages)
+        self.ownership.owned & !self.habitual()
     }
 }
 
@@ -81,7 +84,7 @@ impl PageUser {
             return PageSet::NONE;
         }
         cached.may_spill = false;
-        if cached.ready().is_empty() {
+        if (cached.ownership.owned | cached.habitual()).is_empty() {
             return self.evict_for_room(block, cx);
         }
         cached.zeroes = cold;
