@@ -90,6 +90,9 @@ impl Agent {
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
         let Release { lock, changes, opened, keep, joined, after, .. } = &mut release;
         cx.counters.sections += u64::from(*joined) + u64::from(!*keep);
+        if self.locks.held_by(worker).all(|held| held == *lock) {
+            self.pages.keep_private_writes(changes, cx);
+        }
         *after = self.pages.prepare_release(*lock, changes, opened, cx);
         self.pages.note_section(worker, changes.pages());
         self.locks.note_release(*lock, changes, cx);

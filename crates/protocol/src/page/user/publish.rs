@@ -255,6 +255,25 @@ impl PageUser {
         are_few
     }
 
+    /// Takes out of a release the bytes of pages that no other node has ever had, such as those of `main`'s frames, and
+    /// stores them in the image, so that the pages stay owned. No other lock's release may repeat them later.
+    ///
+    /// Whoever wants such a page must ask this node. Only `main`'s node does this, since no job outlives that one.
+    pub fn keep_private_writes(&mut self, changes: &mut Changes, cx: &mut Context) {
+        let has_main = || cx.job.first_workers().all(|(_, node)| node == cx.me);
+        if cx.job.mode != Mode::Threads || cx.outlives_workers() || !has_main() {
+            return;
+        }
+        let is_private = |page: &Page| {
+            self.blocks.get(&page.block()).is_some_and(|it| it.ownership.private.contains(*page))
+        };
+        for page in Vec::from_iter(changes.pages().filter(is_private)) {
+            let diff = changes.remove(page).expect("the page was listed");
+            cx.time = cx.time.max(diff.latest());
+            cx.image.store(page, &diff);
+        }
+    }
+
     /// Adds to a release the unpublished bytes of the pages that its section could have stored to, and gives the last
     /// request that must be acknowledged before the release is made.
     ///
