@@ -7,8 +7,9 @@ use super::task_reductions::Reductions;
 use super::team::Team;
 use super::thread_locals::{self, ThreadLocals};
 use super::{Body, Function, Task, pool, with_task};
-use crate::threads::solitude;
+use crate::threads::{MAIN, solitude};
 use libc::c_void;
+use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use std::hint::black_box;
 use std::mem::MaybeUninit;
@@ -88,7 +89,7 @@ impl Region {
         if self.team.is_alone() {
             return self.take_part(0);
         }
-        a_page_further_down(|| {
+        further_down(|| {
             solitude::in_company(|| {
                 pool::fork(self, self.lineage.active_level);
                 self.take_part(0);
@@ -107,14 +108,22 @@ impl Region {
 }
 
 /// Every thread reads the region's variables from the leader's stack. Were the leader's own frames on the same
-/// page, it would be sent to every machine at every barrier.
+/// page, it would be sent to every machine at every barrier. `main` has the room to keep them beyond what is read ahead, too.
+fn further_down(work: impl FnOnce()) {
+    if runtime::welcome().worker == MAIN {
+        below::<{ 16 * PAGE_SIZE }>(work)
+    } else {
+        below::<PAGE_SIZE>(work)
+    }
+}
+
 #[inline(never)]
-fn a_page_further_down(work: impl FnOnce()) {
+fn below<const GAP: usize>(work: impl FnOnce()) {
     #[inline(never)]
     fn in_its_own_frame(work: impl FnOnce()) {
         work()
     }
-    let gap = MaybeUninit::<[u8; PAGE_SIZE]>::uninit();
+    let gap = MaybeUninit::<[u8; GAP]>::uninit();
     in_its_own_frame(work);
     black_box(&gap);
 }
