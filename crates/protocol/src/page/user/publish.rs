@@ -164,7 +164,9 @@ impl PageUser {
         let members = cached.readers.iter().filter(|reader| team.contains(&reader.worker));
         let pages = members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring);
         let abandoned = loose.map_or(PageSet::NONE, |loose| loose | !cached.writers());
-        if (pages & cached.exposed()).len() >= cx.job.limits.costly_pages {
+        // Each further run of pages is read by itself, which takes as long as two more pages.
+        let compared = pages & cached.exposed();
+        if compared.len() + 2 * compared.run_count().saturating_sub(1) >= cx.job.limits.costly_pages {
             self.accounts.of(worker).costly.push(block);
         }
         self.update_borrowers(block, pages | abandoned, cx);
