@@ -129,7 +129,7 @@ impl PageUser {
             // Another node writes this page too, so it must go home.
             let refused = cached.ownership.refused & stream.to_fetch()[0].1;
             self.make_homed(home_block, refused, cx);
-            self.request(home_block, page | refused, PageSet::NONE, false, cx);
+            self.request(home_block, page, refused, false, cx);
         }
         for (block, window) in stream.to_fetch() {
             let cached = self.block(block);

@@ -37,7 +37,9 @@ impl PageUser {
             let borrowed = pages & self.block(block).borrowed.pages();
             self.make_homed(block, borrowed, cx);
             let lacking = pages & !self.block(block).ready();
-            self.request(block, lacking, PageSet::NONE, false, cx);
+            // Only needed pages are recalled. But a fetch fails if one of those is lost, so a fault needs just its own.
+            let need = if block == page.block() { lacking & PageSet::of(page) } else { lacking };
+            self.request(block, need, lacking, false, cx);
         }
     }
 
