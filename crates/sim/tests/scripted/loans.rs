@@ -151,7 +151,7 @@ fn a_page_that_dies_with_its_finished_writers_node_stops_the_job_though_it_has_a
 
 impl Story {
     /// These workers end, so that the job can do without their machine.
-    fn leave(&mut self, workers: &[u32]) {
+    pub fn leave(&mut self, workers: &[u32]) {
         for &worker in workers {
             self.starts(worker, async |t| t.ask(Question::Leave { value: 0 }).await);
         }

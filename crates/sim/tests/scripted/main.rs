@@ -9,6 +9,7 @@ mod found;
 mod golden;
 mod halos;
 mod keepers;
+mod interleaving;
 mod loans;
 mod meshes;
 mod neighbours;

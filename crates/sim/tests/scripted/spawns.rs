@@ -70,3 +70,14 @@ fn a_burst_is_held_back_but_starts_though_its_creator_makes_no_further_call() {
     assert!(story.world.workers().count() <= 17);
     story.until("all have started", |world| world.workers().count() == 41);
 }
+
+#[test]
+fn a_section_leaves_a_page_with_mains_node_if_no_other_has_had_it() {
+    let mut story = threads_program();
+    let x = story.page_at(&[2]);
+    let lock = story.lock_at(&[3], x);
+    story.sets(MAIN.0, x, 1);
+    story.settle();
+    story.writes(MAIN.0, lock, x, 2);
+    assert_eq!((story.gets(MAIN.0, x), story.total(|it| it.pages_surrendered)), (2, 0));
+}
