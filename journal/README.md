@@ -97,6 +97,9 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Workers' own counters beside each other](43-counters-in-the-heap.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [One thread's `dlopen`, in every thread](107-libraries-in-every-thread.md)
 - [Halos that were compared for nothing](108-halos-compared-for-nothing.md)
+- [Runs of atomic instructions](109-runs-of-atomics.md)
+- [A model too large for its first machine](117-spilling.md)
+- [Rows that are dealt round a team](118-interleaved-rows.md)
 - [A signal handler's lost writes](72-a-handlers-lost-writes.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
