@@ -41,4 +41,4 @@ further down, and the publication takes 0.1 to 0.5 ms.
 whenever a mesh would have paid.
 
 **Faults made chunks look long.** A `dynamic` loop whose pages were still on their way was dealt to its end, which scattered them. Waits for pages no longer
-count as a chunk's time. After a set-up that had interleaved the array, the first six steps fell from 12.6 s to 1.9.
+count as a chunk's time. After a set-up that had interleaved the array, the first six steps fell from 12.6 s to 1.9, in one run each on 4 nodes of 4.

@@ -26,7 +26,7 @@ Its 4.7 GiB on the wire were the velocities, each sent once. [PYTHON.md](../docs
 
 ## What the simulator found
 
-One seed in 52,000 read an old byte. To free zeroes, a node closes a page for a worker at any moment, where before it did so only after comparing it. A lent page
+One seed in some 50,000 read an old byte. To free zeroes, a node closes a page for a worker at any moment, where before it did so only after comparing it. A lent page
 that one worker had closed was compared only once *no* worker could write it. That was a hole before, for a signal handler's store. Such pages are now listed.
 
 ## A figure that was wrong
