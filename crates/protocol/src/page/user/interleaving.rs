@@ -27,7 +27,8 @@ impl PageUser {
         let trail = (1..=TRAIL_BLOCKS).map_while(written);
         let (blocks, runs) =
             trail.fold((0, 0), |(blocks, runs), pages| (blocks + 1, runs + pages.run_count()));
-        (runs >= cx.job.limits.interleaved_runs && cx.job.cache.is_none()).then_some(blocks)
+        (runs >= cx.job.limits.interleaved_runs && cx.job.cache.is_none() && !cx.outlives_workers())
+            .then_some(blocks)
     }
 
     /// Asks for the pages from this one on, as homed pages.
