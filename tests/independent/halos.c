@@ -12,7 +12,8 @@
  * own node, by `nodes` and `per_node`, may be lost with that node. Those are read last, once "0.rash" has been made.
  *
  * Progress is told through the lengths of files, which publish nothing, so all workers need the same folder.
- * U in the record means that the worker enters a barrier.
+ * U in the record means that the worker enters a barrier. R gives the addresses of such an edge, which the worker is
+ * about to read and did not read the last time that it was written.
  */
 #include "client.h"
 
@@ -32,6 +33,7 @@ struct member {
     int seat, first_seat, passed, told;
     uint64_t known;
     long last_met[MOST]; /* for the dead, the last step at which they were surely alive; else -1 */
+    long last_read[MOST][2];
 };
 
 static uint64_t *slabs;
@@ -128,13 +130,22 @@ static int neighbour(const struct member *me, int direction) {
     return seat;
 }
 
+static void read_halo(struct member *me, int seat, long step, long count) {
+    long *last = &me->last_read[seat][step & 1];
+    int rash = !read_elsewhere(seat) && *last != step - 2;
+    if (rash) record(&me->worker, "R %p %p\n", (void *)slab(seat, step), (void *)(slab(seat, step) + edge));
+    expect_slab(&me->worker, seat, step, count);
+    if (rash) record(&me->worker, "R\n");
+    *last = step;
+}
+
 /* One reader is steady, so that every edge stays in use. The others come and go. */
 static void read_halos(struct member *me, long step) {
     int stranger = me->first_seat + draw(&me->worker, team);
-    expect_slab(&me->worker, neighbour(me, 1), step, edge);
-    if (step / 40 % 3) expect_slab(&me->worker, neighbour(me, -1), step, edge);
+    read_halo(me, neighbour(me, 1), step, edge);
+    if (step / 40 % 3) read_halo(me, neighbour(me, -1), step, edge);
     if (!draw(&me->worker, 100) && me->last_met[stranger] < 0)
-        expect_slab(&me->worker, stranger, step, recall ? words : edge);
+        read_halo(me, stranger, step, recall ? words : edge);
 }
 
 static void mourn(struct member *me, long step) {

@@ -278,3 +278,13 @@ for number, (name, load) in enumerate(SPILLS.items()):
 for number, client in enumerate((halos(edge=8192, interior=40 << 20, locks=1), flood(megabytes=400))):
     job = {"client": client, "workers": 6, "options": SHORT_OF_MEMORY, "timeout_s": 2, "dither_s": 1}
     FULL.append(Scenario(f"spill-{client.name}-deaths", 840 + number, (CALM, CALM, "cut", CALM, "kill"), **job))
+NEIGHBOURS = {  # one machine after another is lost, so a halo's writer and its reader both are
+    "dense": {"client": halos(edge=65536, interior=65536), "workers": 7},
+    "pairs": {"client": halos(edge=32768, team=2), "workers": 14},
+    "locks": {"client": halos(edge=20000, locks=1), "workers": 7},
+    "together": {"client": halos(edge=32768, interior=32768, per_node=2), "workers": 14, "per_node": 2},
+}
+for number, (name, load) in enumerate(NEIGHBOURS.items()):
+    for turn, drop in enumerate(("kill", "cut", "pause")):
+        faults, seed = (CALM, drop, CALM, "kill") * 4, 850 + 3 * number + turn
+        FULL.append(Scenario(f"neighbours-{name}-{drop}", seed, faults, machines=7, dither_s=0.5, **load))

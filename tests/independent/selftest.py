@@ -357,10 +357,21 @@ def teams_that_never_meet(build, folder):
         require("not 0x7" in said, f"{scene} did not notice: {said}")
 
 
+def first_reads(build, folder):
+    """A stop is excused only for the very page that a worker had just announced."""
+    with cluster(2, folder, False) as machines:
+        job = faults.Job(faults.Scenario("first-read", 1), machines, folder, build)
+    for machine in machines:
+        machine.log.write_text("lockclock: data was lost: the page at 0x5000 was used")
+    for lines, wanted in ("R 0x5000 0x7000", True), ("R 0x5000 0x7000\nR", False), ("R 0x6000 0x7000", False):
+        (folder / "0.record").write_text(f"W 0\n{lines}\n")
+        require(job.lost_a_first_read() == wanted, f"{lines} was misjudged")
+
+
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
     short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
-    long += (teams_that_never_meet,)
+    long += (teams_that_never_meet, first_reads)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
