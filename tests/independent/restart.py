@@ -6,6 +6,7 @@ Files are put back with the job, records included. So those must read as from on
 import re
 import signal
 import time
+from collections import Counter
 from functools import partial
 
 from clients import atlas, chores, crew, halos, ledger, parcels, peak, relay, rumours, sweeps
@@ -47,6 +48,15 @@ LOADS = {
     "ranks-sweeps": {"client": sweeps(rows=2048), **RANKS},
     "ranks-rumours": {"client": rumours(mortal=0), **RANKS},
 }
+
+
+def check_steps(output, said, count):
+    """Each step is printed once, but for as many bytes as the job has said may come again."""
+    steps = Counter(re.findall(r"(?m)^step \d+\n", output))
+    repeated = sum(len(line) * (times - 1) for line, times in steps.items())
+    announced = sum(map(int, re.findall(r"may have shown the next (\d+) bytes", said)))
+    if set(steps) != {f"step {step}\n" for step in range(count)} or repeated > announced:
+        raise Violation(f"the output of {count} steps is not that of one run: {steps}")
 
 
 class RestartingJob(Job):
@@ -139,14 +149,12 @@ class RestartingJob(Job):
 
     def judge(self):
         figures, said = super().judge(), self.said()
-        steps = sorted(map(int, re.findall(r"^step (\d+)$", said, re.MULTILINE)))
         witness = self.folder / "0.witness"
         if witness.exists() and not (self.folder / "0.record").read_bytes().startswith(witness.read_bytes()):
             raise Violation("work that came before SIGTERM was done again")
         if figures["workers_ended_early"]:
             raise Violation("a record shows a death")
-        if (sorted(set(steps)) if "twice" in said else steps) != list(range(figures["steps"])):
-            raise Violation(f"the output of {figures['steps']} steps is not that of one run: {steps}")
+        check_steps(said, said, figures["steps"])
         figures.update(restarts=self.restarts(), from_a_checkpoint=len(re.findall(r"back to checkpoint", said)))
         return figures
 

@@ -26,6 +26,7 @@ sys.dont_write_bytecode = True
 
 import digest
 from machines import BUILT, LOCKCLOCK, Violation, crash, family, send
+from restart import check_steps
 from run import compile_clients
 
 OUTSIDE = ("cut", "blink", "power", "blackout")
@@ -207,9 +208,8 @@ def check_output(job, output, said):
     figures = Counter()
     for what, count in re.findall(r"(?m)^K (\w+) (\d+)$", output):
         figures[what] += int(count)
-    steps = sorted(map(int, re.findall(r"(?m)^step (\d+)$", output)))
-    if job.ends == "well" and (sorted(set(steps)) if "twice" in said else steps) != list(range(figures["steps"])):
-        raise Violation(f"the output of {figures['steps']} steps is not that of one run")
+    if job.ends == "well":
+        check_steps(output, said, figures["steps"])
     if job.ends == "well" and not figures["audits"]:
         raise Violation("no worker finished the final audit")
     return figures
