@@ -9,7 +9,7 @@ A team on several nodes met at the registry: four hops, after its halos had been
 
 The design asked for a tree, and [entry 88](88-one-barrier.md) had guessed that one message from each node is cheapest. So before building
 anything we timed the bare datagrams of each shape (`benchmarks/barrier_floor.c`). These are medians in milliseconds, on 16 machines of four
-cores whose network is a tunnel in user space. The last column is a rental in which other guests took up to 217 s of a machine's 2,400.
+cores whose network is a tunnel in user space. The last column is a rental in which other guests stole up to a quarter of a machine's busy time.
 
 | | Hops | Rental 1 | Rental 1 again | Rental 2 | Rental 3, six runs |
 |---|---|---|---|---|---|
@@ -45,7 +45,7 @@ whether it arrived, and all waiters must hear the same. That is the blocking of 
 
 ## What it gave
 
-16 machines, a thread on each core. Rental 2 ran `f01e91e` once. Rental 3 ran `7decad1` three times, and was the crowded one.
+16 machines, a thread on each core. Rental 2 ran `f01e91e` once, as it was before a rebase. Rental 3 ran `7decad1` three times, and was the crowded one.
 
 | | Rental 2, before | Rental 2 | Rental 3 |
 |---|---|---|---|
@@ -56,8 +56,9 @@ whether it arrived, and all waiters must hear the same. That is the blocking of 
 | the same with `--planes 4096 --side 256` | | 29.4, 27.0 | 30.5, 31.0; 29.4, 37.4; 32.4, 31.0 |
 | `survey --team 8 --shots 8`, s | 27.6 | 16.1 | 26.2, 24.2 (35.0 before) |
 
-In rental 3 we took turns with the earlier build to see whether the code had become slower. It had not: both took 2.9 to 4.3 ms for a barrier,
-beside a floor of 3.3 to 4.5.
+In rental 3 we took turns with `e21dc70` to see whether the code had become slower. Both took 2.9 to 4.3 ms for a barrier, beside a floor of 3.3
+to 4.5. For `wave`'s step the later one was slower in four pairs of five (9.4 to 10.4 ms, against 7.8 to 11.3). On one machine the two
+use the same processor time and send the same bytes, so that is unexplained.
 
 ## What is left
 
