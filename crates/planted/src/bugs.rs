@@ -164,6 +164,10 @@ pub enum Bug {
     OutputLetOutEarly,
     /// Only the members that have taken a commit count as knowing its checkpoint, and they may all be lost.
     ProposalIgnored,
+    /// A file is changed while the record of what was there is on its way to the other members.
+    ChangedBeforeLogged,
+    /// A commit empties the undo log, though the workers have changed files since they were let go.
+    CommitForgetsLaterChanges,
     /// What was written before an attempt at a checkpoint that was put off is left out of the next.
     PutOffForgetsWrites,
     /// A worker that is brought back takes all its locks before it stores again what it had written.

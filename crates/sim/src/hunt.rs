@@ -1,20 +1,18 @@
 //! The simulator's own test: for each planted bug, some seed must fail with it and pass without it.
+//!
+//! Some bugs take thousands of seeds, so `catches.txt` remembers a case that has caught each. That is tried first, then
+//! the same program with other timing, and only then every seed in turn.
 
-use crate::Options;
 use crate::case::{Case, name_of};
-use clap::ValueEnum;
-use lockclock_sim::{Scale, Trial};
+use crate::{Command, Options};
+use clap::{Parser, ValueEnum};
+use lockclock_sim::{Scale, Trial, variation};
 use planted::Bug;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-/// The kinds of run that take turns in a hunt.
-const KINDS: [(Trial, Scale); 4] = [
-    (Trial::Noise, Scale::Shrunk),
-    (Trial::Faults, Scale::Shrunk),
-    (Trial::Noise, Scale::Usual),
-    (Trial::Faults, Scale::Usual),
-];
+/// How many variations of a remembered case are tried.
+const VARIATIONS: u64 = 300;
 
 /// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
 const NEED_FAULTS: [Bug; 6] = [
@@ -27,7 +25,9 @@ const NEED_FAULTS: [Bug; 6] = [
 ];
 
 /// Bugs in checkpoints, which only a job that takes them can show.
-const NEED_RESTARTS: [Bug; 6] = [
+const NEED_RESTARTS: [Bug; 8] = [
+    Bug::ChangedBeforeLogged,
+    Bug::CommitForgetsLaterChanges,
     Bug::CountedBeforeWhole,
     Bug::CutMissesRelease,
     Bug::CutSplitsBarrier,
@@ -60,50 +60,81 @@ const LEFT_TO_STORIES: [Bug; 17] = [
     Bug::WithheldOnlyFromTheHolder,
 ];
 
-/// Prints the first case that catches each bug, and tells whether there always was one.
-pub fn catches_all(seeds: u64, options: &Options) -> bool {
+/// Prints a case that catches each bug, and tells whether there always was one. It can `remember` them for next time.
+pub fn catches_all(seeds: u64, remember: bool, options: &Options) -> bool {
     let start = Instant::now();
     let hunted = Bug::value_variants().iter().copied().filter(|bug| !LEFT_TO_STORIES.contains(bug));
     let bugs = options.bug.map_or(hunted.collect(), |bug| vec![bug]);
-    let caught = bugs.iter().filter(|&&bug| catches(bug, seeds, options)).count();
-    println!("{caught} of {} planted bugs were caught in {:.1?}", bugs.len(), start.elapsed());
-    caught == bugs.len()
+    let caught: Vec<Case> = bugs.iter().filter_map(|&bug| catch(bug, seeds, options)).collect();
+    println!("{} of {} planted bugs were caught in {:.1?}", caught.len(), bugs.len(), start.elapsed());
+    if remember {
+        let others = remembered().filter(|old| caught.iter().all(|new| new.bug != old.bug));
+        let mut cases: Vec<Case> = others.chain(caught.iter().copied()).collect();
+        cases.sort_by_key(|case| case.bug.map(name_of));
+        let text: String = cases.iter().map(|case| format!("{case}\n")).collect();
+        std::fs::write(concat!(env!("CARGO_MANIFEST_DIR"), "/catches.txt"), text).expect("it can be written");
+    }
+    caught.len() == bugs.len()
 }
 
-fn catches(bug: Bug, seeds: u64, options: &Options) -> bool {
-    let Some((case, reason)) = first_failure(bug, seeds, options) else {
+/// Each line is the arguments of `replay`. One whose bug is gone is left out.
+fn remembered() -> impl Iterator<Item = Case> {
+    include_str!("../catches.txt").lines().filter_map(|line| {
+        let options = Options::try_parse_from(["", "replay"].into_iter().chain(line.split(' '))).ok()?;
+        if let Command::Replay { seed, .. } = options.command { Some(options.case(seed)) } else { None }
+    })
+}
+
+fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
+    let again = remembered().find(|case| case.bug == Some(bug)).and_then(|case| {
+        let vary = |turn| Case { seed: variation(case.seed, turn), ..case };
+        case.run_quietly()
+            .err()
+            .map(|reason| (case, reason))
+            .or_else(|| first_failure(VARIATIONS, vary, options))
+    });
+    let kinds = kinds_for(bug);
+    let count = kinds.len() as u64;
+    let afresh = |turn| {
+        let (trial, scale) = kinds[(turn % count) as usize];
+        Case { seed: turn / count, trial, scale, bug: Some(bug) }
+    };
+    let Some((case, reason)) = again.or_else(|| first_failure(seeds * count, afresh, options)) else {
         println!("NOT CAUGHT: {}", name_of(bug));
-        return false;
+        return None;
     };
     if (Case { bug: None, ..case }).run().is_err() {
         println!("NOT PROVEN: {}, since seed {} fails without it too", name_of(bug), case.seed);
-        return false;
+        return None;
     }
     println!("{:<66} {:.60}", case.to_string(), reason.lines().next().unwrap_or_default());
-    true
+    Some(case)
+}
+
+/// The kinds of run that take turns in a bug's hunt.
+fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
+    let trials: &[Trial] = match bug {
+        _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
+        _ if NEED_HALOS.contains(&bug) => &[Trial::Halos],
+        _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
+        _ => &[Trial::Noise, Trial::Faults],
+    };
+    [Scale::Shrunk, Scale::Usual]
+        .into_iter()
+        .flat_map(|scale| trials.iter().map(move |&trial| (trial, scale)))
+        .collect()
 }
 
 /// Cases are begun in order and always finished, so the answer does not depend on the number of threads.
-fn first_failure(bug: Bug, seeds: u64, options: &Options) -> Option<(Case, String)> {
-    let kinds = KINDS.len() as u64;
-    let (next, end) = (AtomicU64::new(0), AtomicU64::new(seeds * kinds));
+fn first_failure(count: u64, case: impl Fn(u64) -> Case + Sync, options: &Options) -> Option<(Case, String)> {
+    let (next, end) = (AtomicU64::new(0), AtomicU64::new(count));
     let failures = options.in_parallel(|| {
         let turns = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         turns.take_while(|&turn| turn < end.load(Relaxed)).find_map(|turn| {
-            let (trial, scale) = KINDS[(turn % kinds) as usize];
-            if trial == Trial::Noise && NEED_FAULTS.contains(&bug) {
-                return None;
-            }
-            if trial == Trial::Noise && (NEED_RESTARTS.contains(&bug) || NEED_HALOS.contains(&bug)) {
-                return None;
-            }
-            let trial = if NEED_RESTARTS.contains(&bug) { Trial::Restarts } else { trial };
-            let trial = if NEED_HALOS.contains(&bug) { Trial::Halos } else { trial };
-            let case = Case { seed: turn / kinds, trial, scale, bug: Some(bug) };
-            let reason = case.run_quietly().err()?;
+            let reason = case(turn).run_quietly().err()?;
             end.fetch_min(turn, Relaxed);
-            Some((turn, case, reason))
+            Some((turn, reason))
         })
     });
-    failures.into_iter().flatten().min_by_key(|&(turn, ..)| turn).map(|(_, case, reason)| (case, reason))
+    failures.into_iter().flatten().min().map(|(turn, reason)| (case(turn), reason))
 }

@@ -20,7 +20,7 @@ mod world;
 pub use dice::Dice;
 pub use oracle::Oracle;
 pub use restart::run_restarting;
-pub use seed::{Scale, run};
+pub use seed::{Scale, run, variation};
 pub use tally::Tally;
 pub use trial::Trial;
 pub use world::{Main, Setup, SharedImage, Weather, World};

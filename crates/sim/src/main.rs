@@ -70,6 +70,9 @@ enum Command {
         /// Gives a bug up after this many seeds of each kind.
         #[arg(long, default_value_t = 20_000)]
         seeds: u64,
+        /// Writes the cases that caught them to `catches.txt`, which the next hunt tries first.
+        #[arg(long)]
+        remember: bool,
     },
 }
 
@@ -109,7 +112,7 @@ fn main() -> ExitCode {
         Command::Run { seeds, from, failures } => run_many(from..from + seeds, failures, &options),
         Command::Replay { seed, level } => replay(options.case(seed), level),
         #[cfg(feature = "planted-bugs")]
-        Command::Bugs { seeds } => hunt::catches_all(seeds, &options),
+        Command::Bugs { seeds, remember } => hunt::catches_all(seeds, remember, &options),
     };
     if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -25,6 +25,11 @@ impl Scale {
     }
 }
 
+/// Another seed with the same job and program, but other timing and faults. With disks or restarts, all is different.
+pub fn variation(seed: u64, number: u64) -> u64 {
+    number << 32 | seed & u64::from(u32::MAX)
+}
+
 /// Runs the job that a seed stands for.
 ///
 /// # Panics
@@ -32,12 +37,12 @@ impl Scale {
 pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     trace::set_time(Duration::ZERO);
     trace::set_actor(trace::Actor::Fate);
-    let mut dice = Dice::new(seed);
     match trial {
-        Trial::Disks => return resume::run(scale.limits(), dice),
-        Trial::Restarts => return restart::run(scale.limits(), dice),
+        Trial::Disks => return resume::run(scale.limits(), Dice::new(seed)),
+        Trial::Restarts => return restart::run(scale.limits(), Dice::new(seed)),
         Trial::Noise | Trial::Faults | Trial::Halos => {}
     }
+    let mut dice = Dice::new(variation(seed, 0));
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
     let mut program = RandomProgram::draw(setup.job.mode, workers, &mut dice);
@@ -48,6 +53,9 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     let program = Rc::new(program);
     setup.unshareable = program.draw_pages(&mut dice);
     tracing::info!("{setup:?}");
+    if seed != variation(seed, 0) {
+        dice = Dice::new(seed);
+    }
     let main = program.clone();
     let mut world = World::new(setup, dice.fork(), Box::new(move |thread| Some(main.clone().task(thread))));
     play(&mut world, &program, trial, dice) + world.tally()

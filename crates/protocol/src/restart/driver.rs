@@ -4,7 +4,7 @@
 #![allow(async_fn_in_trait, reason = "no future is sent to another thread")]
 
 use super::{Census, CheckpointId, Chore, Claim, Cost, Findings, Heritage, Incarnation, Note, Peer};
-use super::{Report, Share, ShareId, State};
+use super::{Record, Report, Share, ShareId, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
 use std::sync::Arc;
@@ -133,6 +133,17 @@ pub trait Driver {
     /// Sends one to every member.
     fn broadcast(&self, note: impl Fn() -> Note) -> Result<(), Over> {
         self.change(|state| self.incarnation().members.iter().for_each(|&to| state.post(to, note())))
+    }
+
+    /// Returns once every member has these records in its undo log. A warden logs one change at a time.
+    async fn log(&self, interval: CheckpointId, records: Vec<Record>) -> Result<(), Over> {
+        if records.is_empty() {
+            return Ok(());
+        }
+        self.change(|state| state.run.noted = 0)?;
+        self.send(self.conductor(), Note::Undo(self.me(), interval, records))?;
+        planted::bug!(ChangedBeforeLogged => return Ok(()));
+        self.until(|state| (state.run.noted == self.incarnation().members.len()).then_some(())).await
     }
 
     /// Ends the incarnation, so that another is chosen.

@@ -33,7 +33,7 @@ pub struct Run {
     /// How the program has ended, as this machine's nodes tell it.
     pub ending: Option<Ending>,
     /// How many members have kept this one's last [`Note::Undo`].
-    pub noted: usize,
+    pub(super) noted: usize,
     is_over: bool,
     /// What this machine saw go wrong.
     cause: Option<String>,

@@ -58,6 +58,7 @@ impl UndoLog {
     }
 
     pub(super) fn forget_before(&mut self, checkpoint: CheckpointId) {
+        planted::bug!(CommitForgetsLaterChanges => return self.0.clear());
         self.0.retain(|(interval, _)| *interval >= checkpoint);
     }
 

@@ -2,6 +2,7 @@
 
 use super::Plan;
 use super::faults::{Aim, Blow};
+use super::files::Files;
 use super::judge::Judge;
 use super::links::Link;
 use crate::world::Agenda;
@@ -23,6 +24,7 @@ pub struct Fleet {
     pub agenda: Agenda<Event>,
     pub wardens: Vec<Option<Warden>>,
     pub disks: Vec<Disk>,
+    pub files: Files,
     /// The latest incarnation that has been launched. Nothing that an earlier one's nodes do can matter any more.
     pub world: Option<(Incarnation, World)>,
     pub links: BTreeMap<(Peer, Peer, u32), Link>,
@@ -99,6 +101,7 @@ impl Fleet {
             aim: Aim::draw(plan.has_data, &mut dice),
             judge: Judge::new(plan.setup.job.copies.into()),
             agenda: Agenda::new(),
+            files: Files::new(),
             world: None,
             links: BTreeMap::new(),
             cuts: BTreeMap::new(),
@@ -177,7 +180,7 @@ impl Fleet {
             return;
         }
         self.end_world();
-        let (mut setup, from) = (self.plan.setup.clone(), self.judge.go_back(incarnation));
+        let (mut setup, from) = (self.plan.setup.clone(), self.judge.go_back(incarnation, &self.files));
         setup.job = incarnation.job(&setup.job);
         self.tally.restarts += u64::from(from.is_some());
         let world = World::incarnate(setup, self.dice.fork(), (self.plan.program)(), from, self.now());
@@ -274,7 +277,7 @@ impl Fleet {
         let verdict = match &ending {
             None => Tally { blocked: 1, ..Tally::default() },
             Some(Ending { status: 0, .. }) => {
-                self.judge.check_success();
+                self.judge.check_success(&self.files);
                 Tally { finished: 1, ..Tally::default() }
             }
             Some(ending) => {

@@ -1,5 +1,6 @@
 //! A simulated machine's nodes and workers, as its member reaches them.
 
+use super::files::{self, Recorder};
 use super::fleet::Fleet;
 use super::term::Term;
 use crate::World;
@@ -8,6 +9,7 @@ use lockclock_protocol::restart::{Census, CheckpointId, Chore, Claim, Driver, Fa
 use lockclock_protocol::restart::{Host, Note, Over, Peer, Report, Share, Which};
 use lockclock_protocol::{Machine, WorkerId};
 use std::collections::BTreeSet;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,11 +21,12 @@ pub struct Machinery {
     /// The workers whose processes are in the shares that this machine runs.
     unborn: BTreeSet<WorkerId>,
     attempt: CheckpointId,
+    recorder: Rc<Recorder>,
 }
 
 impl Machinery {
-    pub fn new(term: Term) -> Self {
-        Self { term, unborn: BTreeSet::new(), attempt: CheckpointId::default() }
+    pub fn new(term: Term, recorder: Rc<Recorder>) -> Self {
+        Self { term, unborn: BTreeSet::new(), attempt: CheckpointId::default(), recorder }
     }
 
     fn with<T>(&self, work: impl FnOnce(&mut World, Machine) -> T) -> Result<T, Over> {
@@ -46,6 +49,11 @@ impl Machinery {
     }
 }
 
+/// A real worker neither stands still nor ends in the middle of a write.
+fn has_appended_all(world: &mut World, machine: Machine) -> bool {
+    world.stations(machine).all(|station| station.appends.is_empty())
+}
+
 impl Host for Machinery {
     fn has_earlier_job(&self) -> bool {
         false
@@ -55,7 +63,10 @@ impl Host for Machinery {
         Ok(())
     }
 
-    fn undo(&mut self, _: &Heritage) -> Result<(), String> {
+    fn undo(&mut self, heritage: &Heritage) -> Result<(), String> {
+        if self.term.place() == 0 {
+            files::undo(&heritage.undo, &mut self.term.fleet().files);
+        }
         Ok(())
     }
 
@@ -104,7 +115,10 @@ impl Host for Machinery {
         }
         self.with(|world, machine| world.prepare(machine, claim))?;
         self.meet_obstacle()?;
-        self.until(|world, machine| world.leavers_are_gone(machine).then_some(())).await
+        self.until(|world, at| (world.leavers_are_gone(at) && has_appended_all(world, at)).then_some(()))
+            .await?;
+        self.recorder.begin(id);
+        Ok(())
     }
 
     async fn flush_output(&mut self) -> Result<(), Over> {
@@ -135,7 +149,12 @@ impl Host for Machinery {
     }
 
     async fn await_end(&mut self) -> Result<(), Over> {
-        let is_down = || self.with(|world, machine| world.is_down(machine).then_some(())).ok()?;
+        let is_down = || {
+            self.with(|world, machine| {
+                (world.is_down(machine) && has_appended_all(world, machine)).then_some(())
+            })
+            .ok()?
+        };
         self.term.wait(Duration::MAX, is_down).await?;
         self.flush_output().await
     }

@@ -1,8 +1,10 @@
 //! The promises of `--on-failure restart`, beyond those of the memory model.
 //!
 //! A checkpoint counts only when it is whole on all its machines, and holds just what had been written. Output that is
-//! shown is never undone, and all of it comes once. The job stops only if as many machines are lost as there are copies.
+//! shown is never undone, and all of it comes once. Files are put back.
+//! The job stops only if as many machines are lost as there are copies.
 
+use super::files::Files;
 use crate::World;
 use crate::world::{Lineage, Moment};
 use lockclock_memory::PAGE_SIZE;
@@ -27,6 +29,13 @@ pub struct Judge {
     lost: BTreeSet<u16>,
     /// Until a job that resumes has been launched: how many disks had the latest commit, and all who have been members.
     resuming: Option<(usize, BTreeSet<Peer>)>,
+}
+
+/// Whether each worker's file has just the lines that it has printed.
+fn are_printed(files: &Files, printed: &[[u8; 4]]) -> bool {
+    let mut printed = printed.to_vec();
+    printed.sort_by_key(|line| line[0]);
+    files.values().flatten().eq(&printed)
 }
 
 impl Judge {
@@ -104,7 +113,7 @@ impl Judge {
     }
 
     /// An incarnation is launched. Gives the moment that it begins from, unless that is the job's start.
-    pub fn go_back(&mut self, incarnation: &Incarnation) -> Option<Moment> {
+    pub fn go_back(&mut self, incarnation: &Incarnation, files: &Files) -> Option<Moment> {
         (self.keepers, self.lost, self.whole_output) = (incarnation.members.clone(), BTreeSet::new(), None);
         self.resuming = None;
         let id = incarnation.checkpoint;
@@ -114,6 +123,7 @@ impl Judge {
         });
         let printed = moment.as_ref().map_or(&[][..], |moment| &moment.lineage.printed);
         assert!(self.has_shown_only(printed), "output that has been shown is undone");
+        assert!(are_printed(files, printed), "a file has not been put back");
         moment
     }
 
@@ -141,10 +151,11 @@ impl Judge {
     }
 
     /// The job has ended well.
-    pub fn check_success(&self) {
+    pub fn check_success(&self, files: &Files) {
         let printed = &self.whole_output.as_ref().expect("the job ended well before its program did").printed;
         assert!(self.has_shown_only(printed), "the output is not the program's");
         assert_eq!(self.screen.len(), printed.as_flattened().len(), "some output was never shown");
+        assert!(are_printed(files, printed), "the files are not the program's");
     }
 
     /// The job is resumed, and so many disks have its latest commit.

@@ -45,11 +45,11 @@ impl Fleet {
     pub fn send_notes(&mut self, me: Peer) {
         while let Some((to, note)) = self.warden(me).and_then(|warden| warden.state.poll_note()) {
             self.watch_for(&note, me, to);
-            let warden = self.wardens[usize::from(me.machine)].as_mut().expect("it lives");
             if to == me {
-                warden.state.handle_note(me, note);
+                self.take(me, me, note);
                 continue;
             }
+            let warden = self.wardens[usize::from(me.machine)].as_mut().expect("it lives");
             let number = warden.state.number().expect("it works for an incarnation");
             let link = self.links.entry((me, to, number)).or_insert_with(|| Link {
                 beat: Some(warden.state.agreement.beat_for(to.machine, warden.clock(self.agenda.now()))),
@@ -82,10 +82,19 @@ impl Fleet {
         let (beat, note) = (link.beat.take(), link.notes.pop_front().expect("it has one"));
         beat.into_iter().for_each(|beat| self.with(me, |state, now| state.agreement.handle_beat(beat, now)));
         self.watch_for(&note, from, me);
-        self.with(me, |state, _| {
-            if state.run.incarnation.clone().is_some_and(|it| it.number == number && state.works_for(&it)) {
-                state.handle_note(from, note);
-            }
-        });
+        let state = &self.warden(me).expect("it lives").state;
+        if state.run.incarnation.as_ref().is_some_and(|it| it.number == number && state.works_for(it)) {
+            self.take(from, me, note);
+            self.with(me, |_, _| {});
+        }
+    }
+
+    fn take(&mut self, from: Peer, me: Peer, note: Note) {
+        if let (Note::Undo(_, interval, records), Some((_, heritage))) =
+            (&note, &mut self.disks[usize::from(me.machine)].heritage)
+        {
+            heritage.undo.add(*interval, records.clone());
+        }
+        self.warden(me).expect("it lives").state.handle_note(from, note);
     }
 }

@@ -1,10 +1,11 @@
 //! One seed of `--on-failure restart`: wardens run a program to its end, while their machines fail.
 //!
 //! The wardens' agreement, state, conductor and member are the real ones, and so are the nodes and workers of each
-//! incarnation, which is a [`World`](crate::World). A `fleet` of machines gives them what they ask of a driver (`term`) and of a `host`.
-//! The `faults` are aimed at the steps of checkpoints and restarts, and the `judge` sees what is saved and what is shown.
+//! incarnation, which is a [`World`](crate::World). A `fleet` of machines gives them what they ask of a driver (`term`) and of a `host`,
+//! and they share `files`. The `faults` are aimed at the steps of checkpoints and restarts, and the `judge` sees what is saved and what is shown.
 
 mod faults;
+mod files;
 mod fleet;
 mod host;
 mod judge;
@@ -14,6 +15,7 @@ mod term;
 use crate::program::{RandomProgram, Task, Thread};
 use crate::trial::{draw_setup, draw_workers};
 use crate::{Dice, Main, Setup, Tally, Trial, trace};
+use files::Recorder;
 use fleet::Fleet;
 use host::Machinery;
 use lockclock_protocol::Limits;
@@ -21,7 +23,6 @@ use lockclock_protocol::job::{Consistency, Ending, Mode, OnFailure};
 use lockclock_protocol::restart::{self, Driver, Peer};
 use std::cell::RefCell;
 use std::num::NonZeroU16;
-use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Waker};
 use std::time::Duration;
@@ -55,8 +56,9 @@ struct Plan {
 struct Threads {
     /// Which warden's, and the last incarnation that it has served in.
     served: Option<(Peer, u32)>,
-    member: Option<Pin<Box<dyn Future<Output = ()>>>>,
-    conductor: Option<Pin<Box<dyn Future<Output = ()>>>>,
+    member: Option<Task>,
+    conductor: Option<Task>,
+    writer: Option<Task>,
 }
 
 struct Run {
@@ -161,6 +163,7 @@ impl Run {
             trace::set_actor(trace::Actor::Warden(me.machine));
             let changes = self.fleet.borrow().changes;
             threads.conductor.take_if(|thread| thread.as_mut().poll(context).is_ready());
+            threads.writer.take_if(|thread| thread.as_mut().poll(context).is_ready());
             threads.member.take_if(|thread| thread.as_mut().poll(context).is_ready());
             let term = Term::current(&self.plan, &self.fleet, me);
             let is_new = |term: &Term| threads.served != Some((me, term.incarnation().number));
@@ -181,8 +184,10 @@ impl Threads {
         term.fleet().judge.enter(term.incarnation());
         let conductor = term.clone();
         let conduct = async move { _ = restart::conduct(&conductor).await };
+        let recorder = Rc::new(Recorder::default());
+        let write = recorder.clone().serve(term.clone());
         let serve = async move {
-            restart::serve(&term, &mut Machinery::new(term.clone())).await;
+            restart::serve(&term, &mut Machinery::new(term.clone(), recorder)).await;
             term.fleet().stop_nodes(term.me(), term.incarnation());
             term.dawdle().await;
             term.fleet().with(term.me(), |state, now| state.vote(term.incarnation(), now));
@@ -190,6 +195,7 @@ impl Threads {
         Self {
             served: Some(served),
             member: place.map(|_| Box::pin(serve) as _),
+            writer: place.map(|_| Box::pin(async move { _ = write.await }) as _),
             conductor: (place == Some(0)).then(|| Box::pin(conduct) as _),
         }
     }

@@ -128,7 +128,7 @@ impl World {
         self.ward.as_ref().is_some_and(|ward| ward.is_doomed)
     }
 
-    /// Now and then has a worker write a line to standard output.
+    /// Now and then has a worker write a line to standard output, and to a file of its own.
     pub(super) fn print(&mut self, id: WorkerId) {
         if self.ward.is_some()
             && self.processes[&id].pause.phase != Phase::Leaving
@@ -139,6 +139,7 @@ impl World {
             self.ward().lineage.printed.push(line);
             let slot = self.processes[&id].slot;
             self.host_mut(slot).station.output.extend(line);
+            self.host_mut(slot).station.appends.push_back(line);
             self.call_warden_if(true, slot);
         }
     }

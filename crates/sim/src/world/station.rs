@@ -6,6 +6,7 @@ use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::request::Reply;
 use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::{Machine, Slot, Time};
+use std::collections::VecDeque;
 
 /// One node's side.
 #[derive(Default)]
@@ -16,6 +17,8 @@ pub struct Station {
     /// The rest is for the warden to take.
     pub findings: Option<Findings>,
     pub output: Vec<u8>,
+    /// The same lines, which are also to be appended to their workers' files.
+    pub appends: VecDeque<[u8; 4]>,
     pub ending: Option<Ending>,
     pub has_failed: bool,
 }

@@ -3,10 +3,10 @@
 use super::files::Recorder;
 use super::input::Feed;
 use super::process::{self, hash_of};
-use super::state::Term;
+use super::state::{Term, complete};
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Census, Claim, Driver, Note, Over, Share, add_to_claim};
+use lockclock_protocol::restart::{Census, Claim, Driver, Over, Share, add_to_claim};
 use lockclock_sys::warden::{self, Backing, Change, FromWorker, Preparation, Standing, ToWorker, encode};
 use rustix::net::sockopt::socket_peercred;
 use std::collections::BTreeMap;
@@ -165,15 +165,10 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
 
 /// Returns once every member could undo a change.
 fn record(term: &Term, pid: u32, change: Change) -> Result<(), Over> {
-    let (me, recorder) = (term.warden.me, term.with(|state| state.run.workers.recorder.clone())?);
+    let recorder = term.with(|state| state.run.workers.recorder.clone())?;
     let mut recorder = recorder.lock().expect("a panic aborts");
     let records = recorder.prepare(pid, change);
-    if !records.is_empty() {
-        term.with(|state| state.logic.run.noted = 0)?;
-        term.send(term.conductor(), Note::Undo(me, recorder.interval, records))?;
-        term.wait(|state| (state.logic.run.noted == term.incarnation.members.len()).then_some(()))?;
-    }
-    Ok(())
+    complete(term.log(recorder.interval, records))
 }
 
 /// Waits until the warden has a lease, and gives its end on the workers' clock.
