@@ -209,3 +209,25 @@ fn a_threads_program_that_differs_between_machines_is_stopped() {
     let [.., first] = jobs.map(|job| job.finish().failure());
     assert!(first.contains("the program differs"), "{first}");
 }
+
+#[test]
+fn a_slow_reader_sees_output_once_though_the_job_restarts_while_it_waits() {
+    let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
+    sandbox.compile("tests/programs/talker.c", &[]);
+    let options =
+        format!("--name {} --hosts {hosts} --key-file key --on-failure restart", sandbox.job_name());
+    let run =
+        |index| format!("./lockclock run {options} --checkpoint-every 1s --host-index {index} -- ./talker");
+    let reader = "{ until test -e go; do sleep 0.05; done; cat; }";
+    let jobs = [0, 1, 2].map(|index| sandbox.shell(&format!("{} | {reader}", run(index))));
+    let main = eventually("a checkpoint", || {
+        let status =
+            sandbox.status().filter(|status| status["restart"]["checkpoints"].as_u64() >= Some(1))?;
+        status["nodes"][0]["workers"][0].as_u64()
+    });
+    signal(main as u32, Signal::KILL);
+    eventually("a restart", || jobs[0].stderr().contains("restart 1").then_some(()));
+    fs::write(sandbox.path("go"), "").unwrap();
+    let lines = jobs.map(|job| job.finish().success().lines().count());
+    assert_eq!(lines, [50_000, 0, 0]);
+}

@@ -315,6 +315,7 @@ impl Agreement {
         let latest = votes.values().map(|vote| &vote.holding).max_by_key(|it| (it.era, it.checkpoint))?;
         let mut next = current.successor(&machines, latest, self.copies);
         next.silent = current.members.iter().copied().filter(|&it| next.place_of(it).is_none()).collect();
+        next.has_lost = !next.silent.is_empty() || current.has_lost && next.checkpoint == current.checkpoint;
         next.cause = votes.values().filter_map(|vote| vote.cause.clone()).max().unwrap_or_default();
         Some(next)
     }

@@ -101,7 +101,7 @@ impl<D: Driver> Conductor<'_, D> {
         term.say(Remark::Restart(cause, manifest.cost));
         let shown = term.change(|state| state.agreement.shown())?;
         let doubtful = unshown(&manifest.output, manifest.output_offset, shown).len() as u64;
-        if doubtful > 0 && (rules.is_resuming || !rules.has_head && !term.incarnation().silent.is_empty()) {
+        if doubtful > 0 && (rules.is_resuming || !rules.has_head && term.incarnation().has_lost) {
             term.say(Remark::MayRepeat(doubtful));
         }
         Ok(())

@@ -104,7 +104,8 @@ pub trait Driver {
     /// Tells the user something, at once.
     fn say(&self, remark: Remark);
 
-    /// Lets out the output that begins at `offset`. The agreement is told once it is known to be out.
+    /// Lets out the output that begins at `offset`, but for what this warden has let out before. The agreement is told
+    /// once it is known to be out.
     fn show(&self, offset: u64, output: &[u8]);
 
     /// Writes to this machine's disk, if the job has `--data`.

@@ -72,6 +72,8 @@ pub struct Incarnation {
     pub shares: Vec<Keeping>,
     /// The members of the one before that were left out.
     pub silent: Vec<Peer>,
+    /// Whether any has been left out since the checkpoint was taken. It may have shown that checkpoint's output.
+    pub has_lost: bool,
     /// What else went wrong in that one.
     pub cause: String,
     /// Why the job cannot go on after all.
@@ -91,6 +93,7 @@ impl Incarnation {
             checkpoint,
             shares,
             silent,
+            has_lost: false,
             cause,
             obstacle: None,
             futile: 0,

@@ -46,6 +46,8 @@ pub struct Warden {
     pub me: Peer,
     pub state: State,
     pub paused_until: Duration,
+    /// The end of the output that it has written itself, where there is no head.
+    pub shown: u64,
     born: Duration,
     /// How fast its clock runs.
     pace: f64,
@@ -131,7 +133,8 @@ impl Fleet {
         let saved = self.is_resuming.then(|| self.disks[usize::from(machine)].read());
         let pace = 1.0 + self.dice.pick(&[-1e-6, 0.0, 1e-6]) * self.plan.setup.weather.drift as f64;
         let (state, born) = (State::new(me, self.job(), saved), self.now());
-        self.wardens[usize::from(machine)] = Some(Warden { me, state, paused_until: born, born, pace });
+        self.wardens[usize::from(machine)] =
+            Some(Warden { me, state, paused_until: born, shown: 0, born, pace });
         self.soon(me, Input::Tick(true));
     }
 

@@ -135,16 +135,13 @@ impl Driver for Term {
     fn show(&self, offset: u64, output: &[u8]) {
         let (fleet, end) = (&mut *self.fleet(), offset + output.len() as u64);
         tracing::info!("shows {offset}..{end}");
-        if !self.plan.has_head {
-            fleet.judge.show(offset, output);
-            return fleet.soon(self.me, Input::Shown(end));
-        }
-        let rest = unshown(output, offset, fleet.shown_by_head);
+        let (readers, shown) = match self.plan.has_head {
+            true => (fleet.wardens.iter().flatten().map(|it| it.me).collect(), &mut fleet.shown_by_head),
+            false => (vec![self.me], &mut fleet.warden(self.me).expect("it lives").shown),
+        };
+        let rest = unshown(output, offset, std::mem::replace(shown, end.max(*shown)));
         fleet.judge.show(end - rest.len() as u64, rest);
-        fleet.shown_by_head = fleet.shown_by_head.max(end);
-        for warden in Vec::from_iter(fleet.wardens.iter().flatten().map(|it| it.me)) {
-            fleet.soon(warden, Input::Shown(fleet.shown_by_head));
-        }
+        readers.into_iter().for_each(|warden| fleet.soon(warden, Input::Shown(end)));
     }
 
     /// The judge sees each entry, whether or not there is a disk.

@@ -241,7 +241,10 @@ impl Driver for Term {
             let pieces = (offset..).step_by(head::PIECE_BYTES).zip(output.chunks(head::PIECE_BYTES));
             return pieces.for_each(|(offset, piece)| head::tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
-        let written = io::stdout().write_all(output).and_then(|()| io::stdout().flush());
+        // The conductor of an earlier incarnation may still be writing the same bytes to a slow reader.
+        let mut stdout = io::stdout().lock();
+        let rest = restart::unshown(output, offset, self.warden.with(|state| state.logic.agreement.shown()));
+        let written = stdout.write_all(rest).and_then(|()| stdout.flush());
         self.warden.with(|state| match written {
             Ok(()) => state.logic.agreement.note_shown(offset + output.len() as u64),
             Err(_) => {
