@@ -4,6 +4,7 @@
 //! member. Its output is shown only when every member has taken the commit, so no later incarnation can begin earlier.
 //! The program's end is a checkpoint too, so what it printed last is not lost with the conductor.
 
+use super::HAS_ENDED;
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use crate::job::Ending;
@@ -88,6 +89,10 @@ impl<D: Driver> Conductor<'_, D> {
         self.show().await?;
         for order in [Order::Launch, Order::Revive, Order::Go] {
             let Err(what) = self.ask(order).await? else { continue };
+            if what == HAS_ENDED {
+                // A worker may have been killed, and only its own member knows. That one does not answer, but votes.
+                let _ = self.ask(Order::Finish).await?;
+            }
             let ending = term.change(|state| state.run.ending.clone())?;
             let reason = ending.map(|it| it.reason.unwrap_or("a worker could not be brought back".into()));
             return Err(stop(reason.unwrap_or(what)));

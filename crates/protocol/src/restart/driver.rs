@@ -23,6 +23,9 @@ pub enum Failure {
     Obstacle(String),
 }
 
+/// What is in the way of any wait for nodes or workers, once the program has ended.
+pub const HAS_ENDED: &str = "the job has ended";
+
 impl From<Over> for Failure {
     fn from(_: Over) -> Self {
         Self::Over
@@ -169,7 +172,7 @@ pub enum Which {
     All,
 }
 
-/// One machine's nodes, workers and files during one incarnation. A wait fails if the program ends first.
+/// One machine's nodes, workers and files during one incarnation. A wait fails with [`HAS_ENDED`] if it must.
 pub trait Host {
     /// Whether `--data` holds an earlier job.
     fn has_earlier_job(&self) -> bool;

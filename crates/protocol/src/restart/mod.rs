@@ -30,7 +30,7 @@ pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};
 pub use conductor::{conduct, unshown};
 pub use cut::{BarrierName, Census, Claim, Written, add_to_claim, barrier_of, note_pass};
-pub use driver::{Driver, Entry, Failure, Host, Over, Remark, Rules, Which};
+pub use driver::{Driver, Entry, Failure, HAS_ENDED, Host, Over, Remark, Rules, Which};
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};
 pub use shares::{Contents, Piece, Share, Shares};

@@ -6,7 +6,7 @@ use super::term::Term;
 use crate::World;
 use lockclock_memory::{Image, PAGE_SIZE, Page, PageMap, runs};
 use lockclock_protocol::restart::{Census, CheckpointId, Chore, Claim, Driver, Failure, Findings, Heritage};
-use lockclock_protocol::restart::{Host, Note, Over, Peer, Report, Share, Which};
+use lockclock_protocol::restart::{HAS_ENDED, Host, Note, Over, Peer, Report, Share, Which};
 use lockclock_protocol::{Machine, WorkerId};
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -40,7 +40,7 @@ impl Machinery {
         let found = self.term.watch(Duration::MAX, |state| {
             self.with(&mut look).ok()?.map(Some).or(state.run.ending.as_ref().map(|_| None))
         });
-        found.await?.flatten().ok_or(Failure::Obstacle("the job has ended".into()))
+        found.await?.flatten().ok_or(Failure::Obstacle(HAS_ENDED.into()))
     }
 
     fn meet_obstacle(&self) -> Result<(), Failure> {

@@ -54,7 +54,7 @@ pub fn serve(term: Term, status: &str) -> Option<Picture> {
 
 /// Takes what was waited for, unless the job ended first.
 fn unless_ended<T>(found: Result<Option<T>, Over>) -> Result<T, Failure> {
-    found?.ok_or_else(|| Failure::Obstacle("the job has ended".into()))
+    found?.ok_or_else(|| Failure::Obstacle(restart::HAS_ENDED.into()))
 }
 
 impl Machine<'_> {
@@ -265,6 +265,6 @@ impl Host for Machine<'_> {
     }
 
     async fn await_end(&mut self) -> Result<(), Over> {
-        self.nodes().await_end()
+        self.nodes.as_ref().map_or(Ok(()), Running::await_end)
     }
 }
