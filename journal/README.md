@@ -151,4 +151,5 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
 - [Two bugs in going back](124-two-bugs-in-going-back.md)
 - [Ranks go back too](125-ranks-go-back-too.md)
+- [Checkpoints in the simulator](126-checkpoints-in-the-simulator.md)
 - [The second independent check](130-the-second-independent-check.md)

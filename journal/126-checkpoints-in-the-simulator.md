@@ -1,0 +1,37 @@
+# Checkpoints in the simulator
+
+**The problem.** Only the wardens' agreement had a seeded model, and its checkpoints had no contents. The steps of a checkpoint
+were blocking code among threads and sockets. Real machines had come through 350 random faults, but a commit lasts about a
+round trip, and a random fault seldom falls in one.
+
+## One copy of the logic
+
+The conductor and the member are sequences: give an order, wait for all, give the next. Turning them into `handle_*` and `poll_*`
+would have needed a state for each of their waits, and hidden the order of steps, on which their safety rests. That was not built.
+
+They became `async` functions in `protocol`, over two traits. The simulator polls them. A real warden blocks inside each wait, so it
+polls once, and has no executor. The code kept its shape.
+
+## Going back in a program that cannot be copied
+
+Simulated programs are futures. A world keeps a diary of what each was told, in the order in which they were polled, and the next
+incarnation replays that to new programs. The oracle is simply cloned. So a restart is judged twice: each checkpoint's pages are
+compared with the oracle when it is committed, and the program then goes on from them under the whole memory model.
+
+## What it found
+
+| | Found by | Cure |
+|---|---|---|
+| One loss could stop the job. Only the conductor had taken a commit, the restart chose that checkpoint, the others dropped theirs, and the conductor died before it had told them. Being cut off during a commit could do the same, with no second fault | 15 of 3,000 seeds, with the next | Every member is given the manifest before any commits |
+| On `--resume`, all but one machine dropped what they had read, even if it was the same | | All that have it keep it |
+| A worker that was killed while others were being brought back stopped the job, if the conductor heard of the program's end before that worker's warden had voted | 1 of 15,000 seeds | The conductor first waits for every member, as at any other end |
+| After two restarts in a row, output came twice with no warning, since only the first had lost a machine | 1 of 15,000 seeds | An incarnation remembers any loss since its checkpoint |
+| With `--host-index` and a slow reader, the old conductor was still writing when the new one began, and output came twice | reading about the last; a real test then printed 100,000 lines for 50,000 | One writer at a time, which looks again at what is out |
+| A worker took all its locks before it stored its unsaved bytes again, so an inner unlock showed an outer section's writes | reading; a story fails with the old order | Locks and stores are redone in their first order |
+| It forgot the mutex that it had just unlocked, so a signal did not make that a publishing one | the same | It remembers |
+
+The first 1,500 seeds all passed, though the first bug had been foreseen. Their faults were already aimed at notes, but evenly. It showed once
+each seed kept to a few steps and a few harms, and blows also fell as notes were sent. Nothing was found in the cut itself.
+
+Two planted bugs taught something. Output that was let out early was at first caught only for coming twice, which proved nothing about
+undoing, so it was planted anew. And 600 random seeds did not catch either of the last two bugs above, which is why they have stories.
