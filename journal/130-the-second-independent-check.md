@@ -17,15 +17,21 @@ An earlier run of 1,760 checks, at 942fed2, had 1.2 million sections and 964,000
 | Chores | Threads draw atomic tickets, also in mid-section, exchange notes that they wrote unlocked, write to `main`'s descriptor and stream, signal each other, store in a mapped file and start children. Each records what it began and what returned. What a dead thread had begun may have happened once, or not at all. |
 | Crew | An OpenMP program whose loops, reductions, `critical`, `atomic`, `ordered` and `copyprivate` have known answers at every step. |
 | Sweeps | Locks are taken at even distances, or one again and again, with unlocked writes beside their data. No older client gave a node a pattern to foresee. |
+| Rumours | Teams keep to their own barriers, several to a node or one on several nodes. Word of their saved and unlocked writes goes round a ring by plain locks, publishing mutexes, semaphores, barriers between teams, pipes, atomics, signals and short-lived threads. Workers read seldom, so that long chains form first. Batons change hands and locks, often to values that they have had before. |
+| Neighbours | Halos, while one machine after another is lost, so that a halo's writer and its reader both are. |
+| Spill | Jobs whose nodes are always short of memory. Those under `stop` fail unless pages were passed on: a first version was too small, and passed none. |
+| Series | Thirteen jobs for real machines, with a timetable of faults. |
 | Together | Older and newer clients with two to four neighbours on a node, under `continue`, and through blackouts with old and empty disks. |
 | Stop, ahead | The same under `stop`, without and with `--run-ahead`. A storm of short faults must cost nobody. One lasting fault must end the job with an error, and all that was recorded until then must still fit one history. |
-| Restart | Five faults in a job, at least half of them on `main`'s machine, and blackouts with `--resume`. The records are files of the job, so they must read as from one run without a death. |
-| Scenes | 32 more, for teams, atomics, descriptors, signals, mappings and children. Scenes are now also played with two and three roles to a node, and with `--run-ahead`. |
+| Restart | Threads and ranks. Five faults in a job, at least half of them on `main`'s machine, and blackouts or SIGTERM with `--resume`. The records are files of the job, so they must read as from one run without a death. |
+| Scenes | 36 more, for teams, atomics, descriptors, signals, mappings and children. Scenes are now also played with two and three roles to a node, and with `--run-ahead`. |
 
 **The new checkers can fail.** Each client passes on libc alone. Relay fails if it tells of entries that it never wrote, sweeps without
 mutexes or when told of sections that never were, crew without barriers, and chores with additions that are not atomic. Chores' checker names
 the right complaint for 13 tampered files. A job that survives a fault that should end it is noticed, and so are a repeated line of output
-and a record's lost end after a restart. The new scenes have no such proof, but for the one that found bug 1.
+and a record's lost end after a restart. Rumours fails for each of five kinds of write that it tells of and does not make, and whenever it trusts
+mutexes one step more than the job's `--consistency` says. Three of the new scenes have such proof. Those in which a team hears through a death pass
+even without the team's barrier, since the system shows more than it must. The series' own judging of exit statuses has failed only for jobs that were not run.
 
 ## The promises
 
@@ -41,20 +47,26 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | Neighbours; nested locks; condition waits; after unlock; changing lock; `free` in a section; publishing mutexes | as in entry 50, and again together, ahead and under `restart`; sweeps' margins |
 | An unlock in doubt; cut off; more failures than copies; rejoining; `--data` and `--resume` for ranks; `--cache`; sealing; the header; the command | as in entry 50 |
 | Writes outside any lock | as in entry 50; chores' notes |
-| An inner publishing mutex saves the outer section, unless the job outlives its workers | `inner_mutex_saves_the_outer_section`, `publication_leaves_out_held_writes`. The warning is not checked |
-| Teams see what happened before: through locks, barriers, deaths | relay; halos' teams; `team_hears_through_*`, `*_outsiders_writes`. Chains through signals, creations and joins are not checked with a team's barrier |
+| An inner publishing mutex saves the outer section, unless the job outlives its workers | `inner_mutex_saves_the_outer_section`, `publication_leaves_out_held_writes`. The latter also needs the warning, with both locks |
+| Teams see what happened before: through locks, barriers, signals, creations, joins and deaths | rumours, in every mode; relay; halos' teams; `team_*`, `*_outsiders_writes` |
+| A publication passes on all that a worker wrote or was shown, by a team's barrier too | rumours, in every mode |
+| Data may change locks across a publication | rumours' batons |
+| `--consistency release`; `serial`, and where it is refused | rumours, under `stop` and ahead, and for `serial` under `restart`; `command-bad_input` |
+| `--keep-free` changes no answer | spill. That it saves a machine from running out of memory is not checked |
 | The ended and the joining do not count for a barrier of all | `*_does_not_count_for_a_barrier` |
-| Published bytes are on two machines before they leave their node | halos' and flood's audits of the dead; `atomic_outlives_its_machine` |
-| Only a page that one node keeps rewriting may be lost, and never with a worker alone | stills, restless too; `owned_page_*`, `*still_page*`, `seldom_rewritten_page` |
-| A lost page stops the job, and is never old | restless stills; halos together; `ended_threads_machine_dies`, `lost_pages_are_not_dealt_again` |
+| Published bytes are on two machines before they leave their node | halos' and flood's audits of the dead; neighbours; rumours' notes; `atomic_outlives_its_machine` |
+| Only a page that one node keeps rewriting may be lost, and never with a worker alone | stills, restless too; rumours' bulletins; `owned_page_*`, `*still_page*`, `seldom_rewritten_page` |
+| A lost page stops the job, and is never old | restless stills; halos together; rumours' pulses; `ended_threads_machine_dies`, `lost_pages_are_not_dealt_again` |
 | `--workers-per-node`, and `main` is not counted | `command-placement`. The default on real machines is not checked |
 | `--run-ahead`: no program can tell, and none goes on without a lost section | all jobs ahead; scenes; `early_unlock_is_never_missed` |
 | `--run-ahead` is refused in a job that outlives its workers | `command-bad_input` |
 | `stop`: a death ends the job, and is named | each job's last fault, of seven kinds; `a_death_stops_the_job` |
 | `continue`: the dead are named, with a caveat at the end | `deaths_are_named`; the rest as in entry 50 |
-| `restart`: any machine may die, and the program sees no error | restart's jobs, of seven clients. **Bugs 2 and 3** |
-| `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Chores also rename, overwrite and remove files and folders. Standard input, links and modes are not checked |
-| `restart`: `--resume`, also with an empty, old or damaged disk | crew. The checkpoint on SIGTERM is not checked |
+| `restart`: any machine may die, and the program sees no error | restart's jobs, of eight clients. **Bugs 2 and 3** |
+| `restart` for ranks, and with `--rerun-children` | restart's jobs, of five clients as ranks; chores' children. Rust ranks are not checked |
+| `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Chores also rename, overwrite and remove files and folders. `command-input*` for standard input. Links and modes are not checked |
+| `restart`: `--resume`, also with an empty, old or damaged disk | crew; rumours and the ledger, as ranks too |
+| `restart`: SIGTERM takes a last checkpoint | the same, with the signal sent to one command, to all, and to every process. Nothing from before it may be done again |
 | Read-modify-writes are atomic, and publish | chores; crew; `atomics_share_a_word`, `handlers_add_too`, `dies_just_after_a_failed_swap` |
 | Fences, futexes and spin locks | `fences_order_stores_and_loads`, `mutex_made_of_a_futex`, `spin_lock_with_a_release_store` |
 | A sequentially consistent store orders earlier writes | `sequential_store_orders_earlier_writes`. **Bug 1**: only if the reader fences too |
@@ -68,7 +80,8 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | A signal reaches any thread once, and its handler may use shared memory | chores; `handler_ends_a_wait` |
 | A mapping and its file agree, and a dead section never reaches the file | chores; `mapping_*`, `dead_section_never_reaches_the_file` |
 | Any thread may start a child, or wait for it; a child's writes are its own | chores; `children_belong_to_all`, `childs_writes_are_its_own` |
-| Libraries and `dlopen`; Python; C++; the Rust crate; large atomics; the warning about spinning; keys and random numbers; ssh and Slurm; `--trace`; `LOCKCLOCK_LOG`; any figure of speed | not checked |
+| `LOCKCLOCK_LOG` | `command-logging` |
+| Libraries and `dlopen`; Python; C++; the Rust crate; large atomics; the warning about spinning; keys and random numbers; ssh and Slurm; `--trace`; any figure of speed | not checked |
 
 ## Bugs found
 
@@ -97,6 +110,8 @@ longer runs it. [Entry 160](160-serial-sections.md) has the cure, and the test i
 | Halos reads last, and may be stopped by, an edge whose steady reader is on its own node. It skips a team that lay within one node and died whole | The specification's new rule for unlocked writes. Two jobs of `halos-one-node` failed before this: such a team's slabs were older than its last barrier, or zero, with no stop. Nothing had left that node but a file's length |
 | The self-test `misplaced_trust` uses restless stills | It failed, since storing the same value no longer makes a page stay with its node, so nothing was lost. Restless jobs were added; the older ones are unchanged |
 | `sequential_store_orders_earlier_writes` has the reader fence | Bug 1. It follows the changed document, and is weaker than it was |
+| Halos may be stopped by a page that a worker has just announced as its first read of an edge that no other node was using | `together-halos-0` failed at 98e613f. Rank 3 first read node 0's edge just as that node was cut off, and the specification allows that stop. The workload and seeds are the same |
+| Output may be repeated by as many bytes as the job has announced | `restart-disks-old` failed at 98e613f. The job announced 8 bytes and repeated 8, but the judge looked for other words, after which it would have allowed any number |
 
 ## Other tests that were changed
 
@@ -115,3 +130,14 @@ Each was judged from its diff.
 | Stories of waiters ask for no stale page at their turn, and not before; two stories of halos that left early became one | less strict about optimisations that are gone, and as strict about what is read |
 | Regenerated traces of messages; the replaced planted bug; the fault driver's new traffic | not judged |
 | `sort` left the test of shared files | right, as above; `zstd` and `lbzip2` still test the files |
+| A full disk is posed by a preloaded `pwrite`, and not by a limit on file size (191d29c) | as strict: the node must still give up, and nothing may be lost. Only that one call fails now |
+| The test of `malloc` and lost pages waits for the claim (b730d72) | as strict: each case now surely loses a page |
+| The wardens' model pauses wardens (1183393) | stricter |
+| It forgets a job once every warden that knows of one knows of another (27a3b3b) | **slightly less strict than RESTART.md**, which allows a new job only when every machine has started again. The model does not ask that of machines that are dead. Two jobs that live at once are still caught |
+| It expects progress only from an incarnation that a living warden knows (09c08fe) | **less strict than before, about progress only.** A second loss that comes before any survivor has learnt of the restart may now leave the job stuck. The specification promises one loss at a time, and no assertion of safety changed |
+| The oracle owes a team on one node only the saved writes that it has heard of (0ddca8c) | **It was less strict than the specification** in two chains: a death and then a lock, and a signal and then a lock. 823512c follows both, though signals only in runs without a failure. A write counts as heard of only once its section has ended |
+| Stories of delegations meet at a new barrier (0ddca8c); a biased acquire reads three times first (e783b44) | as strict: each still reaches the case that it was for |
+| The oracle checks a page at a time (31b8bb2) | as strict |
+| The test of a blackout removes one announced repeat of output (24615f7) | as strict as RESTART.md |
+| `chaos restart` strikes sooner after a run with no fault (edf8e02); the Fortran storm's program runs longer (5d2e1a0) | as strict: the same number of faults must strike, and every run is compared |
+| More rounds of `freed_scratch` (b3a6324), and more seeds for the stories of restarts (25b7fb4); a test stops waiting for a job that has ended (704e127) | as strict, or stricter |

@@ -177,7 +177,7 @@ static inline int tick(struct worker *me) {
 static inline int tally(const char *name, int number) {
     char path[PAGE];
     snprintf(path, sizeof path, "%s/%d.%s", setting("folder", "."), number, name);
-    return open(path, O_WRONLY | O_CREAT | O_APPEND, 0644);
+    return open(quiet ? "/dev/null" : path, O_WRONLY | O_CREAT | O_APPEND, 0644);
 }
 
 static inline long length(int file) {

@@ -12,6 +12,7 @@
  * own node, by `nodes` and `per_node`, may be lost with that node. Those are read last, once "0.rash" has been made.
  *
  * Progress is told through the lengths of files, which publish nothing, so all workers need the same folder.
+ * One team can do with folder=- and no locks, if each failure is over before the next.
  * U in the record means that the worker enters a barrier. R gives the addresses of such an edge, which the worker is
  * about to read and did not read the last time that it was written.
  */
@@ -32,6 +33,7 @@ struct member {
     struct worker worker;
     int seat, first_seat, passed, told;
     uint64_t known;
+    long steps;
     long last_met[MOST]; /* for the dead, the last step at which they were surely alive; else -1 */
     long last_read[MOST][2];
 };
@@ -87,6 +89,7 @@ static void expect_remains(struct worker *me, int seat, long passed) {
 /* A barrier that one of a team has passed was entered by all of it. */
 static long steps_passed(const struct member *me, int seat) {
     long most = one_team ? me->last_met[seat] : 0;
+    if (quiet) return most < 0 ? me->steps : most;
     int from = one_team ? seat : seat / team * team;
     for (int other = from; other < from + (one_team ? 1 : team); other++) {
         int file = tally("passed", present_run + other);
@@ -179,7 +182,7 @@ static int take_step(struct member *me, long step) {
     if (locks && team < workers) stage->known[step & 1][me->seat] = me->known;
     record(&me->worker, "U\n");
     int died = meet(&me->worker, team_barrier(me), step * MOST + me->first_seat);
-    if (!died || one_team) notch(me->passed);
+    if (!died || one_team) notch(me->passed), me->steps = step;
     if (died) mourn(me, step);
     if (died && !one_team) return 0;
     read_diary(me, owed(me, step, saved));
@@ -229,7 +232,7 @@ static void audit_slabs(struct member *me, int safe) {
 static void audit(struct member *me) {
     audit_slabs(me, 1);
     read_diary(me, length(me->told));
-    record(&me->worker, "K audits 1\nE\n");
+    record(&me->worker, "K halo_steps %ld\nK audits 1\nE\n", me->steps);
     audit_slabs(me, 0);
 }
 

@@ -88,6 +88,13 @@ SERIES = [
     Job("disks", 34, DISKS, ROUNDS, ((12, "power", 2), (29, "blackout", None)), "blackout"),
     Job("disks-empty", 34, DISKS + " --resume", ROUNDS, ((29, "blackout", None),), "blackout", "disks", ("empty", 4)),
     Job("disks-old", 50, DISKS + " --resume", ROUNDS + " seconds=22", ((16, "kill", 3),), "well", "disks", ("old", 1)),
+    Job(
+        "halos",
+        46,
+        GO_ON + " --workers-per-node 1 --ranks {machines}",
+        "halos folder=- edge=131072 interior=65536 seconds=36",
+        ((7, "kill", 3), (14, "kill", 2), (21, "cut", 5), (29, "pause", 4)),
+    ),
 ]
 STARTS = dict(zip((job.name for job in SERIES), accumulate((job.stretch_s for job in SERIES), initial=0)))
 
@@ -118,7 +125,7 @@ class Machine:
         settings, (records, disk) = self.settings, self.places(job)
         machines = len(settings.hosts.split(","))
         sizes = {"many": 128 * machines, "few": 16 * machines, "cores": CORES * machines, "disk": disk}
-        sizes["rumours"] = min(CORES * machines, MOST_RUMOURS)
+        sizes.update(machines=machines, rumours=min(CORES * machines, MOST_RUMOURS))
         earlier = [each for each in SERIES[: SERIES.index(job)] if job.folder == (each.folder or each.name)]
         client, *arguments = job.program.format(**sizes).split()
         defaults = [f"folder={records}", f"first={len(earlier) * sizes['few'] * (client == 'peak')}", "seconds=3600"]
@@ -247,7 +254,7 @@ def check(folder):
 
 def build(folder):
     folder.mkdir(parents=True, exist_ok=True)
-    compile_clients(folder, ("peak", "rumours", "rumours_threads", "crew_threads"))
+    compile_clients(folder, ("peak", "halos", "rumours", "rumours_threads", "crew_threads"))
     shutil.copy(LOCKCLOCK, folder), shutil.copy(BUILT / "liblockclock.so", folder)
 
 
