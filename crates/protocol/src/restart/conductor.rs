@@ -211,8 +211,8 @@ impl<D: Driver> Conductor<'_, D> {
                 }
             }
         }
-        // Sending goes on beside the program, but takes some of its processors and its network.
-        Ok(pause + (term.now() - start - pause) / 4)
+        // Sending goes on beside the program, but one that needs the network itself then hardly moves.
+        Ok(term.now() - start)
     }
 
     /// Stops the workers, and has each member read its share. Gives the manifest, and how much output it covers.
