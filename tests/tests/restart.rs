@@ -125,6 +125,23 @@ fn a_job_is_resumed_after_every_machine_dies_after_sigterm_and_despite_a_flipped
     assert!(said.contains("is damaged") && said.contains("going back to checkpoint"), "{said}");
 }
 
+/// Slurm signals each process in turn, so a worker may get its own while it stands still for the last checkpoint.
+#[test]
+fn sigterm_to_a_worker_that_has_paused_does_not_put_the_last_checkpoint_off() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/patient.c", &[]);
+    let options = format!("--name {} {RESTART} {NO_CHECKPOINTS} --data data", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./patient"));
+    eventually("the program to begin", || job.stderr().contains("ready").then_some(()));
+    let main = await_status(&sandbox, "main to run", |_| true)["nodes"][0]["workers"][0].as_u64().unwrap();
+    while is_alive(main as u32) {
+        signal(main as u32, Signal::TERM);
+        std::thread::sleep(std::time::Duration::from_micros(200));
+    }
+    let said = job.finish().failure();
+    assert!(said.contains("stopped at checkpoint 1;"), "{said}");
+}
+
 #[test]
 fn a_word_that_only_looks_like_a_threads_id_is_left_alone() {
     let sandbox = Sandbox::new();

@@ -13,6 +13,7 @@ mod script;
 mod surroundings;
 mod threads;
 
+use super::signals::Signals;
 use super::{in_program, remote, signals, trap};
 use descriptors::Descriptors;
 use libc::{c_int, siginfo_t, ucontext_t};
@@ -102,8 +103,9 @@ pub fn start() {
         trap::keep_signal(PAUSE_SIGNAL, handle, libc::SA_RESTART);
         if ADJOURNS.load(Relaxed) && runtime::action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL {
             trap::keep_signal(libc::SIGTERM, handle_termination, libc::SA_RESTART);
+            trap::hold_off(PAUSE_SIGNAL, libc::SIGTERM);
         }
-        signals::Signals::blocked().without(PAUSE_SIGNAL).block();
+        Signals::blocked().without(PAUSE_SIGNAL).block();
         runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
     }
 }
@@ -140,6 +142,12 @@ extern "C" fn handle_termination(signal: c_int, info: &siginfo_t, _: &mut uconte
     let _ = warden.and_then(|warden| process::kill_process(warden.pid, process::Signal::TERM));
 }
 
+/// Whether a SIGTERM that comes during a pause will only ask for a last checkpoint, given what the program had `blocked`.
+fn is_adjourned_by_termination(blocked: Signals) -> bool {
+    let is_ours = surroundings::action(libc::SIGTERM)[0] == handle_termination as *const () as usize;
+    is_ours && blocked.without(libc::SIGTERM).0 == blocked.0
+}
+
 /// Does what the warden says, until it says go.
 fn stand_still() {
     runtime::privately(|| {
@@ -149,17 +157,17 @@ fn stand_still() {
             order = ask_control(&FromWorker::Paused(pause::settle()));
         }
         if let ToWorker::Prepare = order {
-            prepare();
+            prepare(Signals(blocked));
         }
         surroundings::block(blocked);
     });
 }
 
 /// Halts the other threads, and gives what the kernel knows of the process.
-fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
+fn capture(bell: RawFd, blocked: Signals) -> Result<(Surroundings, Descriptors), String> {
     let capture = || {
         let own = [CONTROL.load(Relaxed), files::socket(), bell];
-        Ok((Surroundings::capture()?, Descriptors::capture(&own)?))
+        Ok((Surroundings::capture(is_adjourned_by_termination(blocked))?, Descriptors::capture(&own)?))
     };
     // A rank's threads change all that until they are halted. The runtime's do not, but may be halted while they allocate.
     if rank::is_rank() {
@@ -170,12 +178,12 @@ fn capture(bell: RawFd) -> Result<(Surroundings, Descriptors), String> {
 }
 
 /// Returns when the warden says go: in this process, or in a copy of it.
-fn prepare() {
+fn prepare(blocked: Signals) {
     let bell = pause::bell();
     let wait = |ranges: Vec<Range<usize>>| {
         let message = encode(&FromWorker::Prepared(Ok(ranges)));
         let refuse = |obstacle| drop(ask_control(&FromWorker::Prepared(Err(obstacle))));
-        let (surroundings, descriptors) = capture(bell).map_err(refuse).ok()?;
+        let (surroundings, descriptors) = capture(bell, blocked).map_err(refuse).ok()?;
         let is_copy = threads::suspend(&mut || {
             script::forget();
             drop(ask(CONTROL.load(Relaxed), &message));

@@ -35,6 +35,11 @@ fn read(get: impl FnOnce(usize)) -> Words {
     words
 }
 
+/// What the kernel does with a signal. The handler comes first.
+pub fn action(signal: c_int) -> Words {
+    read(|old| call(SYS_rt_sigaction, [signal as usize, 0, old, SET_BYTES]))
+}
+
 /// Sets the calling thread's mask of signals, and gives the old one.
 pub fn block(signals: u64) -> u64 {
     read(|old| call(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw const signals as usize, old, SET_BYTES]))
@@ -43,9 +48,10 @@ pub fn block(signals: u64) -> u64 {
 
 impl Surroundings {
     /// For the program's thread. An error says what the worker has that cannot be kept.
-    pub fn capture() -> Result<Self, String> {
+    pub fn capture(may_ignore_termination: bool) -> Result<Self, String> {
         let timers = fs::read_to_string("/proc/self/timers").unwrap_or_default().matches("ID:").count();
         let pending = Signals(read(|set| call(SYS_rt_sigpending, [set, SET_BYTES, 0, 0]))[0] as u64);
+        let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };
         if !lockclock_sys::descendants::children().is_empty() {
             return Err("has a child process".into());
         } else if timers > 2 * usize::from(spinning::is_watched()) {
@@ -56,9 +62,7 @@ impl Surroundings {
         let creation_mask = rustix::process::umask(Mode::empty());
         rustix::process::umask(creation_mask);
         Ok(Self {
-            actions: std::array::from_fn(|index| {
-                read(|old| call(SYS_rt_sigaction, [index + 1, 0, old, SET_BYTES]))
-            }),
+            actions: std::array::from_fn(|index| action(index as c_int + 1)),
             handlers_stack: read(|old| call(SYS_sigaltstack, [0, old, 0, 0])),
             timers: std::array::from_fn(|kind| read(|old| call(SYS_getitimer, [kind, old, 0, 0]))),
             directory: rustix::process::getcwd(Vec::new())

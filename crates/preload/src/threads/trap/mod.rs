@@ -81,6 +81,11 @@ pub fn keep_signal(
     change_action(signal, |action| *action = Action { handler: handler as usize, flags, ..*action });
 }
 
+/// Makes a signal wait `during` the handler of another.
+pub fn hold_off(signal: c_int, during: c_int) {
+    change_action(during, |action| action.blocked |= 1 << (signal - 1));
+}
+
 /// Has the kernel do with a signal what it would by itself.
 pub fn restore_default(signal: c_int) {
     change_action(signal, |action| action.handler = libc::SIG_DFL);
