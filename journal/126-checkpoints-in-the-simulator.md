@@ -35,3 +35,18 @@ each seed kept to a few steps and a few harms, and blows also fell as notes were
 
 Two planted bugs taught something. Output that was let out early was at first caught only for coming twice, which proved nothing about
 undoing, so it was planted anew. And 600 random seeds did not catch either of the last two bugs above, which is why they have stories.
+
+## A cheaper hunt
+
+Most planted bugs fall to one of the first hundred seeds, and a few need thousands. Those few were most of the hunt's cost. Leaving them to
+stories would have proved less about the random seeds. Remembering the seed that caught each is not enough by itself, since
+almost any change to the protocol gives a seed other timing. But a rare bug mostly needs a certain kind of program, so the hunt
+tries that seed's job and program again with fresh timing, before it goes through all seeds. What counts as a catch is the same.
+
+| Remembered seeds | Bugs | CPU-seconds |
+|---|---|---|
+| none | 60 | 2,536 |
+| from before several changes to barriers and pages, and none for six new bugs | 66 | 557 |
+| from before a few changes to pages, and none for two new bugs | 68 | 141 |
+
+These are three commits, on a busy machine. The cost creeps up as the file ages.
