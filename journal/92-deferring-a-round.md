@@ -44,3 +44,31 @@ write notice, made coarse enough to need no vector clock and no history. A progr
 
 The oracle had asked more than the memory model does: that a member which had held any lock bring *all* saved writes. For a team on one
 node it now follows the chains of locks, barriers, creations and joins. `deferred.rs` has the stories, and nine bugs are planted.
+
+## Two things that a round no longer does to bystanders
+
+- **It does not take a page from the node that wrote it.** A write-back's notice named only pages, so a team that stacks twenty times in a shot
+  fetched its own bytes back twenty times. The lock's home knows who has the token, and that node's notice now names the locks and clocks. If it has them, it keeps the
+  page. Naming them to every node would have cost each reader of a packed page thirteen notices where it had one.
+- **It does not stop a team that reads a delegated page.** A node checks up to eight such pages as its part of the round, and its workers keep them
+  meanwhile. [Entry 88](88-one-barrier.md#what-failed) had tried to ignore the doubt, which was wrong. Settling it before the round ends is not.
+
+## What was measured
+
+`survey` on 16 real machines, in seconds from launch to exit. `191d29c` took turns with the four changes of this entry and [the next](93-sampling-a-seated-team.md),
+on top of what else had landed by then. Both were built without link-time optimisation, and the seeds are 1, 2 and 3. The hosts grew slower as the series went on.
+
+| | Before | After | Rounds, first two seeds | One node's MB, first seed |
+|---|---|---|---|---|
+| `--run-ahead`, 256 shots | 43.7, 39.9, 46.4 | 37.1, **41.4**, 43.3 | 470, 499 to 298, 284 | 223 to 242 |
+| `--on-failure continue`, 256 shots, 256 threads | 76.9, 78.9, 87.5 | 69.5, 77.8, 83.4 | 522, 547 to **708, 695** | 908 to 411 |
+| `--run-ahead --passes 20`, 64 shots | 44.8, 42.8, 55.2 | 36.4, 40.3, 52.1 | 917, 939 to 656, 763 | 846 to 720 |
+
+Eight pairs of nine are faster, by 1 to 19%, which is little more than these hosts drift.
+
+## Wrong guesses
+
+We expected rounds to become rare. On a faster rental they fell to 142 and 147 for 256 shots, but they only halved on this one, and under `continue` they rose. A team that
+stacks for seconds nearly always overlaps another, each takes the other's tokens, and each then asks for two rounds. With `--passes 20` rounds never pause,
+so every pass is still written back and its bytes cross the network four times. A round that wrote back only the ranges asked for would spare the teams that overlap nobody.
+That is the next thing to try.

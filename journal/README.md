@@ -32,6 +32,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A halo's reader is its second copy](91-keepers.md)
 - [Teams that share cores take turns](89-teams-take-turns.md)
 - [Deferring a round](92-deferring-a-round.md)
+- [Sampling a seated team's pages](93-sampling-a-seated-team.md)
 
 ## Locks
 
@@ -153,3 +154,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Ranks go back too](125-ranks-go-back-too.md)
 - [Checkpoints in the simulator](126-checkpoints-in-the-simulator.md)
 - [The second independent check](130-the-second-independent-check.md)
+- [The figures of version 0.1](140-the-figures-of-0.1.md)
