@@ -8,6 +8,10 @@ use std::time::Duration;
 
 /// A thread fills some tens of megabytes in this time.
 const GAP: Duration = Duration::from_millis(20);
+/// A look holds up the node, and with it every lock that is there. So a machine with much to spare is looked at only as
+/// often as that could be used up at this rate, in bytes a second, and at least this often.
+const FASTEST_FILL: f64 = 32e9;
+const LONGEST_GAP: Duration = Duration::from_millis(500);
 /// Unless the user has said, one part in this many of the memory is to stay free.
 const FREE_SHARE: u64 = 16;
 const GROUPS: &str = "/sys/fs/cgroup";
@@ -35,8 +39,10 @@ impl Gauge {
     /// The pages that are lacking, if it is time to look again.
     pub fn poll(&mut self, now: Time) -> Option<usize> {
         (now >= self.due).then(|| {
-            self.due = now + GAP;
-            self.surplus().min(0).unsigned_abs() as usize / PAGE_SIZE
+            let surplus = self.surplus();
+            let lasts = Duration::from_secs_f64(surplus.max(0) as f64 / FASTEST_FILL);
+            self.due = now + lasts.clamp(GAP, LONGEST_GAP);
+            surplus.min(0).unsigned_abs() as usize / PAGE_SIZE
         })
     }
 
