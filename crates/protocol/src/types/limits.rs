@@ -61,7 +61,7 @@ limits! {
     stamps_per_page: usize = 8, 1;
     /// Blocks that stay however small `--cache` is, so that one instruction's pages are there together.
     least_blocks: usize = 4, 1;
-    /// The blocks that workers began to write last stay however short the machine is. They may still be filling them.
+    /// The blocks that workers began to use last stay however short the machine is. They may still be filling them.
     unspilled_blocks: usize = 256, 1;
     /// The most pages that are fetched ahead of one fault.
     read_ahead_pages: u64 = 8192, 3;

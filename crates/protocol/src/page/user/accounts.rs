@@ -139,6 +139,7 @@ impl PageUser {
         let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
         (cached.used, cached.resident) = (true, cached.resident | pages);
         account.blocks.insert(block);
+        self.spill.note_used(block, cached);
         let reader = cached.reader(worker);
         let had = if access == Access::Write { reader.writable } else { reader.granted };
         reader.granted |= pages;
@@ -146,7 +147,6 @@ impl PageUser {
             (reader.writable, reader.ever_writable) = (had | pages, reader.ever_writable | pages);
             reader.changed |= pages & !had;
             account.writing.insert(block);
-            self.spill.note_written(block, cached);
             cached.zeroes &= !pages;
             account.watched.insert(block);
             cached.loans.make_twins(block, pages, cx);

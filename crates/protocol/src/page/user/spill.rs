@@ -1,6 +1,6 @@
 //! Giving memory back when the machine is short of it, as it is when one thread sets up the arrays of a whole cluster.
 //!
-//! A node goes through the blocks that its workers have written, the oldest first. What costs no message goes first: blocks
+//! A node goes through the blocks that its workers have used, the oldest first. What costs no message goes first: blocks
 //! that are stored elsewhere, and owned pages that are all zeroes, which stay owned. After those, owned pages are
 //! *spilled*: sent to their homes, and evicted. Pages that a worker writes publication after publication stay.
 //!
@@ -18,15 +18,15 @@ use std::collections::VecDeque;
 pub(super) struct Spill {
     /// The pages that the machine still wants back.
     shortage: usize,
-    /// The blocks that workers have written, and after them those that only a spill can free.
-    written: VecDeque<Block>,
+    /// The blocks that workers have used, and after them those that only a spill can free.
+    used: VecDeque<Block>,
     costly: VecDeque<Block>,
     pub has_evicted: bool,
 }
 
 impl Spill {
-    pub fn note_written(&mut self, block: Block, cached: &mut CachedBlock) {
-        self.written.extend((!std::mem::replace(&mut cached.may_spill, true)).then_some(block));
+    pub fn note_used(&mut self, block: Block, cached: &mut CachedBlock) {
+        self.used.extend((!std::mem::replace(&mut cached.may_spill, true)).then_some(block));
     }
 }
 
@@ -60,8 +60,8 @@ impl PageUser {
     /// Frees what the machine wants, or all that can be. False if it must first wait for pages to reach their homes.
     fn relieve(&mut self, cx: &mut Context) -> bool {
         while self.spill.shortage > 0 {
-            let is_cheap = self.spill.written.len() > cx.job.limits.unspilled_blocks;
-            let freed = if let Some(block) = self.spill.written.pop_front_if(|_| is_cheap) {
+            let is_cheap = self.spill.used.len() > cx.job.limits.unspilled_blocks;
+            let freed = if let Some(block) = self.spill.used.pop_front_if(|_| is_cheap) {
                 self.free_cheaply(block, cx)
             } else if self.in_flight.pages() >= cx.job.limits.publishing_pages {
                 return self.spill.costly.is_empty();
