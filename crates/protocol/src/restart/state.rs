@@ -152,6 +152,7 @@ impl State {
                 share_count: manifest.map_or(0, |it| it.share_count),
                 proposal: self.run.proposal.as_ref().map(|it| it.id),
                 era: self.era.unwrap_or(0),
+                records: self.era.and(self.heritage.as_ref()).map_or(0, |it| it.undo.records().count()),
                 shares: self.shares.whole(),
             };
             self.agreement.vote(self.run.cause.clone(), holding, now);

@@ -40,6 +40,8 @@ pub struct Holding {
     pub proposal: Option<CheckpointId>,
     /// If it has read this from its disk: one more than the last incarnation that it was in.
     pub era: u32,
+    /// If so: the length of its undo log. A disk that has been put back to an older copy may lack the end of that.
+    pub records: usize,
     /// The shares of which it has a whole copy.
     pub shares: Vec<ShareId>,
 }
@@ -132,7 +134,9 @@ impl Incarnation {
                 && has.era == latest.era
                 && [has.checkpoint, has.proposal].contains(&checkpoint)
         };
-        let heirs: Vec<Peer> = machines.iter().filter(|(_, has)| knows(has)).map(|(peer, _)| *peer).collect();
+        let knowing = || machines.iter().filter(|(_, has)| knows(has));
+        let longest = knowing().map(|(_, has)| has.records).max();
+        let heirs: Vec<Peer> = knowing().filter(|it| Some(it.1.records) == longest).map(|it| it.0).collect();
         let checkpoint = checkpoint.unwrap_or_default();
         let shares = self.deal_shares(machines, checkpoint, latest.share_count, copies);
         let mut next = Self {
@@ -186,5 +190,20 @@ impl Incarnation {
             shares.push(Keeping { source, runner, lacking });
         }
         Some(shares)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_that_lacks_the_end_of_the_undo_log_is_no_heir() {
+        let peers = [0, 1, 2].map(|machine| Peer { machine, boot: 0, disks: 0 });
+        let checkpoint = Some(CheckpointId { incarnation: 0, attempt: 1 });
+        let holding = |records| Holding { checkpoint, era: 1, records, ..Holding::default() };
+        let machines = Vec::from_iter(peers.into_iter().zip([2, 5, 5].map(holding)));
+        let next = Incarnation::first(peers.into()).successor(&machines, &holding(2), 2);
+        assert_eq!(next.heirs, peers[1..]);
     }
 }
