@@ -56,7 +56,9 @@ impl PageUser {
         cx: &mut Context,
     ) -> Option<Done> {
         if !self.has_room_for(worker, cx) {
-            return None;
+            // Spilled pages are freed only once the worker has let go of them.
+            let done = self.take_back(worker, false, cx);
+            return (!done.stale.is_empty() || !done.closed.is_empty()).then_some(done);
         }
         held.for_each(|lock| self.vouch(fault.page, lock));
         let mut done = self.take_back(worker, false, cx);
