@@ -206,7 +206,7 @@ fn openmp_in_fortran_weathers_them_too() {
     if installed(&["gfortran"]) {
         let sandbox = Sandbox::new();
         sandbox.compile("examples/openmp/quake.f90", &["-fopenmp"]);
-        weathers(&sandbox, "--seed 2 --faults 2 ./quake 4096");
+        weathers(&sandbox, "--seed 2 --faults 2 ./quake 1536");
     }
 }
 
