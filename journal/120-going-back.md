@@ -26,7 +26,7 @@ one decision for each failure. It is one decree of Paxos among the members of th
 - **A vote says what its sender holds,** and is cast only after its workers are dead. So the decision also settles which
   checkpoint counts, and a failure during a checkpoint or a restart is no special case.
 
-Every warden beats to every other, which is quadratic, and has a thread for each connection. It has been run on six machines at most.
+Every warden beats to every other, which is quadratic, and has a thread for each connection. It has since been run on [sixteen machines](127-restart-on-real-machines.md).
 
 ## What the tests found
 

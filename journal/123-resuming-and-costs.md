@@ -27,4 +27,4 @@ with `--run-ahead`, and 42 and 21 s with `restart` (`wave`); and 32 and 18 s aga
 | `survey`, an area of 256 | 57 to 84 MB | 16 to 36 MB | 101 and 359 ms; 37 to 105 ms |
 | `wave`, 1,024 planes of 512 squared | 3.3 GB | 2.2 GB | 1.06 s; 350 to 459 ms |
 
-The first is slower, since it copies everything and hashes the program's libraries. Nothing larger has been measured.
+The first is slower, since it copies everything and hashes the program's libraries. [Entry 127](127-restart-on-real-machines.md) has real machines, and 64 GB.
