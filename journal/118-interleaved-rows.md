@@ -36,3 +36,9 @@ Tiles leave no trail, since a plane is larger than a block. They cost 8 s there,
 
 The first version asked for all its pages as needed, since only those are recalled from their owners. A fetch fails whole if a needed page died with its
 node, and the fault then asked again for ever. The simulator hung on it in several seeds.
+
+## What is not mended
+
+At 860³ cells the operator that deals tiles failed in both of two runs, the second after 100 s. The first machine was short of memory by then, and its workers had up
+to 31,571 mappings. One ended inside the runtime, in a call of libc's `free` that went through a table of the interpreter's. Our guess is that one answer took back
+so many scattered pages that the kernel's limit on mappings was passed, since only faults check it, and that `free` was called in reporting that. It has not been shown.
