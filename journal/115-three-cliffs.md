@@ -43,3 +43,9 @@ The heap must ask for the footprint, and without it every page counts. So a work
 
 A block that is once in use across a synchronisation costs its size from then on. Curing that means asking the pages' homes what was ever
 written, and they do not know of bytes that are still with a lock.
+
+## Scratch came back
+
+Keeping a copy after a store that changes nothing undid the second cure: `free` takes a section's stores back, so its copies
+looked like those, stayed, and counted in the footprint. The scratch then sent 432 MB on four nodes of four. Now such copies go (`b3a6324`), and it sends 61 to 78 KB.
+The test had too few rounds to notice.
