@@ -181,7 +181,9 @@ pub trait Host {
     fn afford(&self, bytes: u64) -> Result<(), String>;
 
     /// Puts back those of the files that fall to this machine.
-    fn undo(&mut self, heritage: &Heritage) -> Result<(), String>;
+    ///
+    /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.
+    async fn undo(&mut self, heritage: &Heritage) -> Result<(), Failure>;
 
     /// Starts the nodes. They are to run the workers of these shares, and `main` has read so much of its input.
     async fn start(&mut self, shares: &[Arc<Share>], input_read: usize) -> Result<(), Failure>;

@@ -89,7 +89,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         if heritage.manifest.ending.is_some() {
             return Ok(());
         }
-        self.host.undo(&heritage).map_err(Failure::Obstacle)
+        self.host.undo(&heritage).await
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {

@@ -63,9 +63,15 @@ impl Host for Machinery {
         Ok(())
     }
 
-    fn undo(&mut self, heritage: &Heritage) -> Result<(), String> {
+    async fn undo(&mut self, heritage: &Heritage) -> Result<(), Failure> {
         if self.term.place() == 0 {
-            files::undo(&heritage.undo, &mut self.term.fleet().files);
+            let undo = || {
+                let now = self.term.now();
+                self.term.fleet().warden(self.term.me())?.state.agreement.lease_left(now)?;
+                files::undo(&heritage.undo, &mut self.term.fleet().files);
+                Some(())
+            };
+            self.term.wait(Duration::MAX, undo).await?;
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! Before a worker changes anything, its warden records what was there, and every member keeps that record.
 
-use lockclock_protocol::restart::{CheckpointId, Peer, Place, Record, UndoLog, Was};
+use lockclock_protocol::restart::{CheckpointId, Failure, Over, Peer, Place, Record, UndoLog, Was};
 use lockclock_sys::warden::{Change, Name};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions, Permissions};
@@ -30,36 +30,44 @@ const SHARED_KINDS: [i64; 9] = [
 
 /// Puts back what falls to `me`: a machine's disks fall to the first member that has them. `written` are the files
 /// that the job had made by the checkpoint.
-pub fn undo(log: &UndoLog, written: &BTreeSet<Place>, me: Peer, members: &[Peer]) -> Result<(), String> {
+pub fn undo(
+    log: &UndoLog,
+    written: &BTreeSet<Place>,
+    me: Peer,
+    members: &[Peer],
+    await_lease: impl Fn() -> Result<(), Over>,
+) -> Result<(), Failure> {
     if let Some(what) = log.irreversible() {
-        return Err(format!("the program {what} since then, which cannot be undone"));
+        return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
     }
     let keeper = |place: &Place| members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks));
     let mut earliest = log.earliest();
     let existed = earliest.iter().filter(|(_, was)| !matches!(was, Was::Nothing)).map(|(&place, _)| place);
     if let Some(place) = written.iter().chain(existed).find(|place| keeper(place).is_none()) {
-        return Err(format!(
+        return Err(Failure::Obstacle(format!(
             "{} is on a lost machine's own disk; write to a shared file system",
             place.path().display()
-        ));
+        )));
     }
     earliest.retain(|place, _| keeper(place) == Some(&me));
-    let explain = |place: &Place, error| format!("{} cannot be put back: {error}", place.path().display());
+    let put_back = |place: &Place, change: &dyn Fn(&Path) -> io::Result<()>| {
+        await_lease()?;
+        let explain = |error| format!("{} cannot be put back: {error}", place.path().display());
+        change(place.path()).map_err(|error| Failure::Obstacle(explain(error)))
+    };
     for (place, was) in earliest.iter().rev() {
-        clear(place.path(), was).map_err(|error| explain(place, error))?;
+        put_back(place, &|path| clear(path, was))?;
     }
     for (place, was) in &earliest {
-        remake(place.path(), was).map_err(|error| explain(place, error))?;
+        put_back(place, &|path| remake(path, was))?;
     }
     for record in log.records().rev() {
         let (Record::Name(place, _) | Record::Bytes(place, ..)) = record else { continue };
         if let Some(Was::File { .. }) = earliest.get(place) {
-            refill(place.path(), record).map_err(|error| explain(place, error))?;
+            put_back(place, &|path| refill(path, record))?;
         }
     }
-    earliest
-        .iter()
-        .try_for_each(|(place, was)| seal(place.path(), was).map_err(|error| explain(place, error)))
+    earliest.iter().try_for_each(|(place, was)| put_back(place, &|path| seal(path, was)))
 }
 
 /// Removes what is under a name, unless it is of the kind that was there.

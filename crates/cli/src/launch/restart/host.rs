@@ -126,8 +126,10 @@ impl Host for Machine<'_> {
         budget::afford(bytes, self.term.host(self.term.me()))
     }
 
-    fn undo(&mut self, heritage: &Heritage) -> Result<(), String> {
-        files::undo(&heritage.undo, &heritage.manifest.files, self.term.me(), &self.term.incarnation.members)
+    async fn undo(&mut self, Heritage { undo, manifest }: &Heritage) -> Result<(), Failure> {
+        let term = &self.term;
+        let await_lease = || term.wait(|state| state.logic.agreement.lease_left(term.now())).map(drop);
+        files::undo(undo, &manifest.files, term.me(), &term.incarnation.members, await_lease)
     }
 
     async fn start(&mut self, shares: &[Arc<Share>], input_read: usize) -> Result<(), Failure> {
