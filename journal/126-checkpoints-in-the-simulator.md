@@ -22,6 +22,7 @@ compared with the oracle when it is committed, and the program then goes on from
 
 | | Found by | Cure |
 |---|---|---|
+| A wrong answer. A conductor was paused as it began to recover, and was replaced. It woke and put the files back, cutting off what the next incarnation had written | 4 of about 30,000 seeds | Each step of an undo needs the lease, as a worker's change does |
 | One loss could stop the job. Only the conductor had taken a commit, the restart chose that checkpoint, the others dropped theirs, and the conductor died before it had told them. Being cut off during a commit could do the same, with no second fault | 15 of 3,000 seeds, with the next | Every member is given the manifest before any commits |
 | On `--resume`, all but one machine dropped what they had read, even if it was the same | | All that have it keep it |
 | A worker that was killed while others were being brought back stopped the job, if the conductor heard of the program's end before that worker's warden had voted | 1 of 15,000 seeds | The conductor first waits for every member, as at any other end |
@@ -30,7 +31,7 @@ compared with the oracle when it is committed, and the program then goes on from
 | A worker took all its locks before it stored its unsaved bytes again, so an inner unlock showed an outer section's writes | reading; a story fails with the old order | Locks and stores are redone in their first order |
 | It forgot the mutex that it had just unlocked, so a signal did not make that a publishing one | the same | It remembers |
 
-The first 1,500 seeds all passed, though the first bug had been foreseen. Their faults were already aimed at notes, but evenly. It showed once
+The first 1,500 seeds all passed, though the second bug had been foreseen. Their faults were already aimed at notes, but evenly. It showed once
 each seed kept to a few steps and a few harms, and blows also fell as notes were sent. Nothing was found in the cut itself.
 
 Two planted bugs taught something. Output that was let out early was at first caught only for coming twice, which proved nothing about
