@@ -31,7 +31,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A team's nodes meet among themselves](90-meshes.md)
 - [A halo's reader is its second copy](91-keepers.md)
 - [Teams that share cores take turns](89-teams-take-turns.md)
-- [What a section costs, with an image](91-what-a-section-costs.md)
+- [What a section costs, with an image](94-what-a-section-costs.md)
 - [Deferring a round](92-deferring-a-round.md)
 - [Sampling a seated team's pages](93-sampling-a-seated-team.md)
 
