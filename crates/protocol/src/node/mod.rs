@@ -348,6 +348,11 @@ impl Node {
         let (is_active, view) = (self.is_active(), self.membership.configuration().view());
         if let Some(service) = self.service.as_mut().filter(|service| is_active && service.epoch < view.epoch)
         {
+            // A peer whose farewell was lost is dropped like a dead one. That is no news to a node that is only draining.
+            if let Phase::Ended { dismissed: true, leave_at, .. } = &mut self.phase {
+                *leave_at = self.now;
+                return;
+            }
             service.handle_view(view);
             let before = std::mem::replace(&mut self.members, view.members.clone());
             let joined = view.members.iter().filter(|member| !before.contains(member)).copied().collect();
