@@ -37,15 +37,14 @@ each seed kept to a few steps and a few harms, and blows also fell as notes were
 Two planted bugs taught something. Output that was let out early was at first caught only for coming twice, which proved nothing about
 undoing, so it was planted anew. And 600 random seeds did not catch either of the last two bugs above, which is why they have stories.
 
-## What still fails
+## The last four of 50,000 seeds
 
-Neither gives a wrong answer. Neither is cured, and the checks have not been loosened for them.
+They failed at `1beecc1`, none with a wrong answer.
 
-- Since only the machines with the longest undo log count as knowing a checkpoint on `--resume`, one loss in that first moment can stop the job,
-  with its disks unchanged. The judge excuses that only where the disks differ in their commits. Seeds 14480, 18272 and 22898.
-- A node that is killed after it has announced the program's end is not taken for a failure, though another node has yet to hear of that end.
-  In an incarnation of two machines, that one then has no majority. The simulator calls it a hang after 30 s, a second before the
-  node would give up, and so has not seen what follows. Seed 31160.
+- Only the machines with the longest undo log counted as knowing a checkpoint on `--resume`, and the others dropped theirs at once. So one loss in that
+  first moment stopped the job (seeds 14480, 18272 and 22898). They now keep it in reserve until the longer one comes. Using it is no worse than resuming without the lost disk.
+- A node that was killed after it had announced the program's end was not taken for a failure, though another had yet to hear of that end. In an incarnation
+  of two machines, that one then stalled for want of a majority (seed 31160). A member that is told to finish, and whose nodes hear of no end within the timeout, now fails the incarnation.
 
 ## A cheaper hunt
 

@@ -18,6 +18,8 @@ pub struct State {
     pub heritage: Option<Heritage>,
     /// As in [`Holding`], for as long as the heritage is the one that was read from disk.
     era: Option<u32>,
+    /// What it has read from its disk, while it waits for a heritage with a longer undo log.
+    reserve: Option<Heritage>,
     pub(super) shares: Shares,
     /// The job's standard input.
     pub input: Input,
@@ -80,8 +82,9 @@ impl State {
     /// A warden that has just started, at time zero.
     pub fn new(me: Peer, job: &Job, saved: Option<Saved>) -> Self {
         let agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
-        let (era, shares, input, run) = Default::default();
-        let mut state = Self { me, agreement, heritage: Some(Heritage::default()), era, shares, input, run };
+        let (era, reserve, shares, input, run) = Default::default();
+        let mut state =
+            Self { me, agreement, heritage: Some(Heritage::default()), era, reserve, shares, input, run };
         if let Some(Saved { heritage, shares, shown }) = saved {
             let (incarnation, heritage) = heritage.unzip();
             state.era = Some(incarnation.map_or(0, |it| it + 1));
@@ -116,11 +119,14 @@ impl State {
         let is_resuming = self.era.is_some() && incarnation.number == 0;
         if !is_resuming {
             let is_heir = incarnation.heirs.contains(&self.me);
+            let reserve = self.reserve.take();
+            self.heritage = self.heritage.take().or(reserve);
             if is_heir && self.run.proposal.as_ref().map(|it| it.id) == checkpoint {
                 self.commit();
             }
             self.era = None;
-            self.heritage.take_if(|_| !is_heir);
+            self.reserve =
+                self.heritage.take_if(|_| !is_heir).filter(|_| incarnation.reserves.contains(&self.me));
             self.shares.keep_only(checkpoint);
         }
         let is_over = is_resuming || checkpoint.is_none();
@@ -146,13 +152,15 @@ impl State {
     /// Says that nothing of an incarnation runs on this machine any more.
     pub fn vote(&mut self, incarnation: &Incarnation, now: Duration) {
         if self.number() == Some(incarnation.number) && self.agreement.ending().is_none() {
-            let manifest = self.heritage.as_ref().map(|it| &it.manifest);
+            let heritage = self.heritage.as_ref().or(self.reserve.as_ref());
+            let (manifest, is_from_disk) =
+                (heritage.map(|it| &it.manifest), self.era.is_some() || self.heritage.is_none());
             let holding = Holding {
                 checkpoint: manifest.map(|it| it.id),
                 share_count: manifest.map_or(0, |it| it.share_count),
                 proposal: self.run.proposal.as_ref().map(|it| it.id),
                 era: self.era.unwrap_or(0),
-                records: self.era.and(self.heritage.as_ref()).map_or(0, |it| it.undo.records().count()),
+                records: heritage.filter(|_| is_from_disk).map_or(usize::MAX, |it| it.undo.records().count()),
                 shares: self.shares.whole(),
             };
             self.agreement.vote(self.run.cause.clone(), holding, now);

@@ -40,7 +40,7 @@ pub struct Holding {
     pub proposal: Option<CheckpointId>,
     /// If it has read this from its disk: one more than the last incarnation that it was in.
     pub era: u32,
-    /// If so: the length of its undo log. A disk that has been put back to an older copy may lack the end of that.
+    /// How many records its undo log is good for. One from a disk that has been put back to an older copy may lack its end.
     pub records: usize,
     /// The shares of which it has a whole copy.
     pub shares: Vec<ShareId>,
@@ -70,6 +70,8 @@ pub struct Incarnation {
     pub checkpoint: CheckpointId,
     /// The members that know that checkpoint. The first tells the others.
     pub heirs: Vec<Peer>,
+    /// Those whose disks have it with a shorter undo log. They keep that until they are told, in case the heirs are lost first.
+    pub reserves: Vec<Peer>,
     /// One for each of its shares.
     pub shares: Vec<Keeping>,
     /// The members of the one before that were left out.
@@ -90,6 +92,7 @@ impl Incarnation {
         Self {
             number: 0,
             heirs: members.clone(),
+            reserves: Vec::new(),
             members,
             founder,
             checkpoint,
@@ -137,6 +140,7 @@ impl Incarnation {
         let knowing = || machines.iter().filter(|(_, has)| knows(has));
         let longest = knowing().map(|(_, has)| has.records).max();
         let heirs: Vec<Peer> = knowing().filter(|it| Some(it.1.records) == longest).map(|it| it.0).collect();
+        let reserves = knowing().map(|it| it.0).filter(|peer| !heirs.contains(peer)).collect();
         let checkpoint = checkpoint.unwrap_or_default();
         let shares = self.deal_shares(machines, checkpoint, latest.share_count, copies);
         let mut next = Self {
@@ -153,7 +157,7 @@ impl Incarnation {
             (true, _) if checkpoint == CheckpointId::default() => {
                 next.obstacle = Some("no machine has one".into())
             }
-            (false, Some(shares)) => (next.heirs, next.shares) = (heirs, shares),
+            (false, Some(shares)) => (next.heirs, next.reserves, next.shares) = (heirs, reserves, shares),
             _ => next.obstacle = Some("every copy of a part of it is lost or damaged".into()),
         }
         let mains = next.shares.first().map(|share| share.runner);
@@ -205,5 +209,6 @@ mod tests {
         let machines = Vec::from_iter(peers.into_iter().zip([2, 5, 5].map(holding)));
         let next = Incarnation::first(peers.into()).successor(&machines, &holding(2), 2);
         assert_eq!(next.heirs, peers[1..]);
+        assert_eq!(next.reserves, peers[..1]);
     }
 }
