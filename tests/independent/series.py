@@ -64,7 +64,7 @@ SERIES = [
         PEAK + " seconds=55",
         ((14, "kill", 3), (23, "cut", 5), (33, "pause", 6), (42, "power", 2), (48, "kill-worker", 7)),
     ),
-    Job("rumours-threads", 42, GO_ON, "rumours_threads " + RUMOURS, DEATHS),
+    Job("rumours-threads", 60, GO_ON, "rumours_threads " + RUMOURS, DEATHS),
     Job("rumours-ranks", 40, GO_ON + " --ranks {rumours}", "rumours team=4 shy=30 " + RUMOURS, DEATHS),
     Job("peak-ahead", 42, AHEAD + " --ranks {few}", ROUNDS + " seconds=26", HARMLESS),
     Job("rumours-ahead", 42, AHEAD, "rumours_threads mortal=0 shy=30 " + RUMOURS, HARMLESS),
