@@ -4,10 +4,35 @@ Nodes now share one image among their workers, unlocks may run ahead, jobs may g
 OpenMP and shared files. So [tests/independent](../tests/independent) was extended, again from the specification, the documents and `--help`,
 by someone who wrote none of that and did not read its source. [Entry 50](50-independent-check.md) describes the older clients.
 
-## The last run
+## The last runs
 
-An earlier run of 1,760 checks, at 942fed2, had 1.2 million sections and 964,000 barriers. Three checks failed: two for bug 1, and a self-test that
-[had to change](#where-the-check-itself-changed).
+The whole check, `run.py --full`, on one heavily loaded computer, with builds of `make quick`:
+
+| Commit | Checks | Sections | Barriers | Restarts | Verdict |
+|---|---|---|---|---|---|
+| 1e16991 | 1,967 | 1,061,921 | 646,598 | 142 | passed |
+| 6b43447, stopped for a newer commit | 489 | | | | none had failed |
+| ab11aeb, only the jobs nearest to what had changed | 1,707 | | | | two failed: bugs 4 and 5 |
+| 98e613f | 1,956 | 1,068,214 | 755,266 | 140 | two failed, and [the check was wrong](#where-the-check-itself-changed) |
+| 942fed2 | 1,760 | 1.2 million | 964,000 | | three failed: two for bug 1, and a self-test that had to change |
+
+**On 64 machines**, `series.py` ran a release build of 1e16991. They were virtual, with four cores each, and linked by tunnels. Nothing wrong was read.
+
+| Job | Mode | Faults | Checked |
+|---|---|---|---|
+| peak, 8,192 ranks | `continue` | kill, cut, pause, loss of power, a worker's death | 11,214,159 sections, up to 243,617 in a second |
+| peak, 1,024 ranks | `--run-ahead` | two short pauses, two short cuts | 3,212,076 sections; nobody was lost |
+| peak, 1,024 ranks, three runs | `continue`, `--data` | loss of power, kill, and two blackouts, followed by an empty disk and an old one | 7,601,974 sections |
+| halos, 64 ranks | `continue` | a writer is killed and then its reader; cut, pause | 1,386 steps |
+| rumours, 248 ranks | `continue` | kill, cut, pause | 482,890 letters |
+| rumours, 248 threads | `continue` | the same | 239,803 letters, at the second try |
+| rumours, 248 threads | `--run-ahead` | two short pauses, two short cuts | 216,513 letters |
+| rumours, 248 ranks in teams of two nodes | `stop` | a short pause, and a kill | the job ended with an error, as it must |
+| rumours, 248 threads | `restart` | `main`'s machine killed; cut, pause, loss of power | 319,941 letters, four restarts |
+| crew, 256 threads, two runs | `restart`, `--data` | kill; a blackout, followed by an empty disk | 65 steps, each printed once |
+
+**One of those jobs failed at first.** The timetable killed rumours' threads after 41 s, when 126 of 236 had finished, the last of them in that same second.
+That job then got 60 s, with the same work and faults, and was run once more. It took 44 s. An earlier series, at c2adfd1, passed on eight machines.
 
 ## What is new
 
@@ -65,8 +90,8 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | `restart`: any machine may die, and the program sees no error | restart's jobs, of eight clients. **Bugs 2 and 3** |
 | `restart` for ranks, and with `--rerun-children` | restart's jobs, of five clients as ranks; chores' children. Rust ranks are not checked |
 | `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Chores also rename, overwrite and remove files and folders. `command-input*` for standard input. Links and modes are not checked |
-| `restart`: `--resume`, also with an empty, old or damaged disk | crew; rumours and the ledger, as ranks too |
-| `restart`: SIGTERM takes a last checkpoint | the same, with the signal sent to one command, to all, and to every process. Nothing from before it may be done again |
+| `restart`: `--resume`, also with an empty, old or damaged disk | crew; rumours and the ledger, as ranks too. **Bug 4** |
+| `restart`: SIGTERM takes a last checkpoint | the same, with the signal sent to one command, to all, and to every process. Nothing from before it may be done again. **Bug 5** |
 | Read-modify-writes are atomic, and publish | chores; crew; `atomics_share_a_word`, `handlers_add_too`, `dies_just_after_a_failed_swap` |
 | Fences, futexes and spin locks | `fences_order_stores_and_loads`, `mutex_made_of_a_futex`, `spin_lock_with_a_release_store` |
 | A sequentially consistent store orders earlier writes | `sequential_store_orders_earlier_writes`. **Bug 1**: only if the reader fences too |
@@ -93,6 +118,15 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
    a machine that wakes just as the job goes back. [Entry 124](124-two-bugs-in-going-back.md) has the cure.
 3. **Under `restart`, an OpenMP thread died of a segmentation fault** about a second after the job's fifth restart (`restart-crew`, at 3c8899b). The job ended with 139. The probable cause, and its
    cure, are in [entry 124](124-two-bugs-in-going-back.md).
+4. **After a blackout, `--resume` did not put all files back** (`restart-disks-old`, and twice more with other seeds). An old disk had the right checkpoint but not the
+   end of the undo log, and its log was used. The job stopped, since an open file had the wrong length, but a closed one would have stayed wrong unnoticed. It needs
+   a copy of the disk that is younger than the last checkpoint, and that this copy is the one chosen: about one such blackout in thirty. 512ee4a takes the longest log, and has
+   a test. At 1e16991, 128 such blackouts passed.
+5. **SIGTERM to every process sometimes took no last checkpoint** (`restart-terminated-ranks-ledger`). The signal reached a worker that had already paused, and so was pending,
+   which puts a checkpoint off. Work was lost, but the answer was right. It is a narrow race, and the test of Slurm, which had been passing, met it at about the same time. 4763aa1 is the cure, and has a test.
+
+**What this check missed.** The simulator found that a warden which wakes from a pause could put files back under a later incarnation (1beecc1). No job here
+pauses a machine during a restart. It also found the two stops that ad1c360 cures, and others that [entry 126](126-checkpoints-in-the-simulator.md) lists.
 
 **One failure is unexplained.** In `halos-one-node-storm`, at 5452232, a machine's command ended without a word during a pause of 3 s, under a timeout of 10 s.
 The job dropped it and went on. The driver did not then record how it had ended, and now does. Some hundreds of later pauses, and 1,009 short ones, did not
@@ -112,6 +146,7 @@ longer runs it. [Entry 160](160-serial-sections.md) has the cure, and the test i
 | `sequential_store_orders_earlier_writes` has the reader fence | Bug 1. It follows the changed document, and is weaker than it was |
 | Halos may be stopped by a page that a worker has just announced as its first read of an edge that no other node was using | `together-halos-0` failed at 98e613f. Rank 3 first read node 0's edge just as that node was cut off, and the specification allows that stop. The workload and seeds are the same |
 | Output may be repeated by as many bytes as the job has announced | `restart-disks-old` failed at 98e613f. The job announced 8 bytes and repeated 8, but the judge looked for other words, after which it would have allowed any number |
+| One job of the series has 60 s, and not 42 | [See above](#the-last-runs). The 42 s were the timetable's, and no promise. This change and the two before it were accepted by someone who had not written them |
 
 ## Other tests that were changed
 
@@ -139,5 +174,5 @@ Each was judged from its diff.
 | Stories of delegations meet at a new barrier (0ddca8c); a biased acquire reads three times first (e783b44) | as strict: each still reaches the case that it was for |
 | The oracle checks a page at a time (31b8bb2) | as strict |
 | The test of a blackout removes one announced repeat of output (24615f7) | as strict as RESTART.md |
-| `chaos restart` strikes sooner after a run with no fault (edf8e02); the Fortran storm's program runs longer (5d2e1a0) | as strict: the same number of faults must strike, and every run is compared |
+| `chaos restart` strikes sooner after a run with no fault (edf8e02); the Fortran storm's program ran longer (5d2e1a0), and has its first size again (6b43447) | as strict: the same number of faults must strike, and every run is compared |
 | More rounds of `freed_scratch` (b3a6324), and more seeds for the stories of restarts (25b7fb4); a test stops waiting for a job that has ended (704e127) | as strict, or stricter |
