@@ -10,13 +10,14 @@ The whole check, `run.py --full`, on one heavily loaded computer, with builds of
 
 | Commit | Checks | Sections | Barriers | Restarts | Verdict |
 |---|---|---|---|---|---|
+| **ad1c360**, the last change to the system | 1,967 | 2,038,027 | 1,192,945 | 142 | passed |
 | 1e16991 | 1,967 | 1,061,921 | 646,598 | 142 | passed |
 | 6b43447, stopped for a newer commit | 489 | | | | none had failed |
 | ab11aeb, only the jobs nearest to what had changed | 1,707 | | | | two failed: bugs 4 and 5 |
 | 98e613f | 1,956 | 1,068,214 | 755,266 | 140 | two failed, and [the check was wrong](#where-the-check-itself-changed) |
 | 942fed2 | 1,760 | 1.2 million | 964,000 | | three failed: two for bug 1, and a self-test that had to change |
 
-**On 64 machines**, `series.py` ran a release build of 1e16991. They were virtual, with four cores each, and linked by tunnels. Nothing wrong was read.
+**On 64 machines**, `series.py` ran a release build of 1e16991, and was not repeated after ad1c360, which changes only `restart`. They were virtual, with four cores each, and linked by tunnels. Nothing wrong was read.
 
 | Job | Mode | Faults | Checked |
 |---|---|---|---|
@@ -121,7 +122,7 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 4. **After a blackout, `--resume` did not put all files back** (`restart-disks-old`, and twice more with other seeds). An old disk had the right checkpoint but not the
    end of the undo log, and its log was used. The job stopped, since an open file had the wrong length, but a closed one would have stayed wrong unnoticed. It needs
    a copy of the disk that is younger than the last checkpoint, and that this copy is the one chosen: about one such blackout in thirty. 512ee4a takes the longest log, and has
-   a test. At 1e16991, 128 such blackouts passed.
+   a test. 128 such blackouts passed at 1e16991, and as many at ad1c360.
 5. **SIGTERM to every process sometimes took no last checkpoint** (`restart-terminated-ranks-ledger`). The signal reached a worker that had already paused, and so was pending,
    which puts a checkpoint off. Work was lost, but the answer was right. It is a narrow race, and the test of Slurm, which had been passing, met it at about the same time. 4763aa1 is the cure, and has a test.
 
