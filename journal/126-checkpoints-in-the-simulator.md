@@ -46,6 +46,11 @@ They failed at `1beecc1`, none with a wrong answer.
 - A node that was killed after it had announced the program's end was not taken for a failure, though another had yet to hear of that end. In an incarnation
   of two machines, that one then stalled for want of a majority (seed 31160). A member that is told to finish, and whose nodes hear of no end within the timeout, now fails the incarnation.
 
+## What still fails
+
+At `ad1c360`, 49,999 of those seeds pass. In seed 45158 the second cure restarts a job in which nothing had failed: a member was told to finish, and its nodes
+heard of no end within the timeout of 1 s. Why they did not is not known. The job then ends well. The check has not been loosened.
+
 ## A cheaper hunt
 
 Most planted bugs fall to one of the first hundred seeds, and a few need thousands. Those few were most of the hunt's cost. Leaving them to
