@@ -158,7 +158,7 @@ pub enum Bug {
     CutMissesRelease,
     /// A checkpoint is cut while some of a barrier's waiters have yet to hear that they have passed.
     CutSplitsBarrier,
-    /// A checkpoint is committed while its shares are on their way to their other keepers.
+    /// A checkpoint is committed while its shares are on their way to their other holders.
     CountedBeforeWhole,
     /// Output is shown before every member has the checkpoint that covers it.
     OutputLetOutEarly,

@@ -177,7 +177,7 @@ impl Locks {
     }
 
     /// The node that has a lock's token or is the last in line for it.
-    pub fn keeper(&self, lock: LockId) -> Option<NodeId> {
+    pub fn token_node(&self, lock: LockId) -> Option<NodeId> {
         Some(self.lines.get(&lock)?.places.back()?.node)
     }
 

@@ -1,4 +1,4 @@
-//! The home: a node as keeper of some shards' locks, pages and condition variables.
+//! The home: a node as the primary of some shards, with their locks, pages and condition variables.
 //!
 //! What must outlive a crash is in each shard's [`store`](crate::store), and changes only through the log in [`Chains`].
 //! All else ([`Locks`], [`Pages`], [`Conds`], [`WriteBacks`]) is the primary's alone, and is rebuilt in each epoch.
@@ -230,7 +230,7 @@ impl Home {
                 self.chains.append(ShardId::REGISTRY, Op::Register(Arc::new(asks)), None, cx);
             }
             if let Some(occasions) =
-                self.write_backs.advance(|lock| self.locks.keeper(lock), &mut self.chains, cx)
+                self.write_backs.advance(|lock| self.locks.token_node(lock), &mut self.chains, cx)
             {
                 occasions.into_iter().for_each(|occasion| self.finish_write_back(occasion, cx));
             } else if let Some(applied) = self.chains.poll_applied(cx) {

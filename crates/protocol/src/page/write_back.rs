@@ -52,8 +52,8 @@ impl BlockWrite {
         self.changes.set_clock(Clock::ZERO);
         self.origins.sort_unstable_by_key(|(_, origin)| (origin.page, origin.lock));
         let pages = self.origins.chunk_by(|(_, one), (_, other)| one.page == other.page);
-        let kept = pages.filter(|page| page.iter().all(|&(keeper, _)| keeper == page[0].0)).flatten();
-        let origins = kept.filter_map(|&(keeper, origin)| Some((keeper?, origin))).collect();
+        let kept = pages.filter(|page| page.iter().all(|&(node, _)| node == page[0].0)).flatten();
+        let origins = kept.filter_map(|&(node, origin)| Some((node?, origin))).collect();
         ToPageHome::WriteBack(Arc::new((&self.changes).into()), self.wishes, origins)
     }
 }
@@ -97,10 +97,10 @@ impl WriteBacks {
     }
 
     /// Does what can be done, and gives the occasions of a batch that is complete.
-    /// `keeper` gives the node that has a lock's token, or soon will.
+    /// `token_node` gives the node that has a lock's token, or soon will.
     pub fn advance(
         &mut self,
-        keeper: impl Fn(LockId) -> Option<NodeId>,
+        token_node: impl Fn(LockId) -> Option<NodeId>,
         chains: &mut Chains,
         cx: &mut Context,
     ) -> Option<Vec<Occasion>> {
@@ -110,7 +110,7 @@ impl WriteBacks {
         let batch = self.batch.as_mut()?;
         if batch.outstanding == 0 {
             batch.forget_sent(chains, cx);
-            batch.send_window(&mut self.delegates, keeper, chains, cx);
+            batch.send_window(&mut self.delegates, token_node, chains, cx);
         }
         let occasions = self.batch.take_if(|batch| batch.outstanding == 0)?.occasions;
         if occasions.contains(&Occasion::Round) {
@@ -163,7 +163,7 @@ impl Batch {
     fn send_window(
         &mut self,
         delegates: &mut Delegates,
-        keeper: impl Fn(LockId) -> Option<NodeId>,
+        token_node: impl Fn(LockId) -> Option<NodeId>,
         chains: &Chains,
         cx: &mut Context,
     ) {
@@ -182,7 +182,7 @@ impl Batch {
                     && delegates.covers(lock, lock_state) => continue);
                 let write = blocks.entry(page.block()).or_default();
                 write.changes.add(page, diff);
-                write.origins.push((keeper(lock), Origin { page, lock, clock: diff.clock() }));
+                write.origins.push((token_node(lock), Origin { page, lock, clock: diff.clock() }));
                 bytes += diff.len();
             }
             if self.occasions.contains(&Occasion::Round) {

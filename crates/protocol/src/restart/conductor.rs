@@ -1,6 +1,6 @@
 //! The first member's part: it starts an incarnation, takes its checkpoints, and shows the output that they make final.
 //!
-//! Why it is safe. A checkpoint is committed only when each share is with all its keepers, and its manifest with every
+//! Why it is safe. A checkpoint is committed only when each share is with all its holders, and its manifest with every
 //! member. Its output is shown only when every member has taken the commit, so no later incarnation can begin earlier.
 //! The program's end is a checkpoint too, so what it printed last is not lost with the conductor.
 

@@ -16,7 +16,7 @@ use tracing::debug;
 struct Member<'a, D, H> {
     term: &'a D,
     host: &'a mut H,
-    /// All that this machine answers for of the last whole checkpoint, and its name if other keepers have just that.
+    /// All that this machine answers for of the last whole checkpoint, and its name if other holders have just that.
     last: (Option<ShareId>, Arc<Share>),
     /// The attempt in progress, with its share once that is made.
     next: (CheckpointId, Arc<Share>),
@@ -71,8 +71,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let shares = || (0..).map(|index| (incarnation.checkpoint, index)).zip(&incarnation.shares);
         for (id, keeping) in shares().filter(|(_, keeping)| keeping.source == me) {
             let share = term.until(|state| state.shares.get(id)).await?;
-            for &keeper in &keeping.lacking {
-                share.pieces(id, None).0.try_for_each(|piece| term.send(keeper, Note::Piece(piece)))?;
+            for &holder in &keeping.lacking {
+                share.pieces(id, None).0.try_for_each(|piece| term.send(holder, Note::Piece(piece)))?;
             }
         }
         let lacking = || shares().filter(|(_, keeping)| keeping.lacking.contains(&me));
@@ -198,15 +198,15 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         let (id, share, incarnation) =
             ((self.next.0, term.place()), self.compose_share(), term.incarnation());
         let (base, earlier) = &self.last;
-        for keeper in incarnation.keepers(id.1, copies).skip(1) {
+        for holder in incarnation.holders(id.1, copies).skip(1) {
             let (mut pieces, bytes) = share.pieces(id, base.map(|base| (base, &**earlier)));
-            pieces.try_for_each(|piece| term.send(keeper, Note::Piece(piece)))?;
+            pieces.try_for_each(|piece| term.send(holder, Note::Piece(piece)))?;
             report.bytes_sent += bytes;
         }
         (report.bytes_kept, self.next.1) = (share.bytes(), Arc::new(share));
         term.change(|state| state.shares.insert(id, self.next.1.clone()))?;
         planted::bug!(CountedBeforeWhole => return Ok(()));
-        let is_kept = |&place: &usize| incarnation.keepers(place, copies).any(|it| it == term.me());
+        let is_kept = |&place: &usize| incarnation.holders(place, copies).any(|it| it == term.me());
         for place in (0..incarnation.members.len()).filter(is_kept) {
             self.await_share((id.0, place)).await?;
         }

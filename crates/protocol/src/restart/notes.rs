@@ -26,7 +26,7 @@ pub enum Note {
     Noted,
     /// For a member that does not know the checkpoint from which the incarnation begins.
     Heritage(Box<Heritage>),
-    /// For a keeper of its share.
+    /// For a holder of its share.
     Piece(Piece),
     /// For the conductor: take a last checkpoint, and end the job.
     Adjourn,
@@ -49,7 +49,7 @@ pub enum Order {
     Prepare(CheckpointId),
     /// Make your share, with the pages that are dealt to your place.
     Save(Vec<PageMap>),
-    /// Send it to its other keepers, and get the shares that you keep for others.
+    /// Send it to its other holders, and get the shares that you keep for others.
     Store,
     /// Wait until your workers have ended, and their output has been passed on.
     Finish,
@@ -90,7 +90,7 @@ pub struct Report {
     pub files: BTreeSet<Place>,
     /// How much of standard input has been read, if `main` is there.
     pub input_read: usize,
-    /// What it sent of its share to each other keeper.
+    /// What it sent of its share to each other holder.
     pub bytes_sent: u64,
     /// The size of that share.
     pub bytes_kept: u64,

@@ -121,7 +121,7 @@ impl Incarnation {
     }
 
     /// The members that keep the share of the one in this place, which is first.
-    pub fn keepers(&self, place: usize, copies: usize) -> impl Iterator<Item = Peer> {
+    pub fn holders(&self, place: usize, copies: usize) -> impl Iterator<Item = Peer> {
         self.members.iter().copied().cycle().skip(place).take(copies.min(self.members.len()))
     }
 

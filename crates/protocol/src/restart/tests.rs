@@ -111,10 +111,10 @@ impl World {
             }
             (*id, *have) = (CheckpointId { incarnation: latest.number, attempt: id.attempt + 1 }, Vec::new());
             for place in 0..latest.members.len() {
-                let keepers: Vec<_> = latest.keepers(place, COPIES).collect();
+                let holders: Vec<_> = latest.holders(place, COPIES).collect();
                 members
                     .iter_mut()
-                    .filter(|it| keepers.contains(&it.me))
+                    .filter(|it| holders.contains(&it.me))
                     .for_each(|it| it.holding.shares.push((*id, place)));
             }
         }

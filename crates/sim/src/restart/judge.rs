@@ -25,7 +25,7 @@ pub struct Judge {
     /// Bytes that the user has been told may come twice, less those that have.
     may_repeat: u64,
     /// The members of the last incarnation to be launched, which had all its copies, and the machines lost since.
-    keepers: Vec<Peer>,
+    holders: Vec<Peer>,
     lost: BTreeSet<u16>,
     /// Until a job that resumes has been launched: how many disks had the latest commit, and all who have been members.
     resuming: Option<(usize, BTreeSet<Peer>)>,
@@ -62,10 +62,10 @@ impl Judge {
     }
 
     /// A member has all of a share.
-    pub fn see_share(&mut self, id: ShareId, share: &Share, keeper: Peer) {
-        let (first, keepers) = self.shares.entry(id).or_insert_with(|| (share.clone(), BTreeSet::new()));
+    pub fn see_share(&mut self, id: ShareId, share: &Share, holder: Peer) {
+        let (first, holders) = self.shares.entry(id).or_insert_with(|| (share.clone(), BTreeSet::new()));
         assert!(first.pages == share.pages && first.processes == share.processes, "copies of {id:?} differ");
-        keepers.insert(keeper);
+        holders.insert(holder);
     }
 
     /// A member has made a checkpoint its last.
@@ -82,7 +82,7 @@ impl Judge {
         let (mut pages, mut workers) = (BTreeMap::new(), Vec::new());
         for id in (0..*members).map(|place| (manifest.id, place)) {
             let whole =
-                self.shares.get(&id).filter(|(_, keepers)| keepers.len() >= self.copies.min(*members));
+                self.shares.get(&id).filter(|(_, holders)| holders.len() >= self.copies.min(*members));
             let (share, _) =
                 whole.unwrap_or_else(|| panic!("a checkpoint counts before {id:?} has its copies"));
             for (page, bytes) in share.of(None) {
@@ -103,18 +103,18 @@ impl Judge {
     pub fn enter(&mut self, incarnation: &Incarnation) {
         if incarnation.number == 0 {
             // Machines that resume have their disks.
-            self.keepers
+            self.holders
                 .iter_mut()
-                .for_each(|keeper| *keeper = incarnation.members[usize::from(keeper.machine)]);
+                .for_each(|holder| *holder = incarnation.members[usize::from(holder.machine)]);
         }
         self.resuming.iter_mut().for_each(|(_, members)| members.extend(&incarnation.members));
-        let lost = self.keepers.iter().filter(|&&keeper| incarnation.place_of(keeper).is_none());
-        self.lost.extend(lost.map(|keeper| keeper.machine));
+        let lost = self.holders.iter().filter(|&&holder| incarnation.place_of(holder).is_none());
+        self.lost.extend(lost.map(|holder| holder.machine));
     }
 
     /// An incarnation is launched. Gives the moment that it begins from, unless that is the job's start.
     pub fn go_back(&mut self, incarnation: &Incarnation, files: &Files) -> Option<Moment> {
-        (self.keepers, self.lost, self.whole_output) = (incarnation.members.clone(), BTreeSet::new(), None);
+        (self.holders, self.lost, self.whole_output) = (incarnation.members.clone(), BTreeSet::new(), None);
         self.resuming = None;
         let id = incarnation.checkpoint;
         let moment = (id != CheckpointId::default()).then(|| {
@@ -172,6 +172,6 @@ impl Judge {
     }
 
     pub fn may_stop(&self) -> bool {
-        self.lost.len() >= self.copies.min(self.keepers.len()).max(1)
+        self.lost.len() >= self.copies.min(self.holders.len()).max(1)
     }
 }

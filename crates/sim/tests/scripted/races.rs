@@ -160,7 +160,7 @@ fn a_new_page_home_finds_the_living_owner_and_the_caches() {
 #[test]
 fn the_root_of_a_barrier_dies_having_answered_some_waiters() {
     let mut story = Story::new(5, 5);
-    let root = story.keepers(ShardId::REGISTRY)[0];
+    let root = story.chain_of(ShardId::REGISTRY)[0];
     let waiters: Vec<u32> = (0..5).filter(|&worker| worker != u32::from(root)).collect();
     let barrier = barrier_of(&waiters);
     let arrive = async move |t: Thread| t.ask(Question::Barrier(barrier)).await;

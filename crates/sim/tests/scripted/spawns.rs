@@ -13,7 +13,7 @@ fn threads_program() -> Story {
 }
 
 fn stall_registry(story: &mut Story) {
-    story.crash(story.keepers(ShardId::REGISTRY)[1]);
+    story.crash(story.chain_of(ShardId::REGISTRY)[1]);
 }
 
 async fn create(creator: &Thread, count: u32) {
@@ -43,7 +43,7 @@ fn a_creator_that_the_job_can_outlive_waits_for_the_registry() {
     let mut story = threads_program();
     story.does(0, async |t| create(&t, 2).await);
     story.settle();
-    let creator = if story.keepers(ShardId::REGISTRY)[1] == 1 { 2 } else { 1 };
+    let creator = if story.chain_of(ShardId::REGISTRY)[1] == 1 { 2 } else { 1 };
     stall_registry(&mut story);
     let creation = story.blocks(creator, async |t| create(&t, 1).await);
     story.finishes(creation);

@@ -106,14 +106,14 @@ impl Story {
     }
 
     /// The machines that keep a shard, the primary's first.
-    pub fn keepers(&self, shard: ShardId) -> Vec<u16> {
+    pub fn chain_of(&self, shard: ShardId) -> Vec<u16> {
         self.view().chain(shard).copies.iter().map(|copy| self.world.job().slot_of(copy.node).0).collect()
     }
 
     /// The start of a block whose chain starts with these machines.
     pub fn page_at(&self, chain: &[u16]) -> Address {
         let mut blocks = (SHARED_BASE.page().block().0..).take(10_000).map(Block);
-        let block = blocks.find(|&block| self.keepers(self.view().shard_of_block(block)).starts_with(chain));
+        let block = blocks.find(|&block| self.chain_of(self.view().shard_of_block(block)).starts_with(chain));
         Page(block.expect("some shard has that chain").0 * BLOCK_PAGES).start()
     }
 
@@ -121,7 +121,7 @@ impl Story {
     pub fn lock_at(&self, chain: &[u16], page: Address) -> LockId {
         let mut locks =
             (PAGE_SIZE / 2..PAGE_SIZE).step_by(8).map(|offset| LockId(after(page, offset as u64)));
-        let lock = locks.find(|&lock| self.keepers(self.view().shard_of_lock(lock)).starts_with(chain));
+        let lock = locks.find(|&lock| self.chain_of(self.view().shard_of_lock(lock)).starts_with(chain));
         lock.expect("some shard has that chain")
     }
 

@@ -60,9 +60,9 @@ fn a_try_does_not_wait_behind_a_worker_that_takes_up_an_abandoned_place() {
         story.cut(0, 1);
         story.does(0, async move |t| t.unlock(lock).await);
         let attempt = story.blocks(trier, async move |t| try_lock(t, lock).await);
-        let keeper = story.blocks(3, async move |t| t.lock(lock).await);
+        let holder = story.blocks(3, async move |t| t.lock(lock).await);
         story.world.mend();
-        story.finishes(keeper);
+        story.finishes(holder);
         assert_eq!(story.finishes(attempt), Err(Refusal::Busy));
     }
 }

@@ -28,8 +28,8 @@ pub struct Network {
 }
 
 struct Namespaces {
-    router: Keeper,
-    machines: Vec<Keeper>,
+    router: Anchor,
+    machines: Vec<Anchor>,
 }
 
 impl Network {
@@ -42,26 +42,26 @@ impl Network {
 
     /// Machines in namespaces. Fails if the kernel forbids them, or `unshare`, `nsenter` or `ip` is missing.
     pub fn isolated(machines: usize, starter: Starter) -> io::Result<Self> {
-        let router = Keeper::start(starter("unshare".as_ref()).args(["--user", "--map-root-user", "--net"]))?;
+        let router = Anchor::start(starter("unshare".as_ref()).args(["--user", "--map-root-user", "--net"]))?;
         router.shell(&starter, "echo 1 > /proc/sys/net/ipv4/ip_forward")?;
-        let mut keepers = Vec::new();
+        let mut anchors = Vec::new();
         for machine in 0..machines {
-            let keeper = Keeper::start(router.enter(&starter, "unshare".as_ref()).arg("--net"))?;
-            let (link, subnet, pid) = (format!("m{machine}"), format!("198.18.{machine}"), keeper.0.id());
+            let anchor = Anchor::start(router.enter(&starter, "unshare".as_ref()).arg("--net"))?;
+            let (link, subnet, pid) = (format!("m{machine}"), format!("198.18.{machine}"), anchor.0.id());
             let plug = format!("ip link add {link} type veth peer name eth0 netns {pid}");
             let up = |link: &str, host: u8| {
                 format!("ip addr add {subnet}.{host}/24 dev {link}; ip link set {link} up")
             };
             router.shell(&starter, &format!("{plug}; {}", up(&link, 1)))?;
             let route = format!("ip route add default via {subnet}.1");
-            keeper.shell(&starter, &format!("ip link set lo up; {}; {route}", up("eth0", 2)))?;
-            keepers.push(keeper);
+            anchor.shell(&starter, &format!("ip link set lo up; {}; {route}", up("eth0", 2)))?;
+            anchors.push(anchor);
         }
         let addresses = (0..machines).map(|machine| Ipv4Addr::new(198, 18, machine as u8, 2)).collect();
         Ok(Self {
             starter,
             addresses,
-            namespaces: Some(Namespaces { router, machines: keepers }),
+            namespaces: Some(Namespaces { router, machines: anchors }),
             _claim: None,
         })
     }
@@ -137,9 +137,9 @@ fn claim_subnet() -> ([u8; 2], UnixDatagram) {
 }
 
 /// A process that does nothing but keep its namespaces in being, until its input closes.
-struct Keeper(Child);
+struct Anchor(Child);
 
-impl Keeper {
+impl Anchor {
     /// `unshare` is the command that makes the namespaces, still without a program to run in them.
     fn start(unshare: &mut Command) -> io::Result<Self> {
         unshare.args(["sh", "-c", "echo; exec cat"]);
@@ -165,7 +165,7 @@ impl Keeper {
     }
 }
 
-impl Drop for Keeper {
+impl Drop for Anchor {
     fn drop(&mut self) {
         let _ = self.0.kill();
         let _ = self.0.wait();

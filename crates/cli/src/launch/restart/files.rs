@@ -40,16 +40,17 @@ pub fn undo(
     if let Some(what) = log.irreversible() {
         return Err(Failure::Obstacle(format!("the program {what} since then, which cannot be undone")));
     }
-    let keeper = |place: &Place| members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks));
+    let restorer =
+        |place: &Place| members.iter().find(|it| place.disks.is_none_or(|disks| disks == it.disks));
     let mut earliest = log.earliest();
     let existed = earliest.iter().filter(|(_, was)| !matches!(was, Was::Nothing)).map(|(&place, _)| place);
-    if let Some(place) = written.iter().chain(existed).find(|place| keeper(place).is_none()) {
+    if let Some(place) = written.iter().chain(existed).find(|place| restorer(place).is_none()) {
         return Err(Failure::Obstacle(format!(
             "{} is on a lost machine's own disk; write to a shared file system",
             place.path().display()
         )));
     }
-    earliest.retain(|place, _| keeper(place) == Some(&me));
+    earliest.retain(|place, _| restorer(place) == Some(&me));
     let put_back = |place: &Place, change: &dyn Fn(&Path) -> io::Result<()>| {
         await_lease()?;
         let explain = |error| format!("{} cannot be put back: {error}", place.path().display());

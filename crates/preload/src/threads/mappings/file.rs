@@ -35,10 +35,10 @@ pub struct SharedFile {
     offset: u64,
     pub identity: Identity,
     /// The worker that made the mapping.
-    keeper: WorkerId,
-    /// Whether the file had a name, when the keeper last looked.
+    opener: WorkerId,
+    /// Whether the file had a name, when the opener last looked.
     is_linked: bool,
-    /// The name of the keeper's descriptor, for workers on its machine.
+    /// The name of the opener's descriptor, for workers on its machine.
     link: [u8; 48],
     path: [u8; PAGE_SIZE - 128],
 }
@@ -84,7 +84,7 @@ impl SharedFile {
 impl Header {
     /// Makes a new mapping, into which the file has been read, a view of that file.
     pub fn tie_to(&mut self, file: BorrowedFd, offset: u64) -> Result<(), Errno> {
-        (self.file.offset, self.file.identity, self.file.keeper) = (offset, Identity::of(file)?, me());
+        (self.file.offset, self.file.identity, self.file.opener) = (offset, Identity::of(file)?, me());
         let Some(twin) = self.twin_of(self.range()) else { return Ok(()) };
         let within_file =
             (status(file)?.st_size as u64).saturating_sub(offset).min(twin.len() as u64) as usize;
@@ -153,7 +153,7 @@ impl Header {
                 })?;
                 if occasion == Occasion::Syncing { rustix::fs::fdatasync(file) } else { Ok(()) }
             };
-            KEPT.with(|kept| match kept.get(&header.range().start).filter(|_| header.file.keeper == me()) {
+            KEPT.with(|kept| match kept.get(&header.range().start).filter(|_| header.file.opener == me()) {
                 Some(file) => write(file.as_fd()),
                 None if is_needed => write(header.file.find().ok_or(Errno::NOENT)?.as_fd()),
                 None => header.file.find().map_or(Ok(()), |file| write(file.as_fd())),
@@ -237,7 +237,7 @@ impl Header {
 /// A thread that ends takes its descriptors with it. So it writes back what it can, and leaves the files' latest names.
 pub fn before_leaving() {
     for start in KEPT.with(|kept| kept.keys().copied().collect::<Vec<_>>()) {
-        let is_kept = |header: &&mut Header| header.twin_of(0..0).is_some() && header.file.keeper == me();
+        let is_kept = |header: &&mut Header| header.twin_of(0..0).is_some() && header.file.opener == me();
         let Some(header) = Header::around(start).filter(is_kept) else { continue };
         header.write_back(header.range(), Occasion::Reading);
         header.locked(|header| _ = KEPT.with(|kept| header.file.note_names(kept[&start].as_fd())));

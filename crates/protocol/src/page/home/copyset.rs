@@ -117,8 +117,9 @@ impl Copyset {
         self.cachers.retain(|(node, cached)| {
             let pages = *cached & changed;
             if !pages.is_empty() && Some(*node) != writer {
-                let own =
-                    origins.iter().filter(|(keeper, origin)| keeper == node && pages.contains(origin.page));
+                let own = origins
+                    .iter()
+                    .filter(|(token_node, origin)| token_node == node && pages.contains(origin.page));
                 let origins: Vec<Origin> = own.map(|&(_, origin)| origin).collect();
                 *cached &= !pages | origins.iter().map(|origin| origin.page).collect();
                 cx.tell_page_user(*node, block, ToPageUser::WriteNotice { notice_batch, pages, origins });
