@@ -51,7 +51,8 @@ fn input_output_arguments_environment_and_status_cross_the_connection() {
 #[test]
 fn one_trace_and_one_log_cover_every_machine() {
     let Some(site) = Site::new() else { return };
-    let script = format!("LOCKCLOCK_LOG=info ./lockclock run {HOSTS} --ranks 4 --trace t -- ./counter 20");
+    let script =
+        format!("LOCKCLOCK_LOG=info ./lockclock run {HOSTS} --ranks 4 --trace t -- ./counter 20 cold");
     let finished = site.shell(&script).finish();
     assert!(finished.stderr.contains("node 2 lockclock_node"), "{finished:?}");
     finished.success();

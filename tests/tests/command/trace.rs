@@ -88,7 +88,7 @@ fn count(rows: &[Row], row: &str, slice: &str) -> usize {
     rows.iter().filter(|it| it.name.starts_with(row)).filter_map(|row| row.counts.get(slice)).sum()
 }
 
-/// Asserts that the rows show all that `./counter SECTIONS` does.
+/// Asserts that the rows show all that `./counter SECTIONS cold` does.
 pub fn assert_shows_counter(rows: &[Row], ranks: usize, sections: usize) {
     for rank in (0..ranks).map(|rank| format!("rank {rank}")) {
         let counts = ["starting", "acquire", "unlock", "barrier", "leaving"].map(|it| count(rows, &rank, it));
@@ -96,14 +96,14 @@ pub fn assert_shows_counter(rows: &[Row], ranks: usize, sections: usize) {
         assert!(
             count(rows, &rank, "critical section") >= sections && count(rows, &rank, "computing") > sections
         );
-        assert!(count(rows, &rank, "read fault") + count(rows, &rank, "write fault") > 0);
+        assert!(count(rows, &rank, "read fault") > 0 && count(rows, &rank, "write fault") > 0, "{rows:#?}");
     }
 }
 
 #[test]
 fn a_trace_shows_every_call_and_the_bytes_of_the_report() {
     let sandbox = furnished();
-    sandbox.run("run --ranks 6 --trace t --report r.json -- ./counter 200").success();
+    sandbox.run("run --ranks 6 --trace t --report r.json -- ./counter 200 cold").success();
     let rows = rows(&sandbox, &["t"]);
     assert_shows_counter(&rows, 6, 200);
     let report: serde_json::Value =
@@ -120,8 +120,8 @@ fn a_trace_shows_every_call_and_the_bytes_of_the_report() {
 fn machines_with_launchers_of_their_own_write_parts_that_join() {
     let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
     let options = format!("--name {} --hosts {hosts} --key-file key --ranks 4 --trace t", sandbox.job_name());
-    let jobs =
-        [0, 1, 2].map(|index| sandbox.start(&format!("run {options} --host-index {index} -- ./counter 30")));
+    let jobs = [0, 1, 2]
+        .map(|index| sandbox.start(&format!("run {options} --host-index {index} -- ./counter 30 cold")));
     jobs.into_iter().for_each(|job| drop(job.finish().success()));
     assert_shows_counter(&rows(&sandbox, &["t.0", "t.1", "t.2"]), 4, 30);
 }
