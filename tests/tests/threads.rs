@@ -322,6 +322,16 @@ fn owned_pages_give_way_when_mappings_run_out() {
 }
 
 #[test]
+fn one_barrier_takes_back_more_pages_than_there_can_be_mappings() {
+    Program::new("riddled.c").compare("", "").success();
+}
+
+#[test]
+fn the_runtime_does_not_call_through_the_executable_s_stubs() {
+    Program::with_flags("addresses.c", &["-no-pie", "-fno-pie"]).compare("", "").success();
+}
+
+#[test]
 fn the_cpp_library_works() {
     if !installed(&["c++"]) {
         return;

@@ -44,6 +44,7 @@ unsafe extern "C" fn __libc_start_main(
 unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> c_int {
     // The usual report reads the environment, which is about to be shared, and could fault.
     std::panic::set_hook(Box::new(|report| runtime::warn(format_args!("{report}"))));
+    image::bypass_stubs();
     super::restart::greet();
     let welcome = runtime::welcome();
     let launch = if me() == MAIN {

@@ -12,6 +12,8 @@ use std::ops::Range;
 
 /// The most pages that one fault maps or opens on either side of it.
 const REACH: u64 = 4096;
+/// The most blocks that are closed between two looks at how many mappings there are.
+pub(super) const CLOSED_TOGETHER: usize = 64;
 
 #[derive(Clone, Copy, Default)]
 struct Sets {
@@ -124,7 +126,11 @@ impl Mappings {
         let closing: Vec<_> =
             self.costly.intersection(&self.open_blocks).map(|&block| (block, PageSet::ALL)).collect();
         closing.iter().for_each(|(block, _)| _ = self.costly.remove(block));
-        self.close(&closing, memory);
+        for closing in closing.chunks(CLOSED_TOGETHER) {
+            if !memory.crowded() {
+                self.close(closing, memory);
+            }
+        }
         Within::blocks(std::mem::take(&mut self.unpublished).union(&self.open_blocks).copied())
     }
 

@@ -1,6 +1,7 @@
 //! What faults and answers do to a worker's pages: which are the image's own, and which are private copies.
 
 use super::Worker;
+use super::mappings::CLOSED_TOGETHER;
 use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Glimpse, Request};
@@ -190,9 +191,11 @@ impl Worker {
         }
     }
 
-    /// Gives up the pages that an answer takes back, and notes those that it grants.
+    /// Gives up the pages that an answer takes back, and notes those that it grants. Each of the former may split a
+    /// mapping in three, and there can be any number.
     pub(super) fn take_grants(&mut self, done: &Done, memory: &mut impl Memory) {
         for &(block, pages) in &done.stale {
+            self.shed_if_crowded(memory);
             let copies: Vec<Page> = block.pages(pages & self.copies.in_block(block)).collect();
             if !copies.is_empty() {
                 self.compare(copies.iter().copied(), memory);
@@ -202,7 +205,10 @@ impl Worker {
             self.vacate(block, memory);
         }
         self.mappings.note_costly(&done.costly);
-        self.mappings.revoke_writes(&done.closed, memory);
+        for closed in done.closed.chunks(CLOSED_TOGETHER) {
+            self.shed_if_crowded(memory);
+            self.mappings.revoke_writes(closed, memory);
+        }
         for &(block, pages, access) in &done.granted {
             self.mappings.grant(block, pages, access);
         }

@@ -78,8 +78,17 @@ impl Object {
 
     /// The variables of libraries that the loader has moved here.
     fn copies(&self) -> impl Iterator<Item = (&CStr, Range<usize>)> {
+        self.named_places(R_X86_64_COPY)
+    }
+
+    /// The words in which the loader has put the addresses of functions and variables, each with its symbol.
+    pub(super) fn address_slots(&self) -> impl Iterator<Item = (&CStr, *mut usize)> {
+        self.named_places(R_X86_64_GLOB_DAT).map(|(name, place)| (name, place.start as *mut usize))
+    }
+
+    fn named_places(&self, kind: u32) -> impl Iterator<Item = (&CStr, Range<usize>)> {
         let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
-        self.relocations().filter(|relocation| relocation.kind == R_X86_64_COPY).map(move |relocation| {
+        self.relocations().filter(move |relocation| relocation.kind == kind).map(move |relocation| {
             // SAFETY: such a relocation names a symbol of the table.
             let (symbol, start) =
                 (unsafe { *symbols.add(relocation.symbol as usize) }, self.base + relocation.offset);

@@ -2,8 +2,10 @@
 
 mod constructors;
 mod globals;
+mod stubs;
 
 pub use constructors::{Constructor, Withheld, constructors_in_order};
+pub use stubs::bypass_stubs;
 
 use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Sym, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;

@@ -1,0 +1,32 @@
+//! Keeps the runtime's calls out of the executable.
+//!
+//! An executable that is not position-independent, such as Debian's Python, has a stub for each function whose address
+//! it takes, and the loader gives that address to every library. The stub jumps by way of a table that shares a page with
+//! the program's globals. So the runtime, which must never fault, would do so in `memcpy`, or in libc's call of `free`.
+
+use super::{Object, objects};
+use std::ffi::CStr;
+
+/// Has this library and libc call such functions directly. The process must have only this thread.
+pub fn bypass_stubs() {
+    let objects = objects();
+    let (executable, code) = (&objects[0], objects[0].span(libc::PF_X));
+    let ours = objects.iter().find(|object| object.is_this_library()).expect("this code is loaded");
+    for library in objects.iter().filter(|object| object.link_name() == b"libc.so.6").chain([ours]) {
+        for (name, slot) in library.address_slots() {
+            // SAFETY: the slot is a word of the library's, and the function does what its stub did.
+            unsafe {
+                if code.contains(&*slot) && executable.symbol(name).is_none() {
+                    let function = definition(name, ours);
+                    library.unsealed(|| slot.write_volatile(function));
+                }
+            }
+        }
+    }
+}
+
+/// Where a stub leads. This library comes next after the executable.
+fn definition(name: &CStr, ours: &Object) -> usize {
+    // SAFETY: the name is a C string.
+    ours.symbol(name).unwrap_or_else(|| unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) }.addr())
+}
