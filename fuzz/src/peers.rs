@@ -197,6 +197,7 @@ fn program(worker: WorkerId, step: u64) -> Request {
         _ => Request::Arrive {
             barrier: Barrier::All,
             needs_round: step % 16 == 10,
+            stays: step % 32 > 16,
             passed: 0,
             within: Within::Anywhere,
             oldest: None,

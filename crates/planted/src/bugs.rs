@@ -118,6 +118,8 @@ pub enum Bug {
     MeshEntryTakenBack,
     /// A worker that has used a lock passes a barrier on a mesh, without a round.
     MeshTakenAfterLock,
+    /// A mesh that is closed during an interlude lets the members that stay pass the second meeting too.
+    InterludeEndsAsTwoMeetings,
     /// A mesh is not closed when a stranger comes to its barrier.
     MeshIgnoresStrangers,
     /// A mesh's member leaves before its node's last signals have been received.

@@ -40,12 +40,13 @@ const NEED_RESTARTS: [Bug; 8] = [
 const NEED_HALOS: [Bug; 3] = [Bug::KeeperOnSameMachine, Bug::KeptPagesLeftWithOneCopy, Bug::SparesNotKept];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 17] = [
+const LEFT_TO_STORIES: [Bug; 18] = [
     Bug::BiasHidesStalePages,
     Bug::DeferredRoundLostWithItsEpoch,
     Bug::FlushMissesPostedReleases,
     Bug::HeardRangesNotPassedOn,
     Bug::HeardWritesIgnored,
+    Bug::InterludeEndsAsTwoMeetings,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,

@@ -103,7 +103,9 @@ unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
     GIVEN_PLACE.get_or_init(|| place);
     loop {
         match whole.receive() {
-            Order::Run(region) if whole.number < region.team.size => region.take_part(whole.number),
+            Order::Run(region) if whole.number < region.team.size => {
+                region.take_part(whole.number, region.team.size == whole.size)
+            }
             Order::Run(_) => {}
             Order::Regroup(larger) => whole = larger.seen_by(whole.number),
             Order::Leave => return std::ptr::null_mut(),

@@ -7,10 +7,11 @@ use super::task_reductions::Reductions;
 use super::team::Team;
 use super::thread_locals::{self, ThreadLocals};
 use super::{Body, Function, Task, pool, with_task};
-use crate::threads::{MAIN, solitude};
+use crate::threads::{MAIN, restart, solitude};
 use libc::c_void;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::call::Call;
 use std::hint::black_box;
 use std::mem::MaybeUninit;
 
@@ -87,21 +88,26 @@ impl Region {
     /// Runs it, as its leader.
     pub fn lead(self) {
         if self.team.is_alone() {
-            return self.take_part(0);
+            return self.take_part(0, false);
         }
         further_down(|| {
             solitude::in_company(|| {
                 pool::fork(self, self.lineage.active_level);
-                self.take_part(0);
+                self.take_part(0, false);
             })
         });
     }
 
-    pub fn take_part(&self, number: u32) {
+    /// A thread `stays` if it will next wait for its orders at this team's barrier. The region's end and the next one's
+    /// beginning then take one hop to the leader's machine, and one back.
+    pub fn take_part(&self, number: u32, stays: bool) {
         let team = self.team.seen_by(number);
         Task::new(self.settings, self.lineage.within(team), team, self.reductions).run(|| {
             self.first_loop.inspect(|&plan| loops::begin(plan));
             self.body.run();
+            if stays && !restart::is_active() {
+                runtime::call(Call::Stay).expect("a promise is never refused");
+            }
             team.barrier();
         });
     }

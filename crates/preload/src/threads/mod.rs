@@ -26,7 +26,7 @@ mod private_guard;
 mod program;
 mod random;
 mod remote;
-mod restart;
+pub mod restart;
 pub(crate) mod serial;
 mod signals;
 pub(crate) mod solitude;

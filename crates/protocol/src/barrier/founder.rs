@@ -79,10 +79,6 @@ impl Founder {
         }
         let history = self.histories.entry(barrier).or_default();
         let is_repeat = is_plain && history.team == team;
-        // A mesh would have paid over the meetings that this one ends, as it does in a time step with one round.
-        if !is_repeat && u64::from(history.repeats) > PAYING_MEETINGS {
-            history.doubt /= 2;
-        }
         history.repeats = if is_repeat { history.repeats.saturating_add(1) } else { 0 };
         history.team = team;
         if history.repeats > history.doubt {

@@ -3,7 +3,7 @@
 //! A mesh keeps no log, so it could not tell a team of a death. Only a job that ends with any of its workers has meshes. A
 //! node whose members have all left may still be dropped, so they leave only once its last signals have been received.
 
-use super::mesh::Mesh;
+use super::mesh::{Mesh, Passage, Wishes};
 use crate::context::Context;
 use crate::types::call::Barrier;
 use crate::wire::{Founding, MeshId, Message, RequestId, ToMesh};
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 /// What has become of some members' arrivals.
 pub(crate) enum MeshEvent {
     /// They have passed. If this node `has_serial` waiter, that is the first of them.
-    Passed { barrier: Barrier, members: Vec<WorkerId>, has_serial: bool },
+    Passed { barrier: Barrier, passage: Passage, has_serial: bool },
     /// They must go to the registry.
     Closed { barrier: Barrier, waiting: Vec<WorkerId> },
 }
@@ -68,22 +68,27 @@ impl Meshes {
             (ToMesh::Signal { exchange, stage, news }, Some(mesh)) => {
                 mesh.handle_signal(exchange, stage, news)
             }
+            (ToMesh::Stay { exchange, news }, Some(mesh)) => mesh.handle_stay(exchange, news),
+            (ToMesh::Release { exchange, news, is_double }, Some(mesh)) => {
+                mesh.handle_release(exchange, news, is_double)
+            }
             (ToMesh::Fence { exchange }, Some(mesh)) => mesh.handle_fence(exchange, from),
             (ToMesh::Closed { end }, Some(_)) => self.close_at(id, end),
         }
         self.ready.insert(id);
     }
 
-    /// Takes a worker's arrival, if it has a mesh for that barrier. Only the registry can give it a round.
-    pub fn gather(&mut self, worker: WorkerId, barrier: Barrier, needs_round: bool) -> bool {
+    /// Takes a worker's arrival, if it has a mesh for that barrier.
+    pub fn gather(&mut self, worker: WorkerId, barrier: Barrier, wishes: Wishes) -> bool {
         let Some(&id) = self.by_member.get(&(worker, barrier)) else { return false };
-        self.meshes.entry(id).and_modify(|mesh| mesh.gathered.push(worker));
+        self.meshes.entry(id).and_modify(|mesh| mesh.gather(worker, wishes));
         self.ready.insert(id);
-        planted::bug!(MeshTakenAfterLock => return true);
-        if needs_round {
-            self.close(id);
-        }
         true
+    }
+
+    pub fn handle_round_over(&mut self, id: MeshId) {
+        self.meshes.entry(id).and_modify(Mesh::handle_round_over);
+        self.ready.insert(id);
     }
 
     /// Enters an exchange for each mesh whose members have all come, once no node outside it lacks their updates.
@@ -122,11 +127,11 @@ impl Meshes {
             let Some(mesh) = self.meshes.get_mut(&id) else { continue };
             let passed = mesh.advance(cx);
             self.sealed.take_if(|&mut sealed| sealed == id && (!mesh.is_sealed() || mesh.is_over()));
-            if let Some(members) = passed {
+            if let Some(passage) = passed {
                 self.ready.insert(id);
                 return Some(MeshEvent::Passed {
                     barrier: mesh.barrier,
-                    members,
+                    passage,
                     has_serial: mesh.is_first(cx),
                 });
             }
@@ -188,6 +193,7 @@ impl Meshes {
     pub fn enter(&mut self, cx: &Context) {
         self.early.clear();
         self.unnoted.retain(|&node| cx.view.has(node));
+        self.meshes.values_mut().for_each(Mesh::forget_question);
         for id in Vec::from_iter(self.meshes.keys().copied()) {
             self.close(id);
             self.ready.insert(id);

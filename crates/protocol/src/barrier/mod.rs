@@ -16,5 +16,6 @@ mod stages;
 mod user;
 
 pub(crate) use founder::Founder;
+pub(crate) use mesh::{Passage, Wishes};
 pub(crate) use meshes::{MeshEvent, Meshes};
 pub(crate) use user::BarrierUser;

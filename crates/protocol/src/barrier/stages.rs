@@ -8,6 +8,9 @@
 
 use crate::NodeId;
 
+/// The first stage in which machines signal each other.
+pub(super) const ACROSS: u8 = 1;
+
 /// One node's part in a stage.
 #[derive(Default)]
 pub(super) struct Stage {

@@ -13,7 +13,7 @@ use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question, Start};
 use crate::types::job::Exit;
 use crate::types::past::RoundNumber;
-use crate::wire::{Arrival, FromCoordinator, Message, ToCoordinator};
+use crate::wire::{Arrival, FromCoordinator, MeshId, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::Stamp;
 use std::cmp::Ordering;
@@ -32,6 +32,8 @@ type Reply = (NodeId, (WorkerId, u64, Outcome));
 struct Waiting {
     answers: Vec<Reply>,
     deaths: Vec<Ask>,
+    /// Each with its first node.
+    meshes: Vec<(MeshId, NodeId)>,
     /// A barrier will be waiting too, once the registry has confirmed its last arrival.
     expected: bool,
     /// The job is settled by it.
@@ -40,7 +42,8 @@ struct Waiting {
 
 impl Waiting {
     fn is_empty(&self) -> bool {
-        self.answers.is_empty() && self.deaths.is_empty() && !self.expected && !self.settles
+        let Self { answers, deaths, meshes, expected, settles } = self;
+        answers.is_empty() && deaths.is_empty() && meshes.is_empty() && !expected && !settles
     }
 }
 
@@ -133,6 +136,7 @@ impl Coordinator {
             ToCoordinator::WantRound(node) => {
                 self.next.answers.push((node, (WorkerId::CHECKPOINTER, 0, Ok(Answer::Done))))
             }
+            ToCoordinator::MeshWantsRound(mesh, node) => self.next.meshes.push((mesh, node)),
             ToCoordinator::Stepped => self.roundless = cx.job.limits.barriers_per_round,
             ToCoordinator::MeshClosed { barrier, meetings } => self.founder.handle_closed(barrier, meetings),
             ToCoordinator::NeedRound(round) => {
@@ -335,6 +339,9 @@ impl Coordinator {
                 announce_settled(cx);
             }
             answer(round.waiting.answers, cx);
+            for (mesh, node) in round.waiting.meshes {
+                cx.send(node, Message::FromCoordinator(FromCoordinator::MeshHadRound(mesh)));
+            }
             self.asks.extend(round.waiting.deaths);
         }
     }

@@ -56,6 +56,9 @@ pub enum Call {
     },
     /// Has the worker keep its [footprint](crate::worker::Worker::footprint) from now on.
     KeepFootprint,
+    /// Promises that after its next barrier the worker only reads, and comes straight back to that barrier. It may then be
+    /// kept at the first meeting until the second is over. No checkpoint could be taken meanwhile.
+    Stay,
     /// These pages have been freed. Takes back what was stored to private copies of them since the last comparison.
     Undo(Range<Page>),
     /// Answered by [`Answer::Alive`], without a message between nodes.

@@ -39,6 +39,22 @@ pub enum ToMesh {
         /// What it has heard.
         news: News,
     },
+    /// To the first node, in place of all signals: the sender has entered, and its members will come straight back.
+    Stay {
+        /// The exchange.
+        exchange: u64,
+        /// What it has heard.
+        news: News,
+    },
+    /// From the first node: all have entered, and any round that they need is over.
+    Release {
+        /// The exchange.
+        exchange: u64,
+        /// What all brought.
+        news: News,
+        /// The next meeting is over too.
+        is_double: bool,
+    },
     /// This follows, on their link, the sender's updates to the receiver that the exchange must wait for.
     Fence {
         /// The exchange.
@@ -60,4 +76,6 @@ pub struct News {
     pub updates: BTreeSet<(NodeId, NodeId)>,
     /// Some node has a worker that is awake, and not in the team.
     pub has_outsiders: bool,
+    /// Some member may know of saved writes that are not yet in their pages.
+    pub needs_round: bool,
 }

@@ -150,6 +150,8 @@ pub enum ToCoordinator {
     },
     /// A worker of the sender waits until this round is over.
     NeedRound(RoundNumber),
+    /// A mesh, of which this is the first node, waits for a round that has yet to begin.
+    MeshWantsRound(MeshId, crate::NodeId),
 }
 
 /// A worker's arrival at a barrier.
@@ -200,6 +202,8 @@ pub enum FromCoordinator {
     CloseMesh(MeshId),
     /// Every node has done its part of this round.
     RoundOver(RoundNumber),
+    /// The round that this mesh wanted is over.
+    MeshHadRound(MeshId),
 }
 
 impl Message {

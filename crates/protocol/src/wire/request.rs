@@ -84,6 +84,8 @@ pub enum Request {
         barrier: Barrier,
         /// The worker may know of saved writes that are not yet in their pages.
         needs_round: bool,
+        /// It will come straight back, so it may be answered for both meetings at once.
+        stays: bool,
         /// The barriers that it has passed on seats since the last such request.
         passed: u32,
         /// Where the writes can be.
@@ -281,6 +283,8 @@ pub struct Done {
     pub awaited: bool,
     /// The worker should ask for a sample after its next barrier too.
     pub keeps_sampling: bool,
+    /// A worker that stays has passed the barrier's next meeting too.
+    pub is_double: bool,
 }
 
 /// A page that is not in the image, for one section.
@@ -311,6 +315,7 @@ impl Default for Done {
             publishing: false,
             awaited: false,
             keeps_sampling: false,
+            is_double: false,
         }
     }
 }

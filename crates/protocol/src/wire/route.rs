@@ -1,6 +1,6 @@
 //! Who may say what to whom. Within an epoch, the view decides that.
 
-use super::{Message, Op, Piece, ToCopy, ToPageUser};
+use super::{Message, Op, Piece, ToCoordinator, ToCopy, ToPageUser};
 use crate::types::view::View;
 use crate::{LockId, NodeId, ShardId};
 
@@ -22,7 +22,11 @@ impl Message {
             ) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
             Self::Cond(cond, ..) => view.primary(view.shard_of_cond(*cond)) == to,
-            Self::Coordinator(super::ToCoordinator::WantRound(node)) if *node != from => false,
+            Self::Coordinator(ToCoordinator::WantRound(node) | ToCoordinator::MeshWantsRound(_, node))
+                if *node != from =>
+            {
+                false
+            }
             Self::Coordinator(_) => view.primary(ShardId::REGISTRY) == to,
             Self::FromCoordinator(_) => view.primary(ShardId::REGISTRY) == from,
             Self::Copy(shard, message) => {

@@ -24,6 +24,9 @@ pub(super) struct Meetings {
     pub is_sampled: bool,
     /// Since its last barrier, or its last deferral, it has held no lock and joined no thread.
     pub has_only_stepped: bool,
+    /// It will come straight back from its next barrier, or has already passed the meeting that it is to come back to.
+    pub stays: bool,
+    pub is_ahead: bool,
 }
 
 impl Meetings {
@@ -73,7 +76,7 @@ impl Worker {
             Fate::Passed { serial } => {
                 self.outcome = Some(Ok(Answer::Passed { serial }));
                 self.meetings.passed = self.meetings.passed.saturating_add(1);
-                self.meetings.is_in_debt = true;
+                (self.meetings.is_in_debt, self.meetings.stays) = (true, false);
                 self.steps.push_front(Step::LeaveSeat(barrier));
             }
         }

@@ -240,11 +240,13 @@ impl Worker {
                 return Some(Request::Arrive {
                     barrier,
                     needs_round,
+                    stays: std::mem::take(&mut self.meetings.stays) && !self.writes.in_section(),
                     passed,
                     within,
                     oldest: self.writes.oldest(),
                 });
             }
+            Step::HasPassed => self.outcome = Some(Ok(Answer::Passed { serial: false })),
             Step::Spawn(ref start) => {
                 self.note_publication(Used::None, memory);
                 self.has_spawned = true;
@@ -281,6 +283,7 @@ impl Worker {
         }
         if let Step::Arrive(_) = step {
             self.meetings.set_seats(&done.seats);
+            self.meetings.is_ahead = done.is_double;
         }
         self.take_grants(&done, memory);
         if step.shows_writes() {

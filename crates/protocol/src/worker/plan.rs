@@ -47,6 +47,8 @@ pub(super) enum Step {
     DeferRound(Barrier),
     LeaveSeat(Barrier),
     Arrive(Barrier),
+    /// The answer to the last barrier was for this one too.
+    HasPassed,
     Spawn(Start),
     Sleep,
     Ask(Question),
@@ -86,6 +88,7 @@ impl Worker {
                 self.then(Step::Send(Request::Rewrite { range, after }));
             }
             Call::KeepFootprint => self.then(Step::KeepFootprint),
+            Call::Stay => self.meetings.stays = true,
             Call::Undo(pages) => self.then(Step::Undo(pages)),
             Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
             Call::TryLock(lock) if self.holds(lock) => return Err(Refusal::Busy),
@@ -116,6 +119,7 @@ impl Worker {
     fn may_be_heard(&self, call: &Call) -> bool {
         match call {
             Call::Touch { .. } | Call::Rewrite { .. } | Call::KeepFootprint | Call::Undo(_) => false,
+            Call::Stay => false,
             Call::Ask(Question::Spawn { .. }) => self.writes.in_section(),
             _ => true,
         }
@@ -194,6 +198,9 @@ impl Worker {
 
     fn plan_question(&mut self, question: Question) {
         match question {
+            Question::Barrier(_) if std::mem::take(&mut self.meetings.is_ahead) => {
+                return self.then(Step::HasPassed);
+            }
             Question::Barrier(barrier) => return self.plan_publication(Step::Meet(barrier)),
             Question::Spawn { start } => return self.plan_publication(Step::Spawn(start)),
             Question::Leave { .. } => {

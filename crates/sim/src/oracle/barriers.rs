@@ -46,7 +46,21 @@ impl Oracle {
         past
     }
 
-    pub(super) fn enter(&mut self, id: WorkerId, barrier: Barrier) {
+    /// Whether a worker that stays is sure to come back, unless the job ends.
+    pub fn ends_with_any_failure(&self) -> bool {
+        !self.outlives_workers
+    }
+
+    /// A worker that stays enters two rounds at once, and so none when it comes back.
+    pub(super) fn arrive(&mut self, id: WorkerId, barrier: Barrier) {
+        let worker = self.worker_mut(id);
+        let stays = std::mem::take(&mut worker.stays);
+        if !std::mem::replace(&mut worker.is_back, stays) {
+            (0..=usize::from(stays)).for_each(|_| self.enter(id, barrier));
+        }
+    }
+
+    fn enter(&mut self, id: WorkerId, barrier: Barrier) {
         self.save_so_far(id);
         let mut brought = self.worker(id).known.clone();
         brought.learn(&self.published);
@@ -82,7 +96,8 @@ impl Oracle {
             _ => panic!("{id:?} got {outcome:?} at {barrier:?}"),
         };
         let mut rounds = self.barriers.0.remove(&barrier).expect("it was entered");
-        let round = rounds.iter_mut().rfind(|round| round.brought.contains_key(&id)).expect("it was entered");
+        let mut entered = rounds.iter_mut().rev().filter(|round| round.brought.contains_key(&id));
+        let round = entered.nth(self.worker(id).is_back.into()).expect("it was entered");
         assert_eq!(
             *round.broken.get_or_insert(broken),
             broken,

@@ -82,6 +82,9 @@ struct Worker {
     /// Since its last barrier it has met other workers in no other way, or only through locks.
     has_only_stepped: bool,
     has_only_locked: bool,
+    /// It has promised to come straight back from its next barrier, or has counted as back since it came to its last.
+    stays: bool,
+    is_back: bool,
     /// The pages that its node's workers have stored to unlocked since its last barrier.
     rewritten: BTreeSet<Page>,
     /// The locks that it holds, and whether each is sure to publish.
@@ -319,7 +322,8 @@ impl Oracle {
                 let worker = self.worker_mut(id);
                 (worker.has_only_stepped, worker.has_only_locked) = (false, false);
             }
-            &Call::Ask(Question::Barrier(barrier)) => self.enter(id, barrier),
+            Call::Stay => self.worker_mut(id).stays = true,
+            &Call::Ask(Question::Barrier(barrier)) => self.arrive(id, barrier),
             Call::Ask(Question::Spawn { .. }) => {
                 self.save_so_far(id);
                 let (known, past) = (self.worker(id).known.clone(), self.past_of(id));
@@ -362,6 +366,7 @@ impl Oracle {
             }
             (&Call::Signal { publishes, .. }, Ok(Answer::Done)) => self.signal(id, publishes, just_unlocked),
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
+            (Call::Stay, Ok(Answer::Done)) => {}
             (Call::Rewrite { range, .. }, Ok(_)) => self.rewrite(id, range.clone()),
             (Call::Rewrite { range, .. }, Err(Refusal::Lost(page))) => self.refuse(id, range.clone(), page),
             (Call::Ask(Question::Leave { .. }), Ok(_)) => self.publish(id),

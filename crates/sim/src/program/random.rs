@@ -148,6 +148,17 @@ impl RandomProgram {
         }
     }
 
+    /// The same for a job that takes checkpoints, whose workers never stay at a barrier.
+    #[must_use]
+    pub fn without_regions(mut self) -> Self {
+        for stage in &mut self.stages {
+            if let Stage::Steps(teams) = stage {
+                teams.iter_mut().for_each(|steps| steps.has_regions = false);
+            }
+        }
+        self
+    }
+
     /// None of its pages, or one or two.
     pub fn draw_pages(&self, dice: &mut Dice) -> Vec<Page> {
         let ranges: Vec<_> =

@@ -6,7 +6,7 @@ use super::team::Team;
 use crate::Dice;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Barrier, Question};
+use lockclock_protocol::call::{Barrier, Call, Question};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -24,6 +24,8 @@ pub struct Steps {
     /// A member's chance in a hundred, at each step, of doing something else, and of rewriting its slab.
     straying: u32,
     rewriting: u32,
+    /// Whether it goes from one OpenMP region to the next, with its first member as the leader.
+    pub has_regions: bool,
     /// The longest that a step computes.
     work: Duration,
 }
@@ -32,14 +34,17 @@ impl Steps {
     pub fn draw(members: Vec<WorkerId>, barrier: Barrier, arena: &mut Arena, dice: &mut Dice) -> Self {
         let (cell, start) = (dice.pick(&[EDGE, 1500, PAGE_SIZE as u64]), arena.page());
         (0..2 * members.len()).for_each(|_| _ = arena.page());
+        let (steps, straying) = (dice.pick(&[12, 30, 90]), dice.pick(&[0, 0, 2, 8]));
+        let (rewriting, has_regions) = dice.pick(&[(0, false), (10, true), (100, false)]);
         Self {
             members,
             barrier,
             start,
             cell,
-            steps: dice.pick(&[12, 30, 90]),
-            straying: dice.pick(&[0, 0, 2, 8]),
-            rewriting: dice.pick(&[0, 10, 100]),
+            steps,
+            straying,
+            rewriting,
+            has_regions,
             work: Duration::from_millis(dice.pick(&[0, 1, 20])),
         }
     }
@@ -86,10 +91,30 @@ impl Steps {
             if mix.dice.chance(self.straying) {
                 mix.run(1).await;
             }
+            if self.has_regions && thread.oracle.borrow().ends_with_any_failure() {
+                self.join(step, me, mix).await;
+            }
             _ = thread.ask(Question::Barrier(self.barrier)).await;
             self.read(step, mix).await;
             let field = &mix.arena.fields[mix.dice.index(mix.arena.fields.len())].bytes;
             thread.load(field.start..field.end.min(Address(field.start.0 + EDGE))).await;
+        }
+    }
+
+    /// The barrier that ends a region. Only the leader does anything before the next, and the others nearly always say so.
+    async fn join(&self, step: u64, me: usize, mix: &mut Mix<'_>) {
+        let (thread, leads) = (mix.thread, self.members.iter().min() == Some(&mix.thread.id));
+        if !leads && mix.dice.chance(97) {
+            thread.just(Call::Stay).await;
+        }
+        _ = thread.ask(Question::Barrier(self.barrier)).await;
+        if leads {
+            self.read(step, mix).await;
+            let own = self.cell(step, me);
+            thread.store(own.start, &mix.habits.values(&own, mix.dice)).await;
+            if mix.dice.chance(4 * self.straying) {
+                mix.run(1).await;
+            }
         }
     }
 

@@ -43,6 +43,22 @@ impl Story {
         errands
     }
 
+    /// Worker 2 has passed a meeting at which worker 4 stays. That one reads `x` after the next.
+    fn begin_interlude(&mut self, x: Address) -> Errand<u64> {
+        let barrier = barrier_of(&[2, 4]);
+        self.starts(5, async |t| t.just(Call::Ask(Question::Join(WorkerId(8)))).await);
+        self.settle();
+        let follower = self.blocks(4, async move |t| {
+            t.just(Call::Stay).await;
+            for _ in 0..2 {
+                t.ask(Question::Barrier(barrier)).await.expect("nobody dies");
+            }
+            t.get(x).await
+        });
+        self.meet_at(barrier, &[2]);
+        follower
+    }
+
     fn mend_and_pass(&mut self, waiters: Vec<Errand<Outcome>>) {
         self.world.mend();
         waiters.into_iter().for_each(|waiter| assert!(self.finishes(waiter).is_ok()));
@@ -106,7 +122,7 @@ pub fn a_joiner_is_not_woken_on_a_node_that_lacks_its_halo() {
 }
 
 #[test]
-pub fn a_member_that_has_used_a_lock_takes_its_mesh_to_the_registry() {
+pub fn a_member_that_has_used_a_lock_has_a_round_run_for_its_mesh() {
     let team = [2, 4];
     let (mut story, _) = Story::with_a_mesh(&team, 4);
     let (y, flag) = (story.page_at(&[3]), story.page_at(&[4]));
@@ -115,11 +131,35 @@ pub fn a_member_that_has_used_a_lock_takes_its_mesh_to_the_registry() {
     story.writes(6, first, y, 5);
     story.writes(6, second, flag, 1);
     assert_eq!(story.reads(2, second, flag), 1);
-    story.meet(&team);
+    story.meet_on_mesh(&team);
 
     assert_eq!(story.gets(4, y), 5);
-    story.meet(&team);
     story.meet_on_mesh(&team);
+}
+
+#[test]
+fn members_that_stay_pass_two_meetings_at_one_release() {
+    let (mut story, x) = Story::with_a_mesh(&[2, 4], 4);
+    let follower = story.begin_interlude(x);
+    story.sets(2, x, 5);
+    story.meet_at(barrier_of(&[2, 4]), &[2]);
+
+    assert_eq!(story.finishes(follower), 5);
+    story.meet_on_mesh(&[2, 4]);
+}
+
+#[test]
+pub fn members_that_stay_still_wait_for_the_leader_if_their_mesh_is_closed() {
+    let (mut story, x) = Story::with_a_mesh(&[2, 4], 4);
+    let follower = story.begin_interlude(x);
+    story.crash(5);
+    story.until("the machine is dropped", |world| world.epoch() > Epoch::FIRST);
+    story.settle();
+    assert!(!story.is_done(&follower));
+    story.sets(2, x, 5);
+    story.meet_at(barrier_of(&[2, 4]), &[2]);
+
+    assert_eq!(story.finishes(follower), 5);
 }
 
 #[test]

@@ -113,6 +113,8 @@ pub(super) struct Client {
     pub spawns: Spawns,
     /// The barrier that it is arriving at must show it saved writes.
     pub needs_round: bool,
+    /// It will come straight back to that barrier.
+    pub stays: bool,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
     /// The registry knows that it has finished or died.

@@ -3,7 +3,7 @@
 use super::Agent;
 use super::client::{Client, Task};
 use crate::NodeId;
-use crate::barrier::MeshEvent;
+use crate::barrier::{MeshEvent, Passage};
 use crate::context::Context;
 use crate::types::call::{Answer, Question};
 use crate::wire::{Founding, MeshId, ToMesh};
@@ -20,6 +20,10 @@ impl Agent {
 
     pub fn close_mesh(&mut self, id: MeshId) {
         self.meshes.close(id);
+    }
+
+    pub fn handle_mesh_round(&mut self, id: MeshId) {
+        self.meshes.handle_round_over(id);
     }
 
     pub fn handle_mesh(&mut self, from: NodeId, id: MeshId, message: ToMesh, cx: &mut Context) {
@@ -53,14 +57,14 @@ impl Agent {
 
     fn handle_mesh_event(&mut self, event: MeshEvent, cx: &mut Context) {
         match event {
-            MeshEvent::Passed { barrier, members, has_serial } => {
+            MeshEvent::Passed { barrier, passage: Passage { members, is_double }, has_serial } => {
                 cx.counters.mesh_meetings += u64::from(has_serial);
                 let passed =
                     |(place, member)| (member, Ok(Answer::Passed { serial: has_serial && place == 0 }));
                 let living =
                     members.into_iter().enumerate().filter(|&(_, it)| self.living_client(it).is_some());
                 let answers = living.map(passed).collect();
-                self.pass(barrier, answers, cx);
+                self.pass(barrier, answers, is_double, cx);
             }
             MeshEvent::Closed { barrier, waiting } => {
                 for worker in waiting {

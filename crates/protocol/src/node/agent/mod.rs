@@ -273,7 +273,7 @@ impl Agent {
                 (self.condvars.end_wait(worker), Done::default())
             }
             Task::Wake(outcome) if self.meshes.unseal(worker) => {
-                outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, Vec::new(), cx));
+                outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, Done::default(), cx));
                 return Continue(Task::Idle);
             }
             Task::Question(Question::Leave { .. }) if !self.meshes.release(worker) => {

@@ -3,7 +3,7 @@
 use super::Agent;
 use super::client::{Client, Task};
 use crate::WorkerId;
-use crate::barrier::seat::Seat;
+use crate::barrier::Wishes;
 use crate::context::{Context, Output};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
@@ -44,7 +44,7 @@ impl Agent {
 
     pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) {
         if let Some(answer) = self.recall(&question) {
-            return self.resume(worker, Ok(answer), Vec::new(), cx);
+            return self.resume(worker, Ok(answer), Done::default(), cx);
         }
         if let Question::Leave { .. } = question {
             self.abandon(worker, cx);
@@ -56,8 +56,8 @@ impl Agent {
         client.asked += 1;
         if let Question::Barrier(barrier) = question {
             client.task = Task::Answer { question, sent: false };
-            let needs_round = client.needs_round;
-            if self.meshes.gather(worker, barrier, needs_round) {
+            let wishes = Wishes { needs_round: client.needs_round, staying: client.stays.into() };
+            if self.meshes.gather(worker, barrier, wishes) {
                 return;
             }
             let gathered = self.barriers.arrive(worker, barrier);
@@ -156,16 +156,23 @@ impl Agent {
                 _ => {}
             }
         }
-        teams.into_iter().for_each(|(barrier, answers)| self.pass(barrier, answers, cx));
+        teams.into_iter().for_each(|(barrier, answers)| self.pass(barrier, answers, false, cx));
     }
 
-    /// Answers this node's members of a team that has met.
-    pub(super) fn pass(&mut self, barrier: Barrier, answers: Vec<(WorkerId, Outcome)>, cx: &mut Context) {
+    /// Answers this node's members of a team that has met, once or twice.
+    pub(super) fn pass(
+        &mut self,
+        barrier: Barrier,
+        answers: Vec<(WorkerId, Outcome)>,
+        is_double: bool,
+        cx: &mut Context,
+    ) {
         let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
         self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
         for (worker, outcome) in answers {
             self.locks.pass_barrier(worker);
-            self.resume(worker, outcome, self.barriers.seats_of(worker).to_vec(), cx);
+            let seats = self.barriers.seats_of(worker).to_vec();
+            self.resume(worker, outcome, Done { seats, is_double, ..Done::default() }, cx);
         }
     }
 
@@ -174,7 +181,7 @@ impl Agent {
         &mut self,
         worker: WorkerId,
         outcome: Outcome,
-        seats: Vec<(Barrier, Seat)>,
+        Done { seats, is_double, .. }: Done,
         cx: &mut Context,
     ) {
         if matches!(outcome, Ok(Answer::Joined(_)) | Err(_)) {
@@ -183,7 +190,7 @@ impl Agent {
         let client = self.client(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
-        self.reply(worker, outcome, Done { seats, ..pages }, cx);
+        self.reply(worker, outcome, Done { seats, is_double, ..pages }, cx);
     }
 
     pub fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {

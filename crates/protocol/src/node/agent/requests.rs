@@ -116,9 +116,9 @@ impl Agent {
                 let (occasion, sequel) = (Occasion::Other, Sequel::Answer);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel })
             }
-            Request::Arrive { barrier, needs_round, passed, within, oldest } => {
+            Request::Arrive { barrier, needs_round, stays, passed, within, oldest } => {
                 self.barriers.unseat(worker, barrier, cx);
-                client.oldest = oldest;
+                (client.oldest, client.stays) = (oldest, stays);
                 // If there are locks to write back, the barrier's round does that.
                 let sequel = Sequel::Ask(Question::Barrier(barrier));
                 let (occasion, write_back) = (Occasion::Barrier { passed }, WriteBack::Nothing);

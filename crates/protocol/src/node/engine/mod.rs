@@ -324,6 +324,7 @@ impl Engine {
             FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
             FromCoordinator::FoundMesh(founding) => agent.found_mesh(founding, cx),
             FromCoordinator::CloseMesh(id) => agent.close_mesh(id),
+            FromCoordinator::MeshHadRound(id) => agent.handle_mesh_round(id),
             FromCoordinator::Flush => agent.begin_flush(cx),
             FromCoordinator::Round { time, low_watermark } => {
                 cx.time = cx.time.max(time);
