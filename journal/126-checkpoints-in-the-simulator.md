@@ -44,12 +44,10 @@ They failed at `1beecc1`, none with a wrong answer.
 - Only the machines with the longest undo log counted as knowing a checkpoint on `--resume`, and the others dropped theirs at once. So one loss in that
   first moment stopped the job (seeds 14480, 18272 and 22898). They now keep it in reserve until the longer one comes. Using it is no worse than resuming without the lost disk.
 - A node that was killed after it had announced the program's end was not taken for a failure, though another had yet to hear of that end. In an incarnation
-  of two machines, that one then stalled for want of a majority (seed 31160). A member that is told to finish, and whose nodes hear of no end within the timeout, now fails the incarnation.
+  of two machines, that one then stalled for want of a majority (seed 31160). A node that is killed before it has finished now counts as failed, and so does a thread that is killed as it flushes its streams.
 
-## What still fails
-
-At `ad1c360`, 49,999 of those seeds pass. In seed 45158 the second cure restarts a job in which nothing had failed: a member was told to finish, and its nodes
-heard of no end within the timeout of 1 s. Why they did not is not known. The job then ends well. The check has not been loosened.
+  The first cure was a timeout, in a member that was told to finish and whose nodes had heard of no end. But a packet may be lost several times over, and
+  seed 45158 then restarted a job in which nothing had failed. The warden that saw the kill had no need to guess. Each of the two seeds is now a story.
 
 ## A cheaper hunt
 

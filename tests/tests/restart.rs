@@ -9,9 +9,13 @@ const RESTART: &str = "--on-failure restart --failure-timeout 2s";
 const NO_CHECKPOINTS: &str = "--checkpoint-every 1h";
 const CHECKPOINTS: &str = "--checkpoint-every 200ms";
 
-fn parent(pid: u32) -> u32 {
+fn field(pid: u32, name: &str) -> String {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap().parse().unwrap()
+    status.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(":\t")).unwrap().into()
+}
+
+fn parent(pid: u32) -> u32 {
+    field(pid, "PPid").parse().unwrap()
 }
 
 fn await_status(sandbox: &Sandbox, what: &str, is_so: impl Fn(&Value) -> bool) -> Value {
@@ -153,6 +157,36 @@ fn a_word_that_only_looks_like_a_threads_id_is_left_alone() {
     let status = await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(before + 2));
     signal(status["nodes"][0]["workers"][0].as_u64().unwrap() as u32, Signal::KILL);
     assert_eq!(job.finish().success(), "intact\n");
+}
+
+/// Its own node, or the thread itself, is killed once the program has ended.
+#[test]
+fn a_thread_that_is_killed_before_it_has_flushed_its_streams_has_failed() {
+    for kills_node in [false, true] {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/unflushed.c", &[]);
+        let options = format!("--name {} --count-main {RESTART} {NO_CHECKPOINTS}", sandbox.job_name());
+        let job = sandbox.start(&format!("run {options} -- ./unflushed"));
+        eventually("the thread to begin", || job.stderr().contains("ready").then_some(()));
+        let nodes = eventually("both to run", || {
+            Some(sandbox.status()?["nodes"].take()).filter(|nodes| nodes[1]["workers"][0].is_u64())
+        });
+        let [main, thread] = [0, 1].map(|node| nodes[node]["workers"][0].as_u64().unwrap() as u32);
+        let victim = if kills_node { parent(thread) } else { thread };
+        signal(thread, Signal::STOP);
+        fs::write(sandbox.path("stop"), "").unwrap();
+        eventually("the program to end", || (!is_alive(main) && is_told_of_the_end(thread)).then_some(()));
+        signal(victim, Signal::KILL);
+        let finished = job.finish();
+        assert!(finished.stderr.contains("restart 1: "), "{finished:?}");
+        finished.success();
+        assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "kept\n");
+    }
+}
+
+/// A stopped worker has its node's signal pending then.
+fn is_told_of_the_end(pid: u32) -> bool {
+    !field(pid, "SigPnd").trim_matches('0').is_empty()
 }
 
 fn start_tethered(sandbox: &Sandbox, options: &str, what: &str) -> (Running, Value) {

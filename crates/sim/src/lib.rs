@@ -19,7 +19,7 @@ mod world;
 
 pub use dice::Dice;
 pub use oracle::Oracle;
-pub use restart::run_restarting;
+pub use restart::{Twist, run_restarting, run_twisted};
 pub use seed::{Scale, run, variation};
 pub use tally::Tally;
 pub use trial::Trial;

@@ -135,6 +135,9 @@ impl<'a> Daemon<'a> {
             if self.is_done() {
                 self.sample();
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
+                if self.phase != Phase::Left {
+                    self.launcher.tell(Notice::Finished);
+                }
                 return Ok(());
             }
             self.wait(&mut poll, &mut events)?;

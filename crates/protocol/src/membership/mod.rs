@@ -26,3 +26,8 @@ mod timing;
 pub(crate) use control_message::ControlMessage;
 pub(crate) use lifecycle::{Membership, Turn};
 pub use timing::{FORMATION_PATIENCE, STRANDED_PATIENCE};
+
+/// Whether a packet is about who is in the job, rather than a link's.
+pub fn is_control_packet(packet: &[u8]) -> bool {
+    ControlMessage::is_in(packet)
+}

@@ -46,7 +46,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Prepare(id) => self.prepare(id, &mut report).await,
             Order::Save(pages) => self.save(pages).await,
             Order::Store => self.store(&mut report).await,
-            Order::Finish => Ok(self.finish().await?),
+            Order::Finish => Ok(self.host.await_end().await?),
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
         };
@@ -90,15 +90,6 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             return Ok(());
         }
         self.host.undo(&heritage).await
-    }
-
-    /// The program has ended at some member. If word of that does not reach this one's nodes, it was lost with its sender.
-    async fn finish(&mut self) -> Result<(), Over> {
-        let (term, patience) = (self.term, self.term.rules().job.failure_timeout);
-        if term.watch(patience, |state| state.run.ending.as_ref().map(drop)).await?.is_none() {
-            term.fail("a node was lost as the program ended".into());
-        }
-        self.host.await_end().await
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {

@@ -103,7 +103,7 @@ impl Fleet {
         if aim.moment.is_of_restart() && moment == Moment::Pause {
             aim.choose_moment(false, dice);
         }
-        if aim.blows == 0 || moment != aim.moment {
+        if aim.blows == 0 || moment != aim.moment || self.plan.twists_the_end() {
             return;
         }
         if let Some(passes) = aim.passes.checked_sub(1) {
@@ -135,7 +135,7 @@ impl Fleet {
         }
     }
 
-    fn harm(&mut self, harm: Harm, machine: u16, other: u16) {
+    pub fn harm(&mut self, harm: Harm, machine: u16, other: u16) {
         let Some(me) = self.wardens[usize::from(machine)].as_ref().map(|it| it.me) else { return };
         // A job whose machines are still finding each other has nothing to lose, and promises nothing.
         if self.latest().is_none() {

@@ -186,7 +186,10 @@ impl Fleet {
         let (mut setup, from) = (self.plan.setup.clone(), self.judge.go_back(incarnation, &self.files));
         setup.job = incarnation.job(&setup.job);
         self.tally.restarts += u64::from(from.is_some());
-        let world = World::incarnate(setup, self.dice.fork(), (self.plan.program)(), from, self.now());
+        let mut world = World::incarnate(setup, self.dice.fork(), (self.plan.program)(), from, self.now());
+        if self.plan.twists_the_end() {
+            world.delay_word_of_end(2 * self.job().failure_timeout);
+        }
         self.world = Some((incarnation.clone(), world));
         self.disturbed = self.disturbed.max(self.now());
         self.apply_cuts();

@@ -1,5 +1,7 @@
 //! A simulated machine's nodes and workers, as its member reaches them.
 
+use super::Twist;
+use super::faults::Harm;
 use super::files::{self, Recorder};
 use super::fleet::Fleet;
 use super::term::Term;
@@ -180,6 +182,9 @@ impl Fleet {
                     state.run.ending.get_or_insert(ending);
                 }
             });
+            if self.plan.twist == Some(Twist::KillAtEnd) && self.tally.faults == 0 {
+                self.harm(Harm::Kill, me.machine, me.machine);
+            }
         }
         if self.dice.chance(30) {
             self.pass_on_output(me);

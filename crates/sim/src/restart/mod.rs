@@ -33,6 +33,15 @@ const TIMEOUTS_TO_HANG: u32 = 30;
 /// The same, after which wardens that have lost their majority are given up.
 const TIMEOUTS_TO_GIVE_UP: u32 = 3;
 
+/// What befalls a story's job, though a random one seldom meets it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Twist {
+    /// Nothing fails, but word of the program's end takes two failure timeouts to get from node to node.
+    SlowEnd,
+    /// The job has two machines, and the first node to learn of the end is killed before it can tell the other.
+    KillAtEnd,
+}
+
 /// All that is fixed about a seed's job.
 struct Plan {
     /// With every machine, and the copies of a checkpoint.
@@ -49,6 +58,7 @@ struct Plan {
     /// Steps of a checkpoint that meet an obstacle, in a hundred.
     obstacles: u32,
     hosts: Vec<String>,
+    twist: Option<Twist>,
 }
 
 /// A warden's threads.
@@ -68,6 +78,11 @@ struct Run {
 }
 
 impl Plan {
+    /// Whether the twist is all that befalls the job, and comes as its program ends.
+    fn twists_the_end(&self) -> bool {
+        matches!(self.twist, Some(Twist::SlowEnd | Twist::KillAtEnd))
+    }
+
     fn draw(mut setup: Setup, program: Box<dyn Fn() -> Main>, dice: &mut Dice) -> Self {
         (setup.job.on_failure, setup.job.run_ahead, setup.job.cache) = (OnFailure::Stop, true, None);
         (setup.mortal, setup.shortages) = (false, 0);
@@ -81,6 +96,7 @@ impl Plan {
             has_head: dice.chance(50),
             slow_links: dice.pick(&[0, 25, 100]),
             obstacles: dice.pick(&[0, 0, 5]),
+            twist: None,
             setup,
             program,
             lag,
@@ -111,12 +127,24 @@ pub fn run(limits: Limits, mut dice: Dice) -> Tally {
 /// # Panics
 /// As [`run`](crate::run).
 pub fn run_restarting(seed: u64, program: fn(Thread) -> Task) -> Tally {
+    run_twisted(seed, None, program)
+}
+
+/// The same, with a twist.
+///
+/// # Panics
+/// As [`run`](crate::run).
+pub fn run_twisted(seed: u64, twist: Option<Twist>, program: fn(Thread) -> Task) -> Tally {
     let mut dice = Dice::new(seed);
     let mut setup = draw_setup(2, Trial::Restarts, Limits::USUAL, &mut dice);
     let job = &mut setup.job;
     (job.mode, job.consistency, job.count_main) = (Mode::Threads, Consistency::Auto, true);
     job.workers_per_node = NonZeroU16::MIN;
-    play(Plan::draw(setup, Box::new(move || Box::new(move |thread| Some(program(thread)))), &mut dice), dice)
+    if twist == Some(Twist::KillAtEnd) {
+        (job.machines, job.nodes_per_host, job.copies) = (2, 1, 2);
+    }
+    let plan = Plan::draw(setup, Box::new(move || Box::new(move |thread| Some(program(thread)))), &mut dice);
+    play(Plan { twist, ..plan }, dice)
 }
 
 fn play(plan: Plan, dice: Dice) -> Tally {

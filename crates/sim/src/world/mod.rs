@@ -201,6 +201,7 @@ impl World {
             return self.agenda.at(paused_until + waking, event);
         }
         match event {
+            Event::Packet { bytes, .. } if self.is_muffled(&bytes) => {}
             Event::Packet { from, to, bytes } => {
                 self.input(to, |node, now| node.handle_packet(from, &bytes, now))
             }

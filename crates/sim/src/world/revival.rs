@@ -56,6 +56,9 @@ pub(super) struct Ward {
     pub called: BTreeSet<Machine>,
     /// A process has been lost, so no later work can count. Programs are held, and nodes go on.
     pub is_doomed: bool,
+    /// When the first node learned of the program's end, and for how long it is kept from telling the others.
+    pub ended: Option<Duration>,
+    pub delay_of_end: Duration,
 }
 
 impl Moment {

@@ -2,11 +2,13 @@
 
 use super::World;
 use lockclock_protocol::job::Ending;
+use lockclock_protocol::membership::is_control_packet;
 use lockclock_protocol::node::{Event, Node};
 use lockclock_protocol::request::Reply;
 use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::{Machine, Slot, Time};
 use std::collections::VecDeque;
+use std::time::Duration;
 
 /// One node's side.
 #[derive(Default)]
@@ -76,12 +78,25 @@ impl World {
             Some(worker) => self.kill(worker),
             None => self.halt(slot),
         }
-        let station = &mut self.host_mut(slot).station;
-        station.has_failed |= station.ending.is_none();
+        self.host_mut(slot).station.has_failed = true;
         self.call_warden_if(true, slot);
     }
 
+    /// Once the program has ended at some node, nodes hear only each other's heartbeats for so long.
+    pub(crate) fn delay_word_of_end(&mut self, time: Duration) {
+        self.ward.iter_mut().for_each(|ward| ward.delay_of_end = time);
+    }
+
+    /// Whether a packet is lost to that.
+    pub(super) fn is_muffled(&self, packet: &[u8]) -> bool {
+        let until = self.ward.as_ref().and_then(|ward| Some(ward.ended? + ward.delay_of_end));
+        Some(self.now()) < until && !is_control_packet(packet)
+    }
+
     pub(super) fn tell_warden(&mut self, slot: Slot, event: &Event) {
+        if let (Event::Ended(_), Some(ward)) = (event, &mut self.ward) {
+            ward.ended.get_or_insert(self.agenda.now());
+        }
         let station = &mut self.host_mut(slot).station;
         match event {
             Event::Ended(ending) => station.ending = Some(ending.clone()),

@@ -5,7 +5,7 @@ use lockclock_protocol::call::{Question, Start};
 use lockclock_protocol::job::SHARED_BASE;
 use lockclock_protocol::{CondId, LockId, WorkerId};
 use lockclock_sim::program::{Task, Thread};
-use lockclock_sim::run_restarting;
+use lockclock_sim::{Twist, run_restarting, run_twisted};
 use std::time::Duration;
 
 const SEEDS: u64 = 200;
@@ -96,4 +96,33 @@ pub fn a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish()
             }
         })
     });
+}
+
+/// Each thread keeps rewriting a page of its own, and a few that it has written once.
+fn writers(t: Thread) -> Task {
+    let write = |own: u64| {
+        async move |t: &Thread, round| {
+            t.set(word(own), round).await;
+            t.set(word(2 * round + own), round).await;
+            t.compute(WHILE).await;
+            t.get(word(round / 2 * 2 + own)).await;
+        }
+    };
+    pair(t, write(0), write(1))
+}
+
+#[test]
+fn a_job_is_not_restarted_because_word_of_its_end_is_slow() {
+    for seed in 0..SEEDS / 10 {
+        let tally = run_twisted(seed, Some(Twist::SlowEnd), writers);
+        assert_eq!((tally.finished, tally.faults), (1, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_that_is_killed_before_it_has_told_of_the_end_has_failed() {
+    for seed in 0..SEEDS / 10 {
+        let tally = run_twisted(seed, Some(Twist::KillAtEnd), writers);
+        assert_eq!((tally.finished, tally.faults), (1, 1), "seed {seed}");
+    }
 }

@@ -4,7 +4,7 @@
 //! of one, the incarnation is over.
 
 use super::input;
-use super::state::{Term, Warden};
+use super::state::{State, Term, Warden};
 use super::workers::Door;
 use crate::launch::event::{Event, News};
 use crate::launch::nodes::local::{Local, Sink};
@@ -34,7 +34,7 @@ use std::thread::{self, JoinHandle};
 pub struct NodeState {
     /// Which worker each process is.
     pub workers: BTreeMap<u32, WorkerId>,
-    ended: BTreeSet<Slot>,
+    finished: BTreeSet<Slot>,
     chores_done: Vec<(Findings, PathBuf)>,
     is_flushed: bool,
     is_gone: bool,
@@ -191,15 +191,20 @@ struct Tap {
 
 impl Tap {
     /// What has failed, if this is news of a failure. Only `SIGKILL` is never a program's own way to crash.
-    fn failure(&self, slot: Slot, news: &News, nodes: &NodeState) -> Option<String> {
+    ///
+    /// The program's end excuses nothing: a node has yet to pass that on, and a thread has yet to flush its streams.
+    fn failure(&self, slot: Slot, news: &News, state: &State) -> Option<String> {
         let (setting, host) = (&self.setting, self.setting.host(slot));
+        let is_flushing = state.logic.run.ending.is_some() && setting.job.mode == Mode::Threads;
         match news {
             News::Notice(Notice::Changed { lost, .. }) => {
                 Some(format!("a node on {} went silent", setting.host(lost.first()?.slot)))
             }
-            _ if nodes.ended.contains(&slot) => None,
+            _ if state.run.nodes.finished.contains(&slot) => None,
             News::Gone(how) | News::Notice(Notice::Left(how)) => Some(format!("the node on {host} {how}")),
-            News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGKILL), died: true }) => {
+            News::Notice(Notice::Exited { worker, exit: exit @ Exit::Signal(SIGKILL), died })
+                if *died || is_flushing =>
+            {
                 Some(format!("{} on {host} {exit}", setting.worker(*worker)))
             }
             _ => None,
@@ -218,12 +223,12 @@ impl Sink for Tap {
                     nodes.chores_done.push((findings.clone(), image.clone()))
                 }
                 News::Notice(Notice::Ended(ending)) => {
-                    nodes.ended.insert(slot);
-                    state.logic.run.ending.get_or_insert(ending.clone());
+                    _ = state.logic.run.ending.get_or_insert(ending.clone())
                 }
+                News::Notice(Notice::Finished) => _ = nodes.finished.insert(slot),
                 _ => {}
             }
-            self.failure(slot, &news, nodes)
+            self.failure(slot, &news, state)
         });
         match failure {
             Ok(None) => return drop(self.events.send(Event::News(slot, news))),

@@ -207,7 +207,8 @@ impl<'a> Supervisor<'a> {
                 self.end(ending);
             }
             Notice::Left(how) => self.handle_loss(slot, how),
-            Notice::Bound | Notice::Unbound { .. } | Notice::Sample(_) | Notice::ChoreDone(..) => {}
+            Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
+            Notice::Sample(_) | Notice::ChoreDone(..) => {}
         }
     }
 
