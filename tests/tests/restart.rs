@@ -1,8 +1,11 @@
 //! `--on-failure restart`: programs with no handling of failure end as they do natively, though machines die.
 
-use lockclock_tests::{Running, Sandbox, Signal, eventually, installed, is_alive, repository, signal};
+use lockclock_tests::{
+    Finished, Running, Sandbox, Signal, eventually, installed, is_alive, repository, signal,
+};
 use serde_json::Value;
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 const RESTART: &str = "--on-failure restart --failure-timeout 2s";
 /// Far enough apart that none is taken.
@@ -221,6 +224,42 @@ fn a_program_that_has_changed_is_not_gone_on_with() {
     sandbox.shell("cp tethered other; echo >> other; mv other tethered").finish().success();
     kill_mains_machine(&status);
     assert!(job.finish().failure().contains("tethered has changed"));
+}
+
+/// Runs `hoard` with 32 MB on each of four machines, and loses one once each has only so many megabytes to spare.
+///
+/// The job has a mount namespace of its own, in which `/proc/meminfo` is a file of the test's.
+fn lose_a_machine_with(spare_megabytes: u64) -> Finished {
+    let sandbox = Sandbox::new();
+    sandbox.compile("benchmarks/hoard.c", &["-lm"]);
+    let meminfo = |megabytes: u64| format!("MemTotal: 0 kB\nMemAvailable: {:12} kB\n", megabytes << 10);
+    fs::write(sandbox.path("meminfo"), meminfo(1000)).unwrap();
+    let run = format!("./lockclock run --nodes 4 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let hoard = "./hoard --megabytes 128 --steps 100 --rest-ms 100";
+    let job = sandbox.shell(&format!(
+        "exec unshare -cm --keep-caps sh -c 'mount --bind meminfo /proc/meminfo && exec {run} -- {hoard}'"
+    ));
+    let status =
+        await_status(&sandbox, "it to be saved", |it| it["checkpoint_bytes"].as_u64() >= Some(128 << 20));
+    let file = fs::File::options().write(true).open(sandbox.path("meminfo")).unwrap();
+    file.write_all_at(meminfo(spare_megabytes).as_bytes(), 0).unwrap();
+    kill_mains_machine(&status);
+    job.finish()
+}
+
+#[test]
+fn survivors_with_little_memory_give_up_copies_and_go_on() {
+    let finished = lose_a_machine_with(48);
+    assert!(finished.stderr.contains("parts of that checkpoint have fewer copies"), "{finished:?}");
+    assert!(finished.success().contains("\"ok\":true"));
+}
+
+#[test]
+fn survivors_with_too_little_memory_stop_the_job_with_the_reason() {
+    let finished = lose_a_machine_with(8);
+    assert_eq!((finished.status.code(), &*finished.stdout), (Some(70), ""), "{finished:?}");
+    assert!(finished.stderr.contains("for its part of the checkpoint, and has 8"), "{finished:?}");
+    assert!(!finished.stderr.contains("restart 2"), "{finished:?}");
 }
 
 fn weathers(sandbox: &Sandbox, options: &str) {

@@ -172,6 +172,8 @@ pub enum Bug {
     CommitForgetsLaterChanges,
     /// What was written before an attempt at a checkpoint that was put off is left out of the next.
     PutOffForgetsWrites,
+    /// The pages of a share that its runner has given up are left out of the next checkpoint, unless they are written.
+    GivenUpPagesForgotten,
     /// A worker that is brought back takes all its locks before it stores again what it had written.
     RedoneUnderAllLocks,
     /// It has forgotten the mutex that it had just unlocked, which its signal then does not make a publishing one.

@@ -104,6 +104,9 @@ impl<D: Driver> Conductor<'_, D> {
     fn announce(&self, cause: &str) -> Result<(), Over> {
         let (term, rules, manifest) = (self.term, self.term.rules(), &self.manifest);
         term.say(Remark::Restart(cause, manifest.cost));
+        if term.incarnation().lacks_copies(rules.job.copies.into()) {
+            term.say(Remark::FewerCopies);
+        }
         let shown = term.change(|state| state.agreement.shown())?;
         let doubtful = unshown(&manifest.output, manifest.output_offset, shown).len() as u64;
         if doubtful > 0 && (rules.is_resuming || !rules.has_head && term.incarnation().has_lost) {
@@ -194,17 +197,19 @@ impl<D: Driver> Conductor<'_, D> {
         let cut = self.cut().await?;
         let _ = self.ask(Order::Go).await?;
         let pause = term.now() - start;
+        let cut = match cut {
+            Ok((manifest, output)) => self.weigh(manifest, pause).await?.map(|manifest| (manifest, output)),
+            Err(what) => Err(what),
+        };
         match cut {
             Ok((manifest, output)) => {
-                let reports = self.ask(Order::Store).await?.map_err(|what| term.stop(what))?;
-                let sum = |bytes: fn(&Report) -> u64| reports.iter().map(bytes).sum();
-                let (bytes_sent, bytes_kept) = (sum(|it| it.bytes_sent), sum(|it| it.bytes_kept));
-                let count = self.manifest.cost.count + 1;
-                let cost = Cost { count, pause, bytes_sent, bytes_kept, ..manifest.cost };
-                self.commit(Manifest { cost, ..manifest }, output).await?;
+                let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
+                self.ask(Order::Store).await?.map_err(|what| term.stop(what))?;
+                self.commit(manifest, output).await?;
                 info!(count, ?pause, whole = ?(term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
             }
             Err(what) => {
+                let _ = self.ask(Order::Abandon).await?;
                 let has_ended = term.change(|state| state.run.ending.is_some())?;
                 if !has_ended && self.warnings.insert(what.clone()) {
                     term.say(Remark::PutOff(&what));
@@ -213,6 +218,17 @@ impl<D: Driver> Conductor<'_, D> {
         }
         // Sending goes on beside the program, but one that needs the network itself then hardly moves.
         Ok(term.now() - start)
+    }
+
+    /// Fills in a checkpoint's cost, unless some holder has no room for what it would be sent.
+    async fn weigh(&self, manifest: Manifest, pause: Duration) -> Result<Outcome<Manifest>, Over> {
+        let reports = self.ask(Order::Compose).await?.map_err(|what| self.term.stop(what))?;
+        let bytes_for = Vec::from_iter(reports.iter().flat_map(|it| it.bytes_for.clone()));
+        let (bytes_sent, bytes_kept) =
+            (bytes_for.iter().map(|it| it.1).sum(), reports.iter().map(|it| it.bytes_kept).sum());
+        let cost =
+            Cost { count: self.manifest.cost.count + 1, pause, bytes_sent, bytes_kept, ..manifest.cost };
+        Ok(self.ask(Order::Admit(bytes_for)).await?.map(|_| Manifest { cost, ..manifest }))
     }
 
     /// Stops the workers, and has each member read its share. Gives the manifest, and how much output it covers.

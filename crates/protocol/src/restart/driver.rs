@@ -7,7 +7,6 @@ use super::{Census, CheckpointId, Chore, Claim, Cost, Findings, Heritage, Incarn
 use super::{Record, Report, Share, ShareId, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 /// The incarnation has ended, or this machine's part in it has.
@@ -25,6 +24,8 @@ pub enum Failure {
 
 /// What is in the way of any wait for nodes or workers, once the program has ended.
 pub const HAS_ENDED: &str = "the job has ended";
+/// What is in the way of a checkpoint that does not fit.
+pub const IS_TOO_LARGE: &str = "a machine has too little memory free for what has changed";
 
 impl From<Over> for Failure {
     fn from(_: Over) -> Self {
@@ -58,6 +59,8 @@ pub struct Rules<'a> {
 pub enum Remark<'a> {
     /// The job goes back, for this cause, to the checkpoint that had this cost.
     Restart(&'a str, Cost),
+    /// There is no room for all the copies of that checkpoint.
+    FewerCopies,
     /// So many of the next bytes of output may have been shown before.
     MayRepeat(u64),
     /// This is in the way of a checkpoint.
@@ -185,8 +188,8 @@ pub trait Host {
     /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.
     async fn undo(&mut self, heritage: &Heritage) -> Result<(), Failure>;
 
-    /// Starts the nodes. They are to run the workers of these shares, and `main` has read so much of its input.
-    async fn start(&mut self, shares: &[Arc<Share>], input_read: usize) -> Result<(), Failure>;
+    /// Starts the nodes. They are to run the workers whose processes are in these shares, and `main` has read so much of its input.
+    async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure>;
 
     /// Has nodes do a chore, and gives what each has found.
     async fn do_chore(&mut self, nodes: Which, chore: Chore) -> Result<Vec<Findings>, Failure>;

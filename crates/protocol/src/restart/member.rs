@@ -4,20 +4,24 @@
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
 
 use super::{CheckpointId, Chore, Claim, Driver, Entry, Failure, Heritage, Host, Note, Order, Over};
-use super::{Report, Share, ShareId, Which};
+use super::{IS_TOO_LARGE, Peer, Piece, Report, Share, ShareId, Which};
 use crate::NodeId;
 use crate::call::Access;
 use crate::registry::Roster;
-use lockclock_memory::PageMap;
+use lockclock_memory::{PAGE_SIZE, PageMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tracing::debug;
+
+/// Shares that a machine runs, by their names.
+type Named = BTreeMap<ShareId, Arc<Share>>;
 
 /// One machine in one incarnation.
 struct Member<'a, D, H> {
     term: &'a D,
     host: &'a mut H,
-    /// All that this machine answers for of the last whole checkpoint, and its name if other holders have just that.
-    last: (Option<ShareId>, Arc<Share>),
+    /// What this machine answers for of the last whole checkpoint, and the shares of which that is the union.
+    last: (Vec<ShareId>, Arc<Share>),
     /// The attempt in progress, with its share once that is made.
     next: (CheckpointId, Arc<Share>),
     /// What has been written between those two.
@@ -45,7 +49,16 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Pause => self.pause(&mut report).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
             Order::Save(pages) => self.save(pages).await,
-            Order::Store => self.store(&mut report).await,
+            Order::Compose => {
+                self.compose(&mut report);
+                Ok(())
+            }
+            Order::Admit(bytes_for) => self.admit(&bytes_for),
+            Order::Abandon => {
+                (self.parts, self.next.1) = Default::default();
+                Ok(())
+            }
+            Order::Store => self.store().await,
             Order::Finish => Ok(self.host.await_end().await?),
             Order::Propose(manifest) => Ok(self.term.change(|state| state.run.proposal = Some(*manifest))?),
             Order::Commit => self.commit(),
@@ -76,9 +89,10 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
         }
         let lacking = || shares().filter(|(_, keeping)| keeping.lacking.contains(&me));
-        let usual_bytes = heritage.manifest.cost.bytes_kept / shares().count().max(1) as u64;
         // They are on their way already, so this cannot wait for the other members' reports.
-        self.host.afford(usual_bytes * lacking().count() as u64).map_err(|what| term.stop(what))?;
+        self.host
+            .afford(lacking().map(|(_, keeping)| keeping.bytes).sum())
+            .map_err(|what| term.stop(what))?;
         for (id, _) in lacking() {
             self.await_share(id).await?;
         }
@@ -93,21 +107,45 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {
-        let (incarnation, me) = (self.term.incarnation(), self.term.me());
-        let own = incarnation.shares.iter().enumerate().filter(|(_, keeping)| keeping.runner == me);
-        let shares: Vec<_> = self.term.change(|state| {
-            let share = |index| state.shares.get((incarnation.checkpoint, index));
-            own.map(|(index, _)| share(index).expect("it has been recovered")).collect()
-        })?;
+        let (passing, lasting) = self.take_own_shares()?;
         let (roster, input_read) =
             self.heritage(|it| (it.manifest.roster.clone(), it.manifest.input_read)).await?;
-        self.host.afford(shares.iter().map(|share| share.bytes()).sum()).map_err(Failure::Obstacle)?;
-        self.host.start(&shares, input_read).await?;
-        let pages = shares.iter().flat_map(|share| share.pages.clone()).collect();
-        self.last = (None, Arc::new(Share { pages, ..Share::default() }));
+        let processes = Vec::from_iter(passing.iter().chain(lasting.values()).map(|it| it.private_part()));
+        let private_bytes = processes.iter().map(Share::bytes).sum();
+        self.host.start(processes, input_read).await?;
         let Some(roster) = roster else { return Ok(()) };
         self.host.do_chore(Which::All, Chore::Reinstate(self.relocate(roster))).await?;
-        self.load().await
+        // Each of these makes room for the next. No copy of its pages stays here, so the next checkpoint must read them all.
+        for share in passing {
+            let pages = self.load(&share).await?;
+            planted::bug!(GivenUpPagesForgotten => continue);
+            self.claim[0].add(pages.blocks());
+        }
+        for share in lasting.values() {
+            self.load(share).await?;
+        }
+        self.last =
+            (lasting.keys().copied().collect(), Arc::new(Share::union(lasting.values().map(|it| &**it))));
+        self.host.afford(private_bytes).map_err(Failure::Obstacle)
+    }
+
+    /// Gives up the copies that it is not to hold. Gives the shares that it runs: those that were among them, and the rest.
+    fn take_own_shares(&self) -> Result<(Vec<Arc<Share>>, Named), Over> {
+        let (incarnation, me) = (self.term.incarnation(), self.term.me());
+        self.term.change(|state| {
+            let (mut passing, mut lasting) = (Vec::new(), BTreeMap::new());
+            for (id, keeping) in (0..).map(|index| (incarnation.checkpoint, index)).zip(&incarnation.shares) {
+                let own =
+                    (keeping.runner == me).then(|| state.shares.get(id).expect("it has been recovered"));
+                if keeping.holders.contains(&me) {
+                    lasting.extend(own.map(|share| (id, share)));
+                } else {
+                    passing.extend(own);
+                    state.shares.remove(id);
+                }
+            }
+            (passing, lasting)
+        })
     }
 
     /// A share was made by the machine in its place, whose nodes had the numbers of their slots.
@@ -124,18 +162,19 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         roster
     }
 
-    /// Writes this machine's shared pages, as a worker would.
-    async fn load(&mut self) -> Result<(), Failure> {
-        let pages = self.last.1.of(None).map(|(page, _)| page).collect();
-        let start = self.term.now();
-        self.host.do_chore(Which::First, Chore::Hold(pages, Access::Write)).await?;
+    /// Writes a share's shared pages, as a worker would, and says which they are.
+    async fn load(&mut self, share: &Share) -> Result<PageMap, Failure> {
+        let pages: PageMap = share.of(None).map(|(page, _)| page).collect();
+        let (count, start) = (pages.pages().count(), self.term.now());
+        self.host.afford((count * PAGE_SIZE) as u64).map_err(Failure::Obstacle)?;
+        self.host.do_chore(Which::First, Chore::Hold(pages.clone(), Access::Write)).await?;
         let held = self.term.now();
-        self.host.write_pages(&self.last.1)?;
+        self.host.write_pages(share)?;
         let written = self.term.now();
         self.publish(Which::First).await?;
         let (claim, write, publish) = (held - start, written - held, self.term.now() - written);
-        debug!(pages = self.last.1.pages.len(), ?claim, ?write, ?publish, "loaded its shares");
-        Ok(())
+        debug!(pages = count, ?claim, ?write, ?publish, "loaded a share");
+        Ok(pages)
     }
 
     async fn publish(&mut self, nodes: Which) -> Result<(), Failure> {
@@ -171,8 +210,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         Ok(())
     }
 
-    /// What has been read, and those pages of the last share that no machine was dealt.
-    fn compose_share(&mut self) -> Share {
+    /// The next share is what has been read, and those pages of the last that no machine was dealt.
+    fn compose(&mut self, report: &mut Report) {
         let mut changed = PageMap::default();
         self.dealt.drain(..).for_each(|pages| changed.add(pages.blocks()));
         let mut share = Share { pages: self.last.1.pages.clone(), ..Share::default() };
@@ -181,20 +220,34 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             share.pages.extend(part.pages);
             share.processes.append(&mut part.processes);
         }
-        share
+        (report.bytes_kept, self.next.1) = (share.bytes(), Arc::new(share));
+        report.bytes_for = self.other_holders().map(|holder| (holder, self.pieces_for(holder).1)).collect();
     }
 
-    async fn store(&mut self, report: &mut Report) -> Result<(), Failure> {
+    fn other_holders(&self) -> impl Iterator<Item = Peer> {
+        self.term.incarnation().holders(self.term.place(), self.term.rules().job.copies.into()).skip(1)
+    }
+
+    /// Those of the next share, and their bytes. A holder that has the last is sent only what has changed.
+    fn pieces_for(&self, holder: Peer) -> (impl Iterator<Item = Piece>, u64) {
+        let (incarnation, (ids, last)) = (self.term.incarnation(), &self.last);
+        let has = |id: &ShareId| {
+            id.0 != incarnation.checkpoint || incarnation.shares[id.1].holders.contains(&holder)
+        };
+        self.next.1.pieces((self.next.0, self.term.place()), ids.iter().all(has).then_some((ids, last)))
+    }
+
+    fn admit(&self, bytes_for: &[(Peer, u64)]) -> Result<(), Failure> {
+        let bytes = bytes_for.iter().filter(|it| it.0 == self.term.me()).map(|it| it.1).sum();
+        self.host.afford(bytes).map_err(|_| Failure::Obstacle(IS_TOO_LARGE.into()))
+    }
+
+    async fn store(&mut self) -> Result<(), Failure> {
         let (term, copies) = (self.term, usize::from(self.term.rules().job.copies));
-        let (id, share, incarnation) =
-            ((self.next.0, term.place()), self.compose_share(), term.incarnation());
-        let (base, earlier) = &self.last;
-        for holder in incarnation.holders(id.1, copies).skip(1) {
-            let (mut pieces, bytes) = share.pieces(id, base.map(|base| (base, &**earlier)));
-            pieces.try_for_each(|piece| term.send(holder, Note::Piece(piece)))?;
-            report.bytes_sent += bytes;
+        let (id, incarnation) = ((self.next.0, term.place()), term.incarnation());
+        for holder in self.other_holders() {
+            self.pieces_for(holder).0.try_for_each(|piece| term.send(holder, Note::Piece(piece)))?;
         }
-        (report.bytes_kept, self.next.1) = (share.bytes(), Arc::new(share));
         term.change(|state| state.shares.insert(id, self.next.1.clone()))?;
         planted::bug!(CountedBeforeWhole => return Ok(()));
         let is_kept = |&place: &usize| incarnation.holders(place, copies).any(|it| it == term.me());
@@ -217,7 +270,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             (heritage.manifest.id, self.term.keep(Entry::Heritage(heritage)))
         })?;
         (self.last, self.claim) =
-            ((Some((id, self.term.place())), std::mem::take(&mut self.next.1)), Claim::default());
+            ((vec![(id, self.term.place())], std::mem::take(&mut self.next.1)), Claim::default());
         kept.map_err(Failure::Obstacle)
     }
 }

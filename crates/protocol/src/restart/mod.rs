@@ -2,7 +2,7 @@
 //!
 //! Each machine has a *warden*, a process that outlives failures. The wardens run the job as a series of
 //! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`), and
-//! choose where each part of the checkpoint is to be kept and run (`succession`).
+//! choose its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
 //!
 //! In each incarnation, the first member is the `conductor`. It gives one order at a time to every `member`, itself
 //! included, by `notes`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
@@ -15,6 +15,7 @@
 mod agreement;
 mod chores;
 mod conductor;
+mod custody;
 mod cut;
 mod driver;
 mod member;
@@ -29,11 +30,12 @@ mod undo;
 pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};
 pub use conductor::{conduct, unshown};
+pub use custody::Keeping;
 pub use cut::{BarrierName, Census, Claim, Written, add_to_claim, barrier_of, note_pass};
-pub use driver::{Driver, Entry, Failure, HAS_ENDED, Host, Over, Remark, Rules, Which};
+pub use driver::{Driver, Entry, Failure, HAS_ENDED, Host, IS_TOO_LARGE, Over, Remark, Rules, Which};
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};
 pub use shares::{Contents, Piece, Share, Shares};
 pub use state::{Input, Run, Saved, State};
-pub use succession::{CheckpointId, Holding, Incarnation, Keeping, Peer, ShareId};
+pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
 pub use undo::{Place, Record, UndoLog, Was};

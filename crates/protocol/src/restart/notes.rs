@@ -47,8 +47,14 @@ pub enum Order {
     Pause,
     /// Have all that they wrote published, and begin a new interval of the undo log.
     Prepare(CheckpointId),
-    /// Make your share, with the pages that are dealt to your place.
+    /// Read your share, with the pages that are dealt to your place.
     Save(Vec<PageMap>),
+    /// Put it together, and say how much of it each of its other holders needs.
+    Compose,
+    /// Say whether you have room for what is to be sent to you, among these.
+    Admit(Vec<(Peer, u64)>),
+    /// Drop it, since the checkpoint is put off.
+    Abandon,
     /// Send it to its other holders, and get the shares that you keep for others.
     Store,
     /// Wait until your workers have ended, and their output has been passed on.
@@ -69,6 +75,9 @@ impl Order {
             Self::Pause => "pause",
             Self::Prepare(_) => "prepare",
             Self::Save(_) => "save",
+            Self::Compose => "compose",
+            Self::Admit(_) => "admit",
+            Self::Abandon => "abandon",
             Self::Store => "store",
             Self::Finish => "finish",
             Self::Propose(_) => "propose",
@@ -90,8 +99,8 @@ pub struct Report {
     pub files: BTreeSet<Place>,
     /// How much of standard input has been read, if `main` is there.
     pub input_read: usize,
-    /// What it sent of its share to each other holder.
-    pub bytes_sent: u64,
+    /// What it is to send of its share to each other holder.
+    pub bytes_for: Vec<(Peer, u64)>,
     /// The size of that share.
     pub bytes_kept: u64,
 }

@@ -34,7 +34,8 @@ pub struct Share {
 #[derive(Serialize, Deserialize)]
 pub struct Piece {
     id: ShareId,
-    base: Option<ShareId>,
+    /// The shares that together are the one before.
+    base: Vec<ShareId>,
     pages: Vec<(Key, Contents)>,
     /// In the last piece: the pages that are gone, and the processes.
     rest: Option<(Vec<Key>, BTreeMap<WorkerId, ByteBuf>)>,
@@ -104,32 +105,52 @@ impl Share {
         self.pages.range((owner, Page(0))..(owner, Page(u64::MAX))).map(|(key, bytes)| (key.1, &**bytes.0))
     }
 
+    /// Only what its workers' processes have to themselves.
+    pub(super) fn private_part(&self) -> Self {
+        let pages =
+            self.pages.range((Some(WorkerId(0)), Page(0))..).map(|(key, bytes)| (*key, bytes.clone()));
+        Self { pages: pages.collect(), processes: self.processes.clone() }
+    }
+
+    /// The pages of several shares of one checkpoint.
+    pub(super) fn union<'a>(shares: impl Iterator<Item = &'a Self>) -> Self {
+        let mut union = Self::default();
+        shares.for_each(|share| union.pages.append(&mut share.pages.clone()));
+        union
+    }
+
     pub(super) fn bytes(&self) -> u64 {
         (self.pages.len() * PAGE_SIZE) as u64
     }
 
-    /// What makes this share of `base`, for a machine that has that. Gives the bytes in those pieces too.
-    pub fn pieces(&self, id: ShareId, base: Option<(ShareId, &Self)>) -> (impl Iterator<Item = Piece>, u64) {
+    /// What makes this share of `base`, for a machine that has those of which that is the union. Gives the bytes in the
+    /// pieces too.
+    pub fn pieces(
+        &self,
+        id: ShareId,
+        base: Option<(&[ShareId], &Self)>,
+    ) -> (impl Iterator<Item = Piece>, u64) {
         let earlier = base.map(|(_, share)| &share.pages);
         let is_new = |key, bytes: &Contents| {
             earlier.and_then(|it| it.get(key)).is_none_or(|known| !Arc::ptr_eq(&known.0, &bytes.0))
         };
         let new: Vec<_> = self.pages.iter().filter(|&(key, bytes)| is_new(key, bytes)).collect();
         let gone = earlier.into_iter().flat_map(BTreeMap::keys).filter(|key| !self.pages.contains_key(key));
-        let (mut rest, base) = (Some((gone.copied().collect(), self.processes.clone())), base.map(|it| it.0));
+        let mut rest = Some((gone.copied().collect(), self.processes.clone()));
+        let base = base.map_or(&[][..], |it| it.0);
         let (last, bytes) = (new.len() / PIECE_PAGES, (new.len() * PAGE_SIZE) as u64);
         let pieces = (0..=last).map(move |index| {
             let pages = new[index * PIECE_PAGES..].iter().take(PIECE_PAGES);
             let pages = pages.map(|&(key, bytes)| (*key, bytes.clone())).collect();
-            Piece { id, base, pages, rest: rest.take_if(|_| index == last) }
+            Piece { id, base: base.to_vec(), pages, rest: rest.take_if(|_| index == last) }
         });
         (pieces, bytes)
     }
 }
 
 impl Shares {
-    pub(super) fn whole(&self) -> Vec<ShareId> {
-        self.whole.keys().copied().collect()
+    pub(super) fn sizes(&self) -> BTreeMap<ShareId, u64> {
+        self.whole.iter().map(|(&id, share)| (id, share.bytes())).collect()
     }
 
     pub(super) fn get(&self, id: ShareId) -> Option<Arc<Share>> {
@@ -140,6 +161,10 @@ impl Shares {
         self.whole.insert(id, share);
     }
 
+    pub(super) fn remove(&mut self, id: ShareId) {
+        self.whole.remove(&id);
+    }
+
     pub(super) fn keep_only(&mut self, checkpoint: Option<CheckpointId>) {
         self.whole.retain(|id, _| Some(id.0) == checkpoint);
         self.partial.clear();
@@ -147,7 +172,7 @@ impl Shares {
 
     /// Takes the next piece of a share.
     pub fn take(&mut self, Piece { id, base, pages, rest }: Piece) {
-        let base = || base.map_or_else(Share::default, |base| Share::clone(&self.whole[&base]));
+        let base = || Share::union(base.iter().map(|id| &*self.whole[id]));
         let mut share = self.partial.remove(&id).unwrap_or_else(base);
         share.pages.extend(pages);
         let Some((gone, processes)) = rest else { return drop(self.partial.insert(id, share)) };

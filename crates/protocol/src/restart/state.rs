@@ -149,8 +149,8 @@ impl State {
         }
     }
 
-    /// Says that nothing of an incarnation runs on this machine any more.
-    pub fn vote(&mut self, incarnation: &Incarnation, now: Duration) {
+    /// Says that nothing of an incarnation runs on this machine any more, which leaves it `room` for so many bytes.
+    pub fn vote(&mut self, incarnation: &Incarnation, room: u64, now: Duration) {
         if self.number() == Some(incarnation.number) && self.agreement.ending().is_none() {
             let heritage = self.heritage.as_ref().or(self.reserve.as_ref());
             let (manifest, is_from_disk) =
@@ -161,7 +161,8 @@ impl State {
                 proposal: self.run.proposal.as_ref().map(|it| it.id),
                 era: self.era.unwrap_or(0),
                 records: heritage.filter(|_| is_from_disk).map_or(usize::MAX, |it| it.undo.records().count()),
-                shares: self.shares.whole(),
+                shares: self.shares.sizes(),
+                room: Some(room),
             };
             self.agreement.vote(self.run.cause.clone(), holding, now);
         }

@@ -1,7 +1,9 @@
 //! What an incarnation is, and what the next should be, given what its machines hold.
 
+use super::custody::{self, Keeping};
 use crate::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// Restarts in a row that may go back to one checkpoint although no machine was lost.
 const MAX_FUTILE: u8 = 10;
@@ -42,19 +44,10 @@ pub struct Holding {
     pub era: u32,
     /// How many records its undo log is good for. One from a disk that has been put back to an older copy may lack its end.
     pub records: usize,
-    /// The shares of which it has a whole copy.
-    pub shares: Vec<ShareId>,
-}
-
-/// Who is to have one share, before an incarnation begins.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Keeping {
-    /// A member that has it.
-    pub source: Peer,
-    /// The member that runs its workers.
-    pub runner: Peer,
-    /// The members that must be sent it.
-    pub lacking: Vec<Peer>,
+    /// The shares of which it has a whole copy, with their sizes.
+    pub shares: BTreeMap<ShareId, u64>,
+    /// The bytes of memory that its machine has to spare beside those, if that is known.
+    pub room: Option<u64>,
 }
 
 /// One attempt to run the job to its end.
@@ -125,6 +118,11 @@ impl Incarnation {
         self.members.iter().copied().cycle().skip(place).take(copies.min(self.members.len()))
     }
 
+    /// Whether some share of its checkpoint has fewer copies than it should, for lack of memory.
+    pub fn lacks_copies(&self, copies: usize) -> bool {
+        self.shares.iter().any(|share| share.holders.len() < copies.min(self.members.len()))
+    }
+
     /// The next, on these machines. `latest` is what the best informed of a majority holds.
     pub(super) fn successor(&self, machines: &[(Peer, Holding)], latest: &Holding, copies: usize) -> Self {
         let checkpoint = latest.checkpoint;
@@ -142,7 +140,8 @@ impl Incarnation {
         let heirs: Vec<Peer> = knowing().filter(|it| Some(it.1.records) == longest).map(|it| it.0).collect();
         let reserves = knowing().map(|it| it.0).filter(|peer| !heirs.contains(peer)).collect();
         let checkpoint = checkpoint.unwrap_or_default();
-        let shares = self.deal_shares(machines, checkpoint, latest.share_count, copies);
+        let shares =
+            custody::deal(machines, checkpoint, self.runners(checkpoint, latest.share_count), copies);
         let mut next = Self {
             number: latest.era.max(self.number + 1),
             founder: self.founder,
@@ -165,35 +164,12 @@ impl Incarnation {
         next
     }
 
-    /// Each share stays with the machine that ran it. The rest go to those that have least to run.
-    fn deal_shares(
-        &self,
-        machines: &[(Peer, Holding)],
-        checkpoint: CheckpointId,
-        count: usize,
-        copies: usize,
-    ) -> Option<Vec<Keeping>> {
-        let earlier: Vec<Peer> = match checkpoint == self.checkpoint {
+    /// The members that ran the shares of a checkpoint last.
+    fn runners(&self, checkpoint: CheckpointId, count: usize) -> Vec<Peer> {
+        match checkpoint == self.checkpoint {
             true => self.shares.iter().map(|share| share.runner).collect(),
             false => self.members.iter().copied().cycle().take(count).collect(),
-        };
-        let (mut runners, mut shares) = (earlier.clone(), Vec::new());
-        for (index, earlier) in earlier.into_iter().enumerate() {
-            let has = |peer: &Peer| {
-                machines.iter().any(|(it, has)| it == peer && has.shares.contains(&(checkpoint, index)))
-            };
-            let mut order: Vec<Peer> = machines.iter().map(|(peer, _)| *peer).collect();
-            let source = order.iter().copied().find(has)?;
-            let load = |peer: &Peer| runners.iter().filter(|&runner| runner == peer).count();
-            let sent = |peer: &Peer| shares.iter().filter(|it: &&Keeping| it.lacking.contains(peer)).count();
-            order.sort_by_key(|peer| (*peer != earlier, load(peer), !has(peer), sent(peer)));
-            let runner = order[0];
-            runners[index] = runner;
-            order[1..].sort_by_key(|peer| (!has(peer), sent(peer)));
-            let lacking = order.into_iter().take(copies).filter(|peer| !has(peer)).collect();
-            shares.push(Keeping { source, runner, lacking });
         }
-        Some(shares)
     }
 }
 

@@ -115,14 +115,14 @@ impl World {
                 members
                     .iter_mut()
                     .filter(|it| holders.contains(&it.me))
-                    .for_each(|it| it.holding.shares.push((*id, place)));
+                    .for_each(|it| _ = it.holding.shares.insert((*id, place), 0));
             }
         }
         if let Some(member) =
             members.into_iter().filter(|it| !have.contains(&it.me)).nth(self.dice.usize(..2))
         {
             (member.holding.checkpoint, member.holding.share_count) = (Some(*id), latest.members.len());
-            member.holding.shares.retain(|share| share.0 == *id);
+            member.holding.shares.retain(|share, _| share.0 == *id);
             have.push(member.me);
         }
         self.shown = if have.len() == latest.members.len() { *id } else { self.shown };
@@ -170,7 +170,7 @@ impl Warden {
         if let Some(current) = self.agreement.current().filter(|it| Some(it.number) != self.number) {
             (self.number, self.is_running) = (Some(current.number), current.place_of(self.me).is_some());
             self.holding.checkpoint.take_if(|it| *it != current.checkpoint || !self.is_running);
-            self.holding.shares.retain(|it| it.0 == current.checkpoint && self.is_running);
+            self.holding.shares.retain(|it, _| it.0 == current.checkpoint && self.is_running);
         }
         if self.agreement.must_stop(now - self.born) {
             self.stop(now);

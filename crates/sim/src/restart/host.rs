@@ -12,7 +12,6 @@ use lockclock_protocol::restart::{HAS_ENDED, Host, Note, Over, Peer, Report, Sha
 use lockclock_protocol::{Machine, WorkerId};
 use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
 /// How long workers get to stand still, before a census is reported without them.
@@ -78,7 +77,7 @@ impl Host for Machinery {
         Ok(())
     }
 
-    async fn start(&mut self, shares: &[Arc<Share>], _: usize) -> Result<(), Failure> {
+    async fn start(&mut self, shares: Vec<Share>, _: usize) -> Result<(), Failure> {
         self.unborn = shares.iter().flat_map(|share| share.processes.keys().copied()).collect();
         self.term.fleet().launch(self.term.incarnation());
         Ok(self.with(World::restart)?)

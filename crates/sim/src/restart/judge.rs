@@ -27,6 +27,8 @@ pub struct Judge {
     /// The members of the last incarnation to be launched, which had all its copies, and the machines lost since.
     holders: Vec<Peer>,
     lost: BTreeSet<u16>,
+    /// Its checkpoint and the fewest copies that a share of that has, if it has said that memory is short.
+    shortfall: Option<(CheckpointId, usize)>,
     /// Until a job that resumes has been launched: how many disks had the latest commit, and all who have been members.
     resuming: Option<(usize, BTreeSet<Peer>)>,
 }
@@ -127,6 +129,12 @@ impl Judge {
         moment
     }
 
+    /// The user has been told that an incarnation's checkpoint has fewer copies.
+    pub fn allow_fewer_copies(&mut self, incarnation: &Incarnation) {
+        let fewest = incarnation.shares.iter().map(|share| share.holders.len()).min();
+        self.shortfall = fewest.map(|fewest| (incarnation.checkpoint, fewest));
+    }
+
     pub fn allow_repeats(&mut self, bytes: u64) {
         self.may_repeat += bytes;
     }
@@ -172,6 +180,7 @@ impl Judge {
     }
 
     pub fn may_stop(&self) -> bool {
-        self.lost.len() >= self.copies.min(self.holders.len()).max(1)
+        let shortfall = self.shortfall.filter(|(id, _)| self.moments.contains_key(id));
+        self.lost.len() >= shortfall.map_or(self.copies, |it| it.1).min(self.holders.len()).max(1)
     }
 }

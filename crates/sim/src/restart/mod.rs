@@ -40,6 +40,8 @@ pub enum Twist {
     SlowEnd,
     /// The job has two machines, and the first node to learn of the end is killed before it can tell the other.
     KillAtEnd,
+    /// Among the usual faults, most machines have no memory to spare, and give up every copy that they can.
+    Shortage,
 }
 
 /// All that is fixed about a seed's job.
@@ -218,7 +220,9 @@ impl Threads {
             restart::serve(&term, &mut Machinery::new(term.clone(), recorder)).await;
             term.fleet().stop_nodes(term.me(), term.incarnation());
             term.dawdle().await;
-            term.fleet().with(term.me(), |state, now| state.vote(term.incarnation(), now));
+            let is_short = term.plan.twist == Some(Twist::Shortage) && term.fleet().dice.chance(70);
+            let room = if is_short { 0 } else { u64::MAX };
+            term.fleet().with(term.me(), |state, now| state.vote(term.incarnation(), room, now));
         };
         Self {
             served: Some(served),

@@ -1,7 +1,7 @@
 //! A simulated warden during one incarnation, as its conductor and its member reach it.
 
-use super::Plan;
 use super::fleet::{Event, Fleet, Input};
+use super::{Plan, Twist};
 use lockclock_protocol::restart::{Driver, Entry, Incarnation, Over, Peer, Remark, Rules, State, unshown};
 use std::cell::{RefCell, RefMut};
 use std::future::poll_fn;
@@ -127,8 +127,13 @@ impl Driver for Term {
 
     fn say(&self, remark: Remark) {
         tracing::info!("{remark:?}");
-        if let Remark::MayRepeat(bytes) = remark {
-            self.fleet().judge.allow_repeats(bytes);
+        match remark {
+            Remark::MayRepeat(bytes) => self.fleet().judge.allow_repeats(bytes),
+            Remark::FewerCopies => {
+                assert!(self.plan.twist == Some(Twist::Shortage), "copies are given up without need");
+                self.fleet().judge.allow_fewer_copies(&self.incarnation);
+            }
+            Remark::Restart(..) | Remark::PutOff(_) => {}
         }
     }
 

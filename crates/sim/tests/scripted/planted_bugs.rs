@@ -59,6 +59,7 @@ catches! {
     void_update: VoidUpdateCountsAsKept by a_publication_that_its_keeper_has_missed_waits_for_the_home,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
     untold_borrower: BorrowersNotTold by a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told,
+    given_up_pages: GivenUpPagesForgotten by a_job_goes_on_with_fewer_copies_where_memory_is_short,
     rebound_write: RedoneUnderAllLocks by an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section,
     forgotten_unlock: LastUnlockForgotten by a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish,
     forgotten_writer: YieldForgetsItsWriters by a_worker_may_go_on_writing_a_page_that_its_node_has_yielded,

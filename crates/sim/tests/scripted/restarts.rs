@@ -126,3 +126,10 @@ fn a_node_that_is_killed_before_it_has_told_of_the_end_has_failed() {
         assert_eq!((tally.finished, tally.faults), (1, 1), "seed {seed}");
     }
 }
+
+#[test]
+pub fn a_job_goes_on_with_fewer_copies_where_memory_is_short() {
+    assert!(
+        (0..SEEDS).map(|seed| run_twisted(seed, Some(Twist::Shortage), writers).restarts).sum::<u64>() > 0
+    );
+}

@@ -2,6 +2,7 @@
 
 use crate::units::show_size;
 use lockclock_node::shortage::Gauge;
+use lockclock_protocol::restart::IS_TOO_LARGE;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -27,15 +28,21 @@ impl Budget {
     pub fn spend(&self, pages: usize) -> io::Result<()> {
         let is_due = self.pages.fetch_add(pages, Relaxed) % PAGES_PER_LOOK + pages >= PAGES_PER_LOOK;
         match is_due && self.gauge.spare() <= self.reserve {
-            true => Err(io::Error::other("a machine has too little memory free for what has changed")),
+            true => Err(io::Error::other(IS_TOO_LARGE)),
             false => Ok(()),
         }
     }
 }
 
+/// The bytes that this machine has to spare, once the warden has given back all that it has freed.
+pub fn room() -> u64 {
+    mimalloc::collect(true);
+    Gauge::new(None).spare()
+}
+
 /// Refuses to take more than this machine has room for.
 pub fn afford(bytes: u64, host: &str) -> Result<(), String> {
-    let spare = Gauge::new(None).spare();
+    let spare = Some(Gauge::new(None).spare()).filter(|&spare| bytes <= spare).unwrap_or_else(room);
     (bytes <= spare).then_some(()).ok_or_else(|| {
         let (bytes, spare) = (show_size(bytes as f64), show_size(spare as f64));
         format!(

@@ -132,12 +132,12 @@ impl Host for Machine<'_> {
         files::undo(undo, &manifest.files, term.me(), &term.incarnation.members, await_lease)
     }
 
-    async fn start(&mut self, shares: &[Arc<Share>], input_read: usize) -> Result<(), Failure> {
+    async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure> {
         let term = &self.term;
         term.with(|state| {
             let interval = CheckpointId { incarnation: term.incarnation.number, attempt: 0 };
             state.run.workers.recorder = Arc::new(Recorder::new(interval, term.warden.me.disks).into());
-            for share in shares {
+            for share in shares.into_iter().map(Arc::new) {
                 let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };
                 state.run.workers.all.extend(share.processes.keys().map(|&worker| (worker, unborn())));
             }

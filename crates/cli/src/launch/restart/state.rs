@@ -229,6 +229,9 @@ impl Driver for Term {
                     "restart {number}: {cause}; going back to {whither}, on {machines} machines"
                 ));
             }
+            Remark::FewerCopies => say(
+                "memory is short, so parts of that checkpoint have fewer copies until the next; another loss may stop the job",
+            ),
             Remark::MayRepeat(bytes) => {
                 say(format_args!("a lost machine may have shown the next {bytes} bytes of output already"))
             }

@@ -5,7 +5,7 @@
 use super::folder::Folder;
 use super::network::{Message, Network};
 use super::state::{Term, Warden};
-use super::{head, host, input, nodes};
+use super::{budget, head, host, input, nodes};
 use crate::launch::setting::Setting;
 use crate::status::picture::Picture;
 use crate::terminal::say;
@@ -61,7 +61,8 @@ pub fn run(setting: Setting, streams: Streams) -> anyhow::Result<(Ending, Option
         served = Some(term.incarnation.number);
         if term.incarnation.place_of(warden.me).is_some() {
             picture = host::serve(term.clone(), &status).or(picture);
-            warden.with(|state| state.logic.vote(&term.incarnation, warden.now()));
+            let room = budget::room();
+            warden.with(|state| state.logic.vote(&term.incarnation, room, warden.now()));
         } else if streams == Streams::Own {
             say("the job is running without this machine, and will take it in at its next restart");
         }
