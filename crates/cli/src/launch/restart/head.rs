@@ -3,8 +3,8 @@
 //! Each piece of output says where it belongs, so one that a new conductor sends again is shown only once.
 
 use super::input;
-use super::state::Warden;
-use super::warden::{self, Streams};
+use super::streams::{Down, Streams, Up, tell};
+use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::relay::GREETING;
@@ -18,7 +18,6 @@ use lockclock_protocol::restart::unshown;
 use lockclock_sys::descendants::{adopt_orphans, children, end_descendants};
 use lockclock_sys::warden::receive;
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
 use signal_hook::consts::{SIGINT, SIGPIPE, SIGTERM};
 use signal_hook::iterator::Signals;
 use std::ffi::OsString;
@@ -32,8 +31,6 @@ use std::{env, thread};
 
 /// The hidden subcommand that is a warden.
 pub const COMMAND: &str = "warden";
-/// The most input or output in one message.
-pub const PIECE_BYTES: usize = 1 << 20;
 /// How long the other wardens get to leave, once one has reported the end.
 const CLOSING_PATIENCE: Duration = Duration::from_millis(300);
 
@@ -43,23 +40,6 @@ struct Start {
     setting: Setting,
     directory: PathBuf,
     environment: Vec<(OsString, OsString)>,
-}
-
-/// Its later ones.
-#[derive(Clone, Serialize, Deserialize)]
-enum Down {
-    Input(usize, ByteBuf, bool),
-    Shown(u64),
-    Adjourn,
-}
-
-/// From a warden to the head.
-#[derive(Serialize, Deserialize)]
-pub enum Up {
-    /// Output, from this offset on.
-    Output(u64, ByteBuf),
-    /// With the job's last picture, as JSON.
-    Ended(Ending, Option<String>),
 }
 
 enum Event {
@@ -170,26 +150,4 @@ pub fn serve() -> anyhow::Result<u8> {
     let (ending, picture) = warden::run(setting.with_environment(environment), Streams::Heads)?;
     tell(&Up::Ended(ending, picture.map(|picture| serde_json::to_string(&picture)).transpose()?));
     Ok(0)
-}
-
-/// Tells the head something.
-pub fn tell(message: &Up) {
-    let _ = control::send(io::stdout().lock(), message);
-}
-
-/// Tells the head that this warden listens, and takes its messages from now on. When it hangs up, all ends.
-pub fn obey(warden: &Arc<Warden>) {
-    tell(&Up::Output(0, ByteBuf::new()));
-    let warden = warden.clone();
-    thread::spawn(move || {
-        for down in control::messages(io::stdin()) {
-            warden.with(|state| match down {
-                Down::Input(offset, bytes, is_whole) => state.logic.input.add(offset, &bytes, is_whole),
-                Down::Adjourn => warden::adjourn(&warden),
-                Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
-            });
-        }
-        end_descendants(&[]);
-        std::process::exit(1);
-    });
 }

@@ -1,7 +1,8 @@
 //! Standard input, which every member keeps, so that `main` can read it again on any machine.
 
-use super::state::{Term, Warden};
-use super::warden::Streams;
+use super::run::Feed;
+use super::state::{State, Term, Warden};
+use super::streams::{PIECE_BYTES, Streams};
 use lockclock_protocol::restart::{Driver, Input, Note, Over};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use std::io::{self, PipeReader, PipeWriter, Read};
@@ -11,26 +12,8 @@ use std::time::Duration;
 
 /// The most that is kept. A program that wants more is stopped.
 const MAX_BYTES: usize = 256 << 20;
-const PIECE_BYTES: usize = 1 << 20;
 /// How long input that is lost is waited for, in case another member had more of it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(2);
-
-/// How far `main`'s pipe has been filled.
-#[derive(Default)]
-pub struct Feed {
-    position: usize,
-    /// `main` has been found waiting since then.
-    pub is_starving: bool,
-    pipe: Option<PipeReader>,
-}
-
-impl Feed {
-    /// How much `main` has read. It must be standing still.
-    pub fn read(&self) -> usize {
-        self.position
-            - self.pipe.as_ref().map_or(0, |pipe| rustix::io::ioctl_fionread(pipe).unwrap_or(0) as usize)
-    }
-}
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
 pub fn read(take: impl Fn(usize, &[u8], bool) + Send + 'static) {
@@ -94,7 +77,7 @@ fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
     let is_cut_off =
         term.warden.streams == Streams::Own && incarnation.place_of(incarnation.founder).is_none();
     loop {
-        let has_more = |state: &mut super::state::State| {
+        let has_more = |state: &mut State| {
             (state.logic.input.bytes.len() > state.run.workers.feed.position || state.logic.input.is_whole)
                 .then_some(())
         };

@@ -4,6 +4,7 @@
 //! of one, the incarnation is over.
 
 use super::input;
+use super::run::Run;
 use super::state::{State, Term, Warden};
 use super::workers::Door;
 use crate::launch::event::{Event, News};
@@ -16,30 +17,17 @@ use crate::launch::supervisor::Supervisor;
 use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
 use lockclock_node::control::{Notice, Order};
+use lockclock_protocol::Slot;
 use lockclock_protocol::job::{Exit, Mode};
 use lockclock_protocol::restart::{Chore, Driver, Findings, Note, Over, Which};
-use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::warden;
 use signal_hook::consts::{SIGKILL, SIGTERM};
-use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::Stdio;
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-
-/// What has been heard from the nodes.
-#[derive(Default)]
-pub struct NodeState {
-    /// Which worker each process is.
-    pub workers: BTreeMap<u32, WorkerId>,
-    finished: BTreeSet<Slot>,
-    chores_done: Vec<(Findings, PathBuf)>,
-    is_flushed: bool,
-    is_gone: bool,
-    supervisor: Option<Sender<Event>>,
-}
 
 /// The running nodes.
 pub struct Running {
@@ -98,10 +86,7 @@ impl Running {
     }
 
     /// Waits for something that may never come if the job ends. It gives nothing then.
-    pub fn wait<T>(
-        &self,
-        mut look: impl FnMut(&mut super::state::Run) -> Option<T>,
-    ) -> Result<Option<T>, Over> {
+    pub fn wait<T>(&self, mut look: impl FnMut(&mut Run) -> Option<T>) -> Result<Option<T>, Over> {
         self.term
             .wait(|state| look(&mut state.run).map(Some).or(state.logic.run.ending.as_ref().map(|_| None)))
     }

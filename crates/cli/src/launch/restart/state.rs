@@ -4,11 +4,9 @@
 //! [`Over`] as soon as that incarnation has. So nothing of an old incarnation can change what a vote has reported.
 
 use super::folder::Folder;
-use super::head::{self, Up};
 use super::network::Network;
-use super::nodes::NodeState;
-use super::warden::Streams;
-use super::workers::WorkerState;
+use super::run::Run;
+use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
@@ -17,9 +15,7 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules};
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
-use std::collections::BTreeMap;
 use std::io::{self, Write};
-use std::sync::mpsc::Sender;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
@@ -40,14 +36,6 @@ pub struct Warden {
 pub struct State {
     pub logic: restart::State,
     pub run: Run,
-}
-
-/// The processes and connections of one incarnation.
-#[derive(Default)]
-pub struct Run {
-    pub nodes: NodeState,
-    pub workers: WorkerState,
-    links: BTreeMap<u16, Sender<Note>>,
 }
 
 /// Runs the conductor or the member to its end. Each of its waits blocks, so it need be polled only once.
@@ -241,8 +229,8 @@ impl Driver for Term {
 
     fn show(&self, offset: u64, output: &[u8]) {
         if self.warden.streams == Streams::Heads {
-            let pieces = (offset..).step_by(head::PIECE_BYTES).zip(output.chunks(head::PIECE_BYTES));
-            return pieces.for_each(|(offset, piece)| head::tell(&Up::Output(offset, ByteBuf::from(piece))));
+            let pieces = (offset..).step_by(PIECE_BYTES).zip(output.chunks(PIECE_BYTES));
+            return pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
         // The conductor of an earlier incarnation may still be writing the same bytes to a slow reader.
         let mut stdout = io::stdout().lock();

@@ -5,14 +5,18 @@
 use super::folder::Folder;
 use super::network::{Message, Network};
 use super::state::{Term, Warden};
-use super::{budget, head, host, input, nodes};
+use super::streams::{Down, Streams, Up, tell};
+use super::{budget, host, input, nodes};
 use crate::launch::setting::Setting;
 use crate::status::picture::Picture;
 use crate::terminal::say;
 use anyhow::Context;
+use lockclock_node::control;
 use lockclock_node::seal::{fingerprint, random};
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{Beat, Driver, Note, Peer};
+use lockclock_sys::descendants::end_descendants;
+use serde_bytes::ByteBuf;
 use std::io;
 use std::sync::Arc;
 use std::thread;
@@ -31,15 +35,6 @@ const FAREWELL_PATIENCE: Duration = Duration::from_secs(2);
 const LAST_BEAT_TIME: Duration = Duration::from_millis(20);
 /// How long a port is tried that a warden which was killed may still hold.
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
-
-/// Whose standard input and output are the job's.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Streams {
-    /// The input of the first machine's first warden, and the output of whichever warden conducts.
-    Own,
-    /// Those of the head, which speaks over this warden's.
-    Heads,
-}
 
 /// Serves until the job has ended. Gives how, and the last picture of it that was taken here.
 pub fn run(setting: Setting, streams: Streams) -> anyhow::Result<(Ending, Option<Picture>)> {
@@ -107,7 +102,7 @@ fn start(setting: Setting, streams: Streams) -> anyhow::Result<Arc<Warden>> {
         thread::sleep(MAX_BEAT_GAP);
     }
     if streams == Streams::Heads {
-        head::obey(&warden);
+        obey_head(&warden);
     }
     if warden.folder.is_some() {
         let (mut signals, warden) =
@@ -129,13 +124,30 @@ fn name_of_disks(synced: bool) -> u64 {
 }
 
 /// Asks for a last checkpoint, in whichever incarnation can take one, until the process ends.
-pub fn adjourn(warden: &Arc<Warden>) {
+fn adjourn(warden: &Arc<Warden>) {
     let warden = warden.clone();
     thread::spawn(move || {
         loop {
             let _ = warden.term().map(|term| term.send(term.conductor(), Note::Adjourn));
             thread::sleep(MAX_BEAT_GAP);
         }
+    });
+}
+
+/// Tells the head that this warden listens, and takes its messages from now on. When it hangs up, all ends.
+fn obey_head(warden: &Arc<Warden>) {
+    tell(&Up::Output(0, ByteBuf::new()));
+    let warden = warden.clone();
+    thread::spawn(move || {
+        for down in control::messages(io::stdin()) {
+            warden.with(|state| match down {
+                Down::Input(offset, bytes, is_whole) => state.logic.input.add(offset, &bytes, is_whole),
+                Down::Adjourn => adjourn(&warden),
+                Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
+            });
+        }
+        end_descendants(&[]);
+        std::process::exit(1);
     });
 }
 

@@ -1,64 +1,19 @@
 //! A warden's end of its workers' sockets. Each has a thread, which answers what it can and notes the rest.
 
-use super::files::Recorder;
-use super::input::Feed;
 use super::process::{self, hash_of};
+use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Census, Claim, Driver, Over, Share, add_to_claim};
-use lockclock_sys::warden::{self, Backing, Change, FromWorker, Preparation, Standing, ToWorker, encode};
+use lockclock_protocol::restart::{Driver, Over, add_to_claim};
+use lockclock_sys::warden::{self, Backing, Change, FromWorker, ToWorker, encode};
 use rustix::net::sockopt::socket_peercred;
-use std::collections::BTreeMap;
 use std::io;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
-
-/// What a worker is doing.
-pub enum Phase {
-    /// It is to become the process that this share has.
-    Unborn(Arc<Share>),
-    Running,
-    /// It has been asked something, and stands still.
-    Asked,
-    Paused(Standing),
-    Prepared(Preparation),
-    Restored,
-}
-
-/// A worker that has not left.
-pub struct Worker {
-    pub phase: Phase,
-    /// Its process and its socket, once it has said hello.
-    pub line: Option<(u32, Arc<UnixStream>)>,
-    /// Its program's thread, once that can be asked to pause.
-    pub thread: Option<i32>,
-}
-
-/// One incarnation's workers on this machine.
-#[derive(Default)]
-pub struct WorkerState {
-    pub all: BTreeMap<WorkerId, Worker>,
-    pub may_revive: bool,
-    pub is_pausing: bool,
-    /// The passes of those that have left.
-    pub departed: Census,
-    /// What those that have left since the last attempt at a checkpoint had written.
-    pub claim: Claim,
-    pub feed: Feed,
-    pub recorder: Arc<Mutex<Recorder>>,
-}
-
-impl Worker {
-    /// Gives an order to a worker that stands still. If it has died, its node says so.
-    pub fn order(&mut self, order: &ToWorker, phase: Phase) {
-        self.line.iter().for_each(|(_, socket)| drop(warden::send(socket, &encode(order))));
-        self.phase = phase;
-    }
-}
 
 /// Where one incarnation's workers find their warden. Dropping this closes it.
 pub struct Door {

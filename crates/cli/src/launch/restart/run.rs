@@ -1,0 +1,93 @@
+//! What a warden knows of its machine's processes and connections in one incarnation. The next begins with none of it.
+
+use super::files::Recorder;
+use crate::launch::event::Event;
+use lockclock_protocol::restart::{Census, Claim, Findings, Note, Share};
+use lockclock_protocol::{Slot, WorkerId};
+use lockclock_sys::warden::{self, Preparation, Standing, ToWorker, encode};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::PipeReader;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::sync::mpsc::Sender;
+use std::sync::{Arc, Mutex};
+
+/// All of it.
+#[derive(Default)]
+pub struct Run {
+    pub nodes: NodeState,
+    pub workers: WorkerState,
+    pub links: BTreeMap<u16, Sender<Note>>,
+}
+
+/// What has been heard from the nodes.
+#[derive(Default)]
+pub struct NodeState {
+    /// Which worker each process is.
+    pub workers: BTreeMap<u32, WorkerId>,
+    pub finished: BTreeSet<Slot>,
+    pub chores_done: Vec<(Findings, PathBuf)>,
+    pub is_flushed: bool,
+    pub is_gone: bool,
+    pub supervisor: Option<Sender<Event>>,
+}
+
+/// What a worker is doing.
+pub enum Phase {
+    /// It is to become the process that this share has.
+    Unborn(Arc<Share>),
+    Running,
+    /// It has been asked something, and stands still.
+    Asked,
+    Paused(Standing),
+    Prepared(Preparation),
+    Restored,
+}
+
+/// A worker that has not left.
+pub struct Worker {
+    pub phase: Phase,
+    /// Its process and its socket, once it has said hello.
+    pub line: Option<(u32, Arc<UnixStream>)>,
+    /// Its program's thread, once that can be asked to pause.
+    pub thread: Option<i32>,
+}
+
+/// One incarnation's workers on this machine.
+#[derive(Default)]
+pub struct WorkerState {
+    pub all: BTreeMap<WorkerId, Worker>,
+    pub may_revive: bool,
+    pub is_pausing: bool,
+    /// The passes of those that have left.
+    pub departed: Census,
+    /// What those that have left since the last attempt at a checkpoint had written.
+    pub claim: Claim,
+    pub feed: Feed,
+    pub recorder: Arc<Mutex<Recorder>>,
+}
+
+impl Worker {
+    /// Gives an order to a worker that stands still. If it has died, its node says so.
+    pub fn order(&mut self, order: &ToWorker, phase: Phase) {
+        self.line.iter().for_each(|(_, socket)| drop(warden::send(socket, &encode(order))));
+        self.phase = phase;
+    }
+}
+
+/// How far `main`'s pipe has been filled.
+#[derive(Default)]
+pub struct Feed {
+    pub position: usize,
+    /// `main` has been found waiting since then.
+    pub is_starving: bool,
+    pub pipe: Option<PipeReader>,
+}
+
+impl Feed {
+    /// How much `main` has read. It must be standing still.
+    pub fn read(&self) -> usize {
+        self.position
+            - self.pipe.as_ref().map_or(0, |pipe| rustix::io::ioctl_fionread(pipe).unwrap_or(0) as usize)
+    }
+}

@@ -1,0 +1,41 @@
+//! Whose streams are the job's, and what passes over a warden's own if they are the head's.
+
+use lockclock_node::control;
+use lockclock_protocol::job::Ending;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::io;
+
+/// The most input or output in one message.
+pub const PIECE_BYTES: usize = 1 << 20;
+
+/// Whose standard input and output are the job's.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Streams {
+    /// The input of the first machine's first warden, and the output of whichever warden conducts.
+    Own,
+    /// Those of the head, which speaks over this warden's.
+    Heads,
+}
+
+/// From the head to a warden, once that has started.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Down {
+    Input(usize, ByteBuf, bool),
+    Shown(u64),
+    Adjourn,
+}
+
+/// From a warden to the head.
+#[derive(Serialize, Deserialize)]
+pub enum Up {
+    /// Output, from this offset on.
+    Output(u64, ByteBuf),
+    /// With the job's last picture, as JSON.
+    Ended(Ending, Option<String>),
+}
+
+/// Tells the head something.
+pub fn tell(message: &Up) {
+    let _ = control::send(io::stdout().lock(), message);
+}
