@@ -24,6 +24,11 @@ fn heap() -> &'static dyn GlobalAlloc {
     if *IS_RANK { &System } else { &MiMalloc }
 }
 
+/// Gives Linux back the pages in which nothing is allocated.
+pub fn trim() {
+    mimalloc::collect(true);
+}
+
 fn given(block: *mut u8, size: usize) -> *mut u8 {
     if block.is_null() {
         signal_hook::low_level::exit(EXHAUSTED);

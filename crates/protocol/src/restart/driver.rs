@@ -183,6 +183,9 @@ pub trait Host {
     /// Says so if this machine has no room for so many more bytes.
     fn afford(&self, bytes: u64) -> Result<(), String>;
 
+    /// Gives the machine back the memory that the warden has freed, and will not soon need again.
+    fn return_memory(&self);
+
     /// Puts back those of the files that fall to this machine.
     ///
     /// Each change needs the warden's lease. One that has been paused may wake when a later incarnation is writing them.

@@ -56,6 +56,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Admit(bytes_for) => self.admit(&bytes_for),
             Order::Abandon => {
                 (self.parts, self.next.1) = Default::default();
+                self.host.return_memory();
                 Ok(())
             }
             Order::Store => self.store().await,
@@ -118,6 +119,8 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         // Each of these makes room for the next. No copy of its pages stays here, so the next checkpoint must read them all.
         for share in passing {
             let pages = self.load(&share).await?;
+            drop(share);
+            self.host.return_memory();
             planted::bug!(GivenUpPagesForgotten => continue);
             self.claim[0].add(pages.blocks());
         }

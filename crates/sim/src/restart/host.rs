@@ -64,6 +64,8 @@ impl Host for Machinery {
         Ok(())
     }
 
+    fn return_memory(&self) {}
+
     async fn undo(&mut self, heritage: &Heritage) -> Result<(), Failure> {
         if self.term.place() == 0 {
             let undo = || {

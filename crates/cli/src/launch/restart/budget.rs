@@ -36,7 +36,7 @@ impl Budget {
 
 /// The bytes that this machine has to spare, once the warden has given back all that it has freed.
 pub fn room() -> u64 {
-    mimalloc::collect(true);
+    crate::heap::trim();
     Gauge::new(None).spare()
 }
 

@@ -126,6 +126,10 @@ impl Host for Machine<'_> {
         budget::afford(bytes, self.term.host(self.term.me()))
     }
 
+    fn return_memory(&self) {
+        crate::heap::trim();
+    }
+
     async fn undo(&mut self, Heritage { undo, manifest }: &Heritage) -> Result<(), Failure> {
         let term = &self.term;
         let await_lease = || term.wait(|state| state.logic.agreement.lease_left(term.now())).map(drop);
