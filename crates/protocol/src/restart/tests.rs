@@ -134,6 +134,14 @@ impl World {
         let is_another =
             |first: &Incarnation| !known.is_empty() && known.iter().all(|it| it.founder != first.founder);
         if self.chosen.get(&0).is_some_and(is_another) {
+            let is_new = |peer: &Peer| self.chosen.values().all(|old| old.place_of(*peer).is_none());
+            let is_all_new = |it: &&Incarnation| {
+                it.number == 0 && it.members.len() == self.wardens.len() && it.members.iter().all(is_new)
+            };
+            assert!(
+                known.iter().all(is_all_new),
+                "a second job has formed, though a machine had not started again"
+            );
             (self.chosen, self.committing, self.shown) = Default::default();
         }
         for current in self.wardens.iter().flatten().filter_map(|it| it.agreement.current()) {
@@ -154,6 +162,33 @@ impl World {
                 warden.agreement.lease_left(self.now - warden.born).is_none(),
                 "a replaced member may still change files"
             );
+        }
+    }
+}
+
+impl World {
+    /// Once all is quiet, the last incarnation to be chosen runs, if most of its members live.
+    fn check_progress(&self) {
+        let living = |of: &Incarnation| {
+            Vec::from_iter(self.wardens.iter().flatten().filter(|it| of.place_of(it.me).is_some()))
+        };
+        let has_majority = |of: &Incarnation| 2 * living(of).len() > of.members.len();
+        let latest = self.chosen.values().next_back().expect("the job was formed");
+        let known =
+            self.wardens.iter().flatten().filter_map(|it| it.agreement.current()).max_by_key(|it| it.number);
+        match known {
+            None => {
+                assert!(self.wardens.iter().any(Option::is_none), "all have started again, and form no job")
+            }
+            // Those who saw it chosen are dead, and the rest are too few to find that out. For all they can tell, the
+            // others are only cut off, and have chosen another.
+            Some(known) if known != latest => {
+                assert!(!has_majority(known), "a majority has not learned of {latest:?}");
+            }
+            Some(_) => {
+                let runs = living(latest).iter().filter(|it| it.is_running).count() == latest.members.len();
+                assert!(runs || !has_majority(latest), "a majority is stuck: {latest:?}");
+            }
         }
     }
 }
@@ -199,17 +234,7 @@ fn run(seed: u64) {
         world.step(loss);
     }
     (0..200).for_each(|_| world.step(0));
-    // An incarnation that only a dead warden had learned of never began, so it is the one before that needs a majority.
-    let known = world.wardens.iter().flatten().filter_map(|it| it.agreement.current());
-    let Some(latest) = known.max_by_key(|it| it.number) else { return assert!(!world.chosen.is_empty()) };
-    let living: Vec<_> =
-        world.wardens.iter().flatten().filter(|it| latest.place_of(it.me).is_some()).collect();
-    if 2 * living.len() > latest.members.len() {
-        assert!(
-            living.len() == latest.members.len() && living.iter().all(|it| it.is_running),
-            "a majority is stuck: {latest:?}"
-        );
-    }
+    world.check_progress();
 }
 
 #[test]
