@@ -15,6 +15,8 @@ use tracing::{debug, info};
 /// By default the job runs this many times as long as its last checkpoint took, and at least so long.
 const RUN_PER_COST: u32 = 33;
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
+/// The first has all that the program has set up, so it says little about the cost of the next, which comes sooner.
+const RUN_PER_FIRST_COST: u32 = 8;
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
 /// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
@@ -136,11 +138,14 @@ impl<D: Driver> Conductor<'_, D> {
                 Some(ending) => return self.finish(ending).await,
                 None => {}
             }
+            let had_none = self.manifest.cost.count == 0;
             let cost = self.attempt().await?;
             if is_last {
                 return self.adjourn();
             }
-            interval = rules.every.unwrap_or(MIN_INTERVAL.max(cost * RUN_PER_COST));
+            let was_first = had_none && self.manifest.cost.count == 1;
+            let run = cost * if was_first { RUN_PER_FIRST_COST } else { RUN_PER_COST };
+            interval = rules.every.unwrap_or(MIN_INTERVAL.max(run));
         }
     }
 
