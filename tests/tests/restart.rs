@@ -162,29 +162,34 @@ fn a_word_that_only_looks_like_a_threads_id_is_left_alone() {
     assert_eq!(job.finish().success(), "intact\n");
 }
 
-/// Its own node, or the thread itself, is killed once the program has ended.
+/// Stops a thread that has yet to flush a stream, has the program end, and then does something to the thread's process.
+fn restarts_for_an_unflushed_thread(harm: fn(u32)) {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/unflushed.c", &[]);
+    let options = format!("--name {} --count-main {RESTART} {NO_CHECKPOINTS}", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./unflushed"));
+    eventually("the thread to begin", || job.stderr().contains("ready").then_some(()));
+    let thread = eventually("its process", || sandbox.status()?["nodes"][1]["workers"][0].as_u64()) as u32;
+    signal(thread, Signal::STOP);
+    eventually("it to stop", || field(thread, "State").starts_with('T').then_some(()));
+    fs::write(sandbox.path("stop"), "").unwrap();
+    eventually("the program to end", || is_told_of_the_end(thread).then_some(()));
+    harm(thread);
+    let finished = job.finish();
+    assert!(finished.stderr.contains("restart 1: "), "{finished:?}");
+    finished.success();
+    assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "kept\n");
+}
+
 #[test]
-fn a_thread_that_is_killed_before_it_has_flushed_its_streams_has_failed() {
-    for kills_node in [false, true] {
-        let sandbox = Sandbox::new();
-        sandbox.compile("tests/programs/unflushed.c", &[]);
-        let options = format!("--name {} --count-main {RESTART} {NO_CHECKPOINTS}", sandbox.job_name());
-        let job = sandbox.start(&format!("run {options} -- ./unflushed"));
-        eventually("the thread to begin", || job.stderr().contains("ready").then_some(()));
-        let nodes = eventually("both to run", || {
-            Some(sandbox.status()?["nodes"].take()).filter(|nodes| nodes[1]["workers"][0].is_u64())
-        });
-        let [main, thread] = [0, 1].map(|node| nodes[node]["workers"][0].as_u64().unwrap() as u32);
-        let victim = if kills_node { parent(thread) } else { thread };
-        signal(thread, Signal::STOP);
-        fs::write(sandbox.path("stop"), "").unwrap();
-        eventually("the program to end", || (!is_alive(main) && is_told_of_the_end(thread)).then_some(()));
-        signal(victim, Signal::KILL);
-        let finished = job.finish();
-        assert!(finished.stderr.contains("restart 1: "), "{finished:?}");
-        finished.success();
-        assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "kept\n");
-    }
+fn a_thread_or_a_node_that_is_killed_after_the_programs_end_has_failed() {
+    restarts_for_an_unflushed_thread(|thread| signal(thread, Signal::KILL));
+    restarts_for_an_unflushed_thread(|thread| signal(parent(thread), Signal::KILL));
+}
+
+#[test]
+fn so_has_a_thread_that_stays_stopped_then() {
+    restarts_for_an_unflushed_thread(|_| ());
 }
 
 /// A stopped worker has its node's signal pending then.

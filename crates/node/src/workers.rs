@@ -21,7 +21,10 @@ use lockclock_sys::spin::{Manner, Spinner};
 use mio::unix::SourceFd;
 use mio::{Interest, Registry, Waker};
 use rustc_hash::{FxHashMap, FxHashSet};
-use rustix::process::{Signal, WaitOptions, getpriority_process, kill_process, setpriority_process, waitpid};
+use rustix::process::{
+    Signal, WaitId, WaitIdOptions, WaitOptions, getpriority_process, kill_process, setpriority_process,
+    waitid, waitpid,
+};
 use std::os::fd::{AsFd, AsRawFd};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
@@ -371,6 +374,16 @@ impl Workers {
     pub fn stop(&mut self, how: Stop) {
         self.stopping = Some(how);
         self.workers.values().for_each(|worker| worker.stop(how));
+    }
+
+    /// A worker that a signal has stopped.
+    pub fn find_stopped(&self) -> Option<WorkerId> {
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let is_stopped = |process: &Process| matches!(waitid(WaitId::Pid(process.pid), options), Ok(Some(_)));
+        self.workers
+            .iter()
+            .find(|(_, worker)| worker.process.as_ref().is_some_and(is_stopped))
+            .map(|it| *it.0)
     }
 
     pub fn count(&self) -> usize {

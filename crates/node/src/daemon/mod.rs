@@ -133,11 +133,7 @@ impl<'a> Daemon<'a> {
             self.transmit();
             self.sample_if_due();
             if self.is_done() {
-                self.sample();
-                self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
-                if self.phase != Phase::Left {
-                    self.launcher.tell(Notice::Finished);
-                }
+                self.finish();
                 return Ok(());
             }
             self.wait(&mut poll, &mut events)?;
@@ -195,6 +191,19 @@ impl<'a> Daemon<'a> {
                 self.farewell.is_over(now()) && (self.workers.count() == 0 || now() >= since + EXIT_GRACE)
             }
             Phase::Left => true,
+        }
+    }
+
+    fn finish(&mut self) {
+        self.sample();
+        self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
+        match (self.phase, self.workers.find_stopped()) {
+            (Phase::Left, _) => {}
+            (_, None) => self.launcher.tell(Notice::Finished),
+            (_, Some(WorkerId(id))) => {
+                self.complain(format!("worker {id} is stopped, so it has not flushed its streams"));
+                self.launcher.tell(Notice::Left("gave up waiting for a stopped worker".into()));
+            }
         }
     }
 
