@@ -142,7 +142,7 @@ impl Cluster {
         if self.view.epoch != Epoch::FIRST {
             return;
         }
-        let View { epoch, members, chains } = &mut self.view;
+        let View { epoch, members, chains, .. } = &mut self.view;
         epoch.0 += 1;
         members.retain(|member| member.id != lost);
         for chain in chains {

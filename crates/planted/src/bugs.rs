@@ -20,6 +20,14 @@ pub enum Bug {
     RoundUnderWayTrusted,
     /// A barrier's round is deferred, though a member has heard of saved writes that its node lacks.
     HeardWritesIgnored,
+    /// A team that defers its round keeps the pages on which a member has heard of saved writes.
+    HeardPagesKept,
+    /// A seated worker's release does not say where the bytes of its other locks lie.
+    ShownPagesNotNamed,
+    /// A lock's next holder does not pass on those of the lock's bytes that a barrier has published.
+    OwnBytesNotPassedOn,
+    /// A worker does not pass on what it hears, through a lock, that a barrier on its own node has published.
+    NeighboursBarrierNotPassedOn,
     /// A deferred round passes on its members' locks, and not those that they have heard of from neighbours.
     NeighboursLocksNotOwed,
     /// A release does not name the published writes that its worker has only heard of.

@@ -40,17 +40,20 @@ const NEED_RESTARTS: [Bug; 8] = [
 const NEED_HALOS: [Bug; 3] = [Bug::KeeperOnSameMachine, Bug::KeptPagesLeftWithOneCopy, Bug::SparesNotKept];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 18] = [
+const LEFT_TO_STORIES: [Bug; 21] = [
     Bug::BiasHidesStalePages,
     Bug::DeferredRoundLostWithItsEpoch,
     Bug::FlushMissesPostedReleases,
+    Bug::HeardPagesKept,
     Bug::HeardRangesNotPassedOn,
     Bug::HeardWritesIgnored,
     Bug::InterludeEndsAsTwoMeetings,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,
+    Bug::NeighboursBarrierNotPassedOn,
     Bug::NeighboursLocksNotOwed,
+    Bug::OwnBytesNotPassedOn,
     Bug::PublicationLeavesRoundDeferred,
     Bug::RedoneUnderAllLocks,
     Bug::RoundUnderWayTrusted,

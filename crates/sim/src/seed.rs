@@ -10,7 +10,7 @@ use std::time::Duration;
 /// The limits that a seed's job runs with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Scale {
-    /// Those of real jobs.
+    /// Those of real jobs, but that a seed's few locks are spread over the shards as a large program's are.
     Usual,
     /// So small that a seed's few pages take the paths meant for large programs.
     Shrunk,
@@ -19,7 +19,7 @@ pub enum Scale {
 impl Scale {
     fn limits(self) -> Limits {
         match self {
-            Self::Usual => Limits::USUAL,
+            Self::Usual => Limits { neighbourhood_bits: 0, ..Limits::USUAL },
             Self::Shrunk => Limits::SHRUNK,
         }
     }

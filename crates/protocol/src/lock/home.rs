@@ -147,7 +147,7 @@ impl Locks {
                 let returner = line.position(from, visit);
                 line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
                 debug!(%lock, node = from.0, clock = clock.0, "the token is back");
-                cx.rounds.were_deferred |= !past.published.0.is_empty();
+                cx.rounds.were_deferred |= past.tells_of_deferral();
                 (line.out, line.due, line.past) = (false, clock, past);
                 line.debtor = (line.logged(saved) < clock).then_some(from);
             }

@@ -2,7 +2,7 @@
 
 use super::guesses::Guesses;
 use crate::LockId;
-use crate::types::past::RoundNumber;
+use crate::types::past::{DirtyRanges, Heard};
 use crate::types::shared::{Shared, change_all};
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
@@ -22,10 +22,14 @@ pub(super) struct Held {
 pub(super) struct Sections {
     pub held: Vec<Held>,
     pub guesses: Guesses,
-    /// The round that writes back the saved writes which it has only heard of.
-    pub needed_round: RoundNumber,
+    /// The saved writes that it has only heard of.
+    pub heard: Heard,
     /// The same for those that its neighbours have been shown, which are in this node's pages.
-    pub local_needed_round: RoundNumber,
+    pub local_heard: Heard,
+    /// Where the bytes lie that it has been shown since its last barrier. Only a worker that has a seat keeps track.
+    pub shown: Option<DirtyRanges>,
+    /// As much of what its node owes as it can have heard of, while it goes from lock to lock.
+    pub owed: DirtyRanges,
     /// Locks whose bytes it has met since its last publication.
     used: FxHashSet<LockId>,
     /// The publishing mutexes among them.
@@ -82,6 +86,10 @@ impl Sections {
         }
     }
 
+    pub fn has_used_any(&self) -> bool {
+        !self.used.is_empty()
+    }
+
     pub fn has_used_another(&self, lock: LockId) -> bool {
         self.used.len() > usize::from(self.used.contains(&lock))
     }
@@ -92,8 +100,9 @@ impl Sections {
     }
 
     /// A barrier has written back every lock, or its node has taken that on.
-    pub fn pass_barrier(&mut self) {
-        (self.needed_round, self.local_needed_round) = Default::default();
+    pub fn pass_barrier(&mut self, has_seat: bool) {
+        (self.heard, self.local_heard) = Default::default();
+        self.shown = has_seat.then(DirtyRanges::default);
         self.used.clear();
         self.used_publishing.retain(|&lock| self.held.iter().any(|held| held.lock == lock));
     }

@@ -79,7 +79,7 @@ pub(super) struct Token {
     /// Through this clock the lock is known to be written back.
     pub written_back: Clock,
     /// Where the lock's own bytes lie, as far as this node has been shown them.
-    dirty: DirtyRanges,
+    pub dirty: DirtyRanges,
     /// What its holders have heard from other nodes, and what they have heard of bytes that this node has.
     pub past: CausalPast,
     pub local_past: CausalPast,
@@ -132,8 +132,9 @@ impl Token {
     pub fn cost(&self) -> usize {
         let changes = self.state.changes.len() + self.state.changes.page_count() * DIFF_BYTES;
         let lazy = self.state.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
-        let ranges = [&self.dirty, &self.past.published, &self.local_past.published]
-            .map(|it| it.0.capacity() * size_of::<DirtyRange>());
+        let ranges =
+            [&self.past, &self.local_past].into_iter().flat_map(|it| [&it.heard.ranges, &it.published]);
+        let ranges = ranges.chain([&self.dirty]).map(|it| it.0.capacity() * size_of::<DirtyRange>());
         2 * size_of::<(LockId, Self)>() + changes + lazy.chain(ranges).sum::<usize>()
     }
 
@@ -276,8 +277,9 @@ impl Token {
     /// The past that leaves with the token.
     fn take_past(&mut self, lock: LockId, cx: &Context) -> CausalPast {
         let (mut past, local) = (std::mem::take(&mut self.past), std::mem::take(&mut self.local_past));
-        planted::bug!(TokenLeavesOwedRangesBehind => let local = CausalPast { needed_round: local.needed_round, ..CausalPast::default() });
-        past.add(lock, local.needed_round, &local.published, &cx.rounds, &cx.job.limits);
+        planted::bug!(TokenLeavesOwedRangesBehind => let local = CausalPast { heard: local.heard, ..CausalPast::default() });
+        past.add(lock, &local.heard, &local.published, &cx.rounds, &cx.job.limits);
+        past.own_round = past.own_round.max(local.own_round);
         past
     }
 

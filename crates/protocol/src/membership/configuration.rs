@@ -85,7 +85,8 @@ impl View {
     pub fn first(job: &Job) -> Self {
         let members =
             (0..job.slots()).map(|slot| Member { id: NodeId(slot.into()), slot: Slot(slot) }).collect();
-        Self { epoch: Epoch::FIRST, members, chains: Placement::first(job).chains().to_vec() }
+        let chains = Placement::first(job).chains().to_vec();
+        Self { epoch: Epoch::FIRST, members, chains, neighbourhood_bits: job.limits.neighbourhood_bits }
     }
 }
 
@@ -169,7 +170,8 @@ impl Configuration {
     fn begin_epoch(&mut self) {
         let epoch = Epoch(self.view.epoch.0 + 1);
         let members = self.seated().into_iter().map(|id| Member { id, slot: self.job.slot_of(id) }).collect();
-        self.view = View { epoch, members, chains: self.placement.chains_after(&self.view, epoch) };
+        self.view =
+            View { epoch, members, chains: self.placement.chains_after(&self.view, epoch), ..self.view };
     }
 
     /// Takes what the job's formation settled. No view depends on it.

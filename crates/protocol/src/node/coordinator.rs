@@ -64,6 +64,9 @@ pub(crate) struct Coordinator {
     begun: RoundNumber,
     /// The last round that a worker waits for by its number.
     needed: RoundNumber,
+    /// The last that a worker may come to wait for, and the ticks for which the next has been put off.
+    foreseen: RoundNumber,
+    idle_ticks: u32,
     round: Option<Round>,
     next: Waiting,
     arrivals: Arrivals,
@@ -107,7 +110,9 @@ impl Coordinator {
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
             ToCoordinator::Spawns { creator, .. } => registry.knows(creator),
-            ToCoordinator::NeedRound(round) => *round <= self.begun.next().next(),
+            ToCoordinator::NeedRound(round) | ToCoordinator::ForeseeRound(round) => {
+                *round <= self.begun.next().next()
+            }
             ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
             _ => true,
         }
@@ -142,6 +147,7 @@ impl Coordinator {
             ToCoordinator::NeedRound(round) => {
                 self.needed = self.needed.max(round).max(RoundNumber::start_of(cx.view.epoch).next())
             }
+            ToCoordinator::ForeseeRound(round) => self.foreseen = self.foreseen.max(round),
             ToCoordinator::Recovered => {
                 self.recovered += 1;
                 if self.recovered == cx.view.members.len() {
@@ -210,10 +216,20 @@ impl Coordinator {
     }
 
     pub fn wants_tick(&self) -> bool {
-        !self.doomed.is_empty()
+        !self.doomed.is_empty() || self.is_putting_off()
     }
 
-    pub fn handle_tick(&mut self) {
+    /// A round that is only foreseen waits a while, so that it serves more teams and cuts fewer runs of releases short.
+    fn is_putting_off(&self) -> bool {
+        self.foreseen > self.begun && self.needed <= self.begun && self.round.is_none()
+    }
+
+    pub fn handle_tick(&mut self, registry: &Registry, cx: &mut Context) {
+        self.idle_ticks += u32::from(self.is_putting_off());
+        if self.idle_ticks >= cx.job.limits.ticks_between_rounds {
+            self.needed = self.needed.max(self.begun.next());
+            self.advance(registry, cx);
+        }
         self.doomed.values_mut().for_each(|ticks| *ticks += 1);
         let expired = self.doomed.extract_if(.., |_, ticks| *ticks >= PATIENCE_TICKS);
         self.asks.extend(expired.map(|(barrier, _)| Ask::GiveUp(barrier)));
@@ -308,7 +324,7 @@ impl Coordinator {
         if wanted && self.round.is_none() && !registry.ended && !may_have_lost_releases(registry, cx) {
             let waiting = std::mem::take(&mut self.next);
             self.begun = self.begun.next();
-            self.roundless = 0;
+            (self.roundless, self.idle_ticks) = (0, 0);
             let unflushed = if cx.job.run_ahead { members } else { 0 };
             self.round = Some(Round { waiting, unflushed, outstanding: members, floor: Stamp(u64::MAX) });
             let first = if unflushed > 0 { FromCoordinator::Flush } else { self.call_to_write_back(cx) };

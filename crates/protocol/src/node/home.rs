@@ -220,7 +220,9 @@ impl Home {
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.chains.handle_tick(cx);
-        self.coordinator.handle_tick();
+        if self.coordinator.wants_tick() {
+            self.coordinator.handle_tick(&self.chains.store(ShardId::REGISTRY).registry, cx);
+        }
     }
 
     /// Acts on all that has been confirmed or acknowledged.

@@ -35,11 +35,19 @@ pub(crate) struct Rounds {
     /// The last that it knows to be complete, and the last that it has asked for.
     pub over: RoundNumber,
     pub asked: RoundNumber,
+    /// The last that it has said it will need, though nobody waits for it yet.
+    pub foreseen: RoundNumber,
     /// It has deferred a round, or has met a token that tells of one.
     pub were_deferred: bool,
 }
 
 impl Rounds {
+    /// The new coordinator has been asked for nothing.
+    pub fn enter(&mut self, epoch: Epoch) {
+        self.begun = RoundNumber::start_of(epoch);
+        (self.asked, self.foreseen) = Default::default();
+    }
+
     /// The round that is sure to write back all that is saved or has run ahead by now, on any node. The next one may
     /// already have begun elsewhere, but cannot end without this node.
     pub fn covering(&self) -> RoundNumber {
@@ -84,6 +92,20 @@ impl DirtyRanges {
         true
     }
 
+    /// Adds those of `others` that are pending, but for a lock's own: its bytes travel with it, and need no mention.
+    pub(crate) fn add_all(
+        &mut self,
+        others: &Self,
+        except: Option<LockId>,
+        rounds: &Rounds,
+        limits: &Limits,
+    ) {
+        self.forget_clean(rounds);
+        for range in others.pending(rounds).filter(|range| except.is_none() || range.lock != except) {
+            self.add(DirtyRange { round: range.round.min(rounds.covering()), ..range.clone() }, limits);
+        }
+    }
+
     fn join_nearest(&mut self) {
         let gap = |&index: &usize| self.0[index].pages.start.0.saturating_sub(self.0[index - 1].pages.end.0);
         let Some(index) = (1..self.0.len()).min_by_key(gap) else { return };
@@ -120,29 +142,61 @@ impl DirtyRanges {
     }
 }
 
-/// The saved writes that happened before a lock's last release, other than the lock's own.
+/// Saved writes that happened before, and that no barrier has passed on. Whoever hears of them must be shown them by its next barrier.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Heard {
+    /// The round that writes back those which may lie anywhere.
+    pub needed_round: RoundNumber,
+    /// Where the others lie.
+    pub ranges: DirtyRanges,
+}
+
+impl Heard {
+    pub(crate) fn add(&mut self, other: &Self, except: Option<LockId>, rounds: &Rounds, limits: &Limits) {
+        self.needed_round = self.needed_round.max(other.needed_round);
+        if self.needed_round >= rounds.covering() {
+            self.ranges.0.clear();
+        } else {
+            self.ranges.add_all(&other.ranges, except, rounds, limits);
+        }
+    }
+
+    /// Whether some of those writes may not be in their pages yet.
+    pub(crate) fn is_pending(&self, rounds: &Rounds) -> bool {
+        self.needed_round > rounds.over || self.ranges.pending(rounds).next().is_some()
+    }
+}
+
+/// The saved writes that happened before a lock's last release.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CausalPast {
-    /// The round that writes back those which no barrier has passed on. The next holder's barrier must show them.
-    pub needed_round: RoundNumber,
+    /// Those that no barrier has passed on.
+    pub heard: Heard,
     /// Where those lie that a barrier has passed on. The next holder must see them at once.
     pub published: DirtyRanges,
+    /// The round that writes back those of the lock's own bytes which a barrier has passed on. The next holder has
+    /// them, and must pass them on in its turn.
+    pub own_round: RoundNumber,
 }
 
 impl CausalPast {
-    /// Adds to the past of a lock. That lock's own bytes travel with it, so they need no mention.
+    /// Whether it tells of a round that a team has deferred.
+    pub(crate) fn tells_of_deferral(&self) -> bool {
+        !self.published.0.is_empty() || self.own_round > RoundNumber::default()
+    }
+
+    /// Adds to the past of a lock.
     pub(crate) fn add(
         &mut self,
         lock: LockId,
-        needed_round: RoundNumber,
+        heard: &Heard,
         published: &DirtyRanges,
         rounds: &Rounds,
         limits: &Limits,
     ) {
-        self.needed_round = self.needed_round.max(needed_round);
-        self.published.forget_clean(rounds);
-        for range in published.pending(rounds).filter(|range| range.lock != Some(lock)) {
-            self.published.add(range.clone(), limits);
-        }
+        self.heard.add(heard, Some(lock), rounds, limits);
+        self.published.add_all(published, Some(lock), rounds, limits);
+        let own = published.pending(rounds).filter(|range| range.lock == Some(lock));
+        self.own_round = own.map(|range| range.round).fold(self.own_round, RoundNumber::max);
     }
 }

@@ -20,6 +20,8 @@ pub struct View {
     pub members: Vec<Member>,
     /// Each shard's chain. Their number never changes.
     pub chains: Vec<Chain>,
+    /// The job's [limit](super::limits::Limits::neighbourhood_bits) of that name.
+    pub neighbourhood_bits: u8,
 }
 
 /// A living node.
@@ -93,9 +95,10 @@ impl View {
         self.chain(shard).primary_since > since
     }
 
-    /// The shard that keeps a lock.
+    /// The shard that keeps a lock. Locks that lie close together are often taken together, and share their packets
+    /// if they share a home.
     pub fn shard_of_lock(&self, lock: LockId) -> ShardId {
-        self.shard_of(lock.0.0)
+        self.shard_of(lock.0.0 >> self.neighbourhood_bits)
     }
 
     /// The shard that queues a condition variable's waiters.

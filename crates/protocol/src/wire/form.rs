@@ -64,7 +64,9 @@ impl WellFormed for ToLockUser {
 impl WellFormed for CausalPast {
     fn is_well_formed(&self) -> bool {
         let is_sound = |range: &DirtyRange| range.pages.start < range.pages.end;
-        self.published.0.len() <= Limits::USUAL.dirty_ranges && self.published.0.iter().all(is_sound)
+        [&self.heard.ranges.0, &self.published.0]
+            .iter()
+            .all(|ranges| ranges.len() <= Limits::USUAL.dirty_ranges && ranges.iter().all(is_sound))
     }
 }
 

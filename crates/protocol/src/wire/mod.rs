@@ -152,6 +152,8 @@ pub enum ToCoordinator {
     NeedRound(RoundNumber),
     /// A mesh, of which this is the first node, waits for a round that has yet to begin.
     MeshWantsRound(MeshId, crate::NodeId),
+    /// One may come to, so it should be run before long.
+    ForeseeRound(RoundNumber),
 }
 
 /// A worker's arrival at a barrier.

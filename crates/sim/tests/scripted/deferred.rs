@@ -68,6 +68,50 @@ pub fn what_a_seat_has_published_is_seen_through_a_chain_of_other_locks() {
 }
 
 #[test]
+pub fn what_a_seat_has_published_is_seen_through_a_chain_that_begins_with_its_own_lock() {
+    let mut scene = Scene::new(OnFailure::Stop);
+    scene.publish_x();
+    scene.story.reads(3, scene.lock, scene.x);
+    scene.story.reads(6, scene.lock, scene.x);
+    scene.tell(1, 6, 8);
+
+    assert_eq!(scene.story.gets(8, scene.x), 5);
+}
+
+#[test]
+pub fn a_neighbour_that_is_at_its_locks_passes_on_what_a_seat_has_published() {
+    let mut scene = Scene::new(OnFailure::Stop);
+    let (shared, at) = scene.flags[0];
+    scene.story.seat(&[2]);
+    scene.story.meet_with_round(&[2]);
+    scene.story.reads(3, scene.flags[1].0, scene.flags[1].1);
+    scene.story.writes(2, scene.lock, scene.x, 5);
+    scene.story.meet_on_seat(&[2]);
+    scene.story.does(2, async move |t| t.lock(shared).await);
+    let neighbour = scene.story.blocks(3, async move |t| read(&t, shared, at).await);
+    scene.story.does(2, async move |t| t.unlock(shared).await);
+    scene.story.finishes(neighbour);
+    scene.tell(1, 3, 6);
+
+    assert_eq!(scene.story.gets(6, scene.x), 5);
+}
+
+#[test]
+pub fn a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round() {
+    for order in [[4, 5], [5, 4]] {
+        let mut scene = Scene::new(OnFailure::Stop);
+        scene.story.reads(5, scene.flags[1].0, scene.flags[1].1);
+        scene.story.writes(2, scene.lock, scene.x, 5);
+        scene.tell(0, 2, 4);
+        let rounds = scene.story.total(|it| it.rounds);
+        scene.story.meet_on_seat(&order);
+
+        assert_eq!(scene.story.total(|it| it.rounds), rounds);
+        assert_eq!(scene.story.gets(5, scene.x), 5);
+    }
+}
+
+#[test]
 pub fn a_team_sees_what_another_has_published_before_one_member_s_lock() {
     let mut scene = Scene::new(OnFailure::Stop);
     scene.publish_x();

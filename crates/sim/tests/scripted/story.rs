@@ -59,7 +59,7 @@ impl Story {
             failure_timeout: TIMEOUT,
             memory: 1 << 36,
             cache: None,
-            limits: Default::default(),
+            limits: lockclock_protocol::Limits { neighbourhood_bits: 0, ..Default::default() },
         };
         let mut setup = Setup {
             job,

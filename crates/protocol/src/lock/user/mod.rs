@@ -156,7 +156,7 @@ impl LockUser {
         let token = self.token(lock);
         match message {
             ToLockUser::Token { lock_update, keep, past } => {
-                cx.rounds.were_deferred |= !past.published.0.is_empty();
+                cx.rounds.were_deferred |= past.tells_of_deferral();
                 token.past = past;
                 token.handle_token(lock, lock_update, keep, &mut merge, cx)
             }
@@ -299,6 +299,7 @@ impl LockUser {
         if !keep && !token.is_biased {
             token.holder = None;
         }
+        self.note_shown(worker, lock, cx);
         clock
     }
 

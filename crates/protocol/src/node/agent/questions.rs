@@ -170,8 +170,9 @@ impl Agent {
         let members: Vec<WorkerId> = answers.iter().map(|&(worker, _)| worker).collect();
         self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
         for (worker, outcome) in answers {
-            self.locks.pass_barrier(worker);
             let seats = self.barriers.seats_of(worker).to_vec();
+            self.locks.pass_barrier(worker, !seats.is_empty());
+            self.pages.withhold_at_barrier(worker, cx);
             self.resume(worker, outcome, Done { seats, is_double, ..Done::default() }, cx);
         }
     }

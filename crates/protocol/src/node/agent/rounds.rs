@@ -1,7 +1,7 @@
 //! Rounds that a team on a seat has [deferred](crate::types::past), and the requests that must wait for them after all.
 //!
 //! Why it is safe. The pages that a token names as published are *withheld* from its holder, and from every team that the holder
-//! then meets on a seat. They are taken back like stale ones, and granted again only once their round is over. A worker
+//! then meets on a seat. A member that is still at its locks keeps them until its own next barrier, for which it must come to the node. They are taken back like stale ones, and granted again only once their round is over. A worker
 //! waits for all such rounds before it can be heard by any way other than a token.
 
 use super::Agent;
@@ -15,15 +15,32 @@ use crate::wire::request::{Request, WriteBack};
 use lockclock_memory::Page;
 use tracing::debug;
 
+/// A worker has given up pages until this round is over, and will probably want them again.
+fn foresee_round(round: RoundNumber, cx: &mut Context) {
+    if round > cx.rounds.foreseen.max(cx.rounds.asked) {
+        cx.rounds.foreseen = round;
+        cx.tell_coordinator(ToCoordinator::ForeseeRound(round));
+    }
+}
+
 impl Agent {
     /// A worker that has used locks wants to meet its team on a seat.
     pub(super) fn defer_round(&mut self, worker: WorkerId, cx: &mut Context) {
-        let is_deferred = self.locks.defer_round(worker, cx);
+        let lacking = self.locks.defer_round(worker, cx);
+        let is_deferred = lacking.is_some();
         debug!(worker = worker.0, is_deferred, "a worker that has used locks comes to its seat");
+        planted::bug!(HeardPagesKept => let lacking = lacking.filter(|_| false));
+        lacking.inspect(|ranges| self.pages.withhold(worker, ranges, cx));
+        self.pages.withhold_at_barrier(worker, cx);
         let withheld = self.pages.withheld(worker).clone();
+        withheld.round_for(Page(0)..Page::END, &cx.rounds).inspect(|&round| foresee_round(round, cx));
         for member in self.team_of(worker).into_iter().filter(|_| is_deferred) {
             planted::bug!(WithheldOnlyFromTheHolder => continue);
-            self.pages.withhold(member, &withheld, cx);
+            if self.locks.has_used_locks(member) {
+                self.pages.withhold_later(member, &withheld, cx);
+            } else {
+                self.pages.withhold(member, &withheld, cx);
+            }
             // Each must come for the node's time, so that what it writes is stamped later than what it has been shown.
             self.barriers.note_stale_pages(member, cx);
         }

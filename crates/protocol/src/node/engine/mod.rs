@@ -16,7 +16,6 @@ pub use crate::lock::LockStatus;
 use crate::registry::Roster;
 use crate::replication::Startup;
 use crate::types::job::{Ending, Exit, Job};
-use crate::types::past::RoundNumber;
 use crate::types::view::View;
 use crate::wire::request::Request;
 use crate::wire::{
@@ -182,8 +181,7 @@ impl Engine {
         info!(epoch = view.epoch.0, members = view.members.len(), "entering an epoch");
         self.cx.view = view;
         self.cx.piggybacks = Default::default();
-        (self.cx.rounds.begun, self.cx.rounds.asked) =
-            (RoundNumber::start_of(self.cx.view.epoch), RoundNumber(0));
+        self.cx.rounds.enter(self.cx.view.epoch);
         self.cx.unreported_fills = self.cx.has_keepers().then(Vec::new);
         self.parked.clear();
         self.cx.greet_joiners();

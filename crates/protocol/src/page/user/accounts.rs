@@ -48,6 +48,8 @@ pub(super) struct Account {
     pub strides: Strides,
     /// Pages that it may not have until a round is over.
     withheld: DirtyRanges,
+    /// Those that will be withheld from its next barrier on.
+    withheld_later: DirtyRanges,
 }
 
 impl Account {
@@ -159,6 +161,16 @@ impl PageUser {
 
     pub fn withheld(&mut self, worker: WorkerId) -> &DirtyRanges {
         &self.accounts.of(worker).withheld
+    }
+
+    /// A worker has come to a barrier, and must give up what the members that came before it have.
+    pub fn withhold_at_barrier(&mut self, worker: WorkerId, cx: &Context) {
+        let ranges = std::mem::take(&mut self.accounts.of(worker).withheld_later);
+        self.withhold(worker, &ranges, cx);
+    }
+
+    pub fn withhold_later(&mut self, worker: WorkerId, ranges: &DirtyRanges, cx: &Context) {
+        self.accounts.of(worker).withheld_later.add_all(ranges, None, &cx.rounds, &cx.job.limits);
     }
 
     /// These pages may lack saved writes that a worker must see, so it is to give them up as if they were stale.

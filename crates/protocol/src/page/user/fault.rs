@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::Done;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Address, BLOCK_PAGES, Block, Page, PageDiff, PageMap, PageSet, Stamp};
+use lockclock_memory::{Address, Block, Page, PageDiff, PageMap, PageSet, Stamp};
 use std::ops::Range;
 
 /// What a worker needs a page for.
@@ -65,21 +65,23 @@ impl PageUser {
         let stream = self.stream(worker, fault, cx);
         let may_interleave = fault.access() == Access::Write && stream.is_short();
         let trail = may_interleave.then(|| self.trail(worker, fault.page.block(), cx)).flatten();
-        let stream = if trail.is_some() { stream.without_window() } else { stream };
+        let window = match (trail, cx.job.cache) {
+            (Some(_), _) => Some(1),
+            (None, None) => self.bring_next_rows(worker, fault, stream, cx),
+            _ => None,
+        };
+        let stream = window.map_or(stream, |pages| stream.with_window(pages));
         if let Some(trail) = trail {
             self.bring_interleaved(fault.page, trail, cx);
         } else {
             self.bring(fault, stream, cx);
-        }
-        if stream.is_new() && trail.is_none() && cx.job.cache.is_none() {
-            self.bring_next_runs(worker, fault, cx);
         }
         if let Some(pages) = stream.to_expect().filter(|_| cx.job.cache.is_none()) {
             cx.image.expect(pages);
         }
         let cached = self.block(fault.page.block());
         if fault.can_have(cached).contains(fault.page) {
-            let is_lone = stream.is_new() && matches!(fault.need, Need::InSection(_));
+            let is_lone = stream.is_new() && window.is_none() && matches!(fault.need, Need::InSection(_));
             if is_lone && self.glimpse(worker, fault.page, &mut done, cx) {
                 return Some(done);
             }
@@ -154,20 +156,20 @@ impl PageUser {
         }
     }
 
-    /// A run begins at this page. If others began at even distances before it, asks for those that will follow.
-    fn bring_next_runs(&mut self, worker: WorkerId, fault: &Fault, cx: &mut Context) {
-        let Some(stride) = self.accounts.of(worker).strides.note(fault.page) else { return };
-        let granted = |block| {
-            let reader = self.blocks.get(&block).and_then(|cached| cached.find_reader(worker));
-            reader.map_or(PageSet::NONE, |reader| reader.granted)
-        };
-        let width = stride.previous.run_around(BLOCK_PAGES, granted).end.0 - stride.previous.0;
-        for start in stride.next_starts() {
-            for (block, pages) in Block::covering(start..Page(start.0 + width).min(Page::END)) {
-                self.request(block, PageSet::NONE, pages, fault.may_borrow(), cx);
-                self.read_gaps(block, pages, PageSet::NONE, cx);
-            }
+    /// If the fault is in a box of an array, asks for the rows that will follow, and gives the pages left in its own.
+    fn bring_next_rows(
+        &mut self,
+        worker: WorkerId,
+        fault: &Fault,
+        stream: Stream,
+        cx: &mut Context,
+    ) -> Option<u64> {
+        let rows = self.accounts.of(worker).strides.note(fault.page, stream.is_new())?;
+        for (block, pages) in rows.ahead.into_iter().flat_map(Block::covering) {
+            self.request(block, PageSet::NONE, pages, fault.may_borrow(), cx);
+            self.read_gaps(block, pages, PageSet::NONE, cx);
         }
+        Some(rows.rest)
     }
 
     fn grant_stream(

@@ -52,9 +52,9 @@ impl Stream {
         self.length < BLOCK_PAGES / 2
     }
 
-    /// The same stream, for which no page comes but the fault's own.
-    pub fn without_window(self) -> Self {
-        Self { most: 1, ..self }
+    /// The same stream, for which just so many pages come, from the fault's own upwards.
+    pub fn with_window(self, pages: u64) -> Self {
+        Self { is_forward: true, least: pages, most: pages.min(self.most), ..self }
     }
 
     /// The longer the run, the smaller the share of it that is risked on its going on.
