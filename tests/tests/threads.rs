@@ -188,6 +188,14 @@ fn serial_sections_see_in_order_what_was_written_under_other_mutexes() {
 }
 
 #[test]
+fn sections_become_serial_once_work_is_handed_between_mutexes_and_no_wait_then_blocks_others() {
+    let program = Program::new("handover.c");
+    for options in ["", "--workers-per-node 3", "--run-ahead", "--consistency serial"] {
+        program.compare(options, "").success();
+    }
+}
+
+#[test]
 fn programs_cannot_tell_that_their_sections_are_serial() {
     for source in ["locks.c", "queue.c", "rwlock.c", "heap.c", "once_and_keys.c"] {
         Program::new(source).compare_under(&["serial"], "");

@@ -2,6 +2,7 @@
 
 use crate::mutex::{pthread_mutex_lock, pthread_mutex_unlock};
 use crate::patience::deadline;
+use crate::threads::serial;
 use crate::{settle, shared, shared_or_libc, status, synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
 use lockclock::next;
@@ -24,7 +25,9 @@ unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Dead
         status(synchronise_until(Call::Wait { cond: CondId(cond), lock, publishes }, deadline))
     };
     if let Some(mutex) = shared(mutex) {
-        return wait(LockId(mutex), true);
+        let result = wait(LockId(mutex), true);
+        serial::resume(LockId(mutex));
+        return result;
     }
     // A private mutex keeps no other worker out, so the variable's own address stands in as the lock.
     let lock = LockId(cond);
@@ -41,6 +44,7 @@ unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Dead
 }
 
 fn signal(cond: Address, all: bool) -> c_int {
+    serial::before_signal();
     status(synchronise(Call::Signal { cond: CondId(cond), all, publishes: true }))
 }
 

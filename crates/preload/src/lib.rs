@@ -33,8 +33,9 @@ mod threads {
     pub use is_still_private as reach;
 
     pub mod serial {
-        pub fn enter() {}
-        pub use enter as leave;
+        pub fn enter(_: lockclock_protocol::LockId) {}
+        pub fn leave() {}
+        pub use {enter as resume, leave as before_signal};
         pub fn aside<T>(call: crate::Call, make_call: impl FnOnce(crate::Call) -> T) -> T {
             make_call(call)
         }

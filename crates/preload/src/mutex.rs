@@ -44,7 +44,7 @@ fn lock(address: Address, patience: Patience) -> c_int {
         _ => {
             let error = acquire(lock, patience);
             if error == 0 {
-                serial::enter();
+                serial::enter(lock);
             }
             error
         }

@@ -71,9 +71,11 @@ fn an_asynchronous_fortran_unit_stops_the_job() {
 
 /// It writes a word under one mutex and reads it under another.
 #[test]
-fn sort_gives_the_same_bytes_when_its_sections_are_serial() {
+fn sort_gives_the_same_bytes() {
     let script = "seq 270000 | rev > text; sort text > native
-        ./lockclock run --consistency serial -- sort --parallel=4 text > job; cmp native job";
+        for consistency in auto serial; do
+            ./lockclock run --consistency $consistency -- sort --parallel=4 text > job; cmp native job
+        done";
     Sandbox::new().shell(script).finish().success();
 }
 

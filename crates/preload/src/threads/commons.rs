@@ -36,7 +36,6 @@ pub enum Place {
     Fences,
     /// Only a lock.
     Loading,
-    /// Only a lock.
     Turn,
 }
 

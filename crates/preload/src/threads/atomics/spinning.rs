@@ -6,7 +6,7 @@
 //! published. If the loop goes on for long, the user is told where it is.
 
 use super::{kept, refresh, sites};
-use crate::threads::{Solo, commons, heap, image, in_program, is_alone, me, trap};
+use crate::threads::{Solo, commons, heap, image, in_program, is_alone, me, serial, trap};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
@@ -129,6 +129,9 @@ extern "C" fn tick(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
     }
     kept::tick();
     if WATCH.with(|watch| watch.has_seen(state_of(context))) {
+        if serial::holds_others_up() {
+            serial::resting(|| ());
+        }
         pass_on_stores();
         refresh();
         IS_POLLING.store(true, Relaxed);

@@ -25,13 +25,43 @@ const WAITS: [i64; 10] = [
     SYS_rt_sigsuspend,
     SYS_pause,
 ];
+const SLEEPS: [i64; 13] = [
+    SYS_nanosleep,
+    SYS_clock_nanosleep,
+    SYS_sched_yield,
+    SYS_futex,
+    SYS_wait4,
+    SYS_waitid,
+    SYS_flock,
+    SYS_semop,
+    SYS_semtimedop,
+    SYS_msgrcv,
+    SYS_msgsnd,
+    SYS_mq_timedreceive,
+    SYS_mq_timedsend,
+];
+
+/// `None` unless the descriptor is open in this worker.
+fn kind_of(descriptor: c_int) -> Option<FileType> {
+    // SAFETY: asking about a descriptor that is closed only fails.
+    let status = move || fstat(unsafe { BorrowedFd::borrow_raw(descriptor) });
+    Some(FileType::from_raw_mode(runtime::on_private_stack(status).ok()?.st_mode))
+}
 
 /// Whether another thread could be waiting at the other end.
 pub fn is_channel(descriptor: c_int) -> bool {
-    // SAFETY: asking about a descriptor that is closed only fails.
-    let status = move || fstat(unsafe { BorrowedFd::borrow_raw(descriptor) });
-    let kind = || runtime::on_private_stack(status).map(|status| FileType::from_raw_mode(status.st_mode));
-    descriptor > STDERR_FILENO && matches!(kind(), Ok(FileType::Fifo | FileType::Socket | FileType::Unknown))
+    descriptor > STDERR_FILENO
+        && matches!(kind_of(descriptor), Some(FileType::Fifo | FileType::Socket | FileType::Unknown))
+}
+
+/// Whether a call could last for as long as another thread, or the user, does nothing.
+pub fn may_wait(call: SystemCall) -> bool {
+    let (descriptor, command) = (call.arguments[0] as c_int, call.arguments[1] as c_int);
+    let is = |kinds: &[i64]| kinds.contains(&call.number);
+    let is_no_file = || descriptor >= 0 && kind_of(descriptor) != Some(FileType::RegularFile);
+    let is_transfer = is(&READS) || is(&TELLS) && descriptor > STDERR_FILENO;
+    let locks_file = call.number == SYS_fcntl && [F_SETLKW, F_OFD_SETLKW].contains(&command);
+    is(&WAITS) || is(&SLEEPS) || locks_file || is_transfer && is_no_file()
 }
 
 /// To be told of a call that is made here. True if it must be followed by [`refresh`].

@@ -22,7 +22,7 @@ use super::atomics::spinning;
 use super::libraries::loader;
 use super::restart::{files, rank};
 use super::signals::{self, Signals};
-use super::{atomics, children, image, mappings, output, stop, streams};
+use super::{atomics, children, image, mappings, output, serial, stop, streams};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, c_void, ucontext_t};
 use lockclock::runtime;
 use opens::Opens;
@@ -208,6 +208,18 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         if !only_allocates(call) {
             streams::send_held_back();
         }
+        if serial::holds_others_up() && channels::may_wait(call) {
+            let make =
+                || make_for_program(call, signature).unwrap_or_else(|| pointers::make(call, signature));
+            return Some(serial::resting(make));
+        }
+        make_for_program(call, signature)
+    }
+}
+
+unsafe fn make_for_program(call: SystemCall, signature: Signature) -> Emulated {
+    // SAFETY: the caller's pointers are good.
+    unsafe {
         emulate(call)
             .or_else(|| forward::if_foreign(call, signature))
             .or_else(|| descriptors::guard(call))
