@@ -40,10 +40,11 @@ const NEED_RESTARTS: [Bug; 8] = [
 const NEED_HALOS: [Bug; 3] = [Bug::KeeperOnSameMachine, Bug::KeptPagesLeftWithOneCopy, Bug::SparesNotKept];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 21] = [
+const LEFT_TO_STORIES: [Bug; 22] = [
     Bug::BiasHidesStalePages,
     Bug::DeferredRoundLostWithItsEpoch,
     Bug::FlushMissesPostedReleases,
+    Bug::GivenUpPagesForgotten,
     Bug::HeardPagesKept,
     Bug::HeardRangesNotPassedOn,
     Bug::HeardWritesIgnored,
