@@ -47,6 +47,11 @@ pub trait Image {
         self.page(page)
     }
 
+    /// Whether such a page has just these bytes.
+    fn has(&mut self, page: Page, bytes: &PageBytes) -> bool {
+        self.busy_page(page) == *bytes
+    }
+
     /// Copies some of a block's pages out, in order, into a buffer that is kept from one use to the next.
     fn gather<'a>(
         &mut self,

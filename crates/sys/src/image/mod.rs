@@ -2,7 +2,7 @@
 //!
 //! Workers map its pages where the program expects them (`pages`). The runtime and the node mostly copy in and out
 //! with system calls, which cost them no page tables and allocate nothing for a page that is only read. The few
-//! pages that section after section works on go through `windows` instead.
+//! pages that section after section works on, or that barrier after barrier compares, go through `windows` instead.
 
 mod prefault;
 mod windows;
@@ -102,6 +102,14 @@ impl Image for ImageFile {
         let Some(start) = self.windows.if_frequent(&self.file, page.start()) else { return self.page(page) };
         // SAFETY: the window holds the page, and any bits are valid bytes.
         unsafe { start.cast::<PageBytes>().read() }
+    }
+
+    fn has(&mut self, page: Page, bytes: &PageBytes) -> bool {
+        let Some(start) = self.windows.if_frequent(&self.file, page.start()) else {
+            return self.page(page) == *bytes;
+        };
+        // SAFETY: the window holds the page.
+        unsafe { libc::memcmp(start.cast(), bytes.as_ptr().cast(), PAGE_SIZE) == 0 }
     }
 
     fn store(&mut self, page: Page, diff: &PageDiff) {

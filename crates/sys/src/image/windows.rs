@@ -13,7 +13,7 @@ use std::ptr::{NonNull, null_mut};
 /// Bytes of the file that are mapped together.
 const WINDOW_BYTES: u64 = 256 << 10;
 /// With so many windows, all are closed.
-const MAX_WINDOWS: usize = 512;
+const MAX_WINDOWS: usize = 2048;
 /// Parts without a window whose uses are being counted, and the uses that earn one.
 const CANDIDATES: usize = 64;
 const FREQUENT: u8 = 8;

@@ -29,8 +29,8 @@ pub(super) struct Account {
     pub watched: BTreeSet<Block>,
     /// Those that its last found costly, of which it has yet to be told.
     pub costly: Vec<Block>,
-    /// Counts its publications, round and round.
-    pub publications: u8,
+    /// How many publications it has made.
+    pub publications: u64,
     /// The blocks in which it may have stale pages, so that an acquire need not visit the others.
     outdated: Vec<Block>,
     /// Some were evicted, so they should go without waiting for an acquire.

@@ -59,6 +59,10 @@ pub(super) struct Reader {
     /// The pages found changed in its last so many publications.
     pub changed: PageSet,
     pub publications: u8,
+    /// The pages compared for it since some had changed, or it was last told that the block is costly.
+    spent: usize,
+    /// The last of its publications that looked at this block.
+    compared_in: Option<u64>,
 }
 
 impl Reader {
@@ -75,7 +79,23 @@ impl Reader {
             long_writable: none,
             changed: none,
             publications: 0,
+            spent: 0,
+            compared_in: None,
         }
+    }
+
+    /// Counts a comparison, and tells whether those in vain have come to `limit`, which closing the block would have cost.
+    /// Those that were skipped count too, so that a block which is seldom written goes on being closed at once.
+    pub fn spend(&mut self, pages: usize, publication: u64, limit: usize) -> bool {
+        let since = self.compared_in.replace(publication).map_or(1, |last| publication - last);
+        let spent = self.spent + pages * limit.min(since as usize);
+        self.spent = if spent >= limit { 0 } else { spent };
+        spent >= limit
+    }
+
+    pub fn note_changed(&mut self, pages: PageSet) {
+        self.changed |= pages;
+        self.spent *= usize::from((pages & self.writable).is_empty());
     }
 
     pub fn has_any(&self) -> bool {

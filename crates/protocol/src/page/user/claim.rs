@@ -170,7 +170,7 @@ impl PageUser {
         let is_quiet = !self.in_flight.is_updating(block);
         let pages =
             if is_quiet { transfer.pages & cached.loans.lent_to(transfer.heir) } else { PageSet::NONE };
-        let given = pages & !cached.loans.changed(block, pages, &mut self.buffer, cx);
+        let given = pages & !cached.loans.changed(pages, cx);
         for page in block.pages(given & cached.writers()) {
             planted::bug!(YieldForgetsItsWriters => continue);
             let twin = cached.loans.twin(page).copied().unwrap_or_else(|| cx.image.page(page));

@@ -88,16 +88,9 @@ impl Loans {
     }
 
     /// Those of these pages that are no longer what their borrowers have.
-    pub fn changed(
-        &self,
-        block: Block,
-        pages: PageSet,
-        buffer: &mut Vec<PageBytes>,
-        cx: &mut Context,
-    ) -> PageSet {
-        let pages = pages & self.twinned();
-        let compared = block.pages(pages).zip(cx.image.gather(block, pages, buffer));
-        compared.filter(|(page, now)| *self.twins[page] != **now).map(|(page, _)| page).collect()
+    pub fn changed(&self, pages: PageSet, cx: &mut Context) -> PageSet {
+        let twins = self.twins.iter().filter(|&(&page, _)| pages.contains(page));
+        twins.filter(|&(&page, twin)| !cx.image.has(page, twin)).map(|(&page, _)| page).collect()
     }
 
     fn add(&mut self, node: NodeId, pages: PageSet, subscribed: PageSet) -> &mut Borrower {
@@ -216,10 +209,9 @@ impl PageUser {
             return;
         }
         cx.counters.pages_compared += pages.len() as u64;
-        let (loans, now) = (&mut cached.loans, cx.image.gather(block, pages, &mut self.buffer));
-        let compared = || block.pages(pages).zip(now);
-        let changed: PageSet =
-            compared().filter(|(page, now)| *loans.twins[page] != **now).map(|(page, _)| page).collect();
+        let (changed, loans) = (cached.loans.changed(pages, cx), &mut cached.loans);
+        let now = cx.image.gather(block, changed, &mut self.buffer);
+        let compared = || block.pages(changed).zip(now);
         let written = changed | (loans.reopened & pages);
         loans.reopened &= !pages;
         let mut updates = Vec::new();
@@ -240,10 +232,10 @@ impl PageUser {
             borrower.pages &= !stale;
             updates.push((borrower.node, contents, stale, kept));
         }
-        for (page, now) in compared().filter(|&(page, _)| changed.contains(page)) {
+        for (page, now) in compared() {
             loans.twins.entry(page).and_modify(|twin| twin.copy_from_slice(now));
         }
-        cached.readers.iter_mut().for_each(|reader| reader.changed |= changed);
+        cached.readers.iter_mut().for_each(|reader| reader.note_changed(changed));
         cached.loans.keep_twins(!pages | cached.writers());
         for (node, contents, stale, kept) in updates {
             cx.counters.published_bytes += contents.len() as u64;

@@ -245,15 +245,15 @@ impl PageUser {
         let cached = self.blocks.entry(block).or_default();
         let (pages, stamp) = (pages & cached.imaged, cx.next_stamp());
         let mut changed = PageSet::NONE;
-        for (page, now) in block.pages(pages).zip(cx.image.gather(block, pages, &mut self.buffer)) {
-            let diff = PageDiff::diff(&cached.twin(page), now, stamp);
+        for page in block.pages(pages) {
+            let diff = PageDiff::diff(&cached.twin(page), &cx.image.busy_page(page), stamp);
             if !diff.is_empty() {
                 cached.change_twin(page, |bytes| _ = bytes.merge(&diff), cx);
                 self.unpublished.add(page, diff);
                 changed |= PageSet::of(page);
             }
         }
-        cached.readers.iter_mut().for_each(|reader| reader.changed |= changed);
+        cached.readers.iter_mut().for_each(|reader| reader.note_changed(changed));
         changed
     }
 

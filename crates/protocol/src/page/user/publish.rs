@@ -17,6 +17,9 @@ use lockclock_memory::{Block, Changes, Page, PageSet, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+/// A homed page's twin must be put together first, so comparing it takes as long as so many lent pages.
+const HOMED_COST: usize = 4;
+
 /// What a worker publishes for.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Occasion {
@@ -144,8 +147,8 @@ impl PageUser {
         cx: &Context,
     ) {
         let account = self.accounts.of(worker);
-        account.publications = (account.publications + 1) % cx.job.limits.skips_per_comparison;
-        if account.publications == 0 {
+        account.publications += 1;
+        if account.publications.is_multiple_of(cx.job.limits.skips_per_comparison.into()) {
             let skipped: Vec<_> = account.watched.difference(compared).copied().collect();
             skipped.into_iter().for_each(|block| self.close_idle(worker, occasion, block, cx));
         }
@@ -159,14 +162,14 @@ impl PageUser {
         block: Block,
         cx: &mut Context,
     ) {
-        let loose = self.loose.remove(&block);
+        let (loose, publication) = (self.loose.remove(&block), self.accounts.of(worker).publications);
         let cached = self.block(block);
         let members = cached.readers.iter().filter(|reader| team.contains(&reader.worker));
         let pages = members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring);
         let abandoned = loose.map_or(PageSet::NONE, |loose| loose | !cached.writers());
-        // Each further run of pages is read by itself, which takes as long as two more pages.
-        let compared = pages & cached.exposed();
-        if compared.len() + 2 * compared.run_count().saturating_sub(1) >= cx.job.limits.costly_pages {
+        let cost = (pages & cached.loans.lent()).len() + HOMED_COST * (pages & cached.imaged).len();
+        let reader = cached.readers.iter_mut().find(|reader| reader.worker == worker);
+        if reader.is_some_and(|reader| reader.spend(cost, publication, cx.job.limits.costly_pages)) {
             self.accounts.of(worker).costly.push(block);
         }
         self.update_borrowers(block, pages | abandoned, cx);
