@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 /// The most barriers from one rewrite to the next: a step may have two, and two buffers may take turns.
 pub(super) const LONGEST_GAP: usize = 4;
 
-/// What one worker has published for each of its last few barriers, the latest first.
+/// What one worker has rewritten for each of its last few barriers, the latest first.
 #[derive(Default)]
 pub(super) struct Streaks(VecDeque<FxHashMap<Block, PageSet>>);
 
@@ -20,13 +20,18 @@ impl Streaks {
         self.0.truncate(2 * LONGEST_GAP + 1);
     }
 
-    /// Notes pages that are published for the latest barrier. Gives those that now have been for three barriers,
+    /// The rewrites of these pages so far are not to count.
+    pub fn interrupt(&mut self, block: Block, pages: PageSet) {
+        self.0.iter_mut().filter_map(|rewritten| rewritten.get_mut(&block)).for_each(|of| *of &= !pages);
+    }
+
+    /// Notes pages that are rewritten for the latest barrier. Gives those that now have been for three barriers,
     /// with no long gap between them.
     pub fn note(&mut self, block: Block, pages: PageSet) -> PageSet {
         if let Some(latest) = self.0.front_mut().filter(|_| !pages.is_empty()) {
             *latest.entry(block).or_default() |= pages;
         }
-        let of = |published: &FxHashMap<Block, PageSet>| published.get(&block).copied().unwrap_or_default();
+        let of = |rewritten: &FxHashMap<Block, PageSet>| rewritten.get(&block).copied().unwrap_or_default();
         let before = |age: usize| self.0.iter().map(of).zip(0..).skip(age + 1).take(LONGEST_GAP);
         let twice = before(0).flat_map(|(second, age)| before(age).map(move |(first, _)| first & second));
         pages & twice.fold(PageSet::NONE, |all, pages| all | pages)
