@@ -43,9 +43,6 @@ impl Worker {
         if needs_copy {
             let is_section_store = access == Access::Write && self.writes.in_section();
             self.copies.note_fault(self.writes.in_section());
-            if self.is_densely_written(page.block()) {
-                self.mappings.unmap(page.block(), PageSet::ALL, memory);
-            }
             let count = if is_section_store { self.copies.write_ahead(page) } else { 1 };
             page.block().pages(PageSet::run(page, count)).for_each(|page| self.copy(page, access, memory));
             if is_section_store {
@@ -87,15 +84,6 @@ impl Worker {
             || memory.unshareable().any(|unshareable| unshareable == page)
             || access == Access::Write && is_between_sections()
             || self.writes.in_section() && (access == Access::Write || may_write())
-            || self.is_densely_written(page.block())
-    }
-
-    /// Whether a large section keeps storing to this block. To map its other pages, and then to replace them one by
-    /// one, would cost more than to copy them for a load.
-    fn is_densely_written(&self, block: Block) -> bool {
-        self.writes.in_section()
-            && self.copies.len() >= self.limits.copies_for_loads
-            && self.copies.in_block(block).len() >= 3
     }
 
     /// Makes a page a private copy, if the worker may read it.

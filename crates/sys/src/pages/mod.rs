@@ -156,9 +156,8 @@ impl Pages {
         let pages = page..page.next();
         if self.runs.of_image(page.block()).contains(page) {
             // SAFETY: the caller's promise, and the page is absent.
-            let run = page.run_around(64, |block| self.runs.hidden(block));
-            unsafe { self.make_absent(&run, MapFlags::FIXED) }.expect("cannot replace a shared page");
-            self.runs.set(run, Kind::Replaced);
+            unsafe { self.make_absent(&pages, MapFlags::FIXED) }.expect("cannot replace a shared page");
+            self.runs.set(pages.clone(), Kind::Replaced);
         }
         if let Some(userfault) = &self.userfault {
             return userfault.install(page, bytes).expect("cannot copy a shared page; is memory exhausted?");

@@ -55,11 +55,6 @@ impl Runs {
         PageSet(self.block(block)[2])
     }
 
-    pub fn hidden(&self, block: Block) -> PageSet {
-        let [a, b, c] = self.block(block);
-        PageSet(c & !a & !b)
-    }
-
     pub fn set(&mut self, pages: Range<Page>, kind: Kind) {
         for (block, PageSet(mask)) in Block::covering(pages) {
             let [before, old, after] =
