@@ -3,6 +3,7 @@
 //! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
 //! when it matters: when its holder locks it again.
 
+use crate::owners::kind_of;
 use crate::patience::{Patience, waits};
 use crate::threads::{serial, solitude::holds};
 use crate::{settle, shared_or_libc, status, synchronise, synchronise_until, threads};
@@ -15,9 +16,7 @@ use lockclock_protocol::call::Call;
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-/// Where glibc keeps a mutex's type, and so where its static initialisers put it.
-const KIND_OFFSET: usize = 16;
-/// The bits there that give the type.
+/// The bits of a mutex's kind that give its type.
 const TYPE_MASK: c_int = 3;
 /// The bit that glibc sets there when `PTHREAD_MUTEX_NORMAL` was asked for, and is not just the default.
 const EXPLICITLY_NORMAL: c_int = 512;
@@ -102,10 +101,6 @@ fn unlock(lock: LockId) -> c_int {
 
 fn with_depths<T>(work: impl FnOnce(&mut BTreeMap<LockId, u32>) -> T) -> T {
     runtime::privately(move || work(&mut DEPTHS.lock().expect("never poisoned")))
-}
-
-pub(crate) fn kind_of(mutex: *mut pthread_mutex_t) -> *mut c_int {
-    mutex.wrapping_byte_add(KIND_OFFSET).cast()
 }
 
 #[unsafe(no_mangle)]

@@ -3,10 +3,11 @@
 //! A thread that is brought back from a checkpoint has another id, and libc would not let it unlock those. So no
 //! checkpoint is taken meanwhile.
 
-use crate::mutex::kind_of;
 use libc::{c_int, pthread_mutex_t, pthread_rwlock_t, sem_t};
 use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering::Relaxed, Ordering::SeqCst};
 
+/// Where glibc keeps a mutex's type, and so where its static initialisers put it.
+const KIND_OFFSET: usize = 16;
 /// The bits of a mutex's kind that are all zero in one that does not look at its holder.
 const PARTICULAR: c_int = 0x7F;
 
@@ -35,6 +36,10 @@ impl Lock for pthread_mutex_t {
         // SAFETY: the caller's promise.
         unsafe { kind_of(mutex).read() & PARTICULAR != 0 }
     }
+}
+
+pub(crate) fn kind_of(mutex: *mut pthread_mutex_t) -> *mut c_int {
+    mutex.wrapping_byte_add(KIND_OFFSET).cast()
 }
 
 pub(crate) fn start_counting() {

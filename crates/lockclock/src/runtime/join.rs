@@ -1,16 +1,14 @@
 //! How a process becomes a worker: at its first call, it takes up the line that its node left for it.
 
-use super::driver::Driver;
+use super::driver::{Driver, take_line};
 use super::fatal::fatal;
 use super::inside::privately;
 use super::memory::SharedMemory;
 use super::state::{RUNTIME, Runtime, disown};
 use super::{exit, fault, signals};
-use lockclock_protocol::job::Welcome;
-use lockclock_sys::channel::{LINE_VARIABLE, Line};
-use lockclock_sys::image::ImageFile;
+use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::stack::Stack;
-use rustix::process::{Signal, getpid, set_parent_process_death_signal};
+use rustix::process::getpid;
 use std::io;
 use std::sync::Mutex;
 
@@ -27,22 +25,6 @@ fn join() -> Runtime {
         fatal(format_args!("start this program with `lockclock run --ranks N -- {}`", program.display()));
     };
     set_up(&description).unwrap_or_else(|error| fatal(format_args!("cannot join the job: {error}")))
-}
-
-/// Takes up a line, and waits for the node's first word on it.
-pub(super) fn take_line(description: &str) -> io::Result<(Line, ImageFile, Welcome)> {
-    // SAFETY: the node left those descriptors for this, and it happens once.
-    let (mut line, image) = unsafe { Line::inherit(description) }?;
-    // The node has asked the same for its own child, but that may be a script which started us.
-    set_parent_process_death_signal(Some(Signal::KILL))?;
-    let welcome: Welcome = loop {
-        let ticket = line.news().ticket();
-        match line.receive().map_err(io::Error::other)? {
-            Some(welcome) => break welcome,
-            None => ticket.wait(None),
-        }
-    };
-    Ok((line, image, welcome))
 }
 
 fn set_up(description: &str) -> io::Result<Runtime> {

@@ -5,30 +5,6 @@ use super::state::{on_private_stack, runtime, with_driver};
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_sys::futex::Deadline;
-use std::collections::VecDeque;
-
-/// Mail that has been taken from the line. Whichever thread has the driver may put it here.
-#[derive(Default)]
-pub(super) struct Mailbox {
-    requests: VecDeque<(Peer, Mail)>,
-    /// The worker that was last sent a request, and its response once that has come.
-    awaited: Option<(WorkerId, Option<Mail>)>,
-}
-
-impl Mailbox {
-    pub fn put(&mut self, from: Peer, mail: Mail) {
-        match mail {
-            Mail::Request(_) => return self.requests.push_back((from, mail)),
-            Mail::Gone => self.requests.push_back((from, Mail::Gone)),
-            Mail::Response(_) => {}
-        }
-        if let Some((worker, response @ None)) = &mut self.awaited
-            && *worker == from.worker
-        {
-            *response = Some(mail);
-        }
-    }
-}
 
 /// Sends mail, and sleeps until all of it is on the line.
 pub fn send(to: Peer, mail: Mail) {

@@ -1,18 +1,13 @@
-//! Standing still for a checkpoint, and joining a new job as the same worker.
+//! Standing still for a checkpoint.
 //!
 //! A pause begins between calls, or where the program's one call is about to look for its answer. No ticket for a sleep
 //! is held there, so nothing refers to the line or to the image, and both can be replaced.
 
-use super::calls;
-use super::fatal::fatal;
 use super::inside::inside;
-use super::state::{runtime, with_driver};
-use lockclock_protocol::call::Call;
-use lockclock_protocol::worker::Redo;
+use super::state::{on_private_stack, runtime, with_driver};
 use lockclock_sys::futex::Deadline;
 use lockclock_sys::warden::{Standing, Tally};
 use std::cell::Cell;
-use std::ops::Range;
 use std::os::fd::RawFd;
 use std::sync::OnceLock;
 use std::sync::atomic::{Ordering::SeqCst, compiler_fence};
@@ -83,42 +78,10 @@ pub fn settle() -> Standing {
 
 /// What the worker has done, for when it leaves.
 pub fn tally() -> Tally {
-    super::on_private_stack(|| with_driver(|driver| driver.tally()))
+    on_private_stack(|| with_driver(|driver| driver.tally()))
 }
 
 /// The descriptor by which the node is woken.
 pub fn bell() -> RawFd {
     with_driver(|driver| driver.bell())
-}
-
-/// Runs `wait`, which is given the shared ranges, while no thread can use the line. The worker must have [`settle`]d.
-///
-/// If the process is a copy by the time that `wait` returns, that must give the description of its new line. The worker
-/// then joins that job, and takes its locks and makes its unsent writes again. After `await_others`, it is back in the
-/// call that it was blocked in.
-pub fn freeze(wait: impl FnOnce(Vec<Range<usize>>) -> Option<String>, await_others: impl FnOnce()) {
-    let resumption = with_driver(|driver| {
-        let (resumption, ranges) = driver.prepare();
-        let line = wait(ranges)?;
-        if let Err(error) = driver.rejoin(&line) {
-            fatal(format_args!("cannot join the job again: {error}"));
-        }
-        Some(resumption)
-    });
-    let Some(resumption) = resumption else { return };
-    resumption.logic.steps.iter().for_each(redo);
-    await_others();
-    with_driver(|driver| driver.resume(resumption));
-}
-
-fn redo(step: &Redo) {
-    match step {
-        &Redo::Lock(lock) => _ = calls::make(Call::Lock(lock), None).expect("no other worker held it"),
-        Redo::Store(page, diff) => diff.runs().for_each(|(offset, bytes)| {
-            // SAFETY: the program stored these bytes there, and the page faults in as it did then.
-            unsafe {
-                (page.start().0 as *mut u8).add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
-            }
-        }),
-    }
 }

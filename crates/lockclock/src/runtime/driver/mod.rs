@@ -4,10 +4,12 @@
 //! finishes the first call on its owner's behalf, and leaves the outcome to be picked up. A join is given up
 //! for that, and made again by its owner; any other wait must end by itself.
 
+mod mailbox;
 mod rejoin;
 
+pub use rejoin::take_line;
+
 use super::fatal::warn;
-use super::mail::Mailbox;
 use super::marks::Marks;
 use super::memory::SharedMemory;
 use super::{inside, site};
@@ -21,6 +23,7 @@ use lockclock_sys::channel::{Garbled, Hints, Line, State};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
 use lockclock_sys::warden::BarrierName;
+use mailbox::Mailbox;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 

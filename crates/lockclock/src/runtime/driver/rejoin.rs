@@ -1,13 +1,15 @@
-//! The driver's part in a [pause](crate::runtime::pause).
+//! Taking up a line, at first or after a [pause](crate::runtime::pause), and the driver's other parts in that.
 
 use super::{Driver, Turn, or_abort};
-use crate::runtime::join::take_line;
-use crate::runtime::state::runtime;
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Welcome;
 use lockclock_protocol::restart::barrier_of;
 use lockclock_protocol::worker::{self, Stance};
+use lockclock_sys::channel::Line;
 use lockclock_sys::futex::Deadline;
+use lockclock_sys::image::ImageFile;
 use lockclock_sys::warden::{Standing, Tally};
+use rustix::process::{Signal, set_parent_process_death_signal};
 use std::io;
 use std::ops::Range;
 use std::os::fd::RawFd;
@@ -17,6 +19,22 @@ pub struct Resumption {
     pub logic: worker::Resumption,
     /// With the number by which its caller awaits the outcome.
     blocked: Option<(u64, Call, Option<Deadline>)>,
+}
+
+/// Takes up a line, and waits for the node's first word on it.
+pub fn take_line(description: &str) -> io::Result<(Line, ImageFile, Welcome)> {
+    // SAFETY: the node left those descriptors for this, and it happens once.
+    let (mut line, image) = unsafe { Line::inherit(description) }?;
+    // The node has asked the same for its own child, but that may be a script which started us.
+    set_parent_process_death_signal(Some(Signal::KILL))?;
+    let welcome: Welcome = loop {
+        let ticket = line.news().ticket();
+        match line.receive().map_err(io::Error::other)? {
+            Some(welcome) => break welcome,
+            None => ticket.wait(None),
+        }
+    };
+    Ok((line, image, welcome))
 }
 
 impl Driver {
@@ -53,12 +71,10 @@ impl Driver {
         (Resumption { logic, blocked }, ranges)
     }
 
-    /// In a copy of the process: becomes a new worker, on the line of this description.
-    pub fn rejoin(&mut self, description: &str) -> io::Result<()> {
-        let (line, image, welcome) = take_line(description)?;
-        runtime().move_to(&line);
+    /// In a copy of the process: becomes a new worker, on a line that it has taken up.
+    pub fn rejoin(&mut self, line: Line, image: ImageFile, welcome: &Welcome) -> io::Result<()> {
         let memory = self.memory.remake(image)?;
-        let mut new = Self::new(&welcome, line, memory);
+        let mut new = Self::new(welcome, line, memory);
         (new.begun, new.finished) = (self.begun, std::mem::take(&mut self.finished));
         // Its descriptors and mappings were those of another process.
         std::mem::forget(std::mem::replace(self, new));

@@ -191,7 +191,7 @@ fn prepare(blocked: Signals) {
         (!is_copy).then(threads::release);
         is_copy.then(|| come_back(&surroundings, &descriptors))
     };
-    pause::freeze(wait, || {
+    runtime::freeze(wait, || {
         signals::note_moved();
         remote::forget_nodes();
         super::atomics::spinning::restart();

@@ -1,0 +1,27 @@
+//! Mail that has been taken from the line. Whichever thread has the driver may put it here.
+
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::wire::{Mail, Peer};
+use std::collections::VecDeque;
+
+#[derive(Default)]
+pub struct Mailbox {
+    pub requests: VecDeque<(Peer, Mail)>,
+    /// The worker that was last sent a request, and its response once that has come.
+    pub awaited: Option<(WorkerId, Option<Mail>)>,
+}
+
+impl Mailbox {
+    pub fn put(&mut self, from: Peer, mail: Mail) {
+        match mail {
+            Mail::Request(_) => return self.requests.push_back((from, mail)),
+            Mail::Gone => self.requests.push_back((from, Mail::Gone)),
+            Mail::Response(_) => {}
+        }
+        if let Some((worker, response @ None)) = &mut self.awaited
+            && *worker == from.worker
+        {
+            *response = Some(mail);
+        }
+    }
+}
