@@ -154,17 +154,14 @@ impl Storm {
                 status: None,
             };
             let struck = job.weather(left, gap)?;
-            let in_doubt = job
-                .logs()
-                .split(DOUBT)
-                .skip(1)
-                .filter_map(|it| it.split(' ').next()?.parse::<usize>().ok())
-                .sum();
+            let logs = job.logs();
+            let in_doubt =
+                logs.split(DOUBT).skip(1).filter_map(|it| it.split(' ').next()?.parse::<usize>().ok()).sum();
             let (status, restarts) = (job.status, job.restarts());
             drop(job);
             let remains = Remains::gather(status, &folder)?;
             if let Some(difference) = remains.difference(&native, in_doubt) {
-                println!("{difference}\nFAILED");
+                println!("{logs}{difference}\nFAILED");
                 return Ok(false);
             }
             let twice = remains.output.len() - native.output.len();
