@@ -160,12 +160,12 @@ impl<'a> Daemon<'a> {
     fn wait(&mut self, poll: &mut Poll, events: &mut Events) -> io::Result<()> {
         let limit =
             if now() < self.stepped + LONG_SPIN || self.workers.leave_plenty() { LONG_SPIN } else { SPIN };
-        let has_input = || {
-            let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
-            polled && !(events.is_empty() && self.workers.are_quiet())
-        };
         let may_spin =
             self.workers.leave_room() && !self.workers.fill_the_cores() && self.network.due().is_none();
+        let has_input = || {
+            let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
+            self.network.look() || polled && !(events.is_empty() && self.workers.are_quiet())
+        };
         let came = match may_spin {
             // No core is idle then, so a node that slept would be woken on the core of the node that woke it.
             true if self.workers.take_turns() => self.spinner.take_turns(LONG_SPIN, has_input),
@@ -175,6 +175,7 @@ impl<'a> Daemon<'a> {
         if came {
             return Ok(());
         }
+        self.network.watch()?;
         // After a stop, the wait is interrupted. What has arrived must be seen before any timeout.
         loop {
             match poll.poll(events, self.sleep()) {

@@ -112,6 +112,9 @@ pub struct Network {
     /// Those that it falls to this node to greet unasked: the half of all slots that follow its own.
     to_meet: Vec<Slot>,
     packet_limit: usize,
+    registry: Registry,
+    /// Whether the poll announces datagrams.
+    is_watched: bool,
     datagrams_ready: bool,
     listener_ready: bool,
     refused: u64,
@@ -125,7 +128,6 @@ impl Network {
         let machines = addresses.iter().step_by(plan.job.nodes_per_host.into());
         let mtu = plan.mtu.or_else(|| machines.map(|&peer| route_mtu(peer).unwrap_or(COMMON_MTU)).min());
         let udp = Udp::bind(local, addresses)?;
-        registry.register(&mut SourceFd(&udp.fd()), Source::Datagrams.into(), Interest::READABLE)?;
         let peer = |&address| Peer {
             address,
             contact: Contact::Silent,
@@ -142,6 +144,8 @@ impl Network {
             peers: addresses.iter().map(peer).collect(),
             to_meet: (0..slots).cycle().skip(me.index() + 1).take(usize::from(slots / 2)).map(Slot).collect(),
             packet_limit: mtu.unwrap_or(COMMON_MTU).min(MAX_MTU) - udp::header_bytes(local) - seal::OVERHEAD,
+            registry: registry.try_clone()?,
+            is_watched: false,
             datagrams_ready: false,
             listener_ready: false,
             refused: 0,
@@ -187,6 +191,24 @@ impl Network {
         }
     }
 
+    /// Has the poll announce datagrams, also those that have already come.
+    pub fn watch(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_watched, true) {
+            return Ok(());
+        }
+        self.registry.register(&mut SourceFd(&self.udp.fd()), Source::Datagrams.into(), Interest::READABLE)
+    }
+
+    /// Whether datagrams have come, for a node that spins. The poll stops announcing them until [`Self::watch`]: that
+    /// costs a sender on the same machine a tenth of each, for the cache lines that it takes from the spinner.
+    pub fn look(&mut self) -> bool {
+        self.is_watched = self.is_watched && self.registry.deregister(&mut SourceFd(&self.udp.fd())).is_err();
+        let inbox = self.inbox.as_mut().expect("receiving does not nest");
+        self.udp.receive(inbox);
+        self.datagrams_ready = !inbox.is_empty();
+        self.datagrams_ready
+    }
+
     /// How soon there is work to do that no event will announce.
     pub fn due(&self) -> Option<Duration> {
         if self.datagrams_ready || self.listener_ready || self.tcp.has_unread() {
@@ -205,7 +227,7 @@ impl Network {
             }
             self.udp.receive(&mut inbox);
             self.datagrams_ready = inbox.is_full();
-            for datagram in inbox.datagrams() {
+            for datagram in inbox.take_datagrams() {
                 self.refused += u64::from(self.handle_datagram(datagram, now, &mut deliver).is_err());
             }
         }

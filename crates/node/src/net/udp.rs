@@ -40,13 +40,17 @@ impl Inbox {
         Self { buffers: vec![[0; MAX_MTU]; BATCH].into(), lengths: Vec::with_capacity(BATCH) }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.lengths.is_empty()
+    }
+
     /// Whether the last batch may have left more in the socket.
     pub fn is_full(&self) -> bool {
         self.lengths.len() == BATCH
     }
 
-    pub fn datagrams(&mut self) -> impl Iterator<Item = &mut [u8]> {
-        self.buffers.iter_mut().zip(&self.lengths).map(|(buffer, &length)| &mut buffer[..length])
+    pub fn take_datagrams(&mut self) -> impl Iterator<Item = &mut [u8]> {
+        self.lengths.drain(..).zip(&mut self.buffers).map(|(length, buffer)| &mut buffer[..length])
     }
 }
 
@@ -94,8 +98,11 @@ impl Udp {
         self.socket.as_raw_fd()
     }
 
-    /// Fills `inbox` with what has arrived. Senders' addresses prove nothing, and are not asked for.
+    /// Fills `inbox` with what has arrived, if it is empty. Senders' addresses prove nothing, and are not asked for.
     pub fn receive(&self, inbox: &mut Inbox) {
+        if !inbox.is_empty() {
+            return;
+        }
         let mut data: [_; BATCH] = std::array::from_fn(|index| libc::iovec {
             iov_base: inbox.buffers[index].as_mut_ptr().cast(),
             iov_len: MAX_MTU,
@@ -105,7 +112,6 @@ impl Udp {
         // to a buffer of the stated length, and all of them outlive the call.
         let count =
             unsafe { libc::recvmmsg(self.fd(), messages.as_mut_ptr(), BATCH as _, 0, std::ptr::null_mut()) };
-        inbox.lengths.clear();
         inbox.lengths.extend(messages[..count.max(0) as usize].iter().map(|one| one.msg_len as usize));
     }
 
