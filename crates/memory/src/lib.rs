@@ -26,13 +26,3 @@ pub use excerpts::Excerpts;
 pub use image::{Image, WORDS, Word};
 pub use order::{Clock, Stamp};
 pub use page_map::PageMap;
-
-/// A switch for an experiment.
-#[macro_export]
-macro_rules! switch {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($usual, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

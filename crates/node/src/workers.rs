@@ -104,9 +104,6 @@ pub struct Workers {
     stopping: Option<Stop>,
     next_sweep: Time,
     tally: Tally,
-    granted: (Time, bool),
-    released: Time,
-    stats: [Vec<u32>; 3],
     /// With `--trace`.
     pub recorder: Option<Recorder>,
 }
@@ -157,7 +154,6 @@ impl Workers {
             stopping: None,
             next_sweep: Time(0),
             tally,
- granted: (Time(0), false), released: Time(0), stats: Default::default(),
             recorder: None,
         })
     }
@@ -251,11 +247,6 @@ impl Workers {
         match &request {
             Ok(request) => {
                 self.last_heard = clock::now();
-                if let Request::Release { .. } = request {
-                    let (at, asleep) = self.granted;
-                    self.stats[asleep as usize].push((self.last_heard - at).as_micros() as u32);
-                    self.released = self.last_heard;
-                }
                 self.waiting.extend(request.is_answered().then_some(id));
                 worker.activity.handle_request(request, self.last_heard);
                 self.tally.handle_request(request);
@@ -285,10 +276,6 @@ impl Workers {
         }
         if let Reply::Done(done) = reply {
             self.waiting.remove(&id);
-            if !done.predicted.is_empty() {
-                self.granted = (clock::now(), self.switchboard.is_asleep(worker.line));
-                self.stats[2].push((clock::now() - self.released).as_micros() as u32);
-            }
             let site = self.switchboard.hints(worker.line).site;
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
             self.awaited.extend((done.awaited && shares_core).then_some(worker.line));
@@ -361,8 +348,7 @@ impl Workers {
 
     /// The wake thread spins, so it is used only if that leaves a core to each worker that computes, and one to spare.
     pub fn flush(&mut self) {
-        let fits = self.room.fits(self.computing.count() + 2);
-        self.switchboard.flush([fits, true, false][lockclock_memory::switch!("WAKER", 0) as usize]);
+        self.switchboard.flush(self.room.fits(self.computing.count() + 2));
     }
 
     /// Whether no request waits. If so, the next one wakes the node.
@@ -387,15 +373,6 @@ impl Workers {
     /// Ends every worker, also those that are still being started.
     pub fn stop(&mut self, how: Stop) {
         self.stopping = Some(how);
-        if lockclock_memory::switch!("STATS", 0) > 0 {
-            let mut text = String::from("STATS");
-            for s in &mut self.stats {
-                s.sort();
-                let n = s.len();
-                if n > 0 { text += &format!(" | n{n} avg{} {}/{}/{}/{}", s.iter().map(|&x| x.min(5000) as usize).sum::<usize>() / n, s[n / 10], s[n / 2], s[n * 9 / 10], s[n * 99 / 100]); }
-            }
-            std::fs::write("/tmp/stats.sec", text + "\n").ok();
-        }
         self.workers.values().for_each(|worker| worker.stop(how));
     }
 

@@ -202,10 +202,6 @@ impl Network {
     /// Whether datagrams have come, for a node that spins. The poll stops announcing them until [`Self::watch`]: that
     /// costs a sender on the same machine a tenth of each, for the cache lines that it takes from the spinner.
     pub fn look(&mut self) -> bool {
-        if lockclock_memory::switch!("LOOK", 1) == 0 {
-            let _ = self.watch();
-            return false;
-        }
         self.is_watched = self.is_watched && self.registry.deregister(&mut SourceFd(&self.udp.fd())).is_err();
         let inbox = self.inbox.as_mut().expect("receiving does not nest");
         self.udp.receive(inbox);

@@ -206,9 +206,8 @@ impl Token {
 
     /// The waiters that the turn just given has brought near to theirs.
     pub fn coming_up(&self) -> impl Iterator<Item = WorkerId> {
-        let ahead = lockclock_memory::switch!("AHEAD", WOKEN_AHEAD as u64) as usize;
-        let told = if self.turns == 1 { 0 } else { ahead - 1 };
-        self.waiters.iter().copied().take(ahead).skip(told)
+        let told = if self.turns == 1 { 0 } else { WOKEN_AHEAD - 1 };
+        self.waiters.iter().copied().take(WOKEN_AHEAD).skip(told)
     }
 
     fn ask(&mut self, lock: LockId, cx: &mut Context) {

@@ -127,17 +127,7 @@ impl Worker {
     pub fn handle_reply(&mut self, reply: Reply, memory: &mut impl Memory) {
         match reply {
             Reply::Mail(..) => unreachable!("mail is not for the page logic"),
-            Reply::Next => {
-                self.next = true;
-                if lockclock_memory::switch!("WARM", 0) > 0 {
-                    for (page, _) in self.copies.changes(memory).collect::<Vec<_>>() {
-                        std::hint::black_box(memory.image().busy_page(page));
-                    }
-                }
-                if lockclock_memory::switch!("WARM", 0) > 1 {
-                    self.refresh_copies(memory);
-                }
-            }
+            Reply::Next => self.next = true,
             Reply::Done(done) => {
                 self.next = false;
                 let step = self.awaited.take().expect("the node answers only what was asked");

@@ -247,11 +247,6 @@ impl Switchboard {
         }
     }
 
-    /// x
-    pub fn is_asleep(&self, line: LineId) -> bool {
-        self.lines[line.0].as_ref().is_some_and(|end| end.wires.news.has_sleeper())
-    }
-
     /// What the worker shows of its latest call.
     pub fn hints(&self, line: LineId) -> Hints {
         let Some(End { wires, .. }) = &self.lines[line.0] else { return Hints::default() };

@@ -214,11 +214,7 @@ impl Driver {
             }
             Manner::Spin => spinner.spin(SPIN, is_over),
             Manner::Yield => spinner.take_turns(TURNS, is_over),
-            Manner::Sleep => self.worker.is_next() && match lockclock_memory::switch!("NEXT", 0) {
-                0 => spinner.spin(SPIN, is_over),
-                1 => spinner.spin(TURNS, is_over),
-                _ => spinner.take_turns(TURNS, is_over),
-            },
+            Manner::Sleep => self.worker.is_next() && spinner.spin(SPIN, is_over),
         };
         self.spinner = spinner;
         came
