@@ -83,8 +83,7 @@ impl Service {
             let Output::Send { to, message } = output else { return Some(output) };
             let mut buffer = postcard::to_extend(&message, std::mem::take(&mut self.buffer))
                 .expect("a message can be encoded");
-            traffic.count_message(message.purpose(), buffer.len());
-            self.links.send(to, &buffer);
+            traffic.count_message(message.purpose(), self.links.send(to, &buffer));
             if buffer.capacity() <= KEPT_BUFFER {
                 buffer.clear();
                 self.buffer = buffer;

@@ -8,6 +8,7 @@
 //! Why it is safe: a link joins two *incarnations*, which every packet names, and its sequence
 //! numbers never wrap. So a late or repeated packet is always known for what it is.
 
+mod framing;
 mod packet;
 mod paths;
 pub(crate) mod piggybacks;
@@ -108,7 +109,7 @@ impl Links {
             by_slot: (0..job.slots()).map(|_| None).collect(),
             ready: VecDeque::new(),
             alarms: BinaryHeap::new(),
-            rtt_estimator: RttEstimator::new(job.failure_timeout),
+            rtt_estimator: RttEstimator::new(job),
             paths: Paths::new(job.slot_of(me), job),
             signals: VecDeque::new(),
             overhead: Overhead::default(),
@@ -144,13 +145,13 @@ impl Links {
         self.by_slot[slot.index()] = None;
     }
 
-    /// Queues a message, of any size. One for a node that is not a member is dropped.
-    pub fn send(&mut self, to: NodeId, message: &[u8]) {
+    /// Queues a message, of any size. One for a node that is not a member is dropped. Tells how many of its bytes will travel.
+    pub fn send(&mut self, to: NodeId, message: &[u8]) -> usize {
         let slot = self.job.slot_of(to);
-        if let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.peer == to) {
-            link.sender.push(message);
-            self.wake(slot);
-        }
+        let Some(link) = self.by_slot[slot.index()].as_mut().filter(|link| link.peer == to) else { return 0 };
+        let count = link.sender.push(message);
+        self.wake(slot);
+        count
     }
 
     /// Takes in a packet, and delivers each message that it completes.

@@ -5,7 +5,7 @@ use std::ops::{BitOr, BitOrAssign};
 /// The most that a header can take.
 pub const HEADER_ROOM: usize = 41;
 /// The most that a varint can take.
-pub const LONGEST_NUMBER: usize = 10;
+const LONGEST_NUMBER: usize = 10;
 
 /// A packet's first byte. Its top bit is always clear, which tells a link's packets from all others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

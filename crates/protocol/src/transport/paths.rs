@@ -13,8 +13,10 @@ use crate::types::job::Job;
 use crate::{Machine, Slot, Time};
 use std::time::Duration;
 
-/// How long a path may go without an acknowledgement before it is pinged, on top of the round trip.
+/// How long a path may go without an acknowledgement before it is pinged, on top of the round trip. The more paths a
+/// busy node has, the longer each takes to be proven by its traffic, so a large job waits up to three times as long.
 const UNPROVEN_WAIT: Duration = Duration::from_millis(40);
+const UNPROVEN_WAIT_PER_MACHINE: Duration = Duration::from_micros(1500);
 /// The shortest wait for the answer to a ping, and the shortest interval between two scans of all paths.
 const SHORTEST_WAIT: Duration = Duration::from_millis(5);
 
@@ -73,6 +75,10 @@ impl Paths {
         self.job.machine_of(to).0.into()
     }
 
+    fn unproven_wait(&self) -> Duration {
+        (UNPROVEN_WAIT_PER_MACHINE * self.job.machines.into()).clamp(UNPROVEN_WAIT, 3 * UNPROVEN_WAIT)
+    }
+
     fn doubt_of(&self, to: Slot) -> Option<Doubt> {
         self.by_machine[self.index(to)].doubt
     }
@@ -100,7 +106,7 @@ impl Paths {
         let Some(path) = self.path(to) else { return };
         path.last_sent = now;
         if path.doubt.is_none() {
-            self.doubt(to, now, now + UNPROVEN_WAIT + rtt_estimator.retry());
+            self.doubt(to, now, now + self.unproven_wait() + rtt_estimator.retry());
         }
     }
 
@@ -110,7 +116,7 @@ impl Paths {
         let proven = path.doubt.take_if(|doubt| doubt.relay.is_none() && doubt.since <= sent).is_some();
         let last_sent = path.last_sent;
         if proven && sent < last_sent {
-            self.doubt(by, last_sent, last_sent + UNPROVEN_WAIT + rtt_estimator.retry());
+            self.doubt(by, last_sent, last_sent + self.unproven_wait() + rtt_estimator.retry());
         }
     }
 

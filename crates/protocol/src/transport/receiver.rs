@@ -1,7 +1,8 @@
 //! The receiving half of a link: puts segments in order, finds the messages in them, and decides when to acknowledge.
 
-use super::packet::{Ack, Flags, Packet, take_number};
-use super::rtt_estimator::{ACK_DELAY, RttEstimator};
+use super::framing::Framer;
+use super::packet::{Ack, Flags, Packet};
+use super::rtt_estimator::RttEstimator;
 use super::sender::WINDOW_SEGMENTS;
 use crate::Time;
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ pub struct Receiver {
     early: BTreeMap<u64, Vec<u8>>,
     /// The start of a message whose end has not come.
     partial: Vec<u8>,
+    framer: Framer,
     unacknowledged: usize,
     ack_at: Option<Time>,
     owed: Flags,
@@ -60,17 +62,17 @@ impl Receiver {
         if gap || self.unacknowledged >= ACK_EVERY || rtt_estimator.hurried {
             self.ack_at = Some(now);
         } else {
-            self.ack_at.get_or_insert(now + ACK_DELAY);
+            self.ack_at.get_or_insert(now + rtt_estimator.ack_delay);
         }
     }
 
     fn consume(&mut self, bytes: &[u8], deliver: &mut impl FnMut(&[u8])) {
         self.next += 1;
         if self.partial.is_empty() {
-            self.partial = deliver_whole(bytes, deliver).to_vec();
+            self.partial = self.framer.take_whole(bytes, deliver).to_vec();
         } else {
             self.partial.extend_from_slice(bytes);
-            let rest = deliver_whole(&self.partial, deliver);
+            let rest = self.framer.take_whole(&self.partial, deliver);
             if rest.len() < self.partial.len() {
                 self.partial = rest.to_vec();
             }
@@ -94,16 +96,5 @@ impl Receiver {
         let near = self.early.keys().map(|sequence| sequence - self.next - 1).take_while(|&bit| bit < 64);
         let beyond = near.fold(0, |beyond, bit| beyond | 1 << bit);
         (Ack { next: self.next, beyond }, std::mem::take(&mut self.owed))
-    }
-}
-
-/// Delivers the whole messages at the front of `stream`, and returns the rest.
-fn deliver_whole<'a>(mut stream: &'a [u8], deliver: &mut impl FnMut(&[u8])) -> &'a [u8] {
-    loop {
-        let mut body = stream;
-        let whole = take_number(&mut body).and_then(|length| body.split_at_checked(length as usize));
-        let Some((message, rest)) = whole else { return stream };
-        deliver(message);
-        stream = rest;
     }
 }

@@ -5,12 +5,13 @@
 //! once, which finds a loss sooner but doubles the packets.
 
 use crate::Time;
+use crate::types::job::Job;
 use std::time::Duration;
 
-/// How long an acknowledgement waits for a packet to ride on.
+/// How long an acknowledgement waits for a packet to ride on. A busy node's packets are spread over all its links, so
+/// in a large job it waits up to twice as long.
 pub const ACK_DELAY: Duration = Duration::from_millis(200);
-/// How long a segment that did not ask for an acknowledgement waits for one, on top of the round trip.
-pub const UNASKED_WAIT: Duration = Duration::from_millis(250);
+const ACK_DELAY_PER_NODE: Duration = Duration::from_micros(1500);
 
 /// How long a bulk segment may be on its way before it is sent again, at least and at most.
 const BULK_WAIT: Duration = Duration::from_millis(500);
@@ -32,6 +33,7 @@ const MOST_ASKS_OWED: usize = 2_000;
 
 #[derive(Debug)]
 pub struct RttEstimator {
+    pub ack_delay: Duration,
     round_trip: Duration,
     deviation: Duration,
     longest_backoff: Duration,
@@ -42,11 +44,12 @@ pub struct RttEstimator {
 }
 
 impl RttEstimator {
-    pub fn new(failure_timeout: Duration) -> Self {
+    pub fn new(job: &Job) -> Self {
         Self {
+            ack_delay: (ACK_DELAY_PER_NODE * job.slots().into()).clamp(ACK_DELAY, 2 * ACK_DELAY),
             round_trip: FIRST_ROUND_TRIP,
             deviation: FIRST_ROUND_TRIP / 2,
-            longest_backoff: (failure_timeout / RETRIES_PER_TIMEOUT).min(LONGEST_RETRY),
+            longest_backoff: (job.failure_timeout / RETRIES_PER_TIMEOUT).min(LONGEST_RETRY),
             asks: 0,
             bulk_slow_until: Time(0),
             hurried: false,
@@ -83,6 +86,11 @@ impl RttEstimator {
     /// How long to wait for an acknowledgement that was asked for.
     pub fn retry(&self) -> Duration {
         (self.round_trip + self.deviation * 4).clamp(SHORTEST_RETRY, LONGEST_RETRY)
+    }
+
+    /// How much longer to wait for one that was not.
+    pub fn unasked_wait(&self) -> Duration {
+        self.ack_delay + ACK_DELAY / 4
     }
 
     /// How long a bulk segment may take, having been sent again so many times.

@@ -1,8 +1,9 @@
 //! The sending half of a link: cuts the stream into segments, and keeps each until it is acknowledged.
 
 use super::LARGEST_PACKET;
-use super::packet::{Ack, Flags, HEADER_ROOM, LONGEST_NUMBER, put_number};
-use super::rtt_estimator::{RttEstimator, UNASKED_WAIT};
+use super::framing::Framer;
+use super::packet::{Ack, Flags, HEADER_ROOM};
+use super::rtt_estimator::RttEstimator;
 use crate::Time;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,6 +18,8 @@ const SMALL_BURST: usize = 4;
 const RESEND_BURST: usize = 32;
 /// After so many sendings of one bulk segment the peer counts as out of reach, though small packets pass.
 const BULK_TRIES: u32 = 10;
+/// Room for a message's length, and for a small message or two behind it.
+const SPARE_BYTES: usize = 64;
 
 #[derive(Debug)]
 struct Segment {
@@ -44,7 +47,8 @@ pub struct Outgoing<'a> {
 
 #[derive(Debug, Default)]
 pub struct Sender {
-    /// Messages, each after its length. The first `cut` bytes are already in segments.
+    framer: Framer,
+    /// Framed messages. The first `cut` bytes are already in segments.
     stream: Vec<u8>,
     cut: usize,
     /// The sequence number of the first segment in flight.
@@ -63,13 +67,14 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub fn push(&mut self, message: &[u8]) {
+    pub fn push(&mut self, message: &[u8]) -> usize {
         if self.cut > self.stream.len() / 2 {
             self.stream.drain(..std::mem::take(&mut self.cut));
         }
-        self.stream.reserve(LONGEST_NUMBER + message.len());
-        put_number(&mut self.stream, message.len() as u64);
-        self.stream.extend_from_slice(message);
+        if self.stream.is_empty() {
+            self.stream.reserve(message.len() + SPARE_BYTES);
+        }
+        self.framer.put(message, &mut self.stream)
     }
 
     pub fn is_drained(&self) -> bool {
@@ -229,7 +234,8 @@ impl Sender {
         self.flight_bulks += usize::from(bulk);
         let asked = bulk || rtt_estimator.take_ask();
         let prompt = asked && self.flight_bulks == 0;
-        let due = now + rtt_estimator.retry() + if prompt { Duration::ZERO } else { UNASKED_WAIT };
+        let due =
+            now + rtt_estimator.retry() + if prompt { Duration::ZERO } else { rtt_estimator.unasked_wait() };
         if self.tries == 0 {
             self.retry_by(due);
         }

@@ -113,7 +113,7 @@ fn every_message_arrives_once_and_in_order() {
 #[test]
 fn waiting_messages_share_a_packet_with_a_short_header() {
     let mut links = end(0, 1);
-    (0..10).for_each(|_| links.send(NodeId(1), &[7; 9]));
+    (1..=10).for_each(|number| _ = links.send(NodeId(1), &[number; 9]));
     assert_eq!(links.poll_transmit(Time(0)).unwrap().bytes.len(), 3 + 10 * (1 + 9));
     assert_eq!(links.poll_transmit(Time(0)), None);
 }

@@ -6,10 +6,13 @@ use std::fmt;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+/// Where the shared address space starts in every worker. Regions are dealt from it.
+pub const SHARED_BASE: Address = Address(0x2000_0000_0000);
+
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
-        $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        $(#[$doc])*
         pub struct $name(pub $inner);
     };
 }
@@ -40,6 +43,7 @@ id! {
 }
 id! {
     /// A mutex, named by its address.
+    #[serde(from = "Nearby", into = "Nearby")]
     LockId(Address)
 }
 id! {
@@ -49,6 +53,26 @@ id! {
 id! {
     /// Microseconds on one node's monotonic clock. Times of different nodes are never compared.
     Time(u64)
+}
+
+/// A lock's name as it is encoded. Most are aligned and near the start of the job's memory, and then take five bytes.
+#[derive(Serialize, Deserialize)]
+struct Nearby(u64);
+
+impl Nearby {
+    const ALIGNED_BITS: u32 = 3;
+}
+
+impl From<LockId> for Nearby {
+    fn from(LockId(address): LockId) -> Self {
+        Self((address.0 ^ SHARED_BASE.0).rotate_right(Self::ALIGNED_BITS))
+    }
+}
+
+impl From<Nearby> for LockId {
+    fn from(Nearby(number): Nearby) -> Self {
+        Self(Address(number.rotate_left(Nearby::ALIGNED_BITS) ^ SHARED_BASE.0))
+    }
 }
 
 impl Slot {

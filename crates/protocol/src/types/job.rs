@@ -1,14 +1,12 @@
 //! What every node of a job agrees on from the start, and how a job ends.
 
 use crate::{Limits, Machine, NodeId, Slot, WorkerId};
-use lockclock_memory::Address;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::num::NonZeroU16;
 use std::time::Duration;
 
-/// Where the shared address space starts in every worker. Regions are dealt from it.
-pub const SHARED_BASE: Address = Address(0x2000_0000_0000);
+pub use super::ids::SHARED_BASE;
 
 /// A job's settings: the same on every node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

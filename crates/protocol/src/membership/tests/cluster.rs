@@ -82,7 +82,7 @@ impl Process {
         };
         self.epoch = view.epoch;
         links.set_members(view.nodes());
-        view.nodes().for_each(|node| links.send(node, b"hello"));
+        view.nodes().for_each(|node| _ = links.send(node, b"hello"));
         let placement = self.membership.configuration().placement();
         for shard in view.shards().filter(|&shard| placement.awaits(shard, me)).collect::<Vec<_>>() {
             self.membership.handle_filled(shard, self.epoch);
@@ -165,7 +165,7 @@ impl Cluster {
             process
                 .links
                 .iter_mut()
-                .for_each(|links| view.nodes().for_each(|node| links.send(node, b"work")));
+                .for_each(|links| view.nodes().for_each(|node| _ = links.send(node, b"work")));
         }
     }
 
