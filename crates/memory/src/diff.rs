@@ -234,7 +234,9 @@ impl PageDiff {
 
     /// Makes one layer of all that are stamped before `low_watermark`, with their greatest stamp and greatest clock.
     pub fn collapse(&mut self, low_watermark: Stamp) {
-        self.unite(|stamp| stamp < low_watermark);
+        if self.layers.get(1).is_some_and(|second| second.stamp < low_watermark) {
+            self.unite(|stamp| stamp < low_watermark);
+        }
     }
 
     /// The same for all whose stamp is chosen.

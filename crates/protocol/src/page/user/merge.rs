@@ -1,6 +1,6 @@
 //! Homed pages: how stamped bytes get into their frames and the image, and how unlocked writes get out.
 //!
-//! Why it is safe. Workers store to the image without a latch. So the node stores there only the bytes whose *value* a
+//! Why it is safe. Workers store to the image without a latch. So where they may, the node stores only the bytes whose *value* a
 //! merge has changed in the frame, and a late copy of an old byte never buries a newer unlocked write. And it compares
 //! a snapshot of the image, whose bytes it then takes into the frame, so a store that it misses is found the next time.
 //! Only bytes that will be kept are merged: a release that this node has is saved as long as this node lives.
@@ -18,13 +18,19 @@ use lockclock_memory::{
 const PROVISIONAL: Stamp = Stamp(1);
 
 impl CachedBlock {
-    /// Merges into a page's frame, and keeps the image in step.
+    /// Merges into a page's frame, and keeps the image in step. Where no worker writes, all of the frame may go there.
     fn merge(&mut self, page: Page, diff: &PageDiff, cx: &mut Context) {
-        if !self.imaged.contains(page) {
-            return self.change_twin(page, |bytes| _ = bytes.merge_at(diff, Clock::ZERO), cx);
+        let is_imaged = self.imaged.contains(page);
+        if is_imaged && self.writers().contains(page) {
+            let news = self.change_twin(page, |bytes| bytes.merge_news(diff, Clock::ZERO), cx);
+            planted::bug!(MergeBuriesUnlockedWrite => return cx.image.write(page.start(), &self.twin(page)));
+            if !news.is_empty() {
+                cx.image.store(page, &news);
+            }
+        } else if self.change_twin(page, |bytes| bytes.merge_at(diff, Clock::ZERO), cx) && is_imaged {
+            let (offset, bytes) = self.frames[&page].bytes.around(diff);
+            cx.image.write(Address(page.start().0 + offset as u64), bytes);
         }
-        let news = self.change_twin(page, |bytes| bytes.merge_news(diff, Clock::ZERO), cx);
-        self.show(page, &news, cx);
     }
 
     /// Merges what its home has of a page, in place of any provisional bytes.
@@ -43,17 +49,6 @@ impl CachedBlock {
 
     fn is_provisional(&self, page: Page) -> bool {
         self.frames.get(&page).is_some_and(|frame| frame.bytes.oldest() == Some(PROVISIONAL))
-    }
-
-    /// Stores in the image the bytes that a merge has changed. Those between them may go too, if no worker writes there.
-    fn show(&self, page: Page, news: &PageDiff, cx: &mut Context) {
-        planted::bug!(MergeBuriesUnlockedWrite => return cx.image.write(page.start(), &self.twin(page)));
-        if !news.is_empty() && self.writers().contains(page) {
-            cx.image.store(page, news);
-        } else if !news.is_empty() {
-            let (offset, bytes) = self.frames[&page].bytes.around(news);
-            cx.image.write(Address(page.start().0 + offset as u64), bytes);
-        }
     }
 
     /// Changes a page's frame alone.
