@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 /// Local waiters that are woken ahead of their turn.
-const WOKEN_AHEAD: usize = 2;
+const WOKEN_AHEAD: usize = 4;
 /// About what a diff takes besides its bytes.
 const DIFF_BYTES: usize = 256;
 /// The most pages that a section is predicted to write.

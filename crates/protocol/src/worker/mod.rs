@@ -127,7 +127,10 @@ impl Worker {
     pub fn handle_reply(&mut self, reply: Reply, memory: &mut impl Memory) {
         match reply {
             Reply::Mail(..) => unreachable!("mail is not for the page logic"),
-            Reply::Next => self.next = true,
+            Reply::Next => {
+                self.next = true;
+                self.warm_copies(memory);
+            }
             Reply::Done(done) => {
                 self.next = false;
                 let step = self.awaited.take().expect("the node answers only what was asked");

@@ -6,6 +6,7 @@ use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Glimpse, Request};
 use lockclock_memory::{Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageSet, runs};
+use std::hint::black_box;
 use std::ops::Range;
 
 /// Page tables that are remembered after they have fallen out of use.
@@ -189,6 +190,14 @@ impl Worker {
             self.writes.overlay(page, &mut fresh);
             self.copies.refresh(page, &fresh, memory);
         }
+    }
+
+    /// Reads what the next section will compare, so that the lock is not held while a cold cache is filled.
+    pub(super) fn warm_copies(&self, memory: &mut impl Memory) {
+        for page in self.copies.iter().filter(|&page| self.mappings.allows(page, Access::Read)) {
+            black_box(memory.image().busy_page(page));
+        }
+        self.copies.changes(memory).for_each(|changes| _ = black_box(changes));
     }
 
     /// Gives up the pages that an answer takes back, and notes those that it grants. Each of the former may split a

@@ -59,6 +59,9 @@ fn serve(queue: &Receiver<Arc<Mapped<Wires>>>, on_duty: &AtomicBool) {
             if let Ok(wires) = queue.try_recv() {
                 wires.news.wake();
                 last = Instant::now();
+            } else {
+                // A worker that it has woken may have been put on this very core.
+                rustix::thread::sched_yield();
             }
         }
         on_duty.store(false, Relaxed);

@@ -214,7 +214,7 @@ impl Driver {
             }
             Manner::Spin => spinner.spin(SPIN, is_over),
             Manner::Yield => spinner.take_turns(TURNS, is_over),
-            Manner::Sleep => self.worker.is_next() && spinner.spin(SPIN, is_over),
+            Manner::Sleep => self.worker.is_next() && spinner.take_turns(TURNS, is_over),
         };
         self.spinner = spinner;
         came
