@@ -2,12 +2,14 @@
 //
 //     lockclock run --nodes 4 --workers-per-node 4 --run-ahead -- build/one_record --threads 1 --locks 1
 //
-// All threads go round the same --locks records. Processor time is given too, since a busy machine stretches the other.
+// All threads go round the same --locks records, or with --own 1 round as many of their own, on pages of their own.
+// Processor time is given too, since a busy machine stretches the other.
 #include "common.h"
 
-enum { WORDS = 80, STEP = 0x01010101 };
-static long threads = 1, locks = 1, sections = 200000;
-static struct { pthread_mutex_t lock; uint32_t words[WORDS]; } *records;
+enum { WORDS = 80, GAP = 16, STEP = 0x01010101 };
+static long threads = 1, locks = 1, sections = 200000, own = 0;
+typedef struct { pthread_mutex_t lock; uint32_t words[WORDS]; } Record;
+static Record *records;
 static double *processor_times;
 
 static double processor_time(void) {
@@ -18,20 +20,23 @@ static double processor_time(void) {
 
 static void *work(void *number) {
     double start = processor_time();
+    Record *mine = records + (own ? (long)number : 0) * (locks + GAP);
     for (long i = 0; i < sections; i++) {
-        pthread_mutex_lock(&records[i % locks].lock);
-        for (int word = 0; word < WORDS; word++) records[i % locks].words[word] += STEP;
-        pthread_mutex_unlock(&records[i % locks].lock);
+        pthread_mutex_lock(&mine[i % locks].lock);
+        for (int word = 0; word < WORDS; word++) mine[i % locks].words[word] += STEP;
+        pthread_mutex_unlock(&mine[i % locks].lock);
     }
     processor_times[(long)number] = processor_time() - start;
     return NULL;
 }
 
 int main(int argc, char **argv) {
-    parse(argc, argv, (Option[]){{"--threads", &threads}, {"--locks", &locks}, {"--sections", &sections}, {NULL, NULL}});
+    parse(argc, argv, (Option[]){{"--threads", &threads}, {"--locks", &locks}, {"--sections", &sections}, {"--own", &own},
+                                 {NULL, NULL}});
     require(threads > 0 && locks > 0 && sections % locks == 0, "--sections must be a multiple of --locks");
-    records = zeroed(locks, sizeof *records);
-    for (long i = 0; i < locks; i++) pthread_mutex_init(&records[i].lock, NULL);
+    long sets = own ? threads : 1, count = sets * (locks + GAP);
+    records = zeroed(count, sizeof *records);
+    for (long i = 0; i < count; i++) pthread_mutex_init(&records[i].lock, NULL);
     processor_times = zeroed(threads, sizeof *processor_times);
 
     double start = now();
@@ -39,10 +44,12 @@ int main(int argc, char **argv) {
     double seconds = now() - start, processor = 0, all = (double)threads * sections;
 
     int ok = 1;
-    for (long i = 0; i < locks * WORDS; i++)
-        ok &= records[i / WORDS].words[i % WORDS] == (uint32_t)(threads * sections / locks * STEP);
+    for (long i = 0; i < count; i++) {
+        long visits = i % (locks + GAP) < locks ? threads / sets * sections / locks : 0;
+        for (int word = 0; word < WORDS; word++) ok &= records[i].words[word] == (uint32_t)(visits * STEP);
+    }
     for (long i = 0; i < threads; i++) processor += processor_times[i];
     printf("{\"ok\":%s,\"us_per_section\":%.2f,\"thread_processor_us\":%.2f}\n", ok ? "true" : "false",
-           seconds / all * 1e6, processor / all * 1e6);
+           seconds * sets / all * 1e6, processor / all * 1e6);
     return !ok;
 }

@@ -31,12 +31,12 @@ pub(crate) struct Layer {
 impl PageDiff {
     /// Exactly the bytes in which `now` differs from `twin`.
     pub fn diff(twin: &PageBytes, now: &PageBytes, stamp: Stamp) -> Self {
-        let mask = Mask::new(0, &line::differences(twin, now));
-        planted::bug!(DiffWidenedToWords
-            => let mask = Mask::new(0, &line::differences(twin, now).map(line::whole_words)));
-        if mask.is_empty() {
+        let bits = line::differences(twin, now);
+        planted::bug!(DiffWidenedToWords => let bits = bits.map(line::whole_words));
+        if line::count(&bits) == 0 {
             return Self::default();
         }
+        let mask = Mask::new(0, &bits);
         let mut values = Values::blank(mask.span());
         line::blend(&mut values.lines, &line::of(now)[mask.span()], mask.bits());
         Self::of_one_write(mask, values, stamp)
@@ -254,9 +254,9 @@ impl PageDiff {
 
     /// Stores the bytes that have a value, and leaves the others.
     pub fn write_to(&self, page: &mut PageBytes) {
-        let present: Bitmap = self.masks().collect();
-        let span = self.values.span();
-        line::blend(&mut line::of_mut(page)[span.clone()], &self.values.lines, &present.0[span]);
+        for mask in self.masks() {
+            line::blend(&mut line::of_mut(page)[mask.span()], self.values.of(mask.span()), mask.bits());
+        }
     }
 
     /// The page that has these values, and zeroes elsewhere.

@@ -33,6 +33,7 @@ const DIALLING_PATIENCE: Duration = Duration::from_secs(8);
 /// Packets that wait for one peer's handshake. One more drops the oldest.
 const MAX_HELD: usize = 64;
 /// Batches of datagrams, and turns of connections, that are read before the node answers any.
+const BATCHES_PER_TURN: usize = 32;
 const READS_PER_TURN: usize = 8;
 /// Ethernet's MTU, assumed where there is no route to ask.
 const COMMON_MTU: usize = 1500;
@@ -221,7 +222,7 @@ impl Network {
     /// Hands what has arrived to `deliver`, up to one turn's share.
     pub fn receive(&mut self, now: Time, mut deliver: impl FnMut(Lane, Slot, &[u8])) {
         let mut inbox = self.inbox.take().expect("receiving does not nest");
-        for _ in 0..READS_PER_TURN {
+        for _ in 0..BATCHES_PER_TURN {
             if !self.datagrams_ready {
                 break;
             }

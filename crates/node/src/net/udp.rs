@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 /// The largest IP packet that a node sends by UDP, whatever the route allows: a jumbo frame.
 pub const MAX_MTU: usize = 9000;
-/// Datagrams in one system call.
-const BATCH: usize = 64;
+/// Datagrams in one system call. Each call prepares so many headers, and most move only a few.
+const BATCH: usize = 16;
 /// The socket buffers to ask for. The kernel gives at most `net.core.rmem_max` and `wmem_max`.
 const BUFFER_BYTES: usize = 16 << 20;
 /// Bytes kept while the kernel's buffer is full. Beyond that they are dropped, and the link sends again.
