@@ -225,6 +225,7 @@ impl Worker {
         match *step {
             Step::Touch { page, access } => return self.touch(page, access, memory),
             Step::Compare => self.compare(self.copies.pages(), memory),
+            Step::Close => self.close(memory),
             Step::KeepFootprint => self.keep_footprint(memory),
             Step::Undo(ref pages) => self.copies.undo(pages.clone(), memory),
             Step::AgeCopies => self.age_copies(memory),

@@ -17,6 +17,7 @@ pub(super) enum Step {
     },
     /// Binds what has been written in private copies to the locks now held, or to none.
     Compare,
+    Close,
     KeepFootprint,
     Undo(Range<Page>),
     /// Takes what is bound to none to the image.
@@ -133,12 +134,13 @@ impl Worker {
         self.steps.extend([Step::Compare, Step::StoreUnlocked]);
     }
 
-    /// What the unlock of a publishing mutex will pass on can go now, while others still have their turns.
+    /// What the unlock of a publishing mutex will pass on can go now, while others still have their turns. A page that
+    /// was still open then would have to be looked at again, at the acquire and at the unlock.
     fn plan_lock(&mut self, lock: LockId) {
         let publishes = self.consistency.always_publishes() || self.publishing.contains(&lock);
         self.plan_comparison();
         if publishes && !self.writes.in_section() {
-            self.then(Step::Publish(Some(lock)));
+            self.steps.extend([Step::Close, Step::Publish(Some(lock))]);
         }
         planted::bug!(DebtNotPaid => self.meetings.is_in_debt = false);
         self.steps.extend([Step::PayDebt, Step::Acquire { lock, wait: true, timed: true }]);
