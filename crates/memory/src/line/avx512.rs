@@ -12,20 +12,6 @@ use std::mem::transmute;
 #[derive(Clone, Copy)]
 pub struct Avx512(());
 
-/// Makes each function a safe method of the proof.
-macro_rules! operations {
-    ($(fn $name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)? $body:block)*) => {
-        impl Avx512 {$(
-            pub fn $name(self, $($parameter: $type),*) $(-> $result)? {
-                #[target_feature(enable = "avx512bw,avx512vbmi2,popcnt")]
-                fn $name($($parameter: $type),*) $(-> $result)? $body
-                // SAFETY: `self` comes only from `detect`.
-                unsafe { $name($($parameter),*) }
-            }
-        )*}
-    };
-}
-
 impl Avx512 {
     pub fn detect() -> Option<Self> {
         // It implies the other features that are used here.
@@ -46,6 +32,8 @@ fn store(register: __m512i) -> Line {
 }
 
 operations! {
+    Avx512, "avx512bw,avx512vbmi2,popcnt";
+
     fn differences(one: &PageBytes, other: &PageBytes) -> [u64; LINES] {
         let mut bits = [0; LINES];
         for ((bits, one), other) in bits.iter_mut().zip(of(one)).zip(of(other)) {

@@ -1,5 +1,23 @@
 //! Sixty-four bytes at a time: a line of a page, and the one word of bits that picks bytes out of it.
 
+/// Makes each function a safe method of a proof that the processor has these features.
+#[cfg(target_arch = "x86_64")]
+macro_rules! operations {
+    ($proof:ident, $features:literal;
+     $(fn $name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)? $body:block)*) => {
+        impl $proof {$(
+            pub fn $name(self, $($parameter: $type),*) $(-> $result)? {
+                #[target_feature(enable = $features)]
+                fn $name($($parameter: $type),*) $(-> $result)? $body
+                // SAFETY: `self` comes only from `detect`.
+                unsafe { $name($($parameter),*) }
+            }
+        )*}
+    };
+}
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod portable;
@@ -52,6 +70,8 @@ macro_rules! fastest {
         #[cfg(target_arch = "x86_64")]
         if let Some(processor) = avx512::Avx512::detect() {
             return processor.$operation($($argument),*);
+        } else if let Some(processor) = avx2::Avx2::detect() {
+            return processor.$operation($($argument),*);
         }
         portable::$operation($($argument),*)
     }};
@@ -103,42 +123,49 @@ pub fn unpack(packed: &[u8], bits: &[u64], lines: &mut Vec<Line>) {
     fastest!(unpack(packed, bits, lines))
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_arch = "x86_64"))]
 mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    proptest! {
-        #[test]
-        fn the_fastest_way_agrees_with_the_portable_one(
-            one: [u8; 64], other: [u8; 64], ragged: u64, shifts in (0..=64u32, 0..=64u32), index in 0..LINES,
-        ) {
-            let run = u64::MAX.unbounded_shl(shifts.0).unbounded_shr(shifts.1);
-            let bits = [ragged, run, ragged & run];
-            prop_assert_eq!(count(&bits), portable::count(&bits));
+    /// Checks one way against the portable one, if this processor has it.
+    macro_rules! agrees {
+        ($name:ident, $proof:ty) => { proptest! {
+            #[test]
+            fn $name(
+                one: [u8; 64], other: [u8; 64], ragged: u64, shifts in (0..=64u32, 0..=64u32), index in 0..LINES,
+            ) {
+                let Some(way) = <$proof>::detect() else { return Ok(()) };
+                let run = u64::MAX.unbounded_shl(shifts.0).unbounded_shr(shifts.1);
+                let bits = [ragged, run, ragged & run, u64::MAX];
+                prop_assert_eq!(way.count(&bits), portable::count(&bits));
 
-            let mut before = [0; PAGE_SIZE];
-            of_mut(&mut before)[index..].fill(one);
-            let (mut fast, mut slow) = (before, before);
-            blend(&mut of_mut(&mut fast)[index..], &[other; 3], &bits);
-            portable::blend(&mut of_mut(&mut slow)[index..], &[other; 3], &bits);
-            prop_assert_eq!(fast, slow);
-            prop_assert_eq!(differences(&before, &fast), portable::differences(&before, &fast));
+                let mut before = [0; PAGE_SIZE];
+                of_mut(&mut before)[index..].fill(one);
+                let (mut fast, mut slow) = (before, before);
+                way.blend(&mut of_mut(&mut fast)[index..], &[other; 4], &bits);
+                portable::blend(&mut of_mut(&mut slow)[index..], &[other; 4], &bits);
+                prop_assert_eq!(fast, slow);
+                prop_assert_eq!(way.differences(&before, &fast), portable::differences(&before, &fast));
 
-            let new = [other, one, of(&fast)[index]];
-            let (mut fast, mut slow) = (([one; 3], [0; 3]), ([one; 3], [0; 3]));
-            take_differences(&mut fast.0, &new, &mut fast.1);
-            portable::take_differences(&mut slow.0, &new, &mut slow.1);
-            prop_assert_eq!(fast, slow);
+                let new = [other, one, of(&fast)[index]];
+                let (mut fast, mut slow) = (([one; 3], [0; 3]), ([one; 3], [0; 3]));
+                way.take_differences(&mut fast.0, &new, &mut fast.1);
+                portable::take_differences(&mut slow.0, &new, &mut slow.1);
+                prop_assert_eq!(fast, slow);
 
-            let (mut fast, mut slow) = (vec![7], vec![7]);
-            pack(&[one, other, one], &bits, &mut fast);
-            portable::pack(&[one, other, one], &bits, &mut slow);
-            prop_assert_eq!(&fast, &slow);
-            let (packed, mut fast, mut slow) = (&fast[1..], Vec::new(), Vec::new());
-            unpack(packed, &bits, &mut fast);
-            portable::unpack(packed, &bits, &mut slow);
-            prop_assert_eq!(fast, slow);
-        }
+                let (mut fast, mut slow) = (vec![7], vec![7]);
+                way.pack(&[one, other, one, other], &bits, &mut fast);
+                portable::pack(&[one, other, one, other], &bits, &mut slow);
+                prop_assert_eq!(&fast, &slow);
+                let (packed, mut fast, mut slow) = (&fast[1..], Vec::new(), Vec::new());
+                way.unpack(packed, &bits, &mut fast);
+                portable::unpack(packed, &bits, &mut slow);
+                prop_assert_eq!(fast, slow);
+            }
+        }};
     }
+
+    agrees!(avx2_agrees_with_the_portable_way, avx2::Avx2);
+    agrees!(avx512_agrees_with_the_portable_way, avx512::Avx512);
 }
