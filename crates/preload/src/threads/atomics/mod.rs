@@ -114,8 +114,10 @@ fn perform_on_shared(instruction: &Instruction, registers: &mut Registers, word:
     let mut execute = || unsafe { registers.execute(instruction, word) };
     let effect = if queue == Some(lock) { locked(lock_of(word), execute) } else { execute() };
     if !kept::keep(lock, instruction.ip(), effect, previous) {
-        leave(lock);
-        publish();
+        runs::time_ending(|| {
+            leave(lock);
+            publish();
+        });
     }
     runs::begin_gap(instruction.ip());
 }

@@ -16,12 +16,15 @@ use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-/// Others wait for a thread that computes with the lock kept, so it may do that for about as long as handing it on takes.
-const SHORT_GAP: Duration = Duration::from_micros(100);
-/// After a longer gap, a place must have so many short ones before the lock is kept there again.
+/// Others wait for a thread that computes with the lock kept. So it may do that only for one part in so many of the time
+/// that ending a run has lately taken, within these bounds.
+const GAP_SHARE: u32 = 8;
+const SHORT_GAP: RangeInclusive<Duration> = Duration::from_micros(100)..=Duration::from_millis(1);
+/// A longer gap must be made up for by so many short ones. A place may owe that much, since any gap can be interrupted.
 const PROBATION: u8 = 16;
 /// After so many instructions, others have their turn.
 const LONGEST_RUN: u32 = 256;
@@ -38,9 +41,15 @@ struct Pace {
     /// The latest instruction's place, and when it ended.
     latest: (u64, Duration),
     length: u32,
+    short_gap: Duration,
 }
 
-static PACE: Solo<Pace> = Solo::new(Pace { owed: BTreeMap::new(), latest: (0, Duration::ZERO), length: 0 });
+static PACE: Solo<Pace> = Solo::new(Pace {
+    owed: BTreeMap::new(),
+    latest: (0, Duration::ZERO),
+    length: 0,
+    short_gap: *SHORT_GAP.start(),
+});
 
 /// To be called before a team's thread is started. If it is the program's first, the program's atomics have one lock.
 pub fn choose_one_lock() {
@@ -97,7 +106,16 @@ pub(super) fn is_too_long() -> bool {
 
 /// Whether the instruction at `site` will probably be followed soon, by another or by a call.
 pub(super) fn goes_on_after(site: u64) -> bool {
-    PACE.with(|pace| pace.owed.get(&site) == Some(&0))
+    PACE.with(|pace| pace.owed.get(&site).is_some_and(|&owed| owed <= PROBATION))
+}
+
+/// Runs what ends a run, and notes how long that takes.
+pub(super) fn time_ending(end: impl FnOnce()) {
+    let began = Instant::now();
+    end();
+    PACE.with(|pace| {
+        pace.short_gap = (began.elapsed() / GAP_SHARE).clamp(*SHORT_GAP.start(), *SHORT_GAP.end())
+    });
 }
 
 /// The program goes on from the instruction at `site`.
@@ -112,10 +130,10 @@ pub(super) fn begin_gap(site: u64) {
 pub(super) fn end_gap() {
     if IS_IN_GAP.load(Relaxed) && super::is_worker() {
         IS_IN_GAP.store(false, Relaxed);
-        PACE.with(|Pace { owed, latest: (site, ended), .. }| {
-            let is_short = runtime::time_without_faults().saturating_sub(*ended) < SHORT_GAP;
-            let owed = owed.entry(*site).or_default();
-            *owed = if is_short { owed.saturating_sub(1) } else { PROBATION };
+        PACE.with(|Pace { owed, latest: (site, ended), short_gap, .. }| {
+            let is_short = runtime::time_without_faults().saturating_sub(*ended) < *short_gap;
+            let owed = owed.entry(*site).or_insert(PROBATION);
+            *owed = if is_short { owed.saturating_sub(1) } else { (*owed + PROBATION).min(2 * PROBATION) };
         });
     }
 }
