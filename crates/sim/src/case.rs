@@ -62,6 +62,7 @@ impl Display for Case {
             Trial::Noise => "",
             Trial::Faults => " --faults",
             Trial::Halos => " --halos",
+            Trial::Teams => " --teams",
             Trial::Disks => " --disks",
             Trial::Restarts => " --restarts",
         };

@@ -39,30 +39,34 @@ const NEED_RESTARTS: [Bug; 8] = [
 /// Bugs in keepers, which do harm only if a machine fails while its workers step.
 const NEED_HALOS: [Bug; 3] = [Bug::KeeperOnSameMachine, Bug::KeptPagesLeftWithOneCopy, Bug::SparesNotKept];
 
-/// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 22] = [
-    Bug::BiasHidesStalePages,
+/// Bugs in deferred rounds, which do harm only to teams that seldom have any.
+const NEED_TEAMS: [Bug; 11] = [
     Bug::DeferredRoundLostWithItsEpoch,
-    Bug::FlushMissesPostedReleases,
-    Bug::GivenUpPagesForgotten,
     Bug::HeardPagesKept,
     Bug::HeardRangesNotPassedOn,
     Bug::HeardWritesIgnored,
+    Bug::NeighboursLocksNotOwed,
+    Bug::OwnBytesNotPassedOn,
+    Bug::PublicationLeavesRoundDeferred,
+    Bug::RoundUnderWayTrusted,
+    Bug::ShownPagesNotNamed,
+    Bug::TokenLeavesOwedRangesBehind,
+    Bug::WithheldOnlyFromTheHolder,
+];
+
+/// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
+const LEFT_TO_STORIES: [Bug; 11] = [
+    Bug::BiasHidesStalePages,
+    Bug::FlushMissesPostedReleases,
     Bug::InterludeEndsAsTwoMeetings,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,
     Bug::NeighboursBarrierNotPassedOn,
-    Bug::NeighboursLocksNotOwed,
-    Bug::OwnBytesNotPassedOn,
-    Bug::PublicationLeavesRoundDeferred,
     Bug::RedoneUnderAllLocks,
-    Bug::RoundUnderWayTrusted,
     Bug::SampledOnce,
     Bug::SealIgnored,
-    Bug::TokenLeavesOwedRangesBehind,
     Bug::VoidUpdateCountsAsKept,
-    Bug::WithheldOnlyFromTheHolder,
 ];
 
 /// Prints a case that catches each bug, and tells whether there always was one. It can `remember` them for next time.
@@ -121,6 +125,7 @@ fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
     let trials: &[Trial] = match bug {
         _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
         _ if NEED_HALOS.contains(&bug) => &[Trial::Halos],
+        _ if NEED_TEAMS.contains(&bug) => &[Trial::Teams],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],
     };

@@ -29,6 +29,9 @@ struct Options {
     /// Make machines fail in a job that does little but step.
     #[arg(long, global = true)]
     halos: bool,
+    /// Have teams keep to a node each, and hear of each other only through locks.
+    #[arg(long, global = true)]
+    teams: bool,
     /// The protocol's limits.
     #[arg(long, global = true, value_enum, default_value_t = Scale::Usual)]
     limits: Scale,
@@ -80,6 +83,7 @@ impl Options {
     fn case(&self, seed: u64) -> Case {
         let trial = match (self.restarts, self.disks, self.faults) {
             _ if self.halos => Trial::Halos,
+            _ if self.teams => Trial::Teams,
             (true, ..) => Trial::Restarts,
             (_, true, _) => Trial::Disks,
             (.., true) => Trial::Faults,

@@ -4,6 +4,7 @@ use crate::program::RandomProgram;
 use crate::trial::{Trial, draw_setup, draw_workers, play};
 use crate::{Dice, Tally, World, restart, resume, trace};
 use lockclock_protocol::Limits;
+use lockclock_protocol::job::Consistency;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,12 +41,22 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     match trial {
         Trial::Disks => return resume::run(scale.limits(), Dice::new(seed)),
         Trial::Restarts => return restart::run(scale.limits(), Dice::new(seed)),
-        Trial::Noise | Trial::Faults | Trial::Halos => {}
+        Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams => {}
     }
     let mut dice = Dice::new(variation(seed, 0));
+    let has_teams = trial == Trial::Teams;
+    let trial = if has_teams { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
-    let mut program = RandomProgram::draw(setup.job.mode, workers, &mut dice);
+    let mut program = if has_teams {
+        let per_node = dice.pick(&[1u16, 2, 2, 3]);
+        (setup.job.workers_per_node, setup.job.count_main) =
+            (per_node.try_into().expect("none is zero"), true);
+        setup.job.consistency = Consistency::Auto;
+        RandomProgram::draw_teams(setup.job.mode, workers, per_node.into(), &mut dice)
+    } else {
+        RandomProgram::draw(setup.job.mode, workers, &mut dice)
+    };
     if trial == Trial::Halos {
         (setup.job.copies, setup.job.cache, setup.job.limits.kept_change_bytes) = (2, None, 1);
         program.begin_with_steps(&mut dice);

@@ -25,6 +25,8 @@ pub enum Trial {
     Restarts,
     /// The same faults, in a job that does little but step, and whose halos may have keepers.
     Halos,
+    /// The same faults or none, in a job whose teams each keep to a node and defer their rounds.
+    Teams,
 }
 
 /// Runs a job to its end, and gives the verdict on that.

@@ -43,6 +43,12 @@ fn halos_outlive_their_machines() {
 }
 
 #[test]
+fn teams_that_defer_their_rounds_see_all_that_happened_before() {
+    let tally = run_all(1000, Trial::Teams);
+    assert!(tally.finished > 500 && tally.meetings > tally.barriers / 2 && tally.views > 0, "{tally:?}");
+}
+
+#[test]
 fn saved_writes_outlive_jobs_and_disks() {
     let tally = run_all(200, Trial::Disks);
     assert!(

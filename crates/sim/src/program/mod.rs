@@ -9,6 +9,7 @@ mod pot;
 mod random;
 mod rota;
 mod scramble;
+mod shots;
 mod steps;
 mod team;
 mod thread;

@@ -8,6 +8,7 @@ use super::mix::{Habits, Mix};
 use super::pot::Pot;
 use super::rota::Rota;
 use super::scramble::Scramble;
+use super::shots::Shots;
 use super::steps::Steps;
 use super::team::Team;
 use super::{Patience, Task, Thread};
@@ -56,6 +57,7 @@ enum Stage {
     Cascade(Cascade),
     Bulletin(Bulletin),
     Rota(Rota),
+    Shots(Shots),
 }
 
 impl Stage {
@@ -135,6 +137,21 @@ impl RandomProgram {
             // First, since that is where most faults fall.
             stages.insert(1, Stage::Cascade(Cascade::draw(workers, &mut arena, dice)));
         }
+        tracing::info!("{workers} workers, {stages:?}, {habits:?}, {teams:?}");
+        Self { seed, mode, workers, arena, habits, stages, everyone, teams }
+    }
+
+    /// A program whose teams go their own ways. They keep to a node if that has `per_node` consecutive workers.
+    pub fn draw_teams(mode: Mode, workers: u32, per_node: usize, dice: &mut Dice) -> Self {
+        let mut arena = Arena::draw(workers, dice);
+        let everyone = Barrier::At { address: arena.word(), count: workers, instance: 1 };
+        let (ids, mut teams) = (Vec::from_iter((0..workers).map(WorkerId)), Vec::new());
+        for neighbours in ids.chunks(per_node) {
+            let members = neighbours.chunks(dice.roll(1..=per_node as u64).max(dice.pick(&[1, 2])) as usize);
+            teams.extend(members.filter(|_| dice.chance(85)).map(|members| Team::new(members, &mut arena)));
+        }
+        let stages = vec![Stage::TeamBarrier, Stage::Shots(Shots::draw(&mut arena, dice))];
+        let (habits, seed) = (Habits::draw(dice), dice.roll(0..=u64::MAX));
         tracing::info!("{workers} workers, {stages:?}, {habits:?}, {teams:?}");
         Self { seed, mode, workers, arena, habits, stages, everyone, teams }
     }
@@ -237,6 +254,7 @@ impl RandomProgram {
                 Stage::Rota(rota) => rota.run(mix, self.everyone).await,
                 Stage::Bulletin(bulletin) => bulletin.run(mix, self.everyone).await,
                 Stage::Cascade(cascade) => cascade.run(mix, self.everyone).await,
+                Stage::Shots(shots) => shots.run(mix, self.team_of(mix.thread.id).map(|it| it.barrier)).await,
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {
@@ -269,8 +287,12 @@ impl RandomProgram {
         }
     }
 
+    fn team_of(&self, worker: WorkerId) -> Option<&Team> {
+        self.teams.iter().find(|team| team.members.contains(&worker))
+    }
+
     async fn meet_team(&self, mix: &mut Mix<'_>) {
-        if let Some(team) = self.teams.iter().find(|team| team.members.contains(&mix.thread.id)) {
+        if let Some(team) = self.team_of(mix.thread.id) {
             self.meet(mix, team.barrier).await;
             team.has_met.set(true);
         }
