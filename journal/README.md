@@ -32,7 +32,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A halo's reader is its second copy](91-keepers.md)
 - [Teams that share cores take turns](89-teams-take-turns.md)
 - [What a section costs, with an image](94-what-a-section-costs.md)
-- [Deferring a round](92-deferring-a-round.md)
+- [Deferring a round](92-deferring-a-round.md) (continued in [113](113-neighbours-share-a-home.md))
 - [Sampling a seated team's pages](93-sampling-a-seated-team.md)
 
 ## Locks
@@ -150,6 +150,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Unlocks that run ahead](110-running-ahead.md)
 - [Keeping tokens, and asking ahead](111-asking-ahead.md)
 - [Biased locks](112-biased-locks.md)
+- [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md)
+- [Reading a box of an array](114-boxes.md)
 - [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
 - [Two bugs in going back](124-two-bugs-in-going-back.md)
 - [Ranks go back too](125-ranks-go-back-too.md)

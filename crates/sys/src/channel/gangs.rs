@@ -62,6 +62,11 @@ impl Gangs {
         Duration::from_nanos(clock(ClockId::Monotonic).saturating_sub(held)) < within
     }
 
+    /// Whether this team has the cores, as far as other teams go. Its members may then wait for each other without sleeping.
+    pub fn has_turn(&self, team: usize) -> bool {
+        self.cores() > 0 && self.before(&self.gangs[team % PLACES], clock(ClockId::Monotonic)).is_none()
+    }
+
     fn among(&self, places: u64) -> impl Iterator<Item = &Gang> {
         self.gangs.iter().enumerate().filter(move |(place, _)| places >> place & 1 == 1).map(|(_, gang)| gang)
     }

@@ -224,12 +224,15 @@ impl Driver {
     fn spin(&mut self, is_over: impl Fn(&Self) -> bool) -> bool {
         let mut spinner = std::mem::take(&mut self.spinner);
         let is_over = || is_over(self);
+        let team = || self.worker.arrival().and_then(|_| self.worker.team());
+        let has_turn = || team().is_some_and(|(team, _)| self.line.gangs().has_turn(team));
         let came = match self.line.manner() {
             Manner::Spin if self.current.as_ref().is_some_and(|call| call.is_barrier) => {
                 spinner.spin(BARRIER_SPIN, is_over)
             }
             Manner::Spin => spinner.spin(SPIN, is_over),
             Manner::Yield => spinner.take_turns(TURNS, is_over),
+            Manner::Sleep if has_turn() => spinner.take_turns(TURNS, is_over),
             Manner::Sleep => self.worker.is_next() && spinner.take_turns(TURNS, is_over),
         };
         self.spinner = spinner;
