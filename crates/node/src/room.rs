@@ -47,9 +47,9 @@ impl CoreShare {
         workers < self.cores
     }
 
-    /// The cores, if so many workers could fill them twice over.
-    pub fn scarce_cores(self, workers: usize) -> Option<usize> {
-        Some(self.cores.max(1)).filter(|cores| workers >= 2 * cores)
+    /// How many times over so many workers fill the cores.
+    pub fn turn_after(self, workers: usize) -> usize {
+        workers / self.cores.max(1)
     }
 
     /// Whether ranks must take turns on the cores.

@@ -1,13 +1,13 @@
 //! Sees a call through, for the program or for one of the runtime's handlers.
 
-use super::driver::{Driver, Progress, Turn};
+use super::driver::{Progress, Turn};
 use super::state::{on_private_stack, runtime, with_driver};
 use super::{pause, signals};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::SHARED_BASE;
-use lockclock_sys::futex::{Deadline, Event};
+use lockclock_sys::futex::Deadline;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -28,10 +28,8 @@ pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
             (Call::Lock(lock), Some(deadline)) if deadline.left() < REACH_TIME => lock_soon(lock, deadline),
             (call, _) => see_through(Turn::Waiting(call, deadline)),
         };
-        match outcome {
-            Ok(Answer::Address(start)) => _ = FRONTIER.fetch_max(start.0 + size, Relaxed),
-            Ok(Answer::Passed { serial }) => take_turns(serial),
-            _ => {}
+        if let Ok(Answer::Address(start)) = outcome {
+            FRONTIER.fetch_max(start.0 + size, Relaxed);
         }
         outcome
     })
@@ -51,17 +49,6 @@ fn lock_soon(lock: LockId, deadline: Deadline) -> Outcome {
     match see_through(Turn::Waiting(Call::TryLock(lock), Some(Deadline::after(REACH_TIME)))) {
         Err(Refusal::Busy) => see_through(Turn::Waiting(Call::Lock(lock), Some(deadline))),
         outcome => outcome,
-    }
-}
-
-/// After a barrier, one member of a team that shares its cores with others waits for the team's turn.
-fn take_turns(is_serial: bool) {
-    with_driver(Driver::note_step);
-    while is_serial && let Some(moment) = with_driver(Driver::hold) {
-        pause::within(1, || {
-            pause::take_chance();
-            Event::default().ticket().wait(Some(moment));
-        });
     }
 }
 

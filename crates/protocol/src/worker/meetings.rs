@@ -40,15 +40,6 @@ impl Meetings {
 }
 
 impl Worker {
-    /// A number for the team with which this worker meets on seats, and the team's size.
-    pub fn team(&self) -> Option<(usize, u32)> {
-        let teams = self.meetings.seats.iter().filter_map(|&(barrier, seat, _)| match barrier {
-            Barrier::At { count, .. } => Some((seat.0 as usize, count)),
-            _ => None,
-        });
-        teams.min()
-    }
-
     /// Arrives at a barrier, on its seat if that can be.
     pub(super) fn meet(&mut self, barrier: Barrier, memory: &mut impl Memory) {
         let seat = self.meetings.seats.iter().find(|seat| seat.0 == barrier && !self.writes.in_section());

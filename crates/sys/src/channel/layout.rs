@@ -39,7 +39,6 @@ pub(super) struct Board {
     pub manner: AtomicU32,
     /// Not zero if workers are to leave marks.
     pub wants_marks: AtomicU32,
-    pub gangs: super::Gangs,
     /// A bit for each line that wants attention.
     pub calling: [AtomicU64; MAX_LINES / 64],
 }

@@ -83,11 +83,6 @@ impl Line {
         [Manner::Yield, Manner::Spin].into_iter().find(|&it| it as u32 == number).unwrap_or(Manner::Sleep)
     }
 
-    /// The teams of this worker's node.
-    pub fn gangs(&self) -> &super::Gangs {
-        &self.board.gangs
-    }
-
     /// Describes the call that is beginning.
     pub fn show(&self, hints: Hints) {
         self.wires.has_deadline.store(hints.has_deadline.into(), Relaxed);

@@ -8,7 +8,6 @@
 //! worker, keeps its own positions privately, and copies a message out before it decodes it.
 
 mod frames;
-mod gangs;
 mod layout;
 mod line;
 mod marks;
@@ -16,7 +15,6 @@ mod ring;
 mod switchboard;
 mod wake_thread;
 
-pub use gangs::{Gangs, Member};
 pub use layout::MAX_LINES;
 pub use line::Line;
 pub use marks::{Mark, State};

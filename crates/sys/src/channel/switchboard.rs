@@ -282,11 +282,6 @@ impl Switchboard {
         self.board.manner.store(manner as u32, SeqCst);
     }
 
-    /// Tells them how many cores they have, if that is less than one each.
-    pub fn set_scarce_cores(&mut self, cores: Option<usize>) {
-        self.board.gangs.scarce_cores.store(cores.unwrap_or(0) as u32, SeqCst);
-    }
-
     /// Says that the poll has returned, which spares workers a system call. Receiving says so too.
     pub fn woke(&mut self) {
         self.board.asleep.store(0, SeqCst);

@@ -19,7 +19,7 @@ use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart;
 use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_protocol::worker::{Arrival, Worker};
-use lockclock_sys::channel::{Garbled, Hints, Line, Member, State};
+use lockclock_sys::channel::{Garbled, Hints, Line, State};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
 use lockclock_sys::warden::BarrierName;
@@ -35,8 +35,6 @@ const TURNS: Duration = Duration::from_millis(1);
 const BARRIER_SPIN: Duration = Duration::from_millis(1);
 /// How long a worker waits on a seat before it takes its team to the registry, where the barrier may have other users.
 const SEAT_PATIENCE: Duration = Duration::from_millis(200);
-/// It waits on if a member has been held back within this time, which covers that one's sleep and its step.
-const HELD_PATIENCE: Duration = Duration::from_secs(1);
 /// The least that a wait lasts before it is given up for a signal's handler.
 const LEAST_WAIT: Duration = Duration::from_millis(10);
 /// The same, as a multiple of the time that its lock took to get.
@@ -62,7 +60,6 @@ pub(super) struct Driver {
     /// When the last lock was asked for with handlers held back.
     asked_for_lock: Option<Instant>,
     spinner: Spinner,
-    member: Member,
     /// With `--trace`.
     marks: Option<Marks>,
 }
@@ -119,7 +116,6 @@ impl Driver {
             has_complained: false,
             asked_for_lock: None,
             spinner: Spinner::default(),
-            member: Member::default(),
             marks,
         }
     }
@@ -196,10 +192,8 @@ impl Driver {
         if self.spin(|driver| arrival.is_over(&driver.memory.image)) {
             return None;
         }
-        let (gangs, impatience) = (self.line.gangs(), &mut self.current.as_mut()?.impatience);
-        let is_held = || self.worker.team().is_some_and(|(team, _)| gangs.was_held(team, HELD_PATIENCE));
-        impatience.take_if(|moment| moment.has_passed() && is_held());
-        let impatience = *impatience.get_or_insert_with(|| Deadline::after(SEAT_PATIENCE));
+        let impatience =
+            *self.current.as_mut()?.impatience.get_or_insert_with(|| Deadline::after(SEAT_PATIENCE));
         if impatience.has_passed() {
             self.worker.handle_impatience(&mut self.memory);
         }
@@ -210,29 +204,16 @@ impl Driver {
         ))
     }
 
-    /// The worker has passed a barrier.
-    pub fn note_step(&mut self) {
-        self.worker.team().inspect(|&(team, size)| self.member.note_step(self.line.gangs(), team, size));
-    }
-
-    /// The moment until which it should leave the cores to other teams, if it should.
-    pub fn hold(&mut self) -> Option<Deadline> {
-        self.member.hold(self.line.gangs(), self.worker.team()?.0)
-    }
-
     /// Waits without sleeping, if there is a core to spare or the answer is about to come.
     fn spin(&mut self, is_over: impl Fn(&Self) -> bool) -> bool {
         let mut spinner = std::mem::take(&mut self.spinner);
         let is_over = || is_over(self);
-        let team = || self.worker.arrival().and_then(|_| self.worker.team());
-        let has_turn = || team().is_some_and(|(team, _)| self.line.gangs().has_turn(team));
         let came = match self.line.manner() {
             Manner::Spin if self.current.as_ref().is_some_and(|call| call.is_barrier) => {
                 spinner.spin(BARRIER_SPIN, is_over)
             }
             Manner::Spin => spinner.spin(SPIN, is_over),
             Manner::Yield => spinner.take_turns(TURNS, is_over),
-            Manner::Sleep if has_turn() => spinner.take_turns(TURNS, is_over),
             Manner::Sleep => self.worker.is_next() && spinner.take_turns(TURNS, is_over),
         };
         self.spinner = spinner;
