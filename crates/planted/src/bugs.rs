@@ -28,6 +28,18 @@ pub enum Bug {
     OwnBytesNotPassedOn,
     /// A worker does not pass on what it hears, through a lock, that a barrier on its own node has published.
     NeighboursBarrierNotPassedOn,
+    /// A node's witness may be on its own machine, or on one that shares no shard with it.
+    AnyWitnessWillDo,
+    /// A release goes to the witness, though an earlier one of its lock is neither there nor saved.
+    WitnessedOverAGap,
+    /// A witness is told to drop releases that are not saved yet.
+    WitnessDropsUnsaved,
+    /// A witness does not submit what it keeps when an epoch begins.
+    WitnessKeepsSilent,
+    /// It does so once, and forgets those releases though the job has not settled.
+    WitnessSubmitsOnce,
+    /// Publications and rounds do not wait for witnessed releases.
+    FlushMissesWitnessed,
     /// A deferred round passes on its members' locks, and not those that they have heard of from neighbours.
     NeighboursLocksNotOwed,
     /// A release does not name the published writes that its worker has only heard of.

@@ -55,9 +55,10 @@ const NEED_TEAMS: [Bug; 11] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 11] = [
+const LEFT_TO_STORIES: [Bug; 12] = [
     Bug::BiasHidesStalePages,
     Bug::FlushMissesPostedReleases,
+    Bug::GivenUpPagesForgotten,
     Bug::InterludeEndsAsTwoMeetings,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,

@@ -82,6 +82,8 @@ pub struct Counters {
     pub tokens: u64,
     /// Tokens that it asked for before any worker wanted them.
     pub tokens_guessed: u64,
+    /// Releases that it sent to its witness.
+    pub witnessed: u64,
     /// Tokens that it passed straight to another node.
     pub tokens_passed: u64,
     /// Grants that named pages instead of bringing their bytes.
@@ -284,7 +286,17 @@ impl Context {
             && self.job.cache.is_none()
     }
 
-    /// Tells the driver that a new copy is whole. Pages that had keepers must be back first, or the job would count as
+    /// Whether it lets a witness stand for a lock's home, on the same terms.
+    pub fn has_witnesses(&self) -> bool {
+        self.has_keepers() && self.job.copies == 2
+    }
+
+    /// Whether unlocks can return before their lock's home has the release, so that a round must begin with a flush.
+    pub fn flushes(&self) -> bool {
+        self.job.run_ahead || self.has_witnesses()
+    }
+
+    /// Tells the driver that a new copy is whole. Pages that had keepers and witnessed releases must be home first, or the job would count as
     /// repaired while they have one copy.
     pub fn report_filled(&mut self, shard: ShardId) {
         match &mut self.unreported_fills {

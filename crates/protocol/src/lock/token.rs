@@ -63,6 +63,9 @@ pub(super) struct Token {
     /// Releases made here and not yet submitted. While the token stays, and either one submission is on its way
     /// or it [is rushed](Self::is_rushed), they gather here, to be saved as one.
     gathered: Option<ReleaseBatch>,
+    /// The last release that was sent to this epoch's witness, and the last that any witness has answered for.
+    sent_to_witness: Clock,
+    witnessed: Clock,
     /// Bytes in the last section seen here.
     section: usize,
     pub holder: Option<WorkerId>,
@@ -166,7 +169,7 @@ impl Token {
 
     /// Whether it keeps releases back that nothing else will make it submit.
     pub fn is_holding_back(&self) -> bool {
-        self.gathered.is_some() && self.is_saved(self.awaited)
+        self.gathered.is_some() && (self.is_saved(self.awaited) || self.is_with_witness(self.clock()))
     }
 
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
@@ -374,7 +377,7 @@ impl Token {
 
     /// Whether the releases that have gathered should go now. Those that nobody waits for gather until they are many.
     fn is_due(&self, cx: &Context) -> bool {
-        if cx.job.run_ahead {
+        if cx.job.run_ahead || self.is_with_witness(self.clock()) {
             let is_large = |batch: &ReleaseBatch| batch.changes.len() >= cx.job.limits.unsaved_bytes;
             return self.is_saved(self.awaited) && self.gathered.as_ref().is_some_and(is_large);
         }
@@ -389,11 +392,41 @@ impl Token {
     /// Gives a clock that covers every section here whose unlock has returned, and sees that it gets to the home.
     pub fn flush(&mut self, lock: LockId, cx: &mut Context) -> Clock {
         planted::bug!(PublishesOnlyWhatIsSaved => return self.saved());
-        if !cx.job.run_ahead {
-            return self.saved();
+        planted::bug!(FlushMissesWitnessed if !cx.job.run_ahead => return self.saved());
+        let returned = if cx.job.run_ahead { self.clock() } else { self.witnessed.max(self.saved()) };
+        if !self.is_saved(returned) {
+            self.submit(lock, cx);
         }
-        self.submit(lock, cx);
-        self.clock()
+        returned
+    }
+
+    /// Gives the release that these changes will be, if a witness can stand for its home. The token must be staying,
+    /// and all earlier releases be saved or with the witness.
+    pub fn offer_to_witness(&mut self, changes: &Changes) -> Option<ReleaseBatch> {
+        let (after, through) = (self.clock(), self.clock().next());
+        let has_gap = self.saved().max(self.sent_to_witness) < after;
+        planted::bug!(WitnessedOverAGap => let has_gap = false);
+        if !self.keep || self.successor.is_some() || has_gap {
+            return None;
+        }
+        self.sent_to_witness = through;
+        let mut changes = changes.clone();
+        changes.set_clock(through);
+        Some(ReleaseBatch { after, through, changes, nested: false })
+    }
+
+    /// Whether a release has been sent to the witness.
+    pub fn is_with_witness(&self, clock: Clock) -> bool {
+        Clock::ZERO < clock && clock <= self.sent_to_witness
+    }
+
+    /// Whether the witness has also answered.
+    pub fn is_witnessed(&self, clock: Clock) -> bool {
+        self.is_with_witness(clock) && clock <= self.witnessed
+    }
+
+    pub fn handle_witnessed(&mut self, clock: Clock) {
+        self.witnessed = self.witnessed.max(clock.min(self.sent_to_witness));
     }
 
     /// Keeps the token until another node asks for it. A release must follow, from which the home learns where it is.
@@ -496,7 +529,7 @@ impl Token {
     pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
         self.note_saved(clock, cx);
         planted::bug!(GatheredNeverSubmitted => return);
-        if self.is_saved(self.awaited) {
+        if self.is_saved(self.awaited) && !self.is_with_witness(self.clock()) {
             self.submit(lock, cx);
         }
     }
@@ -555,6 +588,7 @@ impl Token {
 
     /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
     pub fn enter(&mut self, lock: LockId, cx: &mut Context) {
+        self.sent_to_witness = Clock::ZERO;
         if !self.is_saved(self.state.clock) {
             self.gathered = Some(self.state.unsaved());
             self.submit(lock, cx);

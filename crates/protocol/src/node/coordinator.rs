@@ -325,7 +325,7 @@ impl Coordinator {
             let waiting = std::mem::take(&mut self.next);
             self.begun = self.begun.next();
             (self.roundless, self.idle_ticks) = (0, 0);
-            let unflushed = if cx.job.run_ahead { members } else { 0 };
+            let unflushed = if cx.flushes() { members } else { 0 };
             self.round = Some(Round { waiting, unflushed, outstanding: members, floor: Stamp(u64::MAX) });
             let first = if unflushed > 0 { FromCoordinator::Flush } else { self.call_to_write_back(cx) };
             cx.broadcast(&Message::FromCoordinator(first));

@@ -25,6 +25,7 @@ impl WellFormed for Message {
             Self::LockUser(_, message) => message.is_well_formed(),
             Self::PageHome(block, message) => block.is_well_formed() && message.stays_in(*block),
             Self::PageUser(block, message) => block.is_well_formed() && message.stays_in(*block),
+            Self::Witness { release, .. } => release.is_well_formed(),
             Self::Copy(_, message) => message.is_well_formed(),
             Self::Coordinator(ToCoordinator::RoundDone { time, .. })
             | Self::FromCoordinator(

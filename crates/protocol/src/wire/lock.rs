@@ -131,6 +131,8 @@ pub enum ToLockUser {
         /// What this answer covers: from the first clock, exclusive, through the second.
         covers: (Clock, Clock),
     },
+    /// Your witness has the release with this clock.
+    Witnessed(Clock),
 }
 
 /// The node that gets a token next.

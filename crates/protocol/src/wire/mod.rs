@@ -90,6 +90,15 @@ pub enum Message {
     Disk(DiskMessage),
     /// To another node of a team that has a mesh.
     Mesh(MeshId, ToMesh),
+    /// To the sender's witness: keep this. Answered by [`ToLockUser::Witnessed`].
+    Witness {
+        /// Its lock.
+        lock: LockId,
+        /// One release.
+        release: std::sync::Arc<ReleaseBatch>,
+        /// So many of the oldest that you keep for me are saved by now.
+        saved: u32,
+    },
 }
 
 /// To a condition variable's home. Each is answered by [`Message::Done`].

@@ -60,7 +60,8 @@ impl Message {
     pub fn purpose(&self) -> Purpose {
         match self {
             Self::LockHome(_, ToLockHome::Submit(_) | ToLockHome::Await(_))
-            | Self::LockUser(_, ToLockUser::Saved(_)) => Purpose::Releases,
+            | Self::Witness { .. }
+            | Self::LockUser(_, ToLockUser::Saved(_) | ToLockUser::Witnessed(_)) => Purpose::Releases,
             Self::LockHome(_, ToLockHome::Read { .. } | ToLockHome::Check { .. })
             | Self::LockUser(_, ToLockUser::Bytes { .. } | ToLockUser::Checked(..))
             | Self::PageHome(

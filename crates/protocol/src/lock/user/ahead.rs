@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 
 #[derive(Default)]
 pub(super) struct Ahead {
-    /// The locks that have such releases, made at this node.
+    /// The locks that have such releases, or witnessed ones, made at this node.
     pub locks: FxHashSet<LockId>,
     /// The clocks that the flush under way has yet to see saved.
     pub flushing: Option<Vec<(LockId, Clock)>>,
@@ -44,7 +44,7 @@ impl LockUser {
 
     /// More of a lock's releases may be saved.
     pub(super) fn note_progress(&mut self, lock: LockId, cx: &mut Context) {
-        if cx.job.run_ahead && self.tokens[&lock].is_saved(self.tokens[&lock].clock()) {
+        if !self.ahead.locks.is_empty() && self.tokens[&lock].is_saved(self.tokens[&lock].clock()) {
             self.ahead.locks.remove(&lock);
         }
         self.advance_flush(cx);

@@ -3,11 +3,12 @@
 //! Why it is safe. A release is made, and so sent or handed on, only when all that its worker was shown
 //! under its other locks is saved. What it was shown under the same lock is saved first anyway. So nothing
 //! saved ever depends on something that a crash can take back.
-//! With `--run-ahead` nobody waits for that ([`ahead`]).
+//! With `--run-ahead` nobody waits for that ([`ahead`]). A [`witness`] can stand for the home, but only for the release's own unlock.
 
 mod ahead;
 mod bias;
 mod past;
+mod witness;
 mod write_back;
 
 use super::sections::Sections;
@@ -83,6 +84,7 @@ pub(crate) struct LockUser {
     /// Mutexes that have been used with a condition variable, so that their unlocks publish.
     publishing: FxHashSet<LockId>,
     ahead: ahead::Ahead,
+    witnessing: witness::Witnessing,
     /// Saved writes that barriers on seats have passed on, without the round that would write them back.
     owed: DirtyRanges,
     /// Sections write the page that their mutex lies on. It is then fetched while a new lock's token is on its way.
@@ -162,6 +164,7 @@ impl LockUser {
             }
             ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, &mut merge, cx),
             ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
+            ToLockUser::Witnessed(clock) => token.handle_witnessed(clock),
             ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
             ToLockUser::Follow(visit, successor) => token.handle_follow(visit, successor),
             ToLockUser::Busy(visit) => return LockEvent::Refused(token.handle_busy(visit)),
@@ -285,15 +288,16 @@ impl LockUser {
         cx: &mut Context,
     ) -> Clock {
         let nested = self.sections(worker).release(lock, &changes, keep);
-        let token = self.tokens.get_mut(&lock).expect("the lock is held");
         if self.revisits.is_usual() && !changes.is_empty() {
-            token.keep();
+            self.token(lock).keep();
         }
+        let is_witnessed = !nested && !keep && self.send_to_witness(lock, &changes, cx);
+        let token = self.tokens.get_mut(&lock).expect("the lock is held");
         let clock = token.commit(lock, changes, nested, &mut merge, cx);
         if token.is_holding_back() {
             self.holding_back.insert(lock);
         }
-        if cx.job.run_ahead && !token.is_saved(clock) {
+        if is_witnessed || (cx.job.run_ahead && !token.is_saved(clock)) {
             self.ahead.locks.insert(lock);
         }
         if !keep && !token.is_biased {
@@ -333,6 +337,7 @@ impl LockUser {
     /// Reports to each lock's home in a new epoch, and asks again for the tokens that are wanted.
     pub fn enter(&mut self, cx: &mut Context) {
         self.ahead.flushing = None;
+        self.enter_as_witness(cx);
         for (&lock, token) in &mut self.tokens {
             token.enter(lock, cx);
             token.advance(lock, cx);

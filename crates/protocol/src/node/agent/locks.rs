@@ -6,10 +6,11 @@ use crate::context::{Context, Output};
 use crate::lock::{Grant, LockEvent, NewBytes};
 use crate::page::PageUser;
 use crate::types::call::{Answer, Refusal};
-use crate::wire::ToLockUser;
 use crate::wire::request::{Done, Reply};
-use crate::{LockId, WorkerId};
+use crate::wire::{ReleaseBatch, ToLockUser};
+use crate::{LockId, NodeId, WorkerId};
 use lockclock_memory::Clock;
+use std::sync::Arc;
 
 /// Merges a lock's bytes into the node's pages as they appear.
 fn merge_into(pages: &mut PageUser) -> impl FnMut(NewBytes, &mut Context) {
@@ -47,6 +48,22 @@ impl Agent {
             self.advance(worker, cx);
         }
         self.advance_lock(lock, cx);
+    }
+
+    pub fn handle_witness(
+        &mut self,
+        from: NodeId,
+        release: (LockId, Arc<ReleaseBatch>),
+        saved: u32,
+        cx: &mut Context,
+    ) {
+        self.locks.handle_witness(from, release, saved, cx);
+    }
+
+    pub fn handle_settled(&mut self, cx: &mut Context) {
+        self.locks.handle_settled();
+        // With `--data` they have waited until now, when all that was restored is in its pages.
+        self.start_first_workers(cx);
     }
 
     pub(super) fn acquire(&mut self, worker: WorkerId, lock: LockId, wait: bool, cx: &mut Context) {
@@ -133,7 +150,7 @@ impl Agent {
         clock: Clock,
         cx: &mut Context,
     ) -> bool {
-        self.locks.may_run_ahead(lock, cx) || self.locks.await_saved(worker, lock, clock, cx)
+        self.locks.may_run_ahead(lock, cx) || self.locks.await_second_copy(worker, lock, clock, cx)
     }
 
     /// Frees the locks of a worker that will never unlock them.

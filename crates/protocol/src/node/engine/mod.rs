@@ -300,6 +300,9 @@ impl Engine {
             Message::PageUser(_, ToPageUser::WrittenBack(delegated)) => home.handle_written_back(&delegated),
             Message::PageUser(_, ToPageUser::Delegable(lock)) => home.handle_delegable(lock, cx),
             Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
+            Message::Witness { lock, release, saved } => {
+                agent.handle_witness(from, (lock, release), saved, cx)
+            }
             Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.presence(to), cx)
@@ -336,8 +339,7 @@ impl Engine {
             FromCoordinator::Settled => {
                 home.handle_settled(cx);
                 cx.unreported_fills.take().into_iter().flatten().for_each(|shard| cx.report_filled(shard));
-                // With `--data` they have waited until now, when all that was restored is in its pages.
-                agent.start_first_workers(cx);
+                agent.handle_settled(cx);
             }
             FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
             FromCoordinator::Dismiss => cx.emit(Output::Dismissed),
