@@ -32,6 +32,7 @@ or three releases for each.
 
 The price is in safety. Now a loss needs both machines of one chain. In the rival, *any* two machines that fail together
 can take a confirmed write with them, and nobody would know which. That is not worth 4%.
+[A witness](119-witnesses.md) later gave two hops without that price, where a token stays.
 
 ## Pushing a lock's bytes, or fetching them on a fault
 

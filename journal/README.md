@@ -152,6 +152,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Biased locks](112-biased-locks.md)
 - [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md)
 - [Reading a box of an array](114-boxes.md)
+- [A witness, for tokens that stay](119-witnesses.md)
 - [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
 - [Two bugs in going back](124-two-bugs-in-going-back.md)
 - [Ranks go back too](125-ranks-go-back-too.md)

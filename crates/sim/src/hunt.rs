@@ -55,7 +55,8 @@ const NEED_TEAMS: [Bug; 11] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 12] = [
+const LEFT_TO_STORIES: [Bug; 15] = [
+    Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
     Bug::FlushMissesPostedReleases,
     Bug::GivenUpPagesForgotten,
@@ -68,6 +69,8 @@ const LEFT_TO_STORIES: [Bug; 12] = [
     Bug::SampledOnce,
     Bug::SealIgnored,
     Bug::VoidUpdateCountsAsKept,
+    Bug::WitnessSubmitsOnce,
+    Bug::WitnessedOverAGap,
 ];
 
 /// Prints a case that catches each bug, and tells whether there always was one. It can `remember` them for next time.

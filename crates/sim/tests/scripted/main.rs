@@ -26,3 +26,4 @@ mod tenure;
 mod tries;
 mod turns;
 mod waiters;
+mod witnesses;

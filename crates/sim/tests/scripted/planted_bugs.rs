@@ -20,6 +20,7 @@ use crate::neighbours::*;
 use crate::races::*;
 use crate::restarts::*;
 use crate::seats::*;
+use crate::witnesses::*;
 
 catches! {
     stale_bias: BiasHidesStalePages by an_acquire_of_a_biased_lock_shows_what_has_been_published,
@@ -42,6 +43,9 @@ catches! {
     silent_neighbour: NeighboursBarrierNotPassedOn by a_neighbour_that_is_at_its_locks_passes_on_what_a_seat_has_published,
     kept_pages: HeardPagesKept by a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round,
     unnamed_pages: ShownPagesNotNamed by a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round,
+    near_witness: AnyWitnessWillDo by a_witness_is_on_another_machine,
+    witnessed_gap: WitnessedOverAGap by a_witness_does_not_answer_for_an_earlier_release_that_it_lacks,
+    forgetful_witness: WitnessSubmitsOnce by a_witness_submits_again_until_the_job_has_settled,
     untold_team: WithheldOnlyFromTheHolder by a_team_sees_what_another_has_published_before_one_member_s_lock,
     unowed_lock: NeighboursLocksNotOwed by a_team_passes_on_what_it_has_heard_of_from_a_neighbour,
     early_publication: PublicationLeavesRoundDeferred by a_publication_waits_for_the_round_that_its_team_has_deferred,
