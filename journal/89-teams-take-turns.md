@@ -25,9 +25,9 @@ costs a program with equal shares nothing in all.
 
 ## Gangs
 
-A later trace showed that the four teams still stepped together for 8 s and stacked together for 8 s. So we built a gang scheduler (`912d0e5`). After each barrier one member
+A later trace showed that the four teams still stepped together for 8 s and stacked together for 8 s. So we built a gang scheduler (`051b8e9`). After each barrier one member
 of a team slept for as long as earlier teams used half of the cores' time.
 
 On 8 real machines, 128 shots took 93.4 s with it and 93.5 s with the priorities. A lone team often failed to use half of the cores, since those hosts take a virtual core away for
-milliseconds, and that stops all four members. Four teams that share the cores fill each other's gaps. Letting the running team spin at its barriers (`0ef9b36`) took 141 s, though
+milliseconds, and that stops all four members. Four teams that share the cores fill each other's gaps. Letting the running team spin at its barriers (`e7d65af`) took 141 s, though
 the hosts had grown slower by then and we stopped before its rival had run. Both were removed.
