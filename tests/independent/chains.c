@@ -1,7 +1,7 @@
 /* A client that hands writes on through long random chains, and knows from the memory model what each read must give.
  *
  *     chains circle=12 node=4 teams=pnox ways=bbblllhhkknusc walks=2 leg=16 repeats=1 burst=3 plain=6 shy=12 warm=80
- *            opening=lb stride=4096 seed=0 polled=0 mortal=1 narrate=0 trust=
+ *            opening=lb stride=4096 seed=0 polled=0 mortal=1 handover=0 narrate=0 trust=
  *
  * Neighbours form circles, main being worker 0, and each circle follows a script (chains.h). `node` neighbours are taken
  * to share a node. The teams are: p pairs, n whole nodes, o pairs that overlap the first, and x pairs across two nodes.
@@ -262,6 +262,7 @@ static void set_circle(int number) {
         make_publishing(&desk->lock, &desk->changed);
     }
     for (int at = plain_locks; at < LOCKS; at++) make_publishing(&slot_of(number, at)->lock, &circle->desks->changed);
+    if (!number && atoi(setting("handover", "0"))) signal_under_three_mutexes();
     if (!mortal) return;
     pthread_mutex_lock(&circle->desks->lock);
     for (int at = 0; at < CELLS; at++) slot_of(number, at)->anchor = circle->desks[at % members].anchor = circle->anchor = 1;

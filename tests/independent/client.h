@@ -197,6 +197,15 @@ static inline void release(struct worker *me, pthread_mutex_t *lock) {
     REQUIRE(me, !pthread_mutex_unlock(lock), "1 an unlock returned an error");
 }
 
+/* Under `auto`, sections that take a publishing mutex are serial from then on. */
+static inline void signal_under_three_mutexes(void) {
+    static pthread_mutex_t locks[3];
+    static pthread_cond_t handed_over;
+    for (int at = 0; at < 3; at++) pthread_mutex_lock(&locks[at]);
+    pthread_cond_signal(&handed_over);
+    for (int at = 3; at--;) pthread_mutex_unlock(&locks[at]);
+}
+
 /* Zeroed memory that starts on a page. Only ranks have names for it, or keep it when a job is resumed. */
 static inline void *shared(const char *name, size_t bytes, int kept) {
 #ifdef THREADS

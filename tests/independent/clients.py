@@ -137,3 +137,11 @@ def sweeps(**settings):
 
 def rumours(**settings):
     return Client("rumours", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def chains(**settings):
+    return Client("chains", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def regions(**settings):
+    return Client("regions", partial(named_arguments, settings), judge_complaints, aimed=0)

@@ -64,7 +64,7 @@ def ip(commands, prefix=()):
 
 class Machine:
     def __init__(self, index, bridge, folder):
-        self.index, self.launcher = index, None
+        self.index, self.launcher, self.disguise = index, None, []
         self.disk, self.log = folder / f"disk{index}", folder / f"machine{index}.log"
         self.address, self.enter, self.holder = f"127.0.0.{index + 1}", [], None
         if bridge:
@@ -86,9 +86,17 @@ class Machine:
         if cores:
             setting += ["taskset", "-c", ",".join(map(str, cores))]
         options = ["--workers-per-node", 1, "--count-main", *options]  # A scenario's own K comes later, and prevails.
-        command = [*self.enter, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options, "--", *program]
+        command = [*self.enter, *self.disguise, *setting, LOCKCLOCK, "run", "--host-index", self.index, *options]
+        command += ["--", *program]
         with self.log.open("a") as log:
             self.launcher = subprocess.Popen(map(str, command), stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+
+    def tell_of_free_memory(self, megabytes):
+        """From its next start on, its `/proc/meminfo` is a file that only this changes."""
+        path = self.log.with_suffix(".meminfo")
+        with path.open("r+" if path.exists() else "w") as file:
+            file.write(f"MemTotal: {megabytes << 10:12} kB\nMemAvailable: {megabytes << 10:12} kB\n")
+        self.disguise = ["unshare", "--mount", "sh", "-c", f'mount --bind {path} /proc/meminfo && exec "$@"', "-"]
 
     def running(self):
         return self.launcher is not None and self.launcher.poll() is None

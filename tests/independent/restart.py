@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from functools import partial
 
-from clients import atlas, chores, crew, halos, ledger, parcels, peak, relay, rumours, sweeps
+from clients import atlas, chains, chores, crew, halos, ledger, parcels, peak, regions, relay, rumours, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
@@ -47,6 +47,11 @@ LOADS = {
     "ranks-teams": {"client": halos(edge=12288, interior=65536, team=3, locks=1), **RANKS},
     "ranks-sweeps": {"client": sweeps(rows=2048), **RANKS},
     "ranks-rumours": {"client": rumours(mortal=0), **RANKS},
+    "chains": {"client": chains(node=2, teams="px", mortal=0), "workers": 12, "per_node": 2},
+    "ranks-chains": {"client": chains(node=2, teams="p", ways="bhk", plain=8, leg=6, polled=1, mortal=0), **RANKS},
+    "rumours-handover": {"client": rumours(ways="lmms", handover=1, mortal=0), "workers": 12, "per_node": 2},
+    "rumours-crowded": {"client": rumours(ways="lms", mortal=0), "workers": 36, "per_node": 6, "own_cores": 2},
+    "regions": {"client": regions(odds=4), "workers": 12, "per_node": 2},
 }
 
 
@@ -60,6 +65,8 @@ def check_steps(output, said, count):
 
 
 class RestartingJob(Job):
+    most_down = 1
+
     def said(self):
         return "".join(machine.log.read_text() for machine in self.machines)
 
@@ -67,7 +74,7 @@ class RestartingJob(Job):
         return max(map(int, re.findall(r"restart (\d+):", self.said())), default=0)
 
     def expect_running(self):
-        if sum(not machine.running() for machine in self.machines) > 1:
+        if sum(not machine.running() for machine in self.machines) > self.most_down:
             raise Violation(f"the job ended, and said: {self.said()}")
 
     def nodes(self):
@@ -147,6 +154,9 @@ class RestartingJob(Job):
         self.spared = [machine for machine in self.machines if machine.address in members]
         super().finish()
 
+    def check_output(self, steps):
+        check_steps(self.said(), self.said(), steps)
+
     def judge(self):
         figures, said = super().judge(), self.said()
         witness = self.folder / "0.witness"
@@ -154,7 +164,7 @@ class RestartingJob(Job):
             raise Violation("work that came before SIGTERM was done again")
         if figures["workers_ended_early"]:
             raise Violation("a record shows a death")
-        check_steps(said, said, figures["steps"])
+        self.check_output(figures["steps"])
         figures.update(restarts=self.restarts(), from_a_checkpoint=len(re.findall(r"back to checkpoint", said)))
         return figures
 

@@ -1,6 +1,6 @@
 /* A client whose teams keep to their own barriers, while word of their writes travels round a ring by every other way.
  *
- *     rumours team=2 ways=lllmsbpage reach=2 shy=8 interleaved=0 mortal=1 consistency=auto boast=
+ *     rumours team=2 ways=lllmsbpage reach=2 shy=8 interleaved=0 mortal=1 consistency=auto handover=0 boast=
  *
  * Neighbours form a team, main being worker 0. Letters tell what their writer knows (rumours.h), and go to teams that
  * are less than `reach` away. The ways are: l a plain lock, m a publishing mutex, s a semaphore, b a barrier between
@@ -30,7 +30,7 @@ static struct stage {
     pthread_mutex_t anchors;
     pthread_cond_t changed;
     sem_t set;
-    uint64_t total, shares[MOST]; /* under any mutex at all, if that is `serial` */
+    uint64_t total, shares[MOST]; /* under any mutex if that is `serial`, or any that publishes after a `handover` */
     struct team {
         pthread_barrier_t barrier, bridge;
         pthread_mutex_t lock, post_lock, mail_lock;
@@ -46,7 +46,7 @@ static struct stage {
     } desks[MOST];
 } *stage;
 
-static int team, teams, reach, publishing, serial;
+static int team, teams, reach, publishing, serial, handover;
 static const char *ways;
 
 static struct team *own_team(struct teller *me) { return &stage->teams[me->worker.index / team]; }
@@ -88,6 +88,7 @@ static void by_lock(struct teller *me) {
 static void by_mail(struct teller *me) {
     struct team *near = near_team(me);
     acquire(&me->worker, &near->mail_lock);
+    if (handover) count_serially(me);
     swap_letters(me, &near->mail.letter);
     release(&me->worker, &near->mail_lock);
 }
@@ -239,6 +240,7 @@ static void set_stage(void) {
         pthread_mutex_unlock(&each->mail_lock);
     }
     for (int at = 0; at < workers; at++) sem_init(&stage->desks[at].free, 0, 1);
+    if (handover) signal_under_three_mutexes();
     if (mortal) drop_anchors();
 }
 
@@ -279,6 +281,7 @@ int main(int count, char **arguments) {
     ways = setting("ways", RANKS ? "llmsb" : "lllmsbpage"), shy = atoi(setting("shy", "8")), boast = setting("boast", "");
     interleaved = atoi(setting("interleaved", "0")), mortal = atoi(setting("mortal", "1"));
     publishing = strcmp(setting("consistency", "auto"), "auto"), serial = !strcmp(setting("consistency", ""), "serial");
+    handover = atoi(setting("handover", "0"));
     if (workers > MOST || workers % team || team < 2 || (!RANKS && strchr(ways, 'p') && letter_bytes() > PAGE))
         return fputs("the teams do not fit\n", stderr), 2;
     size_t words = (size_t)workers * LONGEST * sizeof *pulses;

@@ -20,6 +20,7 @@ import choke
 import command
 import faults
 import onset
+import relapse
 import restart
 import scenes
 import selftest
@@ -61,6 +62,11 @@ def compile_clients(build, only=None):
         "relay_boastful": ["relay.c", "-DTHREADS", "-DBOASTFUL=1"],
         "rumours": ["rumours.c", *ranks],
         "rumours_threads": ["rumours.c", "-DTHREADS"],
+        "chains": ["chains.c", *ranks],
+        "chains_threads": ["chains.c", "-DTHREADS"],
+        "regions_threads": ["regions.c", "-DTHREADS", "-fopenmp"],
+        "regions_boastful": ["regions.c", "-DTHREADS", "-fopenmp", "-DBOASTFUL=1"],
+        "regions_no_criticals": ["regions.c", "no_criticals.c", "-DTHREADS", "-fopenmp"],
         "sweeps": ["sweeps.c", *ranks],
         "sweeps_threads": ["sweeps.c", "-DTHREADS"],
         "sweeps_no_locks": ["sweeps.c", "no_locks.c", "-DTHREADS"],
@@ -122,7 +128,7 @@ def main():
     compile_clients(build)
     scenarios = [replace(each, seed=each.seed + arguments.explore) for each in (FULL if arguments.full else SHORT)]
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
-    for module in restart, onset, choke:
+    for module in restart, relapse, onset, choke:
         checks.update(module.checks(build, arguments.full, isolated, arguments.explore))
     for module in selftest, command, wire, scenes:
         checks.update(module.checks(build, arguments.full))

@@ -2,7 +2,7 @@
 
 import itertools
 
-from clients import atlas, chores, crew, flood, halos, parcels, peak, relay, rumours, stills, sweeps, turns
+from clients import atlas, chains, chores, crew, flood, halos, parcels, peak, regions, relay, rumours, stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -288,3 +288,54 @@ for number, (name, load) in enumerate(NEIGHBOURS.items()):
     for turn, drop in enumerate(("kill", "cut", "pause")):
         faults, seed = (CALM, drop, CALM, "kill") * 4, 850 + 3 * number + turn
         FULL.append(Scenario(f"neighbours-{name}-{drop}", seed, faults, machines=7, dither_s=0.5, **load))
+
+SEATED = {"teams": "p", "plain": 8, "walks": 1, "leg": 6, "shy": 30}  # nothing but these teams' barriers publishes
+CHAINS = {  # the client's settings, and the job's
+    "handed": ({**SEATED, "ways": "hk"}, {}),
+    "handed-threads": ({**SEATED, "ways": "hk", "teams": "n"}, {"threads": True}),
+    "teams": ({**SEATED, "ways": "bblhk", "opening": "lk", "walks": 2, "stride": 1024}, {}),
+    "overlapping": ({**SEATED, "ways": "bbhkn", "teams": "pno", "leg": 12, "burst": 30}, {"threads": True}),
+    "unlocked": ({**SEATED, "ways": "bhkus", "opening": "ulb", "repeats": 6, "stride": 72}, {}),
+    "polled": ({"polled": 1, "teams": "pn"}, {"threads": True}),
+    "every-way": ({"leg": 40, "walks": 3}, {"threads": True}),
+    "crowded": ({"circle": 24, "node": 8, "teams": "p", "burst": 200, "walks": 8}, {"per_node": 8, "own_cores": 2}),
+    "crowded-polled": (
+        {"circle": 24, "node": 8, "teams": "p", "burst": 200, "walks": 8, "polled": 1},
+        {"per_node": 8, "own_cores": 2, "threads": True},
+    ),
+}
+for number, (name, (settings, job)) in enumerate(CHAINS.items()):
+    job = {"per_node": 4, **job}
+    seed, name, job["workers"] = 900 + 10 * number, f"chains-{name}", 6 * job["per_node"]
+    drops = [DROPS[(2 * number + at) % len(DROPS)] for at in range(2)]
+    faults = (WEATHERS[number % len(WEATHERS)], CALM, *drops, "kill-worker", "hiccup", "kill")
+    FULL.append(Scenario(name, seed, faults, client=chains(**settings, seed=seed), dither_s=1, **job))
+    for turn, (mode, options) in enumerate({"continue": (), "stop": (), "ahead": AHEAD}.items(), 1):
+        storm = {**SQUALL, "on_failure": "continue" if mode == "continue" else "stop", "options": options}
+        client = chains(**settings, seed=seed + turn, mortal=0)
+        FULL.append(Scenario(f"{name}-{mode}-storm", seed + turn, **storm, client=client, **job))
+    ending = {"on_failure": "stop", "fatal": ENDINGS[number % len(ENDINGS)], "timeout_s": 3, "options": AHEAD}
+    FULL.append(Scenario(f"{name}-ahead-fatal", seed + 4, (CALM,) * 3, **ending, client=client, **job))
+THREADED = {"threads": True, "workers": 12, "per_node": 2}
+NESTING = {"node": 2, "ways": "bhknnnce", "plain": 2, "mortal": 0}  # A section sleeps until others' are over.
+CROWDED = {"workers": 48, "per_node": 8, "own_cores": 2}  # more teams than cores
+STORMS = {
+    "chains-release": {"client": chains(node=2, plain=0, mortal=0), "options": ("--consistency", "release"), **THREADED},
+    "chains-serial": {"client": chains(**NESTING), "options": ("--consistency", "serial"), **THREADED},
+    "chains-handover": {"client": chains(**NESTING, handover=1), **THREADED},
+    "rumours-handover": {"client": rumours(ways="lmmsb", handover=1, mortal=0), **THREADED},
+    "rumours-crowded": {"client": rumours(mortal=0), **CROWDED},
+    "rumours-crowded-threads": {"client": rumours(ways="llmsbae", team=4, mortal=0), "threads": True, **CROWDED},
+    "regions-calm": {"client": regions(odds=40), **THREADED},
+    "regions-restless": {"client": regions(odds=3), **THREADED},
+    "regions-reduction": {"client": regions(always=1), **THREADED},
+    "regions-reductions": {"client": regions(always=2, slab=20000), **THREADED},
+    "regions-alone": {"client": regions(slab=1024), "threads": True, "workers": 6},
+}
+for number, (name, load) in enumerate(STORMS.items()):
+    seed, ahead = 1000 + 3 * number, {**load, "options": (*AHEAD, *load.get("options", ()))}
+    ending = {"on_failure": "stop", "fatal": ENDINGS[number % len(ENDINGS)], "timeout_s": 3, "dither_s": 1}
+    FULL.append(Scenario(f"{name}-stop-storm", seed, **SQUALL, **load))
+    FULL.append(Scenario(f"{name}-ahead-storm", seed + 1, **SQUALL, **ahead))
+    FULL.append(Scenario(f"{name}-fatal", seed + 2, (CALM,) * 3, **ending, **load))
+FULL.append(Scenario("rumours-crowded-deaths", 1040, ("loss", "kill-worker", "cut", "kill"), client=rumours(), **CROWDED))

@@ -9,6 +9,7 @@ from functools import partial
 
 import faults
 import onset
+import relapse
 import restart
 import scenes
 from clients import crew, flood, judge_chores, judge_complaints, judge_digest, judge_flood, judge_history, ledger, stills
@@ -149,6 +150,8 @@ def wrong_systems(build, folder):
         ((), "sweeps_threads", None, None),
         ((), "sweeps_no_locks", None, "promise [12]"),
         ((), "sweeps_threads", "0.told", "promise 1"),
+        ((), "regions_threads", None, None),
+        ((), "regions_boastful", None, "promise openmp cell"),
         ((), "crew_threads", None, None),
         ((), "crew_no_barriers", None, "promise (openmp|atomics)"),
     ]
@@ -173,6 +176,7 @@ def wrong_rumours(build, folder):
         ("entry", ["ways=m"], "promise (publication|safety|changing-lock|teams)"),
         ("auto", ["ways=l", "consistency=release"], "promise (publication|safety|teams)"),
         ("release", ["ways=l", "consistency=serial"], "promise serial"),
+        ("release", ["ways=m", "handover=1"], "promise serial"),
     ]
     for at, (consistency, settings, wanted) in enumerate(trials):
         records = folder / str(at)
@@ -183,6 +187,41 @@ def wrong_rumours(build, folder):
         subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
         said = objection(judge_complaints, records)
         require(re.search(wanted, said) if wanted else not said, f"{consistency} {settings}: the checker said: {said}")
+
+
+def wrong_chains(build, folder):
+    """It passes on libc alone. It fails for a write that is not made, and if it trusts more than is promised."""
+    trials = [
+        (None, [], None),
+        (None, ["trust=writes"], "promise chains"),
+        ("auto", ["trust=hearsay", "ways=hk", "opening=", "plain=8"], "promise chains"),
+        ("entry", ["ways=uk", "opening=", "plain=0"], "promise chains"),
+    ]
+    for at, (consistency, settings, wanted) in enumerate(trials):
+        records = folder / str(at)
+        records.mkdir()
+        launcher = [LOCKCLOCK, "run", "--count-main", "--workers-per-node", "4", "--consistency", consistency, "--"]
+        program = [build / "chains_threads", f"folder={records}", f"seconds={60 if wanted else 0.3}", "threads=12"]
+        command = [*(launcher if consistency else ()), *program, "mortal=0", *settings]
+        subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
+        said = objection(judge_complaints, records)
+        require(re.search(wanted, said) if wanted else not said, f"{consistency} {settings}: the checker said: {said}")
+
+
+def wrong_regions(build, folder):
+    """Reductions that are merged under no lock are noticed."""
+    program = [build / "regions_no_criticals", f"folder={folder}", "seconds=60", "always=2", "threads=8"]
+    subprocess.run([LOCKCLOCK, "run", "--", *program], timeout=HANG_S, capture_output=True, check=False)
+    require("promise openmp" in objection(judge_complaints, folder), "the wrong sums were not noticed")
+
+
+def too_many_losses(build, folder):
+    """With one copy of a checkpoint, a relapse ends the job, and that is noticed."""
+    job = {**restart.RESTARTING, "client": crew(), "workers": 5, "options": (*restart.OFTEN, "--copies", 1)}
+    scenario = faults.Scenario("fragile", 1, (("kill", "kill"),) * 3, machines=5, **job)
+    with cluster(5, folder, False) as machines:
+        said = objection(relapse.RelapsingJob(scenario, machines, folder, build).run, False)
+    require("the job ended" in said, f"the end was not noticed: {said}")
 
 
 # A file of a good run of chores.c, what is done to its text, and the complaint that must follow.
@@ -372,6 +411,6 @@ def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
     short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
-    long += (teams_that_never_meet, first_reads)
+    long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, too_many_losses)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)

@@ -5,6 +5,7 @@
     series.py faults                     lists the faults that must come from outside: cuts and losses of power
     series.py run --bin BIN ...          on each machine, and again with the same options after it has lost power
     series.py check FOLDER               on all machines' results, each in a subfolder
+    series.py --brief ...                leaves out six jobs, and so takes seven minutes
 
 Each job has its own stretch of time, so machines need not talk. A machine kills and pauses its own processes.
 """
@@ -19,7 +20,6 @@ import sys
 import time
 from collections import Counter, defaultdict
 from dataclasses import dataclass
-from itertools import accumulate
 from pathlib import Path
 
 sys.dont_write_bytecode = True
@@ -56,7 +56,11 @@ BACK = "--on-failure restart --failure-timeout 3s --checkpoint-every 2s"
 DISKS = GO_ON + " --failure-timeout 2s --ranks {few} --data {disk}"
 DEATHS = (8, "kill", 3), (14, "cut", 5), (22, "pause", 6)
 HARMLESS = (8, "hiccup", 0), (12, "blink", 2), (16, "hiccup", 5), (20, "blink", 7)
+CHAINS = "threads={cores} folder=- circle=16 teams=pnx leg=8"
 SERIES = [
+    Job("chains-ranks", 44, GO_ON + " --ranks {cores}", "chains seconds=26 " + CHAINS, DEATHS),
+    Job("chains-ahead", 32, AHEAD, "chains_threads mortal=0 seconds=20 " + CHAINS, HARMLESS),
+    Job("regions", 24, "--failure-timeout 10s", "regions_threads threads={cores} folder=- seconds=10", HARMLESS[:1]),
     Job(
         "peak",
         75,
@@ -96,7 +100,11 @@ SERIES = [
         ((7, "kill", 3), (14, "kill", 2), (21, "cut", 5), (29, "pause", 4)),
     ),
 ]
-STARTS = dict(zip((job.name for job in SERIES), accumulate((job.stretch_s for job in SERIES), initial=0)))
+NOT_BRIEF = ("rumours-threads", "rumours-ranks", "rumours-ahead", "crew-restart", "crew-resumed", "halos")
+
+
+def start_of(job):
+    return sum(each.stretch_s for each in SERIES[: SERIES.index(job)])
 
 
 def lasts(job, kind):
@@ -112,7 +120,7 @@ class Machine:
         self.settings, self.launcher = settings, None
 
     def clock(self, job):
-        return time.time() - self.settings.begin - STARTS[job.name]
+        return time.time() - self.settings.begin - start_of(job)
 
     def note(self, job, **what):
         with (self.settings.results / f"{job.name}.notes").open("a") as notes:
@@ -254,7 +262,7 @@ def check(folder):
 
 def build(folder):
     folder.mkdir(parents=True, exist_ok=True)
-    compile_clients(folder, ("peak", "halos", "rumours", "rumours_threads", "crew_threads"))
+    compile_clients(folder, {job.program.split()[0] for job in SERIES})
     shutil.copy(LOCKCLOCK, folder), shutil.copy(BUILT / "liblockclock.so", folder)
 
 
@@ -262,11 +270,12 @@ def list_faults():
     for job in SERIES:
         for second, kind, machine in (fault for fault in job.faults if fault[1] in OUTSIDE):
             whose = "all machines" if machine is None else f"machine {machine}"
-            print(f"at {STARTS[job.name] + second} s: {kind} of {whose}, for {lasts(job, kind) or 3} s")
+            print(f"at {start_of(job) + second} s: {kind} of {whose}, for {lasts(job, kind) or 3} s")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--brief", action="store_true", help="give it to every command, or to none")
     commands = parser.add_subparsers(dest="command", required=True)
     for name in "build", "check":
         commands.add_parser(name).add_argument("folder", type=lambda name: Path(name).resolve())
@@ -279,6 +288,7 @@ def main():
     run.add_argument("--begin", type=float, required=True, help="in seconds since 1970, the same on all")
     run.add_argument("only", nargs="*", help="run the jobs whose names start so")
     settings = parser.parse_args()
+    SERIES[:] = [job for job in SERIES if not (settings.brief and job.name in NOT_BRIEF)]
     if settings.command == "run":
         Machine(settings).run()
     elif settings.command == "faults":
