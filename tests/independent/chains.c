@@ -56,8 +56,10 @@ static int team_count, stride, burst, walks, polled, mortal, narrate;
 #define NARRATE(me, step, ...) (narrate && !(me)->place ? record(&(me)->worker, "S " step "\n", __VA_ARGS__) : (void)0)
 
 static struct slot *slot_of(int circle, int cell) { return (void *)(slots + ((long)circle * CELLS + cell) * stride); }
-static uint64_t value_of(int cell, uint32_t version) { return version * (mix(cell + 1, version) | 1); }
 static struct member member_of(struct worker w) { return (struct member){w, w.index / members, w.index % members, 0, 0, 0}; }
+
+/* Each byte differs from the last version's, since a store of the value that is there binds nothing to a nested lock. */
+static uint64_t value_of(uint32_t version) { return version ? (1 + (version - 1) % 255) * 0x0101010101010101ul : 0; }
 
 /* After each vain look. Returns whether to look again. */
 static int persist(struct member *me, int tries) {
@@ -80,15 +82,14 @@ static int await_turn(struct member *me, int lock, uint32_t turn, int file) {
 static void touch_cells(struct member *me, const struct deed *deed) {
     if (deed->read != NONE) {
         uint64_t value = slot_of(me->number, deed->read)->value;
-        const char *older = value == value_of(deed->read, deed->read_version - 1) ? "the one before" : "another";
-        REQUIRE(&me->worker, value == value_of(deed->read, deed->read_version),
-                "chains cell %d, of lock %d, is not of version %u but %s, for worker %d in leg %ld", deed->read,
-                guard_of(deed->read), deed->read_version, older, me->worker.index, me->legs);
+        REQUIRE(&me->worker, value == value_of(deed->read_version),
+                "chains cell %d, of lock %d, is not of version %u but %#lx, for worker %d in leg %ld", deed->read,
+                guard_of(deed->read), deed->read_version, value, me->worker.index, me->legs);
         me->reads++;
     }
     if (deed->primed != NONE) REQUIRE(&me->worker, !slot_of(me->number, deed->primed)->margin, "neighbours a margin");
     if (deed->written != NONE && (strcmp(trust, "writes") || deed->written_version < 3))
-        slot_of(me->number, deed->written)->value = value_of(deed->written, deed->written_version);
+        slot_of(me->number, deed->written)->value = value_of(deed->written_version);
 }
 
 /* Under the deed's locks from the one at `depth` on. */

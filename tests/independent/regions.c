@@ -15,7 +15,7 @@
 enum { REGIONS_IN_A_STEP = 20, REACH = 100, WORDS = PAGE / 8 };
 enum surprise { NONE = -1, SMALLER_TEAM, ONE_REDUCTION, REDUCTIONS, CRITICAL, INNER_BARRIER, PEEK, POKE };
 
-static _Thread_local struct worker me;
+static struct worker me; /* All complain in main's record. */
 static uint64_t *fields[2], *shares, entries;
 static long cells, region, poked = -1;
 
@@ -93,12 +93,9 @@ int main(int words, char **arguments) {
     fields[0] = shared("even", cells * 8, 0), fields[1] = shared("odd", cells * 8, 0);
     for (long cell = 0; cell < cells; cell++) fields[0][cell] = value(cell, 0);
     omp_set_num_threads(workers);
-#pragma omp parallel
-    me = enrol(omp_get_thread_num());
+    me = enrol(0);
     for (; !tick(&me); printf("step %ld\n", step++))
         for (int left = REGIONS_IN_A_STEP; left; left--, region++)
             run_region(mix(region, 3) % odds ? always : (int)(mix(region, 4) % (POKE + 1)));
-    record(&me, "K steps %ld\nK regions %ld\nK audits 1\n", step, region);
-#pragma omp parallel
-    record(&me, "E\n");
+    record(&me, "K steps %ld\nK regions %ld\nK audits 1\nE\n", step, region);
 }

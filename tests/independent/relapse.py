@@ -15,7 +15,7 @@ from scenes import STOPPED
 GOING_BACK_S = 0.4  # about how long that takes
 LOSSES = (("kill", "kill"), ("kill-node", "pause"), ("cut", "kill"), ("kill", "cut"), ("pause", "pause"))
 STUMBLES = (("kill", "kill-node"), ("kill-node", "kill-node"), ("kill-node", "kill"), ("kill-node", "pause"))
-PLENTY_MB, SPARE_MB = 8000, (96, 48, 32, 24, 16, 12, 8, 4)
+PLENTY_MB, SPARE_MB = 8000, (32, 24, 20, 18, 16, 14, 12, 8)
 
 
 class RelapsingJob(RestartingJob):
@@ -68,8 +68,10 @@ class PinchedJob(RelapsingJob):
     most_down = 1
 
     def await_checkpoints(self):
-        before = self.last_checkpoint()
-        wait_until("checkpoints are whole", lambda: self.last_checkpoint() > before + 1)
+        """The second has surely begun after memory was plenty again."""
+        for _ in range(2):
+            before = self.checkpoints()
+            wait_until("a checkpoint is whole", lambda: self.expect_running() or self.checkpoints() > before)
 
     def inflict(self, spare_mb):
         self.await_checkpoints()
