@@ -15,7 +15,7 @@ from scenes import STOPPED
 GOING_BACK_S = 0.4  # about how long that takes
 LOSSES = (("kill", "kill"), ("kill-node", "pause"), ("cut", "kill"), ("kill", "cut"), ("pause", "pause"))
 STUMBLES = (("kill", "kill-node"), ("kill-node", "kill-node"), ("kill-node", "kill"), ("kill-node", "pause"))
-PLENTY_MB, SPARE_MB = 8000, (32, 24, 20, 18, 16, 14, 12, 8)
+PLENTY_MB, SPARE_MB = 8000, (24, 18, 14, 8)
 
 
 class RelapsingJob(RestartingJob):
@@ -87,6 +87,7 @@ class PinchedJob(RelapsingJob):
 
     def tell_all(self, megabytes):
         self.note(f"{megabytes} MB are free")
+        self.is_short = megabytes < PLENTY_MB
         for machine in self.machines:
             machine.tell_of_free_memory(megabytes)
 
@@ -96,7 +97,7 @@ class PinchedJob(RelapsingJob):
         try:
             super().run(isolated)
         except Violation:
-            if not re.search("for its part of the checkpoint", self.said()):
+            if not (self.is_short and re.search("for its part of the checkpoint", self.said())):
                 raise
             wait_until("the job ends", lambda: not any(machine.running() for machine in self.machines))
             if {machine.launcher.returncode for machine in self.machines} - {STOPPED, -signal.SIGKILL}:
@@ -128,8 +129,8 @@ def checks(build, full, isolated, explore):
             jobs.append((RelapsingJob, Scenario(f"relapse-{name}-{pace}-stumbles", seed, STUMBLES, **load)))
             load["options"] += "--copies", 3
             jobs.append((RelapsingJob, Scenario(f"relapse-{name}-{pace}-losses", seed + 1, LOSSES, **load)))
-    for number in range(0, len(SPARE_MB), 2):
+    for number, little in enumerate(SPARE_MB):
         load = {**RESTARTING, "client": crew(cells=3_000_000), "workers": 6, "timeout_s": 3}
-        spare = SPARE_MB[number : number + 2] * 2
+        spare = little, PLENTY_MB, 2 * little, little
         jobs.append((PinchedJob, Scenario(f"relapse-memory-{spare[0]}", 1130 + number + explore, spare, **load)))
     return ((scenario.name, partial(run, kind, scenario, build)) for kind, scenario in jobs if full and isolated)

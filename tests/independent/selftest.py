@@ -150,8 +150,6 @@ def wrong_systems(build, folder):
         ((), "sweeps_threads", None, None),
         ((), "sweeps_no_locks", None, "promise [12]"),
         ((), "sweeps_threads", "0.told", "promise 1"),
-        ((), "regions_threads", None, None),
-        ((), "regions_boastful", None, "promise openmp cell"),
         ((), "crew_threads", None, None),
         ((), "crew_no_barriers", None, "promise (openmp|atomics)"),
     ]
@@ -176,7 +174,6 @@ def wrong_rumours(build, folder):
         ("entry", ["ways=m"], "promise (publication|safety|changing-lock|teams)"),
         ("auto", ["ways=l", "consistency=release"], "promise (publication|safety|teams)"),
         ("release", ["ways=l", "consistency=serial"], "promise serial"),
-        ("release", ["ways=m", "handover=1"], "promise serial"),
     ]
     for at, (consistency, settings, wanted) in enumerate(trials):
         records = folder / str(at)
@@ -209,10 +206,27 @@ def wrong_chains(build, folder):
 
 
 def wrong_regions(build, folder):
-    """Reductions that are merged under no lock are noticed."""
-    program = [build / "regions_no_criticals", f"folder={folder}", "seconds=60", "always=2", "threads=8"]
-    subprocess.run([LOCKCLOCK, "run", "--", *program], timeout=HANG_S, capture_output=True, check=False)
-    require("promise openmp" in objection(judge_complaints, folder), "the wrong sums were not noticed")
+    """It passes on libc alone. It fails for a write that main does not make, and for sums merged under no lock."""
+    trials = [
+        ("regions_threads", (), ["seconds=1"], None),
+        ("regions_boastful", (), ["seconds=60"], "promise openmp cell"),
+        ("regions_no_criticals", (LOCKCLOCK, "run", "--"), ["seconds=60", "always=2"], "promise openmp"),
+    ]
+    for program, launcher, settings, wanted in trials:
+        records = folder / program
+        records.mkdir()
+        command = [*launcher, build / program, f"folder={records}", *settings]
+        subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
+        said = objection(judge_complaints, records)
+        require(wanted in said if wanted else not said, f"{program}: the checker said: {said}")
+
+
+def ignored_handover(build, folder):
+    """Under `release` a hand-over makes no section serial, and that is noticed."""
+    program = [build / "rumours_threads", f"folder={folder}", "threads=6", "mortal=0", "ways=m", "handover=1"]
+    command = [LOCKCLOCK, "run", "--consistency", "release", "--", *program]
+    subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
+    require("promise serial" in objection(judge_complaints, folder), "the overlap was not noticed")
 
 
 def too_many_losses(build, folder):
@@ -411,6 +425,6 @@ def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
     short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
-    long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, too_many_losses)
+    long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, ignored_handover, too_many_losses)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
