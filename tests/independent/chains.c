@@ -135,8 +135,8 @@ static int receive(struct member *me, enum channel channel, int from, uint32_t n
     if (channel == SEMAPHORE) return !(mortal ? sem_timedwait(&desk->posts[from], &until) : sem_wait(&desk->posts[from]));
     if (channel == ATOMIC) return __sync_val_compare_and_swap(&desk->additions[from], 0, 0) >= number;
     acquire(&me->worker, &desk->lock);
-    if (desk->signals[from] < number)
-        mortal ? pthread_cond_timedwait(&desk->changed, &desk->lock, &until) : pthread_cond_wait(&desk->changed, &desk->lock);
+    if (desk->signals[from] < number && mortal) pthread_cond_timedwait(&desk->changed, &desk->lock, &until);
+    else if (desk->signals[from] < number) pthread_cond_wait(&desk->changed, &desk->lock);
     int come = desk->signals[from] >= number;
     return release(&me->worker, &desk->lock), come;
 }
@@ -286,9 +286,9 @@ int main(int count, char **arguments) {
     (void)count, configure(arguments);
     members = atoi(setting("circle", "12")), stride = atoi(setting("stride", "4096")), shy = atoi(setting("shy", "12"));
     ways = setting("ways", RANKS ? "bbblllhhkknusc" : "bbbbblllllhhhkkknuusscae"), trust = setting("trust", "");
-    burst = atoi(setting("burst", "3")), mortal = atoi(setting("mortal", "1")), polled = quiet || atoi(setting("polled", "0"));
+    burst = atoi(setting("burst", "3")), mortal = atoi(setting("mortal", "1"));
     plain_locks = atoi(setting("plain", "6")), walks = atoi(setting("walks", "2"));
-    narrate = atoi(setting("narrate", "0"));
+    narrate = atoi(setting("narrate", "0")), polled = quiet || atoi(setting("polled", "0"));
     int node = atoi(setting("node", "4"));
     if (members > MOST_MEMBERS || workers % members || members % node || members % 2 || stride < (int)sizeof(struct slot))
         return fputs("the circles do not fit\n", stderr), 2;

@@ -46,7 +46,7 @@ static void run_plainly(const long *on_stack, enum surprise surprise) {
         if (surprise == INNER_BARRIER) {
 #pragma omp barrier
             int next = (own + threads / 2) % threads;
-            REQUIRE(&me, shares[next * WORDS] == value(next, region), "openmp a barrier hid share %d of region %ld", next, region);
+            REQUIRE(&me, shares[next * WORDS] == value(next, region), "openmp share %d is not of region %ld", next, region);
         }
     }
     REQUIRE(&me, entries == before + (surprise == CRITICAL) * threads, "openmp the entries of region %ld", region);
