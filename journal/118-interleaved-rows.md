@@ -37,8 +37,16 @@ Tiles leave no trail, since a plane is larger than a block. They cost 8 s there,
 The first version asked for all its pages as needed, since only those are recalled from their owners. A fetch fails whole if a needed page died with its
 node, and the fault then asked again for ever. The simulator hung on it in several seeds.
 
-## What is not mended
+## Two bugs that it uncovered
 
-At 860³ cells the operator that deals tiles failed in both of two runs, the second after 100 s. The first machine was short of memory by then, and its workers had up
-to 31,571 mappings. One ended inside the runtime, in a call of libc's `free` that went through a table of the interpreter's. Our guess is that one answer took back
-so many scattered pages that the kernel's limit on mappings was passed, since only faults check it, and that `free` was called in reporting that. It has not been shown.
+At 860³ cells an operator that fills the array died with "the runtime itself touched shared memory". A program of 35 lines does the same on one machine, in a second.
+
+**One answer could pass the kernel's limit on mappings.** Each stale page in a mapped run splits that in three, a barrier can bring any number, and only faults looked
+at the count. A worker now looks between blocks too, and sheds all its mappings if they are too many.
+
+**Reporting that faulted.** Debian's Python is not position-independent, and takes the address of `free`. So the loader gives libc the executable's stub for it, which
+jumps by way of a page of shared globals, and `strerror` calls `free`. The same would have happened in every `memcpy` of the runtime's, had a program taken that address:
+our test of it crashed at once. The runtime and libc now have those stubs replaced by the functions themselves.
+
+The job now ends, with the native traces. On 8 machines it took 69 s to set up and 24 s for its first steps, and sent 31 GiB. The operator deals out single
+rows, of two arrays, so every node fetches all of both, and each came to use 7 to 9 GB.

@@ -28,7 +28,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [One image for each node](86-one-image-for-each-node.md)
 - [Pages that a node owns, lends and yields](87-owned-pages.md)
 - [One barrier](88-one-barrier.md) (continued in [90](90-meshes.md))
-- [A team's nodes meet among themselves](90-meshes.md)
+- [A team's nodes meet among themselves](90-meshes.md) (continued in [170](170-regions-and-rounds-on-a-mesh.md))
 - [A halo's reader is its second copy](91-keepers.md)
 - [Teams that share cores take turns](89-teams-take-turns.md)
 - [What a section costs, with an image](94-what-a-section-costs.md)
@@ -102,6 +102,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Runs of atomic instructions](109-runs-of-atomics.md)
 - [A model too large for its first machine](117-spilling.md)
 - [Rows that are dealt round a team](118-interleaved-rows.md)
+- [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
 - [A signal handler's lost writes](72-a-handlers-lost-writes.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
