@@ -28,12 +28,12 @@ Only the last was built, so the others' costs are reasoned.
 | **One section at a time, when asked** | One more lock, which a thread holds whenever it runs with a mutex held |
 
 `--consistency serial` is that lock, on top of `release`. It orders any two accesses that are made under mutexes, so the race is gone and the usual
-promises apply. A thread gives the lock up before each wait of ours, so it adds no deadlock. Waits in the kernel are the exception, and are in the limits.
+promises apply. A thread gives the lock up before each wait, ours or the kernel's, and when it is found spinning. So it adds no deadlock.
 Work outside mutexes still runs in parallel, which for `sort` is its first phase.
 
-It cannot be the default, since it ends all concurrency between locks. So `sort` without the option still crashes now and then, and nothing warns of that.
+It cannot be every program's default, since it ends all concurrency between locks. At first it was only an option.
 
-## The runs
+## The runs with the option
 
 `sort --parallel=4` of 270,000 lines on four posed nodes, under `stop`, built without link-time optimisation:
 
@@ -48,3 +48,42 @@ Natively the last takes 1.2 to 1.6 s. Those counts of crashes alone would prove 
 
 **A wrong guess** about that slowness was that sections waste time on private copies of the text that they only read. Making fewer after
 some had been in vain changed nothing (60 s against 56), and was dropped. The threads spend four fifths of their time waiting for each other's sections.
+
+## Making the default right
+
+All of `sort`'s mutexes publish, since it signals while it holds them. So one hope was to make a publication visible all at once: send
+every notice first, let nobody fetch until that is done, and take all of a worker's stale pages whenever it is given a newer one. It was
+not built, since it leaves two holes. A page that a worker has mapped changes under it when a neighbour fetches that page. And the writer's
+neighbours see the end at once, in the image, so what they derive from it can reach another node before the end does. Closing those takes pages from running workers.
+
+Instead `auto` turns to serial sections by itself. It needs a sign that `sort` gives before its first racing load, and that other programs seldom give.
+
+| Sign | Verdict |
+|---|---|
+| A signal under two mutexes | Any program that queues an object while it holds that object's mutex would lose its concurrency |
+| Two such mutexes whose data share a page | The same, if the objects are in an array |
+| **A signal under three mutexes** | One thread is telling the users of a second mutex about its work under a first. Nobody merges under a parent before that |
+
+This is a guess at the program's intent, and no proof of a race. `two_mutexes.c` has no condition variable, so it still needs the option. Mutexes
+that do not publish never become serial, and cost one more look at the worker's own state. Sections that are open at the first such signal
+join in at their next publishing mutex, so one that ends without taking any is not covered.
+
+`handover.c` is the pattern. These runs are of four posed nodes under `stop`, on idle machines of 4 cores, without link-time optimisation.
+
+| `auto` | Before (afaf4fc) | After (9ed8c3f) |
+|---|---|---|
+| Runs of `handover.c` that fail | 40 of 40 | 0 of 300 |
+| Crashes of `sort --parallel=4`, on 270,000 lines | 1 in 200, above | 0 in 462 |
+| Seconds for that, the median on each of three machines | 1.7, above | 4.3, 5.6, 7.6 |
+| Seconds for `--parallel=8` on 100 MB, on each of four machines | 65, 67, 130, and a crash | 78, 91, 124, 96 |
+
+## Why it is slow
+
+Only 3 s of a 51 s run went in waiting for pages. `sort` prints a line by storing a newline in the text, and putting the zero back afterwards. It does
+so under the root's mutex, and sorted lines lie anywhere. So the root's sections store to thousands of pages each, and change none.
+A store in a section needs a private copy, and the page is mapped, since the merge has just read it. That is a signal and six system calls. On 30 MB,
+390,000 lines took 238,000 signals and 304,000 `mmap`s, in 9.3 s. With `-k`, every comparison stores to the text too, and one run took 181 s.
+
+f5d3f87 copied a block's pages for loads too, once a large section had three copies there. That left one `mmap` in seven, and the 100 MB took
+56, 58, 150 and 60 s on those machines. It was dropped: a section that reads a large array and stores to one page in twenty would copy all of it.
+What remains is a signal and a copy for each page that a section stores to, which is how writes are bound to locks.
