@@ -2,6 +2,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 int main(int count, char **arguments) {
@@ -9,8 +10,10 @@ int main(int count, char **arguments) {
     if (count != 2) return 1;
     if (!strcmp(arguments[1], "pipe") && pipe(ends)) return 1;
     if (!strcmp(arguments[1], "child") && system("echo once >> log")) return 1;
+    if (!strcmp(arguments[1], "cache") && (mkdir("cache", 0777) || system("echo once >> cache/log"))) return 1;
     fputs("ready\n", stderr);
     if (!strcmp(arguments[1], "input")) return getchar() == EOF;
+    while (!strcmp(arguments[1], "cache") && access("go", F_OK)) usleep(10000);
     puts("begun"), fflush(stdout);
     return sleep(3) || puts("done") < 0;
 }

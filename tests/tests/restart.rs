@@ -222,6 +222,18 @@ fn what_another_program_did_is_never_done_twice() {
 }
 
 #[test]
+fn a_directory_goes_back_with_what_children_that_may_be_run_again_wrote_there() {
+    let sandbox = Sandbox::new();
+    let (job, status) = start_tethered(&sandbox, &format!("{NO_CHECKPOINTS} --rerun-children"), "cache");
+    kill_mains_machine(&status);
+    fs::write(sandbox.path("go"), "").unwrap();
+    let finished = job.finish();
+    assert!(finished.stderr.contains("restart 1: "), "{finished:?}");
+    assert_eq!(finished.success(), "begun\ndone\n");
+    assert_eq!(fs::read_to_string(sandbox.path("cache/log")).unwrap(), "once\n");
+}
+
+#[test]
 fn a_program_that_has_changed_is_not_gone_on_with() {
     let sandbox = Sandbox::new();
     let (job, _) = start_tethered(&sandbox, CHECKPOINTS, "nothing");

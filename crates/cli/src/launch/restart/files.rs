@@ -35,6 +35,7 @@ pub fn undo(
     written: &BTreeSet<Place>,
     me: Peer,
     members: &[Peer],
+    reruns_children: bool,
     await_lease: impl Fn() -> Result<(), Over>,
 ) -> Result<(), Failure> {
     if let Some(what) = log.irreversible() {
@@ -57,7 +58,7 @@ pub fn undo(
         change(place.path()).map_err(|error| Failure::Obstacle(explain(error)))
     };
     for (place, was) in earliest.iter().rev() {
-        put_back(place, &|path| clear(path, was))?;
+        put_back(place, &|path| clear(path, was, reruns_children))?;
     }
     for (place, was) in &earliest {
         put_back(place, &|path| remake(path, was))?;
@@ -72,11 +73,14 @@ pub fn undo(
 }
 
 /// Removes what is under a name, unless it is of the kind that was there.
-fn clear(path: &Path, was: &Was) -> io::Result<()> {
+///
+/// A directory that the program made may still hold what its children wrote there. They will write that again.
+fn clear(path: &Path, was: &Was, reruns_children: bool) -> io::Result<()> {
     match (fs::symlink_metadata(path), was) {
         (Err(_), _) => Ok(()),
         (Ok(now), Was::File { .. }) if now.is_file() => Ok(()),
         (Ok(now), Was::Directory { .. }) if now.is_dir() => Ok(()),
+        (Ok(now), _) if now.is_dir() && reruns_children => fs::remove_dir_all(path),
         (Ok(now), _) if now.is_dir() => fs::remove_dir(path),
         (Ok(_), _) => fs::remove_file(path),
     }

@@ -133,7 +133,8 @@ impl Host for Machine<'_> {
     async fn undo(&mut self, Heritage { undo, manifest }: &Heritage) -> Result<(), Failure> {
         let term = &self.term;
         let await_lease = || term.wait(|state| state.logic.agreement.lease_left(term.now())).map(drop);
-        files::undo(undo, &manifest.files, term.me(), &term.incarnation.members, await_lease)
+        let reruns_children = term.warden.setting.checkpoints.is_some_and(|it| it.reruns_children);
+        files::undo(undo, &manifest.files, term.me(), &term.incarnation.members, reruns_children, await_lease)
     }
 
     async fn start(&mut self, shares: Vec<Share>, input_read: usize) -> Result<(), Failure> {
