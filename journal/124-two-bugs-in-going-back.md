@@ -25,3 +25,15 @@ that it returns tells which word it read. `tests/programs/decoy.c` puts its id i
 
 This is the probable cause, and not a proven one: the failed run left no core, and its ids were not recorded. Our tests missed it because it needs one
 thread in some thousands to be given just such an id.
+
+## A third: a directory that a child had filled
+
+The storm on Devito failed once, with status 70, and its logs went with the test's folder. A failed storm now prints them.
+As root it passed 18 times, and 1,900 restarts from checkpoints all through the program found nothing. As an ordinary user it failed
+3 times in 56. That user is root in the job's namespace, so Devito has another cache there than natively, and compiles its kernel again.
+
+Devito makes the cache's directory, which the undo log records. The compiler fills it, which the log does not. A restart before the next
+checkpoint then could not remove the directory, and stopped the job.
+
+With `--rerun-children` such a directory now goes with its contents. To leave it would show the program a `mkdir` that fails, and perhaps
+half a library. A child that may be run twice cannot have moved its only input there.

@@ -74,7 +74,7 @@ join in at their next publishing mutex, so one that ends without taking any is n
 |---|---|---|
 | Runs of `handover.c` that fail | 40 of 40 | 0 of 300 |
 | Crashes of `sort --parallel=4`, on 270,000 lines | 1 in 200, above | 0 in 462 |
-| Seconds for that, the median on each of three machines | 1.7, above | 4.3, 5.6, 7.6 |
+| Seconds for that, the median on each of three machines | 1.7, above | 4.3, 5.6, 7.1 |
 | Seconds for `--parallel=8` on 100 MB, on each of four machines | 65, 67, 130, and a crash | 78, 91, 124, 96 |
 
 ## Why it is slow
