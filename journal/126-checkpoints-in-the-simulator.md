@@ -49,6 +49,17 @@ They failed at `1beecc1`, none with a wrong answer.
   The first cure was a timeout, in a member that was told to finish and whose nodes had heard of no end. But a packet may be lost several times over, and
   seed 45158 then restarted a job in which nothing had failed. The warden that saw the kill had no need to guess. Each of the two seeds is now a story.
 
+  Looking there also showed a wrong answer that no seed can reach. A real thread that was killed or stopped between the program's end and its last flush lost
+  what its streams held, and the job ended well. `tests/programs/unflushed.c` left an empty file. Now the job goes back.
+
+## The wardens' own model
+
+Two of its assertions had been loosened, and are now as strict as can be true.
+
+- A second job may form only of wardens that were all started after the first, one on every machine. Without a disk, nothing could tell them of the first.
+- The last incarnation to be chosen must run if most of its members live, unless all who saw it chosen are dead and the one before has no majority left. The survivors
+  cannot tell that from a cut behind which another was chosen. That excuse was needed in 5 of 50,000 seeds.
+
 ## A cheaper hunt
 
 Most planted bugs fall to one of the first hundred seeds, and a few need thousands. Those few were most of the hunt's cost. Leaving them to

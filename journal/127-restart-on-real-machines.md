@@ -16,8 +16,7 @@ The checkpointer asked for its pages as a worker faults, one run after another. 
 | The same for `main`'s machine, later in that job | 15.4 s | 6.9 s |
 
 The second of those jobs was right, and took 180.5 s, against 112.8 s without checkpoints or failures. The two failures account for about 12 s
-of standing still and 17 s of lost work, and having fewer machines for about 11 s. **The other 27 s are not explained.** The machines' drift may be
-part of it, and so may the two machines that then ran eight threads each. A worker that was killed, with no machine lost, cost 10.0 s, of which 4.0 s was lost work.
+of standing still and 17 s of lost work, and having fewer machines for about 11 s. The other 27 s were not explained; [entry 128](128-what-a-loss-costs.md) looks for them. A worker that was killed, with no machine lost, cost 10.0 s, of which 4.0 s was lost work.
 
 ## What checkpoints cost
 
@@ -48,7 +47,7 @@ of 5 KB, and nothing looked at what was free. Pages now have blocks of their own
 Each warden then had 9.7 GB, and its machine 2 GB free. With 1% rewritten every second, no checkpoint after the first fitted, and the job said so and ended right.
 
 When one of those machines lost power, both copies that had to be made again went to one survivor. It ran out of memory, and so did the next, until the job
-stopped for a lost part. Copies are now spread, and a machine that has no room for its own stops the job with that reason. That change was not tried at this size.
+stopped for a lost part. Copies are now spread, and a machine that has no room for its own stops the job with that reason. [Entry 128](128-what-a-loss-costs.md) has the job survive.
 
 ## After every machine has stopped
 

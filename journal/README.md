@@ -159,5 +159,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Ranks go back too](125-ranks-go-back-too.md)
 - [Checkpoints in the simulator](126-checkpoints-in-the-simulator.md)
 - [Going back, on real machines](127-restart-on-real-machines.md)
+- [What a loss costs, in time and in memory](128-what-a-loss-costs.md)
 - [The second independent check](130-the-second-independent-check.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
