@@ -52,6 +52,12 @@ They failed at `1beecc1`, none with a wrong answer.
   Looking there also showed a wrong answer that no seed can reach. A real thread that was killed or stopped between the program's end and its last flush lost
   what its streams held, and the job ended well. `tests/programs/unflushed.c` left an empty file. Now the job goes back.
 
+## A seed in which the oracle was wrong
+
+Seed 19717 failed at `f37d558` with a wrong byte. After a wake-up the oracle owed a worker's next barrier every write that was saved before that *barrier*, since it does
+not follow every chain of signals. But a team is owed only what happened before, and this write was an outsider's, begun 100 ms after the wake-up. It takes two rounds in between for the
+protocol to use that freedom, and a checkpoint gave them. The oracle now owes every saved write that was begun before the *wake-up*, and so for a join and a creation.
+
 ## The wardens' own model
 
 Two of its assertions had been loosened, and are now as strict as can be true.

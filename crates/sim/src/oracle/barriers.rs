@@ -65,20 +65,17 @@ impl Oracle {
         let mut brought = self.worker(id).known.clone();
         brought.learn(&self.published);
         brought.learn(&self.worker(id).bequeathed);
-        // A member can have heard of any other saved write only through a lock or a join.
+        // A member can have heard of any other saved write only through a lock, a signal, a join or its creation.
         let worker = &mut self.workers[id.0 as usize];
-        let has_only_locked = std::mem::replace(&mut worker.has_only_locked, true) && worker.held.is_empty();
+        let overheard = std::mem::take(&mut worker.overheard);
         let has_only_stepped = std::mem::replace(&mut worker.has_only_stepped, worker.held.is_empty());
         let earlier = if has_only_stepped && barrier != Barrier::All {
             Knowledge::default()
         } else {
             self.saved.clone()
         };
-        brought.learn(&if has_only_locked {
-            earlier.among(|batch| worker.past.heard.has(batch))
-        } else {
-            earlier.clone()
-        });
+        let is_owed = |batch| !worker.held.is_empty() || batch < overheard || worker.past.heard.has(batch);
+        brought.learn(&earlier.among(is_owed));
         let rounds = self.barriers.0.entry(barrier).or_default();
         let count = if let Barrier::At { count, .. } = barrier { count as usize } else { usize::MAX };
         let has_room = |round: &Round| round.brought.len() < count && !round.brought.contains_key(&id);

@@ -79,9 +79,10 @@ struct Worker {
     signalled: Option<Knowledge>,
     /// The saved writes of those whom it was told are dead. Its barriers must show them.
     bequeathed: Knowledge,
-    /// Since its last barrier it has met other workers in no other way, or only through locks.
+    /// Since its last barrier it has met other workers in no other way.
     has_only_stepped: bool,
-    has_only_locked: bool,
+    /// Since then it has been created, has been woken or has joined, when there were so many batches. It may have heard of any of them.
+    overheard: BatchId,
     /// It has promised to come straight back from its next barrier, or has counted as back since it came to its last.
     stays: bool,
     is_back: bool,
@@ -318,16 +319,14 @@ impl Oracle {
                 *self.wakeups.entry(cond).or_default() += if all { self.workers.len() } else { 1 };
             }
             Call::Publish => self.save_so_far(id),
-            Call::Ask(Question::Join(_)) => {
-                let worker = self.worker_mut(id);
-                (worker.has_only_stepped, worker.has_only_locked) = (false, false);
-            }
+            Call::Ask(Question::Join(_)) => self.worker_mut(id).has_only_stepped = false,
             Call::Stay => self.worker_mut(id).stays = true,
             &Call::Ask(Question::Barrier(barrier)) => self.arrive(id, barrier),
             Call::Ask(Question::Spawn { .. }) => {
                 self.save_so_far(id);
                 let (known, past) = (self.worker(id).known.clone(), self.past_of(id));
-                self.workers.push(Worker { known, past, ..Worker::default() });
+                let overheard = self.history.batches.len();
+                self.workers.push(Worker { known, past, overheard, ..Worker::default() });
             }
             &Call::Ask(Question::Leave { value }) => {
                 self.discard_sections(id);
@@ -345,6 +344,9 @@ impl Oracle {
             return self.end_for_the_dead(id, &pending, outcome);
         }
         self.extend_tenures(id, &pending.call);
+        if let Call::Wait { .. } | Call::Ask(Question::Join(_)) = pending.call {
+            self.worker_mut(id).overheard = self.history.batches.len();
+        }
         let just_unlocked = self.worker_mut(id).just_unlocked.take();
         match (&pending.call, outcome) {
             (&Call::Lock(lock), Ok(Answer::Done)) => self.acquire(id, lock, &pending),
@@ -457,7 +459,6 @@ impl Oracle {
     fn wake(&mut self, id: WorkerId, cond: CondId, signalled: bool) {
         self.tally.waits += 1;
         let (troubled, worker) = (self.troubled, self.worker_mut(id));
-        worker.has_only_locked = false;
         if let Some(heard) = worker.signalled.take().filter(|_| signalled && !troubled) {
             worker.past.heard.learn(&heard);
         }
