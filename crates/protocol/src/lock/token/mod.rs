@@ -4,19 +4,19 @@
 //! has made or been shown, whole, until it hears that it is saved, and submits them all again in each new
 //! epoch. So the next holder can start before a release is saved: if the releaser dies, it is saved anyway.
 
+mod past;
+mod probes;
+mod releases;
+
 use super::front;
 use super::tries::Tries;
 use crate::context::Context;
-use crate::types::past::{CausalPast, DirtyRange, DirtyRanges, RoundNumber};
-use crate::wire::{
-    Extent, LockUpdate, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit,
-};
+use crate::types::past::{CausalPast, DirtyRange, DirtyRanges};
+use crate::wire::{Extent, LockUpdate, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Visit};
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
-use std::ops::Range;
-use std::sync::Arc;
 
 /// Local waiters that are woken ahead of their turn.
 const WOKEN_AHEAD: usize = 4;
@@ -158,20 +158,6 @@ impl Token {
         }
     }
 
-    /// Whether workers here and another node are all waiting. Then the turns come first: a worker whose unlock
-    /// returned would only compete with them for the processor, while the whole line waits. But one that holds
-    /// another lock may have a line of its own.
-    fn is_rushed(&self, cx: &Context) -> bool {
-        let can_wait =
-            |batch: &ReleaseBatch| !batch.nested && batch.changes.len() < cx.job.limits.unsaved_bytes / 2;
-        self.successor.is_some() && !self.waiters.is_empty() && self.gathered.as_ref().is_none_or(can_wait)
-    }
-
-    /// Whether it keeps releases back that nothing else will make it submit.
-    pub fn is_holding_back(&self) -> bool {
-        self.gathered.is_some() && (self.is_saved(self.awaited) || self.is_with_witness(self.clock()))
-    }
-
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
         if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
@@ -242,14 +228,6 @@ impl Token {
         TokenRequest { visit: self.visit, known: self.state.clock }
     }
 
-    fn send_try(&self, lock: LockId, cx: &mut Context) {
-        let is_in_line = self.whereabouts == Whereabouts::Asked;
-        cx.tell_lock_home(
-            lock,
-            ToLockHome::Try(Trier { node: cx.me, token_request: self.token_request(), is_in_line }),
-        );
-    }
-
     fn pass(&mut self, lock: LockId, successor: Successor, cx: &mut Context) {
         self.note_saved(successor.saved, cx);
         self.submit(lock, cx);
@@ -275,33 +253,6 @@ impl Token {
         let past = self.take_past(lock, cx);
         cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.state.clock, past));
         self.depart(cx);
-    }
-
-    /// The past that leaves with the token.
-    fn take_past(&mut self, lock: LockId, cx: &Context) -> CausalPast {
-        let (mut past, local) = (std::mem::take(&mut self.past), std::mem::take(&mut self.local_past));
-        planted::bug!(TokenLeavesOwedRangesBehind => let local = CausalPast { heard: local.heard, ..CausalPast::default() });
-        past.add(lock, &local.heard, &local.published, &cx.rounds, &cx.job.limits);
-        past.own_round = past.own_round.max(local.own_round);
-        past
-    }
-
-    fn note_dirty(&mut self, lock: LockId, ranges: impl Iterator<Item = Range<Page>>, cx: &Context) {
-        for pages in ranges {
-            self.dirty
-                .add(DirtyRange { pages, round: RoundNumber::UNKNOWN, lock: Some(lock) }, &cx.job.limits);
-        }
-    }
-
-    /// Where those of the lock's bytes may lie that have been shown to workers whose unlocks have returned.
-    pub fn dirty_ranges(&mut self, cx: &Context) -> Vec<DirtyRange> {
-        let mut ranges = self.dirty.clone();
-        ranges.0.iter_mut().for_each(|range| range.round = range.round.min(cx.rounds.covering()));
-        ranges.0.retain(|range| range.round > cx.rounds.over && self.written_back < self.clock());
-        if cx.job.run_ahead || self.is_saved(self.clock()) {
-            self.dirty = ranges.clone();
-        }
-        ranges.0
     }
 
     fn depart(&mut self, cx: &Context) {
@@ -330,117 +281,9 @@ impl Token {
         }
     }
 
-    /// Makes sure that this node will hear when all that it has is saved.
-    pub fn await_saved(&mut self, lock: LockId, cx: &mut Context) {
-        if self.gathered.is_none() && self.state.clock > self.awaited.max(self.state.saved) {
-            self.awaited = self.state.clock;
-            cx.tell_lock_home(lock, ToLockHome::Await(self.awaited));
-        }
-    }
-
-    /// Makes the holder's changes the lock's next release, and gives the clock that must be saved.
-    pub fn commit(
-        &mut self,
-        lock: LockId,
-        mut changes: Changes,
-        nested: bool,
-        merge: &mut impl FnMut(NewBytes, &mut Context),
-        cx: &mut Context,
-    ) -> Clock {
-        if changes.is_empty() {
-            self.predicted.clear();
-            self.await_saved(lock, cx);
-            return self.state.clock;
-        }
-        let (after, through) = (self.state.clock, self.state.clock.next());
-        changes.set_clock(through);
-        merge(NewBytes::Present { lock, changes: &changes }, cx);
-        self.note_dirty(lock, changes.pages().map(|page| page..page.next()), cx);
-        self.state.changes.merge(&changes);
-        self.state.clock = through;
-        self.state.nested |= nested;
-        self.section = changes.len();
-        self.predict(&changes);
-        match &mut self.gathered {
-            Some(batch) => {
-                planted::bug!(GatheredReleaseDropped => let changes = Changes::default());
-                batch.changes.merge(&changes);
-                (batch.through, batch.nested) = (through, batch.nested | nested);
-            }
-            None => self.gathered = Some(ReleaseBatch { after, through, changes, nested }),
-        }
-        if self.is_due(cx) {
-            self.submit(lock, cx);
-        }
-        through
-    }
-
-    /// Whether the releases that have gathered should go now. Those that nobody waits for gather until they are many, or
-    /// until the one at which the home asks for a delegation.
-    fn is_due(&self, cx: &Context) -> bool {
-        if cx.job.run_ahead || self.is_with_witness(self.clock()) {
-            let is_large = |batch: &ReleaseBatch| batch.changes.len() >= cx.job.limits.unsaved_bytes;
-            let is_ready = self.is_saved(self.awaited) && self.gathered.as_ref().is_some_and(is_large);
-            return is_ready || self.clock() == cx.job.limits.delegation_asks_at;
-        }
-        (self.is_saved(self.awaited) && !self.is_rushed(cx)) || self.waiters.is_empty()
-    }
-
-    /// The bytes that wait to be submitted.
-    pub fn gathered_bytes(&self) -> usize {
-        self.gathered.as_ref().map_or(0, |batch| batch.changes.len())
-    }
-
-    /// Gives a clock that covers every section here whose unlock has returned, and sees that it gets to the home.
-    pub fn flush(&mut self, lock: LockId, cx: &mut Context) -> Clock {
-        planted::bug!(PublishesOnlyWhatIsSaved => return self.saved());
-        planted::bug!(FlushMissesWitnessed if !cx.job.run_ahead => return self.saved());
-        let returned = if cx.job.run_ahead { self.clock() } else { self.witnessed.max(self.saved()) };
-        if !self.is_saved(returned) {
-            self.submit(lock, cx);
-        }
-        returned
-    }
-
-    /// Gives the release that these changes will be, if a witness can stand for its home. The token must be staying,
-    /// and all earlier releases be saved or with the witness.
-    pub fn offer_to_witness(&mut self, changes: &Changes) -> Option<ReleaseBatch> {
-        let (after, through) = (self.clock(), self.clock().next());
-        let has_gap = self.saved().max(self.sent_to_witness) < after;
-        planted::bug!(WitnessedOverAGap => let has_gap = false);
-        if !self.keep || self.successor.is_some() || has_gap {
-            return None;
-        }
-        self.sent_to_witness = through;
-        let mut changes = changes.clone();
-        changes.set_clock(through);
-        Some(ReleaseBatch { after, through, changes, nested: false })
-    }
-
-    /// Whether a release has been sent to the witness.
-    pub fn is_with_witness(&self, clock: Clock) -> bool {
-        Clock::ZERO < clock && clock <= self.sent_to_witness
-    }
-
-    /// Whether the witness has also answered.
-    pub fn is_witnessed(&self, clock: Clock) -> bool {
-        self.is_with_witness(clock) && clock <= self.witnessed
-    }
-
-    pub fn handle_witnessed(&mut self, clock: Clock) {
-        self.witnessed = self.witnessed.max(clock.min(self.sent_to_witness));
-    }
-
     /// Keeps the token until another node asks for it. A release must follow, from which the home learns where it is.
     pub fn keep(&mut self) {
         self.keep = true;
-    }
-
-    pub fn submit(&mut self, lock: LockId, cx: &mut Context) {
-        if let Some(batch) = self.gathered.take() {
-            self.awaited = batch.through;
-            cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(batch)));
-        }
     }
 
     fn predict(&mut self, changes: &Changes) {
@@ -528,64 +371,10 @@ impl Token {
         self.state = update;
     }
 
-    pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
-        self.note_saved(clock, cx);
-        planted::bug!(GatheredNeverSubmitted => return);
-        if self.is_saved(self.awaited) && !self.is_with_witness(self.clock()) {
-            self.submit(lock, cx);
-        }
-    }
-
-    fn note_saved(&mut self, clock: Clock, cx: &Context) {
-        self.state.saved = self.state.saved.max(clock.min(self.state.clock));
-        self.tidy(cx);
-    }
-
     pub fn handle_follow(&mut self, visit: Visit, successor: Successor) {
         if self.is_current(visit) {
             (self.successor, self.has_forewarned) = (Some(successor), false);
         }
-    }
-
-    pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
-        let Probe { trier, visit, is_first } = probe;
-        if self.is_biased {
-            return self.tries.parked.push(probe);
-        }
-        let is_busy = self.is_in_demand();
-        planted::bug!(TryRefusedByAPlace
-            => let is_busy = is_busy || (self.is_current(visit) && self.is_coming()));
-        planted::bug!(TryWaitsForAHolder => let is_first = true);
-        if is_busy {
-            cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.token_request.visit));
-        } else if !self.is_current(visit) {
-            cx.tell_lock_home(lock, ToLockHome::Passed(visit, trier));
-        } else if self.whereabouts == Whereabouts::Here {
-            self.give_back(lock, cx);
-            cx.tell_lock_home(lock, ToLockHome::Try(trier));
-        } else if is_first {
-            self.tries.parked.push(probe);
-        } else {
-            cx.tell_lock_home(lock, ToLockHome::Vacant(trier));
-        }
-    }
-
-    /// Looks again at the probes that wait here, once this node's own workers have had their chance.
-    pub fn resume_probes(&mut self, lock: LockId, cx: &mut Context) {
-        for probe in std::mem::take(&mut self.tries.parked) {
-            self.handle_probe(lock, probe, cx);
-        }
-    }
-
-    /// Gives the workers whose tries have failed.
-    pub fn handle_busy(&mut self, visit: Visit) -> Vec<WorkerId> {
-        if !self.is_current(visit) {
-            return Vec::new();
-        }
-        if self.whereabouts == Whereabouts::Tried {
-            self.whereabouts = Whereabouts::Away;
-        }
-        self.tries.take_refused()
     }
 
     /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
