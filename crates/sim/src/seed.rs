@@ -4,7 +4,6 @@ use crate::program::RandomProgram;
 use crate::trial::{Trial, draw_setup, draw_workers, play};
 use crate::{Dice, Tally, World, restart, resume, trace};
 use lockclock_protocol::Limits;
-use lockclock_protocol::job::Consistency;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -52,7 +51,6 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
         let per_node = dice.pick(&[1u16, 2, 2, 3]);
         (setup.job.workers_per_node, setup.job.count_main) =
             (per_node.try_into().expect("none is zero"), true);
-        setup.job.consistency = Consistency::Auto;
         RandomProgram::draw_teams(setup.job.mode, workers, per_node.into(), &mut dice)
     } else {
         RandomProgram::draw(setup.job.mode, workers, &mut dice)

@@ -20,6 +20,9 @@ pub struct Shots {
     storing: u32,
     /// The chance in a hundred of loads after a call. A load may bring the round that the others are to do without.
     looking: u32,
+    /// The chances in a hundred of a section inside another, and of any other move before a barrier.
+    nesting: u32,
+    straying: u32,
     /// The longest that a member computes between two calls.
     work: Duration,
 }
@@ -39,6 +42,8 @@ impl Shots {
             sections: dice.pick(&[1, 2, 4]),
             storing: dice.pick(&[5, 20, 70]),
             looking: dice.pick(&[3, 20, 100]),
+            nesting: dice.pick(&[0, 0, 30]),
+            straying: dice.pick(&[0, 2, 20]),
             work: Duration::from_millis(dice.pick(&[0, 2, 30])),
         }
     }
@@ -51,7 +56,7 @@ impl Shots {
                 self.section(mix).await;
                 self.look(mix).await;
             }
-            if mix.dice.chance(2) {
+            if mix.dice.chance(self.straying) {
                 mix.run(1).await;
             }
             if let Some(barrier) = barrier {
@@ -62,12 +67,19 @@ impl Shots {
     }
 
     async fn section(&self, mix: &mut Mix<'_>) {
-        let (lock, words) = &self.patches[mix.dice.index(self.patches.len())];
-        mix.thread.lock(*lock).await;
-        if mix.dice.chance(self.storing) {
-            mix.thread.set(mix.dice.pick(words), mix.dice.roll(0..=u64::MAX)).await;
+        let first = mix.dice.index(self.patches.len());
+        let count = 1 + usize::from(mix.dice.chance(self.nesting));
+        let mut patches: Vec<_> = self.patches.iter().skip(first).take(count).collect();
+        for (lock, words) in &patches {
+            mix.thread.lock(*lock).await;
+            if mix.dice.chance(self.storing) {
+                mix.thread.set(mix.dice.pick(words), mix.dice.roll(0..=u64::MAX)).await;
+            }
         }
-        mix.thread.unlock(*lock).await;
+        mix.dice.shuffle(&mut patches);
+        for (lock, _) in patches {
+            mix.thread.unlock(*lock).await;
+        }
     }
 
     async fn look(&self, mix: &mut Mix<'_>) {
