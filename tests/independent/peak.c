@@ -1,12 +1,12 @@
 /* A client lean enough for a cluster's peak traffic, which still records every section, for digest.py.
  *
  *     peak folder=. seconds=60 locks=20000 skew=0.5 stride=266240 round_ms=5000 margin_every=0
- *          linger_every=256 linger_us=2000 spared=0 first_glance=1
+ *          linger_every=256 linger_us=2000 spared=0 first_glance=1 own=0 node=1
  *
  * Each lock guards 320 bytes, `stride` apart, that all follow from their head. Nearly every section rewrites
  * them. Some only look, and a few rewrite two under nested locks. Every `margin_every` rounds, the word after
  * them is written unlocked. The `spared` busiest locks are neither nested nor lingered in, since at peak traffic
- * all workers would soon queue for them.
+ * all workers would soon queue for them. `own` sections in a hundred take a lock that is left to `node` neighbours.
  *
  * Each round starts with two barriers, and from round `first_glance` on, with a glance between them. Once a barrier
  * has followed a write, each node that meets that lock fetches its page in mid-section, which slows all that follows.
@@ -43,7 +43,7 @@ static pthread_mutex_t *mutexes;
 static pthread_barrier_t *barrier;
 static char *entries;
 static uint16_t *posts; /* written unlocked: twice the round, and one more to ask for the end */
-static int locks, stride, round_ms, linger_every, linger_us, spared, first_glance, margin_every;
+static int locks, stride, round_ms, linger_every, linger_us, spared, first_glance, margin_every, own, node;
 static double skew, lowest, highest;
 
 static struct entry *entry(int lock) { return (struct entry *)(entries + (size_t)lock * stride); }
@@ -61,6 +61,8 @@ static int same(struct entry one, struct entry other) { return !memcmp(&one, &ot
 static int choose(struct worker *me) {
     double drawn = lowest + (highest - lowest) * draw(me, FINE) / FINE;
     int lock = (skew == 0.5 ? drawn * drawn : pow(drawn, 1 / (1 - skew))) - 0.5;
+    int nodes = (workers + node - 1) / node;
+    if (own && draw(me, 100) < own) lock += me->index / node - lock % nodes;
     return lock < locks ? lock : locks - 1;
 }
 
@@ -223,6 +225,7 @@ int main(int count, char **arguments) {
     linger_us = atoi(setting("linger_us", "2000"));
     spared = atoi(setting("spared", "0"));
     first_glance = atoi(setting("first_glance", "1"));
+    own = atoi(setting("own", "0")), node = atoi(setting("node", "1"));
     skew = atof(setting("skew", "0.5"));
     lowest = pow(0.5, 1 - skew), highest = pow(locks + 0.5, 1 - skew);
     margin_every = atoi(setting("margin_every", "0"));

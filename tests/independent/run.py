@@ -25,6 +25,7 @@ import restart
 import scenes
 import selftest
 import wire
+import witnesses
 from machines import BUILT, ROOT, Violation, ip
 from scenarios import FULL, SHORT
 
@@ -128,7 +129,7 @@ def main():
     compile_clients(build)
     scenarios = [replace(each, seed=each.seed + arguments.explore) for each in (FULL if arguments.full else SHORT)]
     checks = {each.name: partial(faults.run, each, build=build, isolated=isolated) for each in scenarios}
-    for module in restart, relapse, onset, choke:
+    for module in restart, relapse, witnesses, onset, choke:
         checks.update(module.checks(build, arguments.full, isolated, arguments.explore))
     for module in selftest, command, wire, scenes:
         checks.update(module.checks(build, arguments.full))
