@@ -5,7 +5,7 @@
     series.py faults                     lists the faults that must come from outside: cuts and losses of power
     series.py run --bin BIN ...          on each machine, and again with the same options after it has lost power
     series.py check FOLDER               on all machines' results, each in a subfolder
-    series.py --brief ...                leaves out six jobs, and so takes seven minutes
+    series.py --brief ...                leaves out seven jobs, and so takes seven minutes
 
 Each job has its own stretch of time, so machines need not talk. A machine kills and pauses its own processes.
 """
@@ -56,8 +56,10 @@ BACK = "--on-failure restart --failure-timeout 3s --checkpoint-every 2s"
 DISKS = GO_ON + " --failure-timeout 2s --ranks {few} --data {disk}"
 DEATHS = (8, "kill", 3), (14, "cut", 5), (22, "pause", 6)
 HARMLESS = (8, "hiccup", 0), (12, "blink", 2), (16, "hiccup", 5), (20, "blink", 7)
+OWN = "peak round_ms=5000 locks=8192 stride=1400 mapped=1 node=4 own=98"
 CHAINS = "threads={cores} folder=- circle=16 teams=pnx leg=8"
 SERIES = [
+    Job("peak-own", 36, GO_ON + " --ranks {few}", OWN + " seconds=20", ((8, "kill", 4), (16, "cut", 3))),
     Job("chains-ranks", 44, GO_ON + " --ranks {cores}", "chains seconds=26 " + CHAINS, DEATHS),
     Job("chains-ahead", 32, AHEAD, "chains_threads mortal=0 seconds=20 " + CHAINS, HARMLESS),
     Job("regions", 24, "--failure-timeout 10s", "regions_threads threads={cores} folder=- seconds=10", HARMLESS[:1]),
@@ -100,7 +102,7 @@ SERIES = [
         ((7, "kill", 3), (14, "kill", 2), (21, "cut", 5), (29, "pause", 4)),
     ),
 ]
-NOT_BRIEF = ("rumours-threads", "rumours-ranks", "rumours-ahead", "crew-restart", "crew-resumed", "halos")
+NOT_BRIEF = ("chains-ahead", "rumours-threads", "rumours-ranks", "rumours-ahead", "crew", "halos")
 
 
 def start_of(job):
@@ -288,7 +290,7 @@ def main():
     run.add_argument("--begin", type=float, required=True, help="in seconds since 1970, the same on all")
     run.add_argument("only", nargs="*", help="run the jobs whose names start so")
     settings = parser.parse_args()
-    SERIES[:] = [job for job in SERIES if not (settings.brief and job.name in NOT_BRIEF)]
+    SERIES[:] = [job for job in SERIES if not (settings.brief and job.name.startswith(NOT_BRIEF))]
     if settings.command == "run":
         Machine(settings).run()
     elif settings.command == "faults":
