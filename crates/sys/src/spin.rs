@@ -3,7 +3,14 @@
 //! Waking a sleeping core takes tens of microseconds, much of it the waker's. Spinning avoids that, but on
 //! a shared core it only delays whatever it waits for. So a spin is short, and is tried ever less often while
 //! it fails. Waiters that outnumber the spare cores can take turns on them instead, by yielding.
+//!
+//! In a virtual machine, Linux wakes a task on a busy core rather than on one that has halted. A team's processes then
+//! pile up on a few cores and stay there, each spinning while the next waits. So a spinner that finds its core wanted
+//! *steps aside*, to any other. That binds nobody, and so needs no agreement with other jobs.
 
+use rustc_hash::FxBuildHasher;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity, sched_yield};
+use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
 /// The most waits that go straight to sleep before spinning is tried again.
@@ -17,6 +24,12 @@ const LONGEST_REST: Duration = Duration::from_millis(200);
 /// A yield that is over sooner has not run another task. After so much time in such yields, none wants the core.
 const UNTAKEN_YIELD: Duration = Duration::from_micros(5);
 const UNUSED_CORE: Duration = Duration::from_micros(20);
+
+/// How often a spinner offers its core. If it is then away for as long, the core is wanted.
+const OFFER_GAP: Duration = Duration::from_micros(40);
+/// A machine may have no free core. So a spinner steps aside only so many times at once, and then once in each such time.
+const STEPS_AT_ONCE: u32 = 16;
+const STEP_GAP: Duration = Duration::from_millis(100);
 
 /// How the cores that a node's workers can count on let them wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,12 +49,34 @@ pub struct Spinner {
     penalty: u32,
     skip: u32,
     resting_until: Option<Instant>,
+    /// When it will have all its steps aside again.
+    rested_at: Option<Instant>,
 }
 
 impl Spinner {
     /// Whether `ready` came true within `limit`. If not, the caller should sleep.
     pub fn spin(&mut self, limit: Duration, ready: impl FnMut() -> bool) -> bool {
         self.wait(limit, ready, std::hint::spin_loop)
+    }
+
+    /// The same where there should be a core for each task, so that it steps aside for any that wants this one.
+    pub fn spin_apart(&mut self, limit: Duration, ready: impl FnMut() -> bool) -> bool {
+        let mut offered = Instant::now();
+        let mut rested_at = self.rested_at.map_or(offered, |rested_at| rested_at.max(offered));
+        let came = self.wait(limit, ready, || {
+            let now = Instant::now();
+            if now < offered + OFFER_GAP || rested_at > now + STEP_GAP * STEPS_AT_ONCE {
+                return std::hint::spin_loop();
+            }
+            sched_yield();
+            if now.elapsed() > OFFER_GAP {
+                drop(Tether::elsewhere());
+                rested_at += STEP_GAP;
+            }
+            offered = Instant::now();
+        });
+        self.rested_at = Some(rested_at);
+        came
     }
 
     /// The same, but others may have the core meanwhile.
@@ -55,7 +90,7 @@ impl Spinner {
         }
         let mut away = Duration::ZERO;
         let came = self.wait(limit, ready, || {
-            rustix::thread::sched_yield();
+            sched_yield();
             away = last.elapsed();
             last += away;
         });
@@ -90,5 +125,38 @@ impl Spinner {
         self.skip = self.penalty / 4;
         self.penalty = (2 * self.penalty + 1).min(4 * MOST_SKIPPED);
         false
+    }
+}
+
+/// Keeps this thread to one core until it is dropped. Where that is not allowed, the job is only slower.
+pub struct Tether(Option<CpuSet>);
+
+impl Tether {
+    /// To the core that it is on, so that it is woken there.
+    pub fn here() -> Self {
+        Self::to(|_| Some(sched_getcpu()))
+    }
+
+    /// To another, chosen by lot.
+    fn elsewhere() -> Self {
+        Self::to(|allowed| {
+            let (here, lot) = (sched_getcpu(), FxBuildHasher.hash_one(Instant::now()) as usize);
+            let mut others = (0..CpuSet::MAX_CPU).filter(|&core| core != here && allowed.is_set(core));
+            others.nth(lot.checked_rem((allowed.count() as usize).saturating_sub(1))?)
+        })
+    }
+
+    fn to(choose: impl FnOnce(&CpuSet) -> Option<usize>) -> Self {
+        Self(sched_getaffinity(None).ok().filter(|allowed| {
+            let mut one = CpuSet::new();
+            choose(allowed).filter(|&core| core < CpuSet::MAX_CPU).inspect(|&core| one.set(core));
+            sched_setaffinity(None, &one).is_ok()
+        }))
+    }
+}
+
+impl Drop for Tether {
+    fn drop(&mut self) {
+        self.0.inspect(|allowed| _ = sched_setaffinity(None, allowed));
     }
 }

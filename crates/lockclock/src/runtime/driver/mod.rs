@@ -132,6 +132,11 @@ impl Driver {
         self.current.is_some()
     }
 
+    /// Whether it waits at a barrier, on a node that has a core for each worker.
+    pub fn has_own_core(&self) -> bool {
+        self.current.as_ref().is_some_and(|call| call.is_barrier) && self.line.manner() == Manner::Spin
+    }
+
     /// Takes a call as far as it can go without sleeping.
     pub fn advance(&mut self, turn: &mut Turn) -> Progress {
         // The ticket comes last, so that the node makes no system call for a worker that is awake.
@@ -210,7 +215,7 @@ impl Driver {
         let is_over = || is_over(self);
         let came = match self.line.manner() {
             Manner::Spin if self.current.as_ref().is_some_and(|call| call.is_barrier) => {
-                spinner.spin(BARRIER_SPIN, is_over)
+                spinner.spin_apart(BARRIER_SPIN, is_over)
             }
             Manner::Spin => spinner.spin(SPIN, is_over),
             Manner::Yield => spinner.take_turns(TURNS, is_over),
