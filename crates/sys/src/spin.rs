@@ -28,6 +28,7 @@ const UNUSED_CORE: Duration = Duration::from_micros(20);
 /// How often a spinner offers its core. If it is then away for as long, the core is wanted.
 const OFFER_GAP: Duration = Duration::from_micros(40);
 /// A machine may have no free core. So a spinner steps aside only so many times at once, and then once in each such time.
+/// A step that was slow counts as several.
 const STEPS_AT_ONCE: u32 = 16;
 const STEP_GAP: Duration = Duration::from_millis(100);
 
@@ -70,8 +71,8 @@ impl Spinner {
             }
             sched_yield();
             if now.elapsed() > OFFER_GAP {
-                drop(Tether::elsewhere());
-                rested_at += STEP_GAP;
+                step_aside();
+                rested_at += STEP_GAP.max(now.elapsed() * REST).min(STEP_GAP * STEPS_AT_ONCE * REST);
             }
             offered = Instant::now();
         });
@@ -128,35 +129,15 @@ impl Spinner {
     }
 }
 
-/// Keeps this thread to one core until it is dropped. Where that is not allowed, the job is only slower.
-pub struct Tether(Option<CpuSet>);
-
-impl Tether {
-    /// To the core that it is on, so that it is woken there.
-    pub fn here() -> Self {
-        Self::to(|_| Some(sched_getcpu()))
-    }
-
-    /// To another, chosen by lot.
-    fn elsewhere() -> Self {
-        Self::to(|allowed| {
-            let (here, lot) = (sched_getcpu(), FxBuildHasher.hash_one(Instant::now()) as usize);
-            let mut others = (0..CpuSet::MAX_CPU).filter(|&core| core != here && allowed.is_set(core));
-            others.nth(lot.checked_rem((allowed.count() as usize).saturating_sub(1))?)
-        })
-    }
-
-    fn to(choose: impl FnOnce(&CpuSet) -> Option<usize>) -> Self {
-        Self(sched_getaffinity(None).ok().filter(|allowed| {
-            let mut one = CpuSet::new();
-            choose(allowed).filter(|&core| core < CpuSet::MAX_CPU).inspect(|&core| one.set(core));
-            sched_setaffinity(None, &one).is_ok()
-        }))
-    }
-}
-
-impl Drop for Tether {
-    fn drop(&mut self) {
-        self.0.inspect(|allowed| _ = sched_setaffinity(None, allowed));
+/// Moves this thread to another core, chosen by lot, and leaves it as free as it was. Where that is not allowed, the job
+/// is only slower.
+fn step_aside() {
+    let Ok(allowed) = sched_getaffinity(None) else { return };
+    let (here, lot) = (sched_getcpu(), FxBuildHasher.hash_one(Instant::now()) as usize);
+    let others = || (0..CpuSet::MAX_CPU).filter(|&core| core != here && allowed.is_set(core));
+    if let Some(core) = others().nth(lot % others().count().max(1)) {
+        let mut there = CpuSet::new();
+        there.set(core);
+        let _ = sched_setaffinity(None, &there).and_then(|()| sched_setaffinity(None, &allowed));
     }
 }

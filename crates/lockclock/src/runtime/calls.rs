@@ -8,7 +8,6 @@ use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
 use lockclock_protocol::job::SHARED_BASE;
 use lockclock_sys::futex::Deadline;
-use lockclock_sys::spin::Tether;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -57,12 +56,9 @@ fn see_through(mut turn: Turn) -> Outcome {
     pause::within(1, || {
         loop {
             pause::take_chance();
-            match with_driver(|driver| (driver.advance(&mut turn), driver.has_own_core())) {
-                (Progress::Done(outcome), _) => return outcome,
-                (Progress::Sleep(ticket, deadline), has_own_core) => {
-                    let _tether = has_own_core.then(Tether::here);
-                    ticket.wait(deadline)
-                }
+            match with_driver(|driver| driver.advance(&mut turn)) {
+                Progress::Done(outcome) => return outcome,
+                Progress::Sleep(ticket, deadline) => ticket.wait(deadline),
             }
         }
     })

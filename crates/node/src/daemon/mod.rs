@@ -22,7 +22,7 @@ use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::restart::{Chore, Chores, Findings};
 use lockclock_protocol::{Slot, Time, WorkerId};
 use lockclock_sys::image::ImageFile;
-use lockclock_sys::spin::{Spinner, Tether};
+use lockclock_sys::spin::Spinner;
 use mio::{Events, Poll};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
@@ -37,8 +37,6 @@ const SPIN: Duration = Duration::from_micros(100);
 /// The same while its workers step from barrier to barrier: a short step would otherwise end with three wake-ups.
 /// The same again if its workers and threads all have cores too, since a section would begin with as many.
 const LONG_SPIN: Duration = Duration::from_millis(1);
-/// For so long after a barrier, a node that has a core to itself keeps to it while it sleeps.
-const LONG_STEP: Duration = Duration::from_millis(100);
 /// Turns with an awaited lock that are served before the node's other workers and packets have theirs.
 const EXPRESS_ROUNDS: usize = 16;
 /// How long workers that have left may take over their exit, once the node itself is finished.
@@ -179,7 +177,6 @@ impl<'a> Daemon<'a> {
             return Ok(());
         }
         self.network.watch()?;
-        let _tether = (has_plenty && now() < self.stepped + LONG_STEP).then(Tether::here);
         // After a stop, the wait is interrupted. What has arrived must be seen before any timeout.
         loop {
             match poll.poll(events, self.sleep()) {

@@ -132,11 +132,6 @@ impl Driver {
         self.current.is_some()
     }
 
-    /// Whether it waits at a barrier, on a node that has a core for each worker.
-    pub fn has_own_core(&self) -> bool {
-        self.current.as_ref().is_some_and(|call| call.is_barrier) && self.line.manner() == Manner::Spin
-    }
-
     /// Takes a call as far as it can go without sleeping.
     pub fn advance(&mut self, turn: &mut Turn) -> Progress {
         // The ticket comes last, so that the node makes no system call for a worker that is awake.
