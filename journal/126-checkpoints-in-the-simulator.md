@@ -58,6 +58,8 @@ Seed 19717 failed at `f37d558` with a wrong byte. After a wake-up the oracle owe
 not follow every chain of signals. But a team is owed only what happened before, and this write was an outsider's, begun 100 ms after the wake-up. It takes two rounds in between for the
 protocol to use that freedom, and a checkpoint gave them. The oracle now owes every saved write that was begun before the *wake-up*, and so for a join and a creation.
 
+At `f4b7b46` seeds 0 to 49,999 all pass.
+
 ## The wardens' own model
 
 Two of its assertions had been loosened, and are now as strict as can be true.
