@@ -1,8 +1,9 @@
 //! Keeps a shared mapping and its file in agreement.
 //!
 //! Why it is safe. Only bytes that differ from the mapping's twin are written back, so what others have written to
-//! the file stays. The twin changes under the mapping's lock, and only after the stores that it then shows have
-//! been published. So no worker that holds the lock sees a twin newer than the contents, and takes old bytes for stores.
+//! the file stays. The twin changes under the mapping's lock. It may show a store that only one node has yet, and a worker
+//! on another then takes the old byte for a store. So a thread publishes before it takes that lock, whatever the twin shows. It
+//! then mends what earlier holders have undone, and no later one lacks its stores.
 
 use super::header::Header;
 use super::identity::Identity;
@@ -131,7 +132,7 @@ impl Header {
             return;
         }
         let keeps_twin = matches!(occasion, Occasion::Reading | Occasion::Syncing);
-        if keeps_twin && commons::may_publish() && self.changed(part.clone()).next().is_some() {
+        if keeps_twin && commons::may_publish() {
             crate::synchronise(Call::Publish).expect("a publication is never refused");
         }
         let written = self.locked(|header| {
