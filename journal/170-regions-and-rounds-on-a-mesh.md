@@ -49,4 +49,4 @@ Only a runtime that is told the operation could merge in a tree, and libgomp's i
 
 On real machines the source's eight additions often took 160 ms, where they should take 5. After a wait of 15 ms a thread needs more than 100 µs
 to reach its next instruction. That ended the run, which made it wait again. A gap is now short if it is within an eighth of what ending a run last took,
-up to 1 ms, and a place in the program is forgiven one long gap.
+up to 1 ms, and a place in the program is forgiven one long gap. No later job was traced, so the gain has not been measured alone.

@@ -103,6 +103,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A model too large for its first machine](117-spilling.md)
 - [Rows that are dealt round a team](118-interleaved-rows.md)
 - [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
+- [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
 - [A signal handler's lost writes](72-a-handlers-lost-writes.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
