@@ -24,6 +24,13 @@ it was made. So four threads that each mapped one file and filled a slice erased
 Two mappings of one file that exist at the same time still do not see each other's stores. Giving both the same memory would
 mend that, but needs a count for each page, and the file to be read in under a lock. It is not built.
 
+## A twin that was newer after all
+
+The independent check later found a byte missing from the file just after its `msync`. Workers of one node share their pages, so a neighbour could see the byte early,
+write it back, and bring the twin up to date. The byte's own thread then found nothing changed, and skipped its publication. A thread on another node still had the old byte, took
+it for a store, and undid the first. Now every write-back publishes first: 21 of 24 runs of the reproducer failed before, and none of 24 after. The argument above dated from
+when each worker had pages of its own, and no test synced one page from several threads of one node.
+
 ## Why the tests missed it
 
 `mappings.c` had one mapping for each file, wrote every byte of it, and touched the file in no other way. Writing back

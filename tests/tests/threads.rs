@@ -223,6 +223,11 @@ fn a_shared_mapping_writes_back_only_its_stores_and_all_of_them() {
 }
 
 #[test]
+fn a_synced_byte_stays_in_the_file_though_a_neighbour_wrote_it_back() {
+    Program::new("synced_by_all.c").run("--count-main --workers-per-node 3", "").success();
+}
+
+#[test]
 fn msync_saves_no_part_of_a_section_whose_thread_then_dies() {
     Program::new("mapped_files.c").run("--on-failure continue", "death").success();
 }
