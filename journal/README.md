@@ -31,7 +31,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A team's nodes meet among themselves](90-meshes.md) (continued in [170](170-regions-and-rounds-on-a-mesh.md))
 - [A halo's reader is its second copy](91-keepers.md)
 - [Teams that share cores take turns](89-teams-take-turns.md)
-- [What a section costs, with an image](94-what-a-section-costs.md)
+- [What a section costs, with an image](94-what-a-section-costs.md) (continued in [180](180-sections-again.md))
+- [Looking for the lost tenth](180-sections-again.md)
 - [Deferring a round](92-deferring-a-round.md) (continued in [113](113-neighbours-share-a-home.md))
 - [Sampling a seated team's pages](93-sampling-a-seated-team.md)
 
