@@ -46,7 +46,11 @@ That job then got 60 s, with the same work and faults, and was run once more. It
 | Rumours | Teams keep to their own barriers, several to a node or one on several nodes. Word of their saved and unlocked writes goes round a ring by plain locks, publishing mutexes, semaphores, barriers between teams, pipes, atomics, signals and short-lived threads. Workers read seldom, so that long chains form first. Batons change hands and locks, often to values that they have had before. |
 | Neighbours | Halos, while one machine after another is lost, so that a halo's writer and its reader both are. |
 | Spill | Jobs whose nodes are always short of memory. Those under `stop` fail unless pages were passed on: a first version was too small, and passed none. |
-| Series | Thirteen jobs for real machines, with a timetable of faults. |
+| Chains | Circles of workers follow random scripts of locks, nested and repeated ones too, barriers of overlapping teams, semaphores, signals, atomics and short-lived threads. Each worker runs a model of the documents, which says what every read must give. The order of a lock's holders comes from a file, or from polling under the lock. Some jobs have four teams on two cores. |
+| Regions | Short OpenMP regions with reductions and teams of changing size, between which `main` alone reads and writes. |
+| Witnesses | Locks that stay at their node. That node is killed, or its witness, or one after the other, or both. It is cut off from all but its witness, or only from that. |
+| Relapses | Under `restart`, a second machine is killed, paused or cut off as the job goes back, or with a checkpoint every 30 ms. In other jobs a machine is lost while the rest are told that they have 8 to 48 MB free. |
+| Series | Seventeen jobs for real machines, with a timetable of faults. |
 | Together | Older and newer clients with two to four neighbours on a node, under `continue`, and through blackouts with old and empty disks. |
 | Stop, ahead | The same under `stop`, without and with `--run-ahead`. A storm of short faults must cost nobody. One lasting fault must end the job with an error, and all that was recorded until then must still fit one history. |
 | Restart | Threads and ranks. Five faults in a job, at least half of them on `main`'s machine, and blackouts or SIGTERM with `--resume`. The records are files of the job, so they must read as from one run without a death. |
@@ -56,7 +60,10 @@ That job then got 60 s, with the same work and faults, and was run once more. It
 mutexes or when told of sections that never were, crew without barriers, and chores with additions that are not atomic. Chores' checker names
 the right complaint for 13 tampered files. A job that survives a fault that should end it is noticed, and so are a repeated line of output
 and a record's lost end after a restart. Rumours fails for each of five kinds of write that it tells of and does not make, and whenever it trusts
-mutexes one step more than the job's `--consistency` says. Three of the new scenes have such proof. Those in which a team hears through a death pass
+mutexes one step more than the job's `--consistency` says. Chains fails for a write that is not made, and when its model trusts hearsay or mutexes that
+do not publish. On a build of 1e16991 it finds bug 6, and 5 of 10 such jobs fail. Regions fails for a write that `main` does not make, and for sums that are merged under no lock.
+A hand-over that makes nothing serial is noticed, and so is a relapse that ends the job. The jobs of witnesses use the older checkers, and fail unless releases were witnessed.
+Three of the new scenes have such proof. Those in which a team hears through a death pass
 even without the team's barrier, since the system shows more than it must. The series' own judging of exit statuses has failed only for jobs that were not run.
 
 ## The promises
@@ -76,6 +83,11 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | An inner publishing mutex saves the outer section, unless the job outlives its workers | `inner_mutex_saves_the_outer_section`, `publication_leaves_out_held_writes`. The latter also needs the warning, with both locks |
 | Teams see what happened before: through locks, barriers, signals, creations, joins and deaths | rumours, in every mode; relay; halos' teams; `team_*`, `*_outsiders_writes` |
 | A publication passes on all that a worker wrote or was shown, by a team's barrier too | rumours, in every mode |
+| What is published is seen by all who come after, by any chain of locks | chains, in every mode. **Bug 6** |
+| Teams that outnumber the cores, and wait for or poll each other, still finish | the crowded jobs of chains and rumours |
+| A release that is only at its node and its witness survives either; the loss of both stops the job | witnesses; the series' `peak-own` |
+| Under `auto`, a signal under three mutexes makes sections serial | rumours with a hand-over, under `stop`, ahead and `restart` |
+| A serial section lets others run while it waits | chains, whose sections wait for locks and sleep. A spin or a blocking read in a section is not checked |
 | Data may change locks across a publication | rumours' batons |
 | `--consistency release`; `serial`, and where it is refused | rumours, under `stop` and ahead, and for `serial` under `restart`; `command-bad_input` |
 | `--keep-free` changes no answer | spill. That it saves a machine from running out of memory is not checked |
@@ -89,6 +101,9 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | `stop`: a death ends the job, and is named | each job's last fault, of seven kinds; `a_death_stops_the_job` |
 | `continue`: the dead are named, with a caveat at the end | `deaths_are_named`; the rest as in entry 50 |
 | `restart`: any machine may die, and the program sees no error | restart's jobs, of eight clients. **Bugs 2 and 3** |
+| `restart`: a second fault while the job goes back, or during a checkpoint | relapses, of six clients. Two machines are lost together only with three copies |
+| `restart`: short of memory, the job gives up copies or stops with the reason, and is safe again after a checkpoint | relapses. The shortage is posed, so that nobody is killed for memory is not checked |
+| `restart`: a kill after the program's end; a directory that children have filled | not checked |
 | `restart` for ranks, and with `--rerun-children` | restart's jobs, of five clients as ranks; chores' children. Rust ranks are not checked |
 | `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Chores also rename, overwrite and remove files and folders. `command-input*` for standard input. Links and modes are not checked |
 | `restart`: `--resume`, also with an empty, old or damaged disk | crew; rumours and the ledger, as ranks too. **Bug 4** |
@@ -97,7 +112,7 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | Fences, futexes and spin locks | `fences_order_stores_and_loads`, `mutex_made_of_a_futex`, `spin_lock_with_a_release_store` |
 | A sequentially consistent store orders earlier writes | `sequential_store_orders_earlier_writes`. **Bug 1**: only if the reader fences too |
 | An atomic in a section saves only itself, under `continue` | chores; `atomic_in_a_dead_section` |
-| OpenMP: regions, schedules, reductions, `critical`, `atomic`, `ordered`, `single`, thread-local data | crew, under `stop`, ahead and `restart`. Tasks, nesting, locks, `sections`, `copyin` and Fortran are not checked |
+| OpenMP: regions, schedules, reductions, `critical`, `atomic`, `ordered`, `single`, thread-local data | crew and regions, under `stop`, ahead and `restart`. Tasks, nesting, locks, `sections`, `copyin` and Fortran are not checked |
 | OpenMP is refused with `continue` | `command-openmp_needs_all_its_threads` |
 | Descriptors and streams work from any thread; a write is made at most once | chores; `descriptors_are_shared`, `descriptor_outlives_its_opener`. `DIR`s and Fortran's units are not checked |
 | They fail, and do not hang, when their opener dies; a dead caller holds nothing | `files_die_with_their_opener`, `reader_is_freed_*`, `dead_reader_takes_nothing`, `stream_is_unlocked_by_a_death` |
@@ -126,12 +141,21 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 5. **SIGTERM to every process sometimes took no last checkpoint** (`restart-terminated-ranks-ledger`). The signal reached a worker that had already paused, and so was pending,
    which puts a checkpoint off. Work was lost, but the answer was right. It is a narrow race, and the test of Slurm, which had been passing, met it at about the same time. 4763aa1 is the cure, and has a test.
 
-**What this check missed.** The simulator found that a warden which wakes from a pause could put files back under a later incarnation (1beecc1). No job here
-pauses a machine during a restart. It also found the two stops that ad1c360 cures, and others that [entry 126](126-checkpoints-in-the-simulator.md) lists.
+**What this check missed.** Those who wrote the system found these.
 
-**One failure is unexplained.** In `halos-one-node-storm`, at 5452232, a machine's command ended without a word during a pause of 3 s, under a timeout of 10 s.
-The job dropped it and went on. The driver did not then record how it had ended, and now does. Some hundreds of later pauses, and 1,009 short ones, did not
-repeat it. Other work on that computer was killing processes, so it may have been a stray signal.
+6. **A write was old at the end of a chain** (cured in 19b88e3). It was saved under a lock and published by the barrier of a team on one node, and a member took that lock again.
+   A second node took it too, and told a third through another lock. Relay and rumours missed it, since they save their entries under locks that nobody else takes, and take word that
+   comes through a plain lock to show nothing before the next barrier. Almost any other traffic also mends it. Chains' first versions found it about once in a thousand scripts,
+   and the last finds it in a few dozen, since its scripts are short and begin with a write and a barrier.
+7. **Under `restart`, a thread that was killed after the program's end lost what its streams held** (1238e0e, 410243f). No job here has a fault so late, and none has one now.
+8. **With `--rerun-children`, a directory that a child had filled could not be removed**, and the job stopped (fb28a51). Chores' children write no files.
+
+The simulator found that a warden which wakes from a pause could put files back under a later incarnation (1beecc1). No job here
+paused a machine during a restart, as relapses now do. It also found the two stops that ad1c360 cures, and others that [entry 126](126-checkpoints-in-the-simulator.md) lists.
+
+**Two failures came from outside.** In `halos-one-node-storm`, at 5452232, a machine's command ended without a word during a pause of 3 s. The same befell `parcels-cache-storm`
+at 2ed1023, and by then the driver recorded the cause: SIGHUP. It came just as the shell that had started the check ended. A stopped `sleep` gets the same signal there, with no
+lockclock. The first is probably the same. In both, the job dropped that machine and went on.
 
 **GNU `sort --parallel=4` crashes now and then**: in 6 runs of 48 under `auto`, and 5 of 168 under `release`, with no warning. That is within the
 memory model. Helgrind shows, natively, a word that is written under one mutex and read under another. So the test that ran `sort` was unsound, and no
@@ -148,6 +172,8 @@ longer runs it. [Entry 160](160-serial-sections.md) has the cure, and the test i
 | Halos may be stopped by a page that a worker has just announced as its first read of an edge that no other node was using | `together-halos-0` failed at 98e613f. Rank 3 first read node 0's edge just as that node was cut off, and the specification allows that stop. The workload and seeds are the same |
 | Output may be repeated by as many bytes as the job has announced | `restart-disks-old` failed at 98e613f. The job announced 8 bytes and repeated 8, but the judge looked for other words, after which it would have allowed any number |
 | One job of the series has 60 s, and not 42 | [See above](#the-last-runs). The 42 s were the timetable's, and no promise. This change and the two before it were accepted by someone who had not written them |
+| Chains' first model had a publishing mutex publish what was written under itself | It failed in most runs, on old builds too. The specification leaves out what is written under a lock that is still held, and the memory model now says that this goes for the mutex itself |
+| Each byte of a value of chains differs from the one before | One script in 300 failed at first. A write under nested locks had left one byte as it was, and such a store binds nothing |
 
 ## Other tests that were changed
 
@@ -177,3 +203,13 @@ Each was judged from its diff.
 | The test of a blackout removes one announced repeat of output (24615f7) | as strict as RESTART.md |
 | `chaos restart` strikes sooner after a run with no fault (edf8e02); the Fortran storm's program ran longer (5d2e1a0), and has its first size again (6b43447) | as strict: the same number of faults must strike, and every run is compared |
 | More rounds of `freed_scratch` (b3a6324), and more seeds for the stories of restarts (25b7fb4); a test stops waiting for a job that has ended (704e127) | as strict, or stricter |
+| Traced ranks touch cold pages (afaf4fc) | stricter in what it asks, a fault of each kind. It no longer asks that a section faults, which nothing promises |
+| A member that has used a lock stays on its mesh; the oracle lets a worker stay for two meetings (27d6dfc) | as strict: the same read is checked. One of three kinds of simulated steps now always has regions where a failure ends the job, so those seeds mean other programs |
+| The wardens' model excuses a second job, or a stuck one, only where no warden could know better (5203352) | stricter. It takes back most of the two loosenings above |
+| The judge lets a job stop sooner once it has said that it has fewer copies (61396a0) | as strict: saying so fails the run, except in the new story of short memory |
+| Stories and usual seeds give neighbouring locks their own homes (19b88e3) | as strict, since it keeps their old placement. Only real processes then run the usual placement |
+| The tests of guesses and strides (19b88e3); ten different messages share a packet (a495de7); each kind of vector is checked (3af1445) | as strict, for new behaviour |
+| `sort` is run under `auto` too (250b978); a thread that stays stopped at the end (410243f) | stricter |
+| Planted bugs are added, and moved between seeds and stories (a42543a, 8612d99, 112e121) | as strict: each must still be caught, and more of them now by seeds |
+| After a wake-up, a join or a creation, the oracle owes a team the writes that were begun before that, and not all up to its barrier (ba1dbd9) | **less strict than before, and as strict as the specification.** Seed 19717 had failed for an outsider's write that was earlier only by the clock |
+| Regenerated traces with witnesses and new fields | they record the new messages, and judge no promise |
