@@ -173,7 +173,7 @@ longer runs it. [Entry 160](160-serial-sections.md) has the cure, and the test i
 | Output may be repeated by as many bytes as the job has announced | `restart-disks-old` failed at 98e613f. The job announced 8 bytes and repeated 8, but the judge looked for other words, after which it would have allowed any number |
 | One job of the series has 60 s, and not 42 | [See above](#the-last-runs). The 42 s were the timetable's, and no promise. This change and the two before it were accepted by someone who had not written them |
 | Chains' first model had a publishing mutex publish what was written under itself | It failed in most runs, on old builds too. The specification leaves out what is written under a lock that is still held, and the memory model now says that this goes for the mutex itself |
-| Each byte of a value of chains differs from the one before | One script in 300 failed at first. A write under nested locks had left one byte as it was, and such a store binds nothing |
+| Each byte of a value of chains differs from the one before | One of some 300 trial runs failed. A write under nested locks had left one byte as it was, and such a store binds nothing |
 
 ## Other tests that were changed
 
