@@ -40,6 +40,7 @@ class Rule:
 SOON = ("--failure-timeout", "3s")
 GO_ON = ("--on-failure", "continue", "--failure-timeout", "2s")
 RULES = {
+    "mapping_is_synced_beside_a_neighbour": Rule(options=("--workers-per-node", "2"), slow=True),
     "hand_made_queue": Rule(("auto", "release")),
     "first_signal_after_unlock": Rule(("auto", "release")),
     "release_is_transitive": Rule(("release",)),

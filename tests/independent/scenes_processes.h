@@ -127,6 +127,15 @@ SCENE(mapping_is_synced_by_all) {
     for (int other = 0; other < ROLES; other++) expect_file("mapped", other, 40);
 }
 
+/* The same for long, with two of the roles on one node. */
+SCENE(mapping_is_synced_beside_a_neighbour) {
+    map_a_file(role, 0);
+    for (int turn = 1; turn <= 5000; turn++) {
+        UNDER(role, ((uint8_t *)s->pointer)[role] = turn);
+        EXPECT(msync(s->pointer, PAGE, MS_SYNC), 0), expect_file("mapped", role, turn);
+    }
+}
+
 SCENE(dead_section_never_reaches_the_file) {
     map_a_file(role, 0);
     if (role == 1) UNDER(A, ((uint8_t *)s->pointer)[0] = 1);
