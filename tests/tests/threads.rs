@@ -224,7 +224,7 @@ fn a_shared_mapping_writes_back_only_its_stores_and_all_of_them() {
 
 #[test]
 fn a_synced_byte_stays_in_the_file_though_a_neighbour_wrote_it_back() {
-    Program::new("synced_by_all.c").run("--count-main --workers-per-node 3", "").success();
+    Program::new("synced_by_all.c").run("--workers-per-node 3", "").success();
 }
 
 #[test]
