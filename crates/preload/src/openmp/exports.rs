@@ -1,11 +1,12 @@
 //! How libgomp's names come to us. Outside a threads program, such as in ranks, they go on to libgomp itself.
 
-use crate::threads::in_program;
+use crate::threads::base::context::in_program;
 use libc::c_void;
 use lockclock::runtime;
 use std::arch::naked_asm;
 use std::ffi::CStr;
-use std::sync::atomic::{AtomicPtr, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicPtr, AtomicUsize};
 
 /// Gives functions their names in libgomp's interface: `exports! { barrier: GOMP_barrier, GOMP_loop_end; }`.
 macro_rules! exports {

@@ -7,7 +7,8 @@
 use super::exports::{call_site, exports};
 use super::{call, with_task};
 use crate::synchronise;
-use crate::threads::{self, Solo};
+use crate::threads::base::context::Solo;
+use crate::threads::stop;
 use libc::{c_int, c_void};
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -56,7 +57,7 @@ fn deepen(lock: LockId) -> Option<c_int> {
 
 extern "C" fn set(lock: *const c_void) {
     if !acquire(named(lock), Call::Lock) {
-        threads::stop(format_args!("waited for the OpenMP lock at {lock:p}, which it holds already"));
+        stop(format_args!("waited for the OpenMP lock at {lock:p}, which it holds already"));
     }
 }
 
@@ -77,7 +78,7 @@ extern "C" fn test_nestable(lock: *const c_void) -> c_int {
 extern "C" fn unset(place: *const c_void) {
     let lock = named(place);
     let Some(index) = HELD.with(|held| held.iter().rposition(|held| held.lock == lock)) else {
-        threads::stop(format_args!(
+        stop(format_args!(
             "unset the OpenMP lock at {place:p}, which it does not hold; unset it in the thread that set it"
         ));
     };

@@ -24,17 +24,18 @@ mod thread_locals;
 mod worksharing;
 
 pub use pool::dismiss_all;
-pub use settings::{cores, undo_binding};
 pub use thread_locals::borrow_leaders;
 
 use crate::synchronise;
-use crate::threads::{self, Solo};
+use crate::threads::base::context::Solo;
+use crate::threads::{self, stop};
 use libc::c_void;
 use lockclock_protocol::call::Call;
 use loops::Loop;
 use regions::Lineage;
 use settings::Settings;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use task_reductions::Reductions;
 use team::Team;
 
@@ -122,7 +123,7 @@ fn call(call: Call) {
 /// Zeroed memory in the shared heap.
 fn allocate(bytes: usize, alignment: usize) -> *mut c_void {
     let block = threads::heap::allocate(bytes.max(1), alignment, true);
-    block.unwrap_or_else(|| threads::stop(format_args!("has run out of shared memory; raise --memory"))) as _
+    block.unwrap_or_else(|| stop(format_args!("has run out of shared memory; raise --memory"))) as _
 }
 
 fn free(block: *mut c_void) {

@@ -6,7 +6,8 @@
 use super::regions::Region;
 use super::settings::Settings;
 use super::team::Team;
-use crate::threads::{self, Solo};
+use crate::threads::base::context::{MAIN, Solo};
+use crate::threads::{self, stop};
 use libc::c_void;
 use lockclock::runtime;
 use lockclock_protocol::job::{OnFailure, Place, Welcome};
@@ -81,12 +82,12 @@ fn place_for(team: Team, depth: usize, settings: &Settings) -> Option<Place> {
     let places = u64::from(job.slots()) * u64::from(job.workers_per_node.get());
     let (number, size) = (u64::from(team.number), u64::from(team.size));
     let room = if settings.max_active_levels > 1 { places.max(size) } else { size };
-    (*worker == threads::MAIN).then_some(Place((number * room / size) as u32))
+    (*worker == MAIN).then_some(Place((number * room / size) as u32))
 }
 
 fn recruit(whole: Team, depth: usize, settings: &Settings) {
     if runtime::welcome().job.on_failure == OnFailure::Continue {
-        threads::stop(format_args!(
+        stop(format_args!(
             "began an OpenMP region, whose team cannot go on without one of its threads; run it without \
              --on-failure continue"
         ));

@@ -3,15 +3,12 @@
 use super::regions::Lineage;
 use super::schedule::{Kind, Schedule};
 use crate::threads;
+use crate::threads::base::cores::cores;
 use lockclock::runtime;
-use rustix::process::getppid;
-use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use std::env;
 
 /// How many regions of several threads can be nested. Further ones get one thread.
 pub const MAX_ACTIVE_LEVELS: usize = 8;
-/// With any of these set, libgomp binds the process to one core as it is loaded.
-const BINDING_VARIABLES: [&str; 3] = ["OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY"];
 
 /// Each task has its own, and passes them on to the regions and tasks that it makes.
 #[derive(Clone, Copy)]
@@ -94,21 +91,9 @@ impl Settings {
     }
 }
 
-/// The cores of this machine that the job may use.
-pub fn cores() -> u32 {
-    sched_getaffinity(None).map_or(1, |cores| cores.count())
-}
-
 /// Those of all its machines.
 pub fn processors() -> u32 {
     cores() * u32::from(threads::machines())
-}
-
-/// Gives this worker back its node's cores. Each worker loads libgomp, and so all would be bound to the first.
-pub fn undo_binding() {
-    if BINDING_VARIABLES.iter().any(|name| env::var_os(name).is_some()) {
-        _ = sched_getaffinity(getppid()).and_then(|cores| sched_setaffinity(None, &cores));
-    }
 }
 
 /// A variable's value. libgomp has complained of one that makes no sense.

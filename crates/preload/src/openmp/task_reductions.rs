@@ -5,7 +5,7 @@ use super::exports::exports;
 use super::regions::Region;
 use super::team::Team;
 use super::{Body, Function, allocate, free, team, with_task};
-use crate::threads;
+use crate::threads::stop;
 use libc::c_void;
 
 /// The compiler's description of one construct's reductions. Its variables follow it.
@@ -114,9 +114,7 @@ unsafe extern "C" fn find_copies(count: usize, originals: usize, addresses: *mut
     let addresses = unsafe { std::slice::from_raw_parts_mut(addresses, count + originals) };
     for index in 0..count {
         let Some((variable, copy)) = reductions.find(addresses[index], thread) else {
-            threads::stop(format_args!(
-                "has a task with `in_reduction` of a variable that nothing around it reduces"
-            ));
+            stop(format_args!("has a task with `in_reduction` of a variable that nothing around it reduces"));
         };
         addresses[index] = copy;
         if index < originals {

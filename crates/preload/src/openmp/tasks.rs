@@ -5,7 +5,7 @@ use super::schedule::{Iterations, share};
 use super::task_reductions::Reductions;
 use super::team::Team;
 use super::{Body, Function, Task, allocate, free, team, with_task};
-use crate::threads;
+use crate::threads::stop;
 use libc::c_void;
 
 // The bits of a task's flags.
@@ -82,7 +82,7 @@ extern "C" fn task(
     flags: u32,
 ) {
     if flags & DETACH != 0 {
-        threads::stop(format_args!(
+        stop(format_args!(
             "made an OpenMP task with `detach`, but tasks run at once here; wait for the event inside the task"
         ));
     }

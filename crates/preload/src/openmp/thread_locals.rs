@@ -7,7 +7,8 @@
 
 use super::team::Team;
 use super::{allocate, with_task};
-use crate::threads::{self, Solo};
+use crate::threads;
+use crate::threads::base::context::Solo;
 use libc::c_void;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 use std::ptr::null_mut;

@@ -3,14 +3,15 @@
 //! A new thread may look for its own handle where `pthread_create` put it, so that must be stored before the
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
+use super::base::context::{MAIN, in_program, me, program_or_libc};
 use super::signals::{self, Sent};
-use super::{MAIN, in_program, me, program_or_libc};
 use libc::{c_char, c_int, c_void, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// `main`'s handle, and the first of all. No real one can look like them, since they are no addresses.

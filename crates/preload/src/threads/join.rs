@@ -1,7 +1,8 @@
 //! What one thread can do about another's end: wait for it, or give up the right to.
 
-use super::commons::{Place, Record};
-use super::{MAIN, Solo, handles, me, program_or_libc, stop};
+use super::base::commons::{Place, Record};
+use super::base::context::{MAIN, Solo, me, program_or_libc};
+use super::{handles, stop};
 use crate::patience::Patience;
 use crate::{errno, synchronise};
 use libc::{c_int, c_void, clockid_t, pthread_t, timespec};

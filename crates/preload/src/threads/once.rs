@@ -4,9 +4,10 @@
 //! worker dies, its writes are discarded and the next caller runs it. A worker may read a fresh word beside
 //! stale data, so it trusts only a word that it has itself read under the lock.
 
-use super::commons::{Place, Record};
+use super::base::commons::{Place, Record};
+use super::base::context::{Solo, in_program, is_alone, me};
 use super::private_guard::PrivateGuard;
-use super::{Solo, in_program, is_alone, me};
+use super::stop;
 use crate::synchronise;
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
@@ -54,7 +55,7 @@ unsafe fn begin(word: *mut u32) -> bool {
         return false;
     }
     if synchronise(Call::Lock(lock_of(word))).is_err() {
-        super::stop(format_args!("began an initialisation from within itself, at {word:p}"));
+        stop(format_args!("began an initialisation from within itself, at {word:p}"));
     }
     let mark = read();
     if mark != 0 {
@@ -72,9 +73,7 @@ fn new_mark() -> u32 {
     });
     let common = |used: &mut u32| FIRST_COMMON_MARK.checked_add(std::mem::replace(used, *used + 1));
     own.or_else(|| COMMON_MARKS.with(common)).unwrap_or_else(|| {
-        super::stop(format_args!(
-            "ran more initialisations than a job can count, which is {FIRST_COMMON_MARK}"
-        ))
+        stop(format_args!("ran more initialisations than a job can count, which is {FIRST_COMMON_MARK}"))
     })
 }
 

@@ -5,9 +5,10 @@
 //!
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
+use super::base::context::{MAIN, is_alone, is_rank, me};
+use super::base::system_call::{Emulated, SystemCall, vectors};
 use super::remote::{self, Errand};
-use super::restart::rank::is_rank;
-use super::{MAIN, is_alone, me, signals};
+use super::signals;
 use libc::{FILE, c_int, c_void};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -15,7 +16,8 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, OnceLock};
 
 /// An unfinished line is held back only up to this length.
@@ -303,4 +305,23 @@ impl Errand for IsRedirected {
     fn run(self) -> bool {
         inodes() != streams().inodes
     }
+}
+
+/// Does a `write` or a `writev`, if it is to the job's output and must be held back.
+///
+/// # Safety
+/// The call's pointers must be good.
+pub unsafe fn write_output(call: SystemCall) -> Emulated {
+    let [first, second, third, ..] = call.arguments;
+    let bytes = |start: *mut c_void, length| match length {
+        0 => &[][..],
+        // SAFETY: the caller's pointers are good.
+        _ => unsafe { std::slice::from_raw_parts(start.cast::<u8>(), length) },
+    };
+    if call.number == libc::SYS_write {
+        return write(first as c_int, std::iter::once_with(|| bytes(second as _, third)));
+    }
+    // SAFETY: as above.
+    let pieces = unsafe { vectors(second, third) };
+    write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
 }

@@ -5,9 +5,10 @@
 //! living threads have one plot, and all that was written on the old stack is older than the new one. The plot of a
 //! thread that died is not used again, since pages of its stack may have died with its node.
 
-use super::commons::{Place, Record};
-use super::layout::{Site, THREAD_PLOTS};
-use super::{MAIN, me, stop};
+use super::base::commons::{Place, Record};
+use super::base::context::{MAIN, me};
+use super::base::layout::{Site, THREAD_PLOTS};
+use super::stop;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};

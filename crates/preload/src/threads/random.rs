@@ -3,8 +3,8 @@
 //! Each number is handed out once. A worker's first draws take them one by one; as it goes on it takes them
 //! in growing batches, since a lock for each would make a simulation thousands of times slower.
 
-use super::commons::{Place, Record};
-use super::{Solo, is_alone, program_or_libc};
+use super::base::commons::{Place, Record};
+use super::base::context::{Solo, is_alone, program_or_libc};
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
 use std::collections::VecDeque;
 

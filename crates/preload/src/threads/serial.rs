@@ -11,13 +11,15 @@
 //! there are ordered by the turn, whose unlock publishes. A thread gives up the turn before it waits, for us or in the
 //! kernel, and when it is found spinning. So the turn closes no cycle of waits.
 
-use super::commons::{Place, Record};
-use super::{heap, in_program, solitude};
+use super::base::commons::{Place, Record};
+use super::base::context::in_program;
+use super::{heap, solitude};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Consistency;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 /// The mutexes that a thread holds as it hands work on: the giver's, the taker's and the condition variable's.
 const HANDOVER_DEPTH: usize = 3;

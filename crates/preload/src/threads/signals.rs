@@ -1,20 +1,22 @@
-//! Signals between threads, and sets of signals in the kernel's form.
+//! Signals between threads.
 //!
 //! A signal for one thread is an errand to its process. One for the whole program is pending in `main`'s process, as
 //! those from outside are, and a thread that waits for it or unblocks it takes it from there.
 
+use super::base::context::{MAIN, in_program, is_alone, me};
+use super::base::signal_set::Signals;
+use super::base::system_call::{Emulated, SystemCall};
 use super::remote::{self, Errand};
+use super::trap::channels;
 use super::trap::forward::Forwarded;
-use super::trap::{Emulated, SystemCall, channels};
-use super::{MAIN, in_program, is_alone, me};
-use libc::{c_int, pid_t, sigset_t};
+use libc::{c_int, pid_t};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use std::ptr::{null, null_mut};
-use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
 
 const SIGNALS: std::ops::RangeInclusive<c_int> = 1..=64;
 
@@ -121,7 +123,7 @@ impl Errand for Delivery {
                 sent.deliver(None);
                 return Signals::pending().has(sent.signal) && !Self::Offer(sent.signal).run();
             }
-            Self::Offer(signal) => return Signals::of_program().is_some_and(|blocked| !blocked.has(signal)),
+            Self::Offer(signal) => return blocked_by_program().is_some_and(|blocked| !blocked.has(signal)),
         }
         false
     }
@@ -225,68 +227,10 @@ pub unsafe fn wait_in_main(call: SystemCall) -> Emulated {
     }
 }
 
-/// A set of signals.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Signals(pub u64);
-
-impl Signals {
-    /// Those that this thread has blocked.
-    pub fn blocked() -> Self {
-        let mut set = Self(0).into();
-        // SAFETY: it is a whole set.
-        unsafe { libc::pthread_sigmask(libc::SIG_BLOCK, null(), &mut set) };
-        set.into()
-    }
-
-    /// Those that have come, and are blocked.
-    fn pending() -> Self {
-        let mut set = Self(0).into();
-        // SAFETY: it is a whole set.
-        unsafe { libc::sigpending(&mut set) };
-        set.into()
-    }
-
-    /// Has this thread block these, and no others.
-    pub fn block(self) {
-        // SAFETY: it is a whole set.
-        unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.into(), null_mut()) };
-    }
-
-    /// Those that the program's thread has blocked, as another thread can see them. `None` once it has ended.
-    fn of_program() -> Option<Self> {
-        let status =
-            std::fs::read_to_string(format!("/proc/self/task/{}/status", PROGRAMS_THREAD.load(Relaxed)))
-                .ok()?;
-        let blocked = status.lines().find_map(|line| line.strip_prefix("SigBlk:"))?;
-        u64::from_str_radix(blocked.trim(), 16).ok().map(Self)
-    }
-
-    fn has(self, signal: c_int) -> bool {
-        self.without(signal).0 != self.0
-    }
-
-    fn with(self, signal: c_int) -> Self {
-        Self(self.0 | 1 << (signal - 1))
-    }
-
-    /// These without one.
-    pub const fn without(self, signal: c_int) -> Self {
-        Self(self.0 & !(1 << (signal - 1)))
-    }
-}
-
-impl From<sigset_t> for Signals {
-    fn from(set: sigset_t) -> Self {
-        // SAFETY: the first word of libc's set is the kernel's whole set.
-        Self(unsafe { std::mem::transmute_copy(&set) })
-    }
-}
-
-impl From<Signals> for sigset_t {
-    fn from(Signals(first): Signals) -> Self {
-        // SAFETY: a set is sixteen words of bits.
-        unsafe {
-            std::mem::transmute::<[u64; 16], _>(std::array::from_fn(|word| if word == 0 { first } else { 0 }))
-        }
-    }
+/// Those that the program's thread has blocked, as another thread can see them. `None` once it has ended.
+fn blocked_by_program() -> Option<Signals> {
+    let status =
+        std::fs::read_to_string(format!("/proc/self/task/{}/status", PROGRAMS_THREAD.load(Relaxed))).ok()?;
+    let blocked = status.lines().find_map(|line| line.strip_prefix("SigBlk:"))?;
+    u64::from_str_radix(blocked.trim(), 16).ok().map(Signals)
 }

@@ -6,12 +6,14 @@
 //! The locks that it then holds are taken in earnest beforehand, and nobody else can be holding them. If `main` dies
 //! the job ends, so no section of its need be saved or discarded.
 
-use super::commons::{Place, Record};
-use super::{MAIN, Solo, in_program, me};
+use super::base::commons::{Place, Record};
+use super::base::context::{MAIN, Solo, in_program, me};
+use super::hooks::before;
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 // SAFETY: zero is false.
 static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
@@ -56,7 +58,7 @@ pub fn elide(call: &Call) -> Option<Outcome> {
     if outcome.is_none() && in_program() {
         runtime::holding_handlers(|| {
             for lock in ELIDED.with(std::mem::take) {
-                super::before(&Call::Lock(lock));
+                before(&Call::Lock(lock));
                 runtime::call(Call::Lock(lock)).expect("no other thread can have taken it");
             }
         });

@@ -4,7 +4,9 @@
 //! first `pthread_create`. Until then it costs nothing. Locks on it are the job's from the start, since one
 //! may be held at that moment.
 
-use super::{Solo, layout, plots, stop};
+use super::base::context::Solo;
+use super::base::layout;
+use super::{plots, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use std::ops::Range;

@@ -3,8 +3,8 @@
 //! The job treats that like a death: the section is discarded, and the lock is granted again. In one process
 //! the mutex would stay locked, and a program can tell that without hanging: by trying it, or unlocking it.
 
-use super::commons::{List, Place, Record};
-use super::{in_program, me};
+use super::base::commons::{List, Place, Record};
+use super::base::context::{in_program, me};
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 

@@ -1,8 +1,9 @@
 //! What threads of one process have in common without saying so. A new worker is given its creator's.
 
-use super::program::{environ, program};
-use super::signals::{self, Signals};
-use super::{in_program, output, stop};
+use super::base::context::in_program;
+use super::base::program::{environ, program};
+use super::base::signal_set::Signals;
+use super::{output, signals, stop};
 use libc::{c_int, c_long, sigaction};
 use lockclock::{next, runtime};
 use serde::{Deserialize, Serialize};

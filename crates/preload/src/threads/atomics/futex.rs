@@ -6,8 +6,8 @@
 
 use super::with_word;
 use crate::patience::deadline;
+use crate::threads::base::system_call::{Emulated, SystemCall};
 use crate::threads::stop;
-use crate::threads::trap::{Emulated, SystemCall};
 use crate::{synchronise, synchronise_until};
 use libc::{c_int, timespec};
 use lockclock::runtime::{self, Deadline};

@@ -13,11 +13,13 @@
 use super::execute::Effect;
 use super::{is_worker, may_save, publish, runs, spinning};
 use crate::synchronise;
-use crate::threads::{Solo, heap};
+use crate::threads::base::context::Solo;
+use crate::threads::heap;
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The first tick may come at once, so it takes two to be sure of a whole period.
 const TICKS: u32 = 2;

@@ -4,9 +4,10 @@
 //! instead. They cannot hand private objects on, since a library that came with `dlopen` cannot be found from here.
 
 use super::{enter, is_jobs, is_worker, leave, lock_of, publish, with_word};
-use crate::threads::layout;
+use crate::threads::base::layout;
 use std::slice::{from_raw_parts, from_raw_parts_mut};
-use std::sync::atomic::{AtomicBool, Ordering::Acquire, Ordering::Release};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
 
 /// The lock of all such objects that stay within this process. It is held for a few instructions.
 static IS_HELD: AtomicBool = AtomicBool::new(false);

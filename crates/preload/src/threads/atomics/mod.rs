@@ -24,7 +24,9 @@ mod trampoline;
 
 pub use sites::{Found, adopt, watch};
 
-use super::{in_program, is_still_private, layout, reach, solitude, trap};
+use super::base::context::{in_program, is_child, me};
+use super::base::layout;
+use super::{is_still_private, reach, solitude};
 use crate::synchronise;
 use execute::{Effect, Registers};
 use iced_x86::Instruction;
@@ -71,7 +73,7 @@ fn perform(instruction: &Instruction, registers: &mut Registers) {
 
 /// A library's own threads run the same code, and so does a forked child.
 pub fn is_worker() -> bool {
-    in_program() && !trap::child::is_child()
+    in_program() && !is_child()
 }
 
 /// Whether other threads may use this word.
@@ -167,7 +169,7 @@ fn publish() {
 
 /// Shows this thread what others have published. Its own publication may not, since it may have nothing to send.
 fn refresh() {
-    let _ = runtime::call(Call::Alive(super::me()));
+    let _ = runtime::call(Call::Alive(me()));
 }
 
 /// Whether the program's open sections may be saved so far. A job that outlives its workers must never do that unasked.

@@ -10,14 +10,15 @@
 //! and publishes before it first takes a word's, so no word is guarded by two locks at once.
 
 use super::{enter, leave};
-use crate::threads::commons::{Place, Record};
-use crate::threads::{Solo, is_alone};
+use crate::threads::base::commons::{Place, Record};
+use crate::threads::base::context::{Solo, is_alone};
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// Others wait for a thread that computes with the lock kept. So it may do that only for one part in so many of the time

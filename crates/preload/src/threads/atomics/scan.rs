@@ -3,7 +3,7 @@
 //! Only the functions that the unwind tables list are decoded. Hand-written code keeps tables of constants between
 //! its functions, and some of those bytes would pass for atomics.
 
-use crate::threads::image::Object;
+use crate::threads::base::image::Object;
 use gimli::{BaseAddresses, CieOrFde, EhFrame, EhFrameHdr, LittleEndian, UnwindSection};
 use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
 use std::ops::Range;

@@ -5,7 +5,7 @@
 
 use super::trampoline::{self, HLT, JUMP_BYTES, Trampoline};
 use super::{execute, scan, spinning};
-use crate::threads::image::{self, Object};
+use crate::threads::base::image::{self, Object};
 use crate::threads::{heap, stop};
 use iced_x86::{Decoder, DecoderOptions, Instruction};
 use lockclock::runtime;

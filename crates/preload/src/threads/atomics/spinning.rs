@@ -6,14 +6,17 @@
 //! published. If the loop goes on for long, the user is told where it is.
 
 use super::{kept, refresh, sites};
-use crate::threads::{Solo, commons, heap, image, in_program, is_alone, me, serial, trap};
+use crate::threads::base::context::{Solo, in_program, is_alone, me};
+use crate::threads::base::{actions, commons, image};
+use crate::threads::{heap, serial};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
 use lockclock_sys::source::Lines;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 /// glibc keeps this signal for `pthread_cancel`, which is refused here. No program can block, await or handle it.
@@ -47,7 +50,7 @@ static WATCH: Solo<Watch> =
 
 /// Starts the calling thread's timer. If there is none to be had, the thread goes unwatched.
 pub fn start() {
-    trap::keep_signal(TICK, tick, libc::SA_RESTART);
+    actions::keep_signal(TICK, tick, libc::SA_RESTART);
     let period = libc::timespec { tv_sec: 0, tv_nsec: TICK_NANOSECONDS };
     let mut timer: c_int = 0;
     // SAFETY: all zeroes is an event, and each pointer is to what the kernel expects.

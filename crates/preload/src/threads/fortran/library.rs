@@ -1,13 +1,14 @@
 //! libgfortran's own functions, and what it takes for a deputy to run them: nothing that they use may be shared.
 
 use super::parameters::Common;
-use crate::threads::remote::deputy::is_deputy;
-use crate::threads::{image, in_program, program};
+use crate::threads::base::context::{in_program, is_deputy};
+use crate::threads::base::{image, program};
 use libc::{c_char, c_int, locale_t};
 use lockclock::{next, runtime};
 use std::ffi::{CStr, CString};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// All that is used here takes at most four integers or pointers.
 pub type Real = unsafe extern "C" fn(usize, usize, usize, usize) -> usize;

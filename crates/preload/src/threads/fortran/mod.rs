@@ -12,9 +12,10 @@ mod transfers;
 
 pub use library::{flush_units, is_running};
 
-use super::commons::{Place, Record};
+use super::base::commons::{Place, Record};
+use super::base::context::{MAIN, in_program, me};
 use super::remote::{self, Errand};
-use super::{MAIN, in_program, me, stop};
+use super::stop;
 use libc::c_int;
 use library::Function;
 use parameters::{Block, Common, Form, Parameters, Results};

@@ -6,13 +6,15 @@ use super::items::{Item, Place, Shape};
 use super::library::{self, Function};
 use super::parameters::{Block, Common, Form, Parameters, Results};
 use super::{ask, is_remote, is_thread};
+use crate::threads::base::context::Solo;
 use crate::threads::remote::Errand;
-use crate::threads::{Solo, stop};
+use crate::threads::stop;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// A `WRITE` that has gathered this much sends it on.
 const BATCH_BYTES: usize = 1 << 20;

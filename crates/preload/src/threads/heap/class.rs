@@ -1,6 +1,6 @@
 //! Size classes: steps of 16 bytes up to 128, then four steps to each doubling.
 
-use crate::threads::layout::{CLASS_BYTES, CLASSES};
+use crate::threads::base::layout::{CLASS_BYTES, CLASSES};
 
 const GRAIN: usize = 16;
 const LINEAR: usize = 8;

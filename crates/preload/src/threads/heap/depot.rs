@@ -4,8 +4,8 @@
 //! new life is stamped later than all of its old one.
 
 use super::class::{self, Class};
-use crate::threads::commons::{List, Place, Record};
-use crate::threads::layout::{CLASS_BYTES, VAST};
+use crate::threads::base::commons::{List, Place, Record};
+use crate::threads::base::layout::{CLASS_BYTES, VAST};
 use lockclock::runtime;
 use std::ops::Range;
 

@@ -3,7 +3,7 @@
 //! It lies in the worker's plot. In libc's own heap, another worker's pointer could land on one of this
 //! worker's objects; here it faults.
 
-use crate::threads::layout::{self, LIBC_BYTES};
+use crate::threads::base::layout::{self, LIBC_BYTES};
 use crate::threads::streams::pages;
 use crate::threads::{plots, stop};
 use lockclock::runtime;

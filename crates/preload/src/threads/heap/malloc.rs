@@ -1,9 +1,10 @@
 //! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
 
 use super::{ALIGNMENT, handed, libcs};
-use crate::threads::layout::{self, Plot};
-use crate::threads::remote::deputy::is_deputy;
-use crate::threads::{fortran, image, in_program};
+use crate::threads::base::context::{in_program, is_deputy};
+use crate::threads::base::image;
+use crate::threads::base::layout::{self, Plot};
+use crate::threads::fortran;
 use libc::{c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::next;

@@ -5,14 +5,13 @@ mod class;
 mod depot;
 mod handed;
 mod libcs;
-mod malloc;
+pub mod malloc;
 mod unshared;
 
-pub(crate) use handed::variadic;
 pub use libcs::STREAM_AREA;
-pub use malloc::start;
 
-use super::{Solo, stop};
+use super::base::context::Solo;
+use super::stop;
 use cache::{Cache, Contents};
 use class::Class;
 use lockclock_protocol::call::Call;

@@ -2,8 +2,10 @@
 
 use super::loader::Request;
 use crate::synchronise;
-use crate::threads::commons::{List, Place, Record};
-use crate::threads::{Solo, heap, layout, stop};
+use crate::threads::base::commons::{List, Place, Record};
+use crate::threads::base::context::Solo;
+use crate::threads::base::layout;
+use crate::threads::{heap, stop};
 use lockclock_protocol::call::Call;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString};

@@ -5,9 +5,10 @@
 
 use super::catalogue::{self, File, Stored};
 use super::{SYSTEM_FOLDERS, calls, is_in, is_own};
-use crate::threads::image::{self, Object, Withheld};
-use crate::threads::trap::{Emulated, SystemCall};
-use crate::threads::{Solo, stop};
+use crate::threads::base::context::Solo;
+use crate::threads::base::image::{self, Object, Withheld};
+use crate::threads::base::system_call::{Emulated, SystemCall};
+use crate::threads::stop;
 use libc::{c_char, c_int, c_void};
 use rustix::fs::{MemfdFlags, memfd_create};
 use serde::{Deserialize, Serialize};

@@ -13,8 +13,10 @@ mod catalogue;
 pub mod loader;
 pub mod startup;
 
-use super::image::{self, Object};
-use super::{IS_PROGRAMS, Solo, atomics, is_alone, layout, stack, stop, trap};
+use super::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
+use super::base::image::{self, Object};
+use super::base::{cores, layout};
+use super::{atomics, stack, stop};
 use catalogue::Load;
 use libc::c_void;
 use lockclock::runtime;
@@ -74,7 +76,7 @@ fn take_in(arrivals: &[loader::Arrival], is_first: bool) {
         // SAFETY: it has just been loaded, and its constructors were withheld.
         unsafe { share_globals(&arrival.object, |_| false, is_first) };
     }
-    crate::openmp::undo_binding();
+    cores::undo_binding();
     if !is_alone() {
         atomics::watch();
     }
@@ -88,7 +90,7 @@ pub fn reach(address: usize) -> bool {
 
 #[cold]
 fn load_around(address: usize) -> bool {
-    let may_load = IS_PROGRAMS.get() && runtime::may_fault() && !trap::child::is_child();
+    let may_load = IS_PROGRAMS.get() && runtime::may_fault() && !is_child();
     let is_new = |index: &usize| HANDLES.with(|handles| !handles.contains_key(index));
     let index = may_load.then(|| catalogue::load_around(address)).flatten();
     index.filter(is_new).map(handle_of).is_some()

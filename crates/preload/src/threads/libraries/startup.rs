@@ -4,9 +4,9 @@
 //! once there is shared memory for them to use.
 
 use super::{is_own, share_globals};
-use crate::threads::image::{self, Constructor, Object, Withheld};
-use crate::threads::program::{Strings, environ, program, strings};
-use crate::threads::{MAIN, me};
+use crate::threads::base::context::{MAIN, me};
+use crate::threads::base::image::{self, Constructor, Object, Withheld};
+use crate::threads::base::program::{Strings, environ, program, strings};
 use libc::c_int;
 use lockclock_sys::process::THREADS_VARIABLE;
 use std::ffi::CStr;

@@ -4,16 +4,17 @@
 //! whether that process's own thread is computing, blocked or gone. A deputy never touches shared memory: an errand
 //! carries all that it needs. Every worker has this library at one address, so an errand names its code by a pointer.
 
-pub mod deputy;
-mod pieces;
+pub mod pieces;
 
+use super::base::context::{MAIN, Solo};
+use super::base::signal_set::Signals;
 use super::trap::descriptors;
-use super::{MAIN, Solo, exit};
 use libc::c_int;
 use lockclock::runtime::{self, Deadline, mail};
 use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_protocol::{NodeId, WorkerId};
+use lockclock_sys::process::JOB_ENDED;
 use pieces::{Piece, Pieces};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -32,7 +33,7 @@ pub trait Errand: Serialize + DeserializeOwned {
 }
 
 /// Turns an encoded errand into its encoded outcome.
-type Runner = fn(&[u8]) -> Vec<u8>;
+pub type Runner = fn(&[u8]) -> Vec<u8>;
 
 static NODES: Solo<BTreeMap<WorkerId, NodeId>> = Solo::new(BTreeMap::new());
 
@@ -126,9 +127,21 @@ fn await_piece(peer: Peer, interrupts: &dyn Fn() -> bool) -> Option<Piece> {
         match mail::response(Some(Deadline::after(INTERRUPT_POLL))) {
             Some(Mail::Response(bytes)) => return Some(Piece::decode(bytes)),
             Some(_) => return None,
-            None if runtime::deferred().any(|signal| signal == exit::JOB_ENDED) => return None,
+            None if runtime::deferred().any(|signal| signal == JOB_ENDED) => return None,
             None if interrupts() => mail::send(peer, Mail::Request(Piece::Interrupt.encode())),
             None => {}
         }
     }
+}
+
+/// Its handler does nothing unless the kernel has trapped a call, and the program can neither take nor block it.
+pub const INTERRUPT: libc::c_int = libc::SIGSYS;
+
+/// Makes a call that may sleep for long, so that its caller can interrupt it.
+pub fn interruptibly<R>(call: impl FnOnce() -> R) -> R {
+    let blocked = Signals::blocked();
+    blocked.without(INTERRUPT).block();
+    let result = call();
+    blocked.block();
+    result
 }

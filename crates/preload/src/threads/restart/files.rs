@@ -3,18 +3,19 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, borrow, connect, is_active, or_wait};
-use crate::threads::trap::{self, SystemCall, child, pointers};
+use crate::threads::base::context::is_child;
+use crate::threads::base::system_call::{SystemCall, vectors};
 use libc::*;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, ToWorker, encode};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::Errno;
-use std::cell::Cell;
 use std::ffi::{CStr, OsStr};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 const CHANGES: [i64; 34] = [
     SYS_write,
@@ -74,34 +75,24 @@ static SOCKET: Mutex<RawFd> = Mutex::new(-1);
 /// The end of the last lease that came on it, in nanoseconds since boot.
 static LEASE_END: AtomicU64 = AtomicU64::new(0);
 
-thread_local! {
-    static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
-}
-
-pub(super) fn socket() -> RawFd {
+pub fn socket() -> RawFd {
     *SOCKET.lock().expect("never poisoned")
 }
 
-pub(super) fn forget_socket() {
+pub fn forget_socket() {
     *SOCKET.lock().expect("never poisoned") = -1;
     LEASE_END.store(0, Relaxed);
 }
 
-/// Traps the calls of a thread that is not the program's, if the job restarts.
-pub fn watch_thread() {
-    IS_WATCHED.set(is_active());
-    watch_again();
-}
-
-pub(super) fn watch_again() {
-    if IS_WATCHED.get() {
-        trap::start().expect("the program's thread could be watched");
+impl SystemCall {
+    /// Makes it, from where it is not trapped.
+    ///
+    /// # Safety
+    /// As the kernel asks.
+    pub unsafe fn make(self) -> Result<usize, Errno> {
+        // SAFETY: the caller's promise.
+        unsafe { if concerns(self) { make(self) } else { self.make_raw() } }
     }
-}
-
-/// Whether the calling thread's calls are trapped only for [`make`].
-pub fn is_watched() -> bool {
-    IS_WATCHED.get()
 }
 
 /// Whether a call must be made by [`make`].
@@ -110,7 +101,7 @@ pub fn concerns(call: SystemCall) -> bool {
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
         && (CHANGES.contains(&call.number) || SLEEPS.contains(&call.number) && is_timed() || is_input())
-        && !child::is_child()
+        && !is_child()
 }
 
 /// Makes a call that [`concerns`] the warden.
@@ -227,7 +218,7 @@ unsafe fn change_of(call: SystemCall) -> Option<Change> {
     };
     // SAFETY: as above.
     let (total, word) = (
-        || unsafe { pointers::vectors(b, c) }.map(|it| it.iov_len as u64).sum(),
+        || unsafe { vectors(b, c) }.map(|it| it.iov_len as u64).sum(),
         |at: usize| unsafe { (at as *const u64).as_ref().copied() },
     );
     let open = |name: Option<Name>, flags: usize| match flags as c_int {

@@ -1,9 +1,10 @@
 //! A `DIR` works from any thread. Programs cannot look inside one, so each function on it is simply an errand.
 
-use crate::threads::layout::{self, Plot};
+use crate::threads::base::context::{Solo, in_program};
+use crate::threads::base::layout::{self, Plot};
 use crate::threads::remote::{self, Errand};
 use crate::threads::trap::descriptors;
-use crate::threads::{Solo, in_program, plots, stop};
+use crate::threads::{plots, stop};
 use libc::{DIR, c_int, c_long, dirent64};
 use lockclock::interpose::fail;
 use lockclock::next;

@@ -4,9 +4,10 @@
 use super::proxy::{self, is_foreign};
 use super::visit::{FlushAll, Open, Operation};
 use super::{AT_END, FAILED, fields, pages, standard_input};
-use crate::threads::heap::variadic;
+use crate::threads::base::context::{MAIN, in_program, is_deputy, me};
+use crate::threads::base::variadic::variadic;
 use crate::threads::trap::descriptors;
-use crate::threads::{MAIN, children, in_program, me, remote, stop};
+use crate::threads::{remote, spawn_texts, stop};
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
@@ -19,7 +20,7 @@ type Text = *const c_char;
 
 /// Runs a function that opens a stream, and gives the stream a page of its own.
 pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
-    let Some(page) = (in_program() || remote::deputy::is_deputy()).then(pages::reserve).flatten() else {
+    let Some(page) = (in_program() || is_deputy()).then(pages::reserve).flatten() else {
         return open();
     };
     match pages::placing(page, open) {
@@ -31,7 +32,7 @@ pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
 
 /// The same for `popen`.
 pub fn piping(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
-    opening(|| children::running_shell(open))
+    opening(|| spawn_texts::running_shell(open))
 }
 
 /// Runs `freopen`, which can replace only a stream that is here.

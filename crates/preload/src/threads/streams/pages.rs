@@ -1,7 +1,7 @@
 //! Where `FILE`s lie. libc takes each from `malloc`, which is ours, and is told beforehand what to answer.
 
+use crate::threads::base::layout::{self, LIBC_BYTES, Plot};
 use crate::threads::heap::STREAM_AREA;
-use crate::threads::layout::{self, LIBC_BYTES, Plot};
 use crate::threads::plots;
 use libc::FILE;
 use lockclock::runtime;

@@ -2,16 +2,19 @@
 
 use super::visit::{Describe, Description, Operation, Report, Visit};
 use super::*;
+use crate::threads::base::context::{MAIN, Solo, in_program, me};
+use crate::threads::base::layout;
 use crate::threads::mappings::transfers;
 use crate::threads::trap::channels;
-use crate::threads::{MAIN, Solo, in_program, layout, me, plots, remote, signals, stop};
+use crate::threads::{plots, remote, signals, stop};
 use libc::{c_char, c_void, off_t};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Writes are sent at the end of a line once there are so many, and at the end of any call after the second.
 const BATCH_BYTES: usize = 64 << 10;

@@ -1,7 +1,7 @@
 //! What a deputy does with one of its process's streams, for a thread that has a proxy of it.
 
 use super::*;
-use crate::threads::remote::{Errand, deputy};
+use crate::threads::remote::{self, Errand};
 use crate::threads::trap::channels;
 use lockclock::interpose::fail;
 use rustix::io::Errno;
@@ -191,7 +191,7 @@ unsafe fn read_bytes(stream: *mut FILE, count: usize, read: &mut Vec<u8>) -> i64
         let failed_before = fields(stream.addr()).flags & FAILED;
         fields(stream.addr()).flags &= !(AT_END | FAILED);
         let (count, error) =
-            deputy::interruptibly(|| (libc::fread(read.as_mut_ptr().cast(), 1, count, stream), errno()));
+            remote::interruptibly(|| (libc::fread(read.as_mut_ptr().cast(), 1, count, stream), errno()));
         read.truncate(count);
         let flags = &mut fields(stream.addr()).flags;
         let has_failed = *flags & FAILED != 0;

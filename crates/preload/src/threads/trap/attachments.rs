@@ -4,9 +4,9 @@
 //! no other worker ever maps. Another thread's use of it is then a fault that can be explained, and not a store
 //! into whatever that thread happens to have there.
 
-use super::{Emulated, SystemCall};
-use crate::threads::commons::{Place, Record};
-use crate::threads::layout::ATTACHMENTS;
+use crate::threads::base::commons::{Place, Record};
+use crate::threads::base::layout::ATTACHMENTS;
+use crate::threads::base::system_call::{Emulated, SystemCall};
 use crate::threads::stop;
 use libc::c_int;
 

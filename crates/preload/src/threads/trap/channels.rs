@@ -1,8 +1,10 @@
 //! Threads may hand work over through a pipe, a socket, an `eventfd` or a signal, and leave the data in memory. So
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
-use super::SystemCall;
-use crate::threads::{commons, heap, in_program, is_alone, me, output, solitude};
+use crate::threads::base::commons;
+use crate::threads::base::context::{in_program, is_alone, me};
+use crate::threads::base::system_call::SystemCall;
+use crate::threads::{heap, output, solitude};
 use libc::*;
 use lockclock::runtime;
 use lockclock_protocol::call::Call;

@@ -7,10 +7,11 @@
 //!
 //! A worker whose thread has ended stays until the last of its descriptors is closed.
 
-use super::{Emulated, SystemCall};
-use crate::threads::commons::{Place, Record};
+use crate::threads::base::commons::{Place, Record};
+use crate::threads::base::context::{MAIN, Solo, is_alone, me};
+use crate::threads::base::system_call::{Emulated, SystemCall};
 use crate::threads::remote::{self, Errand};
-use crate::threads::{MAIN, Solo, is_alone, me, output, stop};
+use crate::threads::{output, stop};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;

@@ -5,9 +5,10 @@
 
 use super::opens::Opens;
 use super::signature::{Argument, Signature};
-use super::{Emulated, SystemCall, channels, descriptors, pointers, polling};
+use super::{channels, descriptors, polling};
+use crate::threads::base::system_call::{Emulated, SystemCall, vectors};
 use crate::threads::mappings::transfers;
-use crate::threads::remote::{self, Errand, deputy};
+use crate::threads::remote::{self, Errand};
 use crate::threads::{output, signals, stop};
 use libc::{c_int, iovec};
 use lockclock::interpose::Use;
@@ -150,7 +151,7 @@ unsafe fn places(pointer: usize, usage: Use) -> Vec<iovec> {
         match usage {
             Use::Text => one(CStr::from_ptr(pointer as _).count_bytes() + 1),
             Use::Reads(length) | Use::Fills(length) | Use::Updates(length) => one(length),
-            Use::Gathers(count) | Use::Scatters(count) => pointers::vectors(pointer, count).collect(),
+            Use::Gathers(count) | Use::Scatters(count) => vectors(pointer, count).collect(),
         }
     }
 }
@@ -261,7 +262,7 @@ impl Errand for Forwarded {
             }
         }
         // SAFETY: every pointer leads to a copy that is as long as the original.
-        let result = deputy::interruptibly(|| unsafe { call.make() });
+        let result = remote::interruptibly(|| unsafe { call.make() });
         let written = |(buffer, place): (&Buffer, &iovec)| {
             let length = if buffer.is_updated { place.iov_len } else { result.unwrap_or(0).min(buffer.room) };
             // SAFETY: it lies in its store.

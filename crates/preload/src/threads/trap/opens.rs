@@ -1,7 +1,7 @@
 //! The system calls that open descriptors, each of which must then be given a number of its worker's.
 
-use super::SystemCall;
 use super::descriptors::renumber;
+use crate::threads::base::system_call::SystemCall;
 use libc::c_int;
 use lockclock_protocol::WorkerId;
 use rustix::io::Errno;

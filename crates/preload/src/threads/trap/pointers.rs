@@ -4,24 +4,28 @@
 //! while the call sleeps. Nor can a call that failed for that be repeated, since it may have had its effect, as
 //! `wait4` has. So the kernel is given private copies, and what it wrote is copied back.
 
-use super::SystemCall;
 use super::signature::{Argument, Signature};
-use crate::threads::{layout, reach, stop};
-use libc::iovec;
+use crate::threads::base::layout;
+use crate::threads::base::system_call::SystemCall;
+use crate::threads::{reach, stop};
 use lockclock::interpose::{Messages, Stage, Use};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use rustix::io::Errno;
 use std::arch::asm;
 
-/// The entries of a list of `iovec`s.
-///
-/// # Safety
-/// There must be such a list, when the result is used.
-pub unsafe fn vectors(list: usize, count: usize) -> impl Iterator<Item = iovec> {
-    // SAFETY: the caller's promise.
-    (0..count.min(libc::UIO_MAXIOV as usize)).map(move |index| unsafe { *(list as *const iovec).add(index) })
+impl SystemCall {
+    /// Makes it as it stands, but with private copies of any shared memory that it uses.
+    ///
+    /// # Safety
+    /// As the kernel asks.
+    pub unsafe fn make_staged(self) -> Result<usize, Errno> {
+        // SAFETY: the caller's promise.
+        unsafe { make(self, self.signature()) }
+    }
 }
+
+pub use crate::threads::base::system_call::vectors;
 
 /// Whether the call may use shared memory, and so must be made by [`make`].
 pub fn may_be_shared(call: SystemCall, signature: Signature) -> bool {

@@ -2,7 +2,8 @@
 //! in turn, with a short sleep on the caller's own between the rounds.
 
 use super::forward::Forwarded;
-use super::{Emulated, SystemCall, channels, descriptors};
+use super::{channels, descriptors};
+use crate::threads::base::system_call::{Emulated, SystemCall};
 use libc::*;
 use lockclock::runtime::Deadline;
 use lockclock_protocol::WorkerId;

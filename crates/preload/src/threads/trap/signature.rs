@@ -1,8 +1,9 @@
 //! What each argument of a system call is: a number, a descriptor, or a pointer and how the kernel uses it.
 
-use super::SystemCall;
+use crate::threads::base::actions::Action;
+use crate::threads::base::system_call::SystemCall;
 use Argument::{Descriptor, Messages, Number, Pointer, Unknown};
-use libc::*;
+use libc::{c_int, *};
 use lockclock::interpose::Use::{self, Fills, Gathers, Reads, Scatters, Updates};
 
 /// One of the six arguments of a system call.
@@ -196,7 +197,7 @@ impl SystemCall {
             SYS_waitid => of([Number, Number, updates::<siginfo_t>(), Number, updates::<rusage>()]),
             SYS_rt_sigsuspend => of([SIGNALS]),
             SYS_rt_sigtimedwait => of([SIGNALS, updates::<siginfo_t>(), time]),
-            SYS_futex if super::is_futex_wait(b) => of([Number, Number, Number, time]),
+            SYS_futex if is_futex_wait(b) => of([Number, Number, Number, time]),
             SYS_futex if b as c_int & FUTEX_CMD_MASK == FUTEX_WAKE => of([Unknown]),
             SYS_semop => of([Number, operations]),
             SYS_semtimedop => of([Number, operations, Number, time]),
@@ -228,11 +229,15 @@ impl SystemCall {
             SYS_timer_settime => of([Number, Number, reads::<itimerspec>(), updates::<itimerspec>()]),
             SYS_sched_getaffinity => of([Number, Number, Pointer(Fills(count(b)))]),
             SYS_sched_setaffinity => of([Number, Number, Pointer(Reads(count(b)))]),
-            SYS_rt_sigaction => of([Number, reads::<super::Action>(), updates::<super::Action>()]),
+            SYS_rt_sigaction => of([Number, reads::<Action>(), updates::<Action>()]),
             SYS_rt_sigpending => of([updates::<u64>()]),
             SYS_rt_sigqueueinfo => of([Number, Number, reads::<siginfo_t>()]),
             SYS_rt_tgsigqueueinfo => of([Number, Number, Number, reads::<siginfo_t>()]),
             _ => None,
         }
     }
+}
+
+pub fn is_futex_wait(operation: usize) -> bool {
+    [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET].contains(&(operation as c_int & libc::FUTEX_CMD_MASK))
 }

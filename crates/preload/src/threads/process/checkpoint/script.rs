@@ -5,7 +5,7 @@
 //! from the same file at the same address.
 
 use super::{surroundings, threads};
-use crate::threads::layout;
+use crate::threads::base::layout;
 use libc::*;
 use lockclock_sys::warden::{Backing, Blueprint};
 use rustix::fs::{Mode, OFlags};

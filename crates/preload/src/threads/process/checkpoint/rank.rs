@@ -3,23 +3,26 @@
 //! It joins the job before the program runs, so that it can be paused from the start, and the system calls of all its
 //! threads are trapped. Only its first thread may use shared memory. The others stand still wherever they are.
 
-use super::files;
-use crate::threads::program::{Strings, environ, program};
-use crate::threads::trap::{self, Emulated, SystemCall};
-use crate::threads::{lifecycle::Routine, output, signals, start, stop};
+use crate::threads::base::context::IS_RANK;
+use crate::threads::base::program::{Routine, Strings, environ, hide_from_children, program};
+use crate::threads::base::signal_set::Signals;
+use crate::threads::base::system_call::{Emulated, SystemCall};
+use crate::threads::process::handler;
+use crate::threads::restart::{borrow, files};
+use crate::threads::{output, signals, stop};
 use libc::*;
 use lockclock::runtime::{self, Deadline, pause};
 use lockclock_sys::descendants::numbered;
 use lockclock_sys::warden::{Change, PAUSE_SIGNAL};
 use rustix::fs::{OFlags, fcntl_getfl};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 /// How often a thread that ends the rank looks whether a pause is over.
 const POLL: Duration = Duration::from_millis(1);
 
-static IS_RANK: AtomicBool = AtomicBool::new(false);
 /// Taken for each pause, and for good by the thread that ends the rank.
 static IS_ENGAGED: AtomicBool = AtomicBool::new(false);
 static HAS_ENDED: AtomicBool = AtomicBool::new(false);
@@ -27,11 +30,6 @@ static HAS_ENDED: AtomicBool = AtomicBool::new(false);
 thread_local! {
     static IS_CREATING: Cell<bool> = const { Cell::new(false) };
     static IS_ENDING: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Whether this process is such a rank.
-pub fn is_rank() -> bool {
-    IS_RANK.load(SeqCst)
 }
 
 /// Stands in for `main`, and for the executable's constructors.
@@ -43,11 +41,11 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
     }
     super::greet();
     runtime::welcome();
-    start::hide_from_children();
+    hide_from_children();
     signals::start();
     runtime::at_exit(end);
     IS_RANK.store(true, SeqCst);
-    if let Err(error) = trap::start() {
+    if let Err(error) = handler::start() {
         stop(format_args!("cannot watch its system calls ({error}); checkpoints need Linux 5.11 or later"));
     }
     super::start();
@@ -93,8 +91,8 @@ pub fn create_thread(
     unsafe extern "C" fn enter(work: *mut c_void) -> *mut c_void {
         // SAFETY: the box was made for this thread.
         let (routine, argument) = *unsafe { Box::from_raw(work.cast::<(Routine, *mut c_void)>()) };
-        files::watch_thread();
-        signals::Signals::blocked().without(PAUSE_SIGNAL).block();
+        handler::watch_thread();
+        Signals::blocked().without(PAUSE_SIGNAL).block();
         // The request stays, so that any call or fault of this thread's comes to `take_pause`.
         pause::forbidden(pause::request);
         // SAFETY: the program gave the routine with this argument.
@@ -121,7 +119,7 @@ pub unsafe fn consider(mut call: SystemCall) -> Emulated {
         match call.number {
             _ if runtime::inside() => {}
             SYS_write | SYS_writev if first == output && lockclock::ranks() > 1 => {
-                return trap::write_output(call).or_else(|| Some(call.make_staged()));
+                return output::write_output(call).or_else(|| Some(call.make_staged()));
             }
             SYS_close if first == output => output::before_redirect(STDOUT_FILENO),
             SYS_dup2 | SYS_dup3 if second == output => output::before_redirect(STDOUT_FILENO),
@@ -149,7 +147,7 @@ pub unsafe fn consider(mut call: SystemCall) -> Emulated {
 }
 
 fn may_write(file: c_int) -> bool {
-    file >= 0 && fcntl_getfl(super::borrow(file)).is_ok_and(|flags| flags.contains(OFlags::RDWR))
+    file >= 0 && fcntl_getfl(borrow(file)).is_ok_and(|flags| flags.contains(OFlags::RDWR))
 }
 
 fn before_clone(flags: usize) {

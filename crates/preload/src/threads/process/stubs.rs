@@ -3,7 +3,8 @@
 //! A stub makes the call and jumps back to one site, so it needs no state.
 
 use std::arch::naked_asm;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The most places from which calls are made. libc has about 500.
 const STUBS: usize = 4096;

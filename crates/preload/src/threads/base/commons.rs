@@ -3,6 +3,7 @@
 //! They are ordinary shared data, so the job's promises cover them: a worker that dies leaves no record half
 //! changed, and none locked.
 
+use super::context::is_alone;
 use super::layout::COMMONS;
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -120,14 +121,14 @@ pub fn is_in_programs_section() -> bool {
 
 /// A publication saves the open sections so far, which a job that outlives its workers must never do unasked.
 pub fn may_publish() -> bool {
-    !(super::is_alone() || runtime::welcome().outlives_workers && is_in_programs_section())
+    !(is_alone() || runtime::welcome().outlives_workers && is_in_programs_section())
 }
 
 /// Runs `work` under the runtime's own lock of this name, as [`Record::with`] does.
 pub fn locked<R>(name: usize, work: impl FnOnce() -> R) -> R {
     let lock = LockId(Address(name as u64));
     runtime::privately(|| {
-        if super::is_alone() {
+        if is_alone() {
             return work();
         }
         call(Call::Lock(lock));

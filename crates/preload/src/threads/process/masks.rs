@@ -1,8 +1,9 @@
 //! A trap or a fault whose signal is blocked kills the process, so no mask may hold those signals.
 
-use super::{Action, Emulated, SystemCall};
-use crate::threads::restart;
-use crate::threads::signals::{self, Signals};
+use crate::threads::base::actions::Action;
+use crate::threads::base::signal_set::Signals;
+use crate::threads::base::system_call::{Emulated, SystemCall};
+use crate::threads::{restart, signals};
 use libc::{c_int, ucontext_t};
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;

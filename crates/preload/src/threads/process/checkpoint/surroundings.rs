@@ -1,8 +1,8 @@
 //! What the kernel knows of a worker besides its memory, threads and descriptors.
 
 use crate::threads::atomics::spinning;
-use crate::threads::signals::Signals;
-use crate::threads::trap::SystemCall;
+use crate::threads::base::signal_set::Signals;
+use crate::threads::base::system_call::SystemCall;
 use libc::*;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::fs::Mode;

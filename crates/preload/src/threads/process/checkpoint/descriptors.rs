@@ -1,6 +1,6 @@
 //! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
 
-use super::borrow;
+use crate::threads::restart::borrow;
 use lockclock_sys::warden::NODES_FILES;
 use rustix::fs::{FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
 use rustix::io::{DupFlags, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};

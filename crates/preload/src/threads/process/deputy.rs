@@ -4,38 +4,28 @@
 //! lock that a caller takes on a stream or a unit is an ordinary lock, held by a thread. One more thread receives
 //! the requests and deals them out.
 
-use super::Runner;
-use super::pieces::{Piece, Pieces};
-use crate::threads::restart;
-use crate::threads::signals::{self, Signals};
-use crate::threads::trap::{self, descriptors};
+use super::handler;
+use crate::threads::base::context::IS_DEPUTY;
+use crate::threads::remote::pieces::{Piece, Pieces};
+use crate::threads::remote::{INTERRUPT, Runner};
+use crate::threads::signals;
+use crate::threads::trap::descriptors;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
-use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, OnceLock};
 
 const STACK_BYTES: usize = 1 << 20;
-/// Its handler does nothing unless the kernel has trapped a call, and the program can neither take nor block it.
-const INTERRUPT: libc::c_int = libc::SIGSYS;
 
 /// How many deputies have taken up a piece of an errand, and have yet to answer it.
 static BUSY: AtomicUsize = AtomicUsize::new(0);
 
-thread_local! {
-    static IS_DEPUTY: Cell<bool> = const { Cell::new(false) };
-}
-
 struct Deputy {
     pieces: Sender<(Peer, Piece)>,
     thread: Arc<OnceLock<libc::pid_t>>,
-}
-
-/// Whether the calling thread is a deputy.
-pub fn is_deputy() -> bool {
-    IS_DEPUTY.get()
 }
 
 /// Whether an errand may have had its effect without its caller having been told.
@@ -46,15 +36,6 @@ pub fn is_any_busy() -> bool {
 /// Begins to take errands. The caller must have all signals blocked, so that none goes to these threads.
 pub fn start() {
     spawn(deal_requests);
-}
-
-/// Makes a call that may sleep for long, so that its caller can interrupt it.
-pub fn interruptibly<R>(call: impl FnOnce() -> R) -> R {
-    let blocked = Signals::blocked();
-    blocked.without(INTERRUPT).block();
-    let result = call();
-    blocked.block();
-    result
 }
 
 fn spawn(work: impl FnOnce() + Send + 'static) {
@@ -90,9 +71,9 @@ impl Deputy {
         spawn(move || {
             IS_DEPUTY.set(true);
             own.get_or_init(signals::own_thread);
-            restart::files::watch_thread();
+            handler::watch_thread();
             serve(queue);
-            trap::stop_watching();
+            handler::stop_watching();
         });
         Self { pieces, thread }
     }

@@ -3,7 +3,9 @@
 //! The program's thread signals each of the others, whose handler then waits. The kernel has put that thread's
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
-use crate::threads::{image, signals};
+use crate::threads::base::image;
+use crate::threads::process::handler;
+use crate::threads::signals;
 use lockclock::next;
 use lockclock::runtime::Deadline;
 use lockclock_sys::warden::PAUSE_SIGNAL;
@@ -13,7 +15,8 @@ use std::arch::{asm, naked_asm};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicI32, AtomicU32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicUsize};
 use std::time::Duration;
 
 /// The most threads in a process that is saved: it has a deputy for each worker that uses its files.
@@ -167,7 +170,7 @@ pub fn halt() {
     };
     if round % 2 == 1 && suspend(&mut wait) {
         wait();
-        super::files::watch_again();
+        handler::watch_again();
     }
 }
 

@@ -2,13 +2,15 @@
 //!
 //! The job ends when that thread's process does. Every other worker is then told, and flushes its output.
 
-use super::commons::{List, Place, Record};
-use super::layout::{self, Plot};
-use super::{fortran, in_program, libraries, lifecycle, mappings, output, stop, streams};
+use super::lifecycle;
+use crate::threads::base::commons::{List, Place, Record};
+use crate::threads::base::context::{in_program, program_or_libc};
+use crate::threads::base::layout::{self, Plot};
+use crate::threads::base::trampolines;
+use crate::threads::{fortran, libraries, mappings, output, plots, stop, streams};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
-
-pub use lockclock_sys::process::JOB_ENDED;
+use lockclock_sys::process::JOB_ENDED;
 
 /// The most exit handlers, destructors of C++'s globals included, that can wait to be run.
 const MAX_HANDLERS: usize = 1 << 24;
@@ -50,7 +52,7 @@ pub fn start() {
 fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
     let is_served = libraries::reach(address)
         || in_program()
-            && (super::trampolines::follow(address, context)
+            && (trampolines::follow(address, context)
                 || streams::build_at(address)
                 || crate::openmp::borrow_leaders(address));
     if !is_served {
@@ -66,7 +68,7 @@ fn explain_fault(address: usize) {
             "used something that the C library made for another thread, at {address:#x}. A regex_t, a FILE of \
              wide characters and one of fmemopen or fopencookie work only in the thread that made them"
         )),
-        Some(Plot::Stack) if !super::plots::own().stack_area().contains(&address) => stop(format_args!(
+        Some(Plot::Stack) if !plots::own().stack_area().contains(&address) => stop(format_args!(
             "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
              thread's descendants; put the data in the heap"
         )),
@@ -121,6 +123,6 @@ unsafe extern "C" fn __cxa_atexit(
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn on_exit(handler: StatusHandler, argument: *mut c_void) -> c_int {
-    super::program_or_libc!(on_exit(handler: StatusHandler, argument: *mut c_void) -> c_int);
+    program_or_libc!(on_exit(handler: StatusHandler, argument: *mut c_void) -> c_int);
     add(Handler { destructor: None, with_status: Some(handler), argument })
 }

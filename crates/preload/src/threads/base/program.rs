@@ -1,11 +1,12 @@
 //! The program as it was loaded: its `main`, its files and its environment.
 
 use super::image::{self, Constructor, Identity, Object};
-use super::libraries;
-use libc::{c_char, c_int};
-use lockclock_sys::process::MACHINES_VARIABLE;
+use libc::{c_char, c_int, c_void};
+use lockclock_sys::channel::LINE_VARIABLE;
+use lockclock_sys::process::{MACHINES_VARIABLE, THREADS_VARIABLE};
 use std::env;
-use std::ffi::CStr;
+use std::ffi::{CStr, OsStr};
+use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
 pub type Strings = *mut *mut c_char;
@@ -31,13 +32,18 @@ pub struct Program {
 }
 
 impl Program {
-    /// Notes what has been loaded. `construct` is how an older C library has all the constructors run.
-    pub fn record(main: Main, arguments: (c_int, usize), construct: Option<Constructor>) {
+    /// Notes what has been loaded. `constructors` are those of the program's own libraries, and `construct`
+    /// is how an older C library has all the constructors run.
+    pub fn record(
+        main: Main,
+        arguments: (c_int, usize),
+        mut constructors: Vec<Constructor>,
+        construct: Option<Constructor>,
+    ) {
         let machines = env::var(MACHINES_VARIABLE).ok().and_then(|value| value.parse().ok()).unwrap_or(1);
         let objects = image::objects();
         let files = objects.iter().filter_map(Object::identity).collect();
         let executable = objects.into_iter().next().expect("the executable is loaded");
-        let mut constructors = libraries::startup::constructors();
         constructors.extend(construct.map_or_else(|| executable.constructors(), |all| vec![all]));
         // SAFETY: the process has only this thread.
         let first_environment = unsafe { environ }.addr();
@@ -74,4 +80,24 @@ pub unsafe fn strings<'a>(list: *const *const c_char) -> impl Iterator<Item = &'
         let text = *list.as_ref().map(|_| list.add(index))?;
         (!text.is_null()).then(|| CStr::from_ptr(text))
     })
+}
+
+pub type Routine = unsafe extern "C" fn(*mut c_void) -> *mut c_void;
+
+const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
+
+/// Programs that this one runs are no part of the job.
+pub fn hide_from_children() {
+    let preloaded = env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
+    // SAFETY: the process has only this thread.
+    unsafe {
+        match preloaded.as_bytes().splitn(2, |&byte| byte == b':').nth(1) {
+            Some(others) => env::set_var(PRELOAD_VARIABLE, OsStr::from_bytes(others)),
+            None => env::remove_var(PRELOAD_VARIABLE),
+        }
+        env::remove_var(THREADS_VARIABLE);
+        env::remove_var(LINE_VARIABLE);
+        env::remove_var(lockclock_sys::warden::VARIABLE);
+        env::remove_var(lockclock_sys::warden::ADJOURNS_VARIABLE);
+    }
 }

@@ -1,21 +1,19 @@
 //! How a process becomes `main`, or a thread.
 
-use super::image::{self, Constructor, Identity, Object};
-use super::lifecycle::{self, Launch};
-use super::program::{Main, Program, Strings, environ, program, strings};
-use super::{
-    ACTIVE, MAIN, THREADED, children, exit, heap, layout, libraries, me, output, plots, stack, stop,
-};
+use super::checkpoint::{self, rank};
+use super::creation::Launch;
+use super::{children, exit, lifecycle};
+use crate::threads::base::context::{ACTIVE, MAIN, THREADED, me};
+use crate::threads::base::image::{self, Constructor, Identity, Object};
+use crate::threads::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
+use crate::threads::base::{cores, layout};
+use crate::threads::{atomics, heap, libraries, output, plots, stack, stop};
 use libc::{c_char, c_int, c_void};
 use lockclock::{next, runtime};
-use lockclock_sys::channel::LINE_VARIABLE;
 use lockclock_sys::process::THREADS_VARIABLE;
-use std::ffi::OsStr;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{env, ptr};
 
-const PRELOAD_VARIABLE: &str = "LD_PRELOAD";
 /// Every program starts here, once its libraries' constructors have run, and before its own.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn __libc_start_main(
@@ -30,8 +28,8 @@ unsafe extern "C" fn __libc_start_main(
     unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
     let has_threads = env::var_os(THREADS_VARIABLE).is_some();
     if has_threads || env::var_os(lockclock_sys::warden::VARIABLE).is_some() {
-        Program::record(main, (count, arguments.addr()), construct);
-        main = if has_threads { become_worker } else { super::restart::rank::main };
+        Program::record(main, (count, arguments.addr()), libraries::startup::constructors(), construct);
+        main = if has_threads { become_worker } else { rank::main };
         construct = Some(nothing);
     }
     let real = next!(fn __libc_start_main(
@@ -45,7 +43,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     // The usual report reads the environment, which is about to be shared, and could fault.
     std::panic::set_hook(Box::new(|report| runtime::warn(format_args!("{report}"))));
     image::bypass_stubs();
-    super::restart::greet();
+    checkpoint::greet();
     let welcome = runtime::welcome();
     let launch = if me() == MAIN {
         Launch::of_main(run_main, arguments.cast())
@@ -55,15 +53,15 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     };
     check_files(&launch.files);
     hide_from_children();
-    crate::openmp::undo_binding();
+    cores::undo_binding();
     size_pythons_teams();
     output::start();
     exit::start();
     children::start();
-    runtime::on_trap(super::atomics::serve);
+    runtime::on_trap(atomics::serve);
     share_memory();
     plots::choose(launch.whole_stack_bytes(), &launch.lenders);
-    heap::start();
+    heap::malloc::start();
     stack::share_lenders(&launch.lenders);
     ACTIVE.store(true, Relaxed);
     lifecycle::run(launch)
@@ -92,25 +90,9 @@ fn size_pythons_teams() {
     const TEAM_VARIABLE: &str = "OMP_NUM_THREADS";
     let is_python = || image::objects().iter().any(Object::is_python);
     if me() == MAIN && env::var_os(TEAM_VARIABLE).is_none() && is_python() {
-        let processors = crate::openmp::cores() * u32::from(program().machines);
+        let processors = cores::cores() * u32::from(program().machines);
         // SAFETY: the process has only this thread.
         unsafe { env::set_var(TEAM_VARIABLE, processors.to_string()) };
-    }
-}
-
-/// Programs that this one runs are no part of the job.
-pub fn hide_from_children() {
-    let preloaded = env::var_os(PRELOAD_VARIABLE).unwrap_or_default();
-    // SAFETY: the process has only this thread.
-    unsafe {
-        match preloaded.as_bytes().splitn(2, |&byte| byte == b':').nth(1) {
-            Some(others) => env::set_var(PRELOAD_VARIABLE, OsStr::from_bytes(others)),
-            None => env::remove_var(PRELOAD_VARIABLE),
-        }
-        env::remove_var(THREADS_VARIABLE);
-        env::remove_var(LINE_VARIABLE);
-        env::remove_var(lockclock_sys::warden::VARIABLE);
-        env::remove_var(lockclock_sys::warden::ADJOURNS_VARIABLE);
     }
 }
 

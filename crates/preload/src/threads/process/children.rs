@@ -1,12 +1,15 @@
 //! Other programs, run by `fork` and `exec`, `system`, `popen` or `posix_spawn`.
 //!
-//! A child is no worker. One made by `fork` is given the pages that it asks for by its parent ([`trap::child`]).
+//! A child is no worker. One made by `fork` is given the pages that it asks for by its parent ([`child`]).
 //! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
 
-use super::commons::{List, Place, Record};
-use super::program::{environ, strings};
-use super::trap::{Emulated, SystemCall, forward, pointers};
-use super::{ACTIVE, in_program, is_alone, me, output, program_or_libc, trap};
+use super::child;
+use crate::threads::base::commons::{List, Place, Record};
+use crate::threads::base::context::{ACTIVE, in_program, is_alone, me, program_or_libc};
+use crate::threads::base::system_call::{Emulated, SystemCall};
+use crate::threads::output;
+use crate::threads::spawn_texts::{PrivateTexts, Texts, running_shell};
+use crate::threads::trap::{self, forward, pointers};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
@@ -16,7 +19,7 @@ use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::{WaitId, WaitIdOptions, waitid};
 use std::cell::Cell;
-use std::ffi::{CStr, CString};
+use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::ptr::{from_ref, null};
@@ -41,7 +44,7 @@ pub fn start() {
     extern "C" fn become_child() {
         if let Some((parent, shared)) = FOR_CHILD.take() {
             ACTIVE.store(false, Relaxed);
-            trap::child::begin(parent, shared);
+            child::begin(parent, shared);
         }
     }
     // SAFETY: the handler lasts as long as the process.
@@ -69,7 +72,7 @@ fn fork_and_serve() -> Result<pid_t, c_int> {
     let error = std::io::Error::last_os_error();
     drop(FOR_CHILD.take());
     if child > 0 {
-        trap::child::serve(&to_child);
+        child::serve(&to_child);
     }
     if child < 0 { Err(error.raw_os_error().unwrap_or(libc::EAGAIN)) } else { Ok(child) }
 }
@@ -94,39 +97,8 @@ unsafe extern "C" fn system(command: *const c_char) -> c_int {
     }
 }
 
-/// Runs a function of libc's that spawns a shell, with nothing for that child to read in shared memory.
-pub fn running_shell<R>(run: impl FnOnce() -> R) -> R {
-    if !in_program() {
-        return run();
-    }
-    super::restart::files::before(lockclock_sys::warden::Change::Spawn);
-    // SAFETY: the environment is a list of strings, and it is put back before the program goes on.
-    unsafe {
-        let (shared, private) = (environ, PrivateTexts::of(environ.cast()));
-        environ = private.pointers.as_ptr() as _;
-        let result = runtime::on_private_stack(run);
-        environ = shared;
-        result
-    }
-}
-
-type Texts = *const *const c_char;
 type Actions = *const posix_spawn_file_actions_t;
 type Attributes = *const posix_spawnattr_t;
-
-/// A private copy of a list of strings.
-struct PrivateTexts {
-    pointers: Vec<*const c_char>,
-    _texts: Vec<CString>,
-}
-
-impl PrivateTexts {
-    unsafe fn of(list: Texts) -> Self {
-        // SAFETY: the caller's promise, as for `strings`.
-        let texts: Vec<_> = unsafe { strings(list) }.map(CStr::to_owned).collect();
-        Self { pointers: texts.iter().map(|text| text.as_ptr()).chain([null()]).collect(), _texts: texts }
-    }
-}
 
 macro_rules! spawns {
     ($($name:ident),*) => {$(
@@ -175,12 +147,6 @@ unsafe extern "C" fn posix_spawn_file_actions_adddup2(actions: Actions, from: c_
     unsafe { next!(fn posix_spawn_file_actions_adddup2(Actions, c_int, c_int) -> c_int)(actions, from, to) }
 }
 
-fn list(child: pid_t) {
-    if child > 0 && in_program() {
-        PARENTS.with(|parents| parents.push((child, me())));
-    }
-}
-
 /// Whether this process has a child that nobody has waited for.
 pub fn are_left() -> bool {
     waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
@@ -220,5 +186,11 @@ pub unsafe fn wait(call: SystemCall) -> Emulated {
             result = forward::make_in(parent, call, signature).unwrap_or(result);
         }
         Some(result)
+    }
+}
+
+fn list(child: pid_t) {
+    if child > 0 && in_program() {
+        PARENTS.with(|parents| parents.push((child, me())));
     }
 }

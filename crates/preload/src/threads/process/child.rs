@@ -3,10 +3,14 @@
 //! It is no worker, and cannot fetch pages. So it closes all shared memory, and asks its parent for each page
 //! that it touches. The parent does nothing else until the child has gone, and so gives it memory as of the `fork`.
 
-use super::signature::Argument;
-use super::{Emulated, SystemCall, change_action, descriptors, pointers};
-use crate::threads::program::strings;
+use super::handler::start;
+use crate::threads::base::actions::change_action;
+use crate::threads::base::context::IS_CHILD;
+use crate::threads::base::program::strings;
+use crate::threads::base::system_call::{Emulated, SystemCall, vectors};
 use crate::threads::stop;
+use crate::threads::trap::descriptors;
+use crate::threads::trap::signature::Argument;
 use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Use;
 use lockclock::runtime;
@@ -18,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// More than any encoded [`Request`].
 const REQUEST_BYTES: usize = 16;
@@ -44,6 +49,7 @@ static CHILD: OnceLock<Child> = OnceLock::new();
 /// Makes this process a worker's child. `shared` is all of that worker's shared memory.
 pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
     let child = CHILD.get_or_init(|| Child { parent, shared });
+    IS_CHILD.store(true, Relaxed);
     change_action(libc::SIGSEGV, |action| action.handler = (on_fault as *const ()).addr());
     for range in &child.shared {
         // SAFETY: the child is on a private stack, and its handler brings back what it touches.
@@ -52,12 +58,7 @@ pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
             mmap_anonymous(range.start as *mut c_void, range.len(), ProtFlags::empty(), flags)
         };
     }
-    super::start().expect("it worked in the parent");
-}
-
-/// Whether this process is a worker's child.
-pub fn is_child() -> bool {
-    CHILD.get().is_some()
+    start().expect("it worked in the parent");
 }
 
 /// Answers a child until it has called `exec`, and stops the job if it goes elsewhere.
@@ -131,7 +132,7 @@ impl Child {
                         self.touch(value, length)
                     }
                     Argument::Pointer(Use::Gathers(count) | Use::Scatters(count)) if value != 0 => {
-                        pointers::vectors(value, count)
+                        vectors(value, count)
                             .for_each(|piece| self.touch(piece.iov_base.addr(), piece.iov_len))
                     }
                     _ => self.touch(value, libc::PATH_MAX as usize),

@@ -1,0 +1,20 @@
+//! The cores that a worker may run on.
+
+use rustix::process::getppid;
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
+use std::env;
+
+/// With any of these set, libgomp binds the process to one core as it is loaded.
+const BINDING_VARIABLES: [&str; 3] = ["OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_AFFINITY"];
+
+/// The cores of this machine that the job may use.
+pub fn cores() -> u32 {
+    sched_getaffinity(None).map_or(1, |cores| cores.count())
+}
+
+/// Gives this worker back its node's cores. Each worker loads libgomp, and so all would be bound to the first.
+pub fn undo_binding() {
+    if BINDING_VARIABLES.iter().any(|name| env::var_os(name).is_some()) {
+        _ = sched_getaffinity(getppid()).and_then(|cores| sched_setaffinity(None, &cores));
+    }
+}

@@ -1,0 +1,62 @@
+//! Sets of signals, in the kernel's form.
+
+use libc::{c_int, sigset_t};
+use serde::{Deserialize, Serialize};
+use std::ptr::{null, null_mut};
+
+/// A set of signals.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Signals(pub u64);
+
+impl Signals {
+    /// Those that this thread has blocked.
+    pub fn blocked() -> Self {
+        let mut set = Self(0).into();
+        // SAFETY: it is a whole set.
+        unsafe { libc::pthread_sigmask(libc::SIG_BLOCK, null(), &mut set) };
+        set.into()
+    }
+
+    /// Those that have come, and are blocked.
+    pub fn pending() -> Self {
+        let mut set = Self(0).into();
+        // SAFETY: it is a whole set.
+        unsafe { libc::sigpending(&mut set) };
+        set.into()
+    }
+
+    /// Has this thread block these, and no others.
+    pub fn block(self) {
+        // SAFETY: it is a whole set.
+        unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.into(), null_mut()) };
+    }
+
+    pub fn has(self, signal: c_int) -> bool {
+        self.without(signal).0 != self.0
+    }
+
+    pub fn with(self, signal: c_int) -> Self {
+        Self(self.0 | 1 << (signal - 1))
+    }
+
+    /// These without one.
+    pub const fn without(self, signal: c_int) -> Self {
+        Self(self.0 & !(1 << (signal - 1)))
+    }
+}
+
+impl From<sigset_t> for Signals {
+    fn from(set: sigset_t) -> Self {
+        // SAFETY: the first word of libc's set is the kernel's whole set.
+        Self(unsafe { std::mem::transmute_copy(&set) })
+    }
+}
+
+impl From<Signals> for sigset_t {
+    fn from(Signals(first): Signals) -> Self {
+        // SAFETY: a set is sixteen words of bits.
+        unsafe {
+            std::mem::transmute::<[u64; 16], _>(std::array::from_fn(|word| if word == 0 { first } else { 0 }))
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! What the other modules must do before the program synchronises.
+
+use super::base::context::in_program;
+use super::{atomics, heap, output, streams};
+use lockclock_protocol::call::Call;
+
+/// To be told of each call that the program's synchronisation makes, before it is made.
+pub fn before(call: &Call) {
+    if in_program() {
+        atomics::kept::give_up_for(call);
+        output::before(call);
+        heap::before(call);
+        streams::discard_all();
+        atomics::spinning::note_progress();
+    }
+}
