@@ -47,6 +47,11 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Loans from the start, and for good](09-early-loans.md)
 - [A store that changes nothing](59-stores-that-change-nothing.md) (replaced by [86](86-one-image-for-each-node.md))
 - [A `trylock` that fails must have had to](65-tries-that-must-fail.md)
+- [Unlocks that run ahead](110-running-ahead.md)
+- [Keeping tokens, and asking ahead](111-asking-ahead.md)
+- [Biased locks](112-biased-locks.md)
+- [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md)
+- [A witness, for tokens that stay](119-witnesses.md)
 
 ## Barriers and stencils
 
@@ -66,6 +71,9 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What "barrier after barrier" means](71-barrier-after-barrier.md) (partly replaced by [87](87-owned-pages.md))
 - [Forgetting locks and blocks](54-forgetting.md)
 - [Fresh huge pages](58-fresh-huge-pages.md)
+- [Reading a box of an array](114-boxes.md)
+- [A model too large for its first machine](117-spilling.md)
+- [Rows that are dealt round a team](118-interleaved-rows.md)
 
 ## Failures and the network
 
@@ -91,6 +99,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Waiting workers take turns on the spare cores](56-taking-turns.md)
 - [Ranks that share cores get the same addresses](57-one-layout.md)
 - [Code that is always cold](69-cold-code.md)
+- [Keeping neighbours together, and forming a job sooner](95-placing-workers.md)
 
 ## Threads programs
 
@@ -99,22 +108,11 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Read-write locks from plain ones](42-read-write-locks.md)
 - [Workers' own counters beside each other](43-counters-in-the-heap.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [One thread's `dlopen`, in every thread](107-libraries-in-every-thread.md)
-- [Halos that were compared for nothing](108-halos-compared-for-nothing.md)
-- [Runs of atomic instructions](109-runs-of-atomics.md)
-- [A model too large for its first machine](117-spilling.md)
-- [Rows that are dealt round a team](118-interleaved-rows.md)
-- [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
-- [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
 - [A signal handler's lost writes](72-a-handlers-lost-writes.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
 - [System calls are made once, on private copies](74-system-calls-made-once.md)
 - [A shared mapping and its file](75-mappings-and-their-files.md)
 - [A descriptor's number says whose it is](76-whose-descriptor.md) (partly replaced by [105](105-errands.md))
-- [OpenMP's regions on one barrier](100-openmp-teams.md)
-- [Who runs a dynamic loop's chunks](101-dynamic-loops.md)
-- [OpenMP's locks must pass on everything](102-openmp-locks.md)
-- [Atomic instructions](103-atomics.md)
-- [Threads that spin](104-threads-that-spin.md)
 - [Errands in another thread's process](105-errands.md)
 - [Streams, units and mappings that threads share](106-streams-units-and-mappings.md)
 - [Handing data over from inside another lock](77-inner-mutexes.md)
@@ -122,6 +120,31 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Saying what happened, and no more](78-deaths-and-warnings.md)
 - [Numbers that come round again](79-wrap-arounds.md)
 - [Two known traps, judged against the memory model](55-two-traps.md)
+- [Starting threads together](96-starting-threads-together.md)
+
+## OpenMP and atomics
+
+- [OpenMP's regions on one barrier](100-openmp-teams.md)
+- [Who runs a dynamic loop's chunks](101-dynamic-loops.md)
+- [OpenMP's locks must pass on everything](102-openmp-locks.md)
+- [Atomic instructions](103-atomics.md)
+- [Threads that spin](104-threads-that-spin.md)
+- [Halos that were compared for nothing](108-halos-compared-for-nothing.md)
+- [Runs of atomic instructions](109-runs-of-atomics.md)
+- [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
+- [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
+
+## Going back to a checkpoint
+
+- [Going back, from outside the job](120-going-back.md)
+- [What a checkpoint is](121-a-checkpoint.md)
+- [Files, input and output, when the job goes back](122-files-and-streams.md)
+- [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
+- [Two bugs in going back](124-two-bugs-in-going-back.md)
+- [Ranks go back too](125-ranks-go-back-too.md)
+- [Checkpoints in the simulator](126-checkpoints-in-the-simulator.md)
+- [Going back, on real machines](127-restart-on-real-machines.md)
+- [What a loss costs, in time and in memory](128-what-a-loss-costs.md)
 
 ## Disks
 
@@ -145,22 +168,11 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
 - [A timeline and a log](83-timelines-and-logs.md)
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
-- [Keeping neighbours together, and forming a job sooner](95-placing-workers.md)
-- [Starting threads together](96-starting-threads-together.md)
-- [Going back, from outside the job](120-going-back.md)
-- [What a checkpoint is](121-a-checkpoint.md)
-- [Files, input and output, when the job goes back](122-files-and-streams.md)
-- [Unlocks that run ahead](110-running-ahead.md)
-- [Keeping tokens, and asking ahead](111-asking-ahead.md)
-- [Biased locks](112-biased-locks.md)
-- [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md)
-- [Reading a box of an array](114-boxes.md)
-- [A witness, for tokens that stay](119-witnesses.md)
-- [Resuming from disk, and what checkpoints cost](123-resuming-and-costs.md)
-- [Two bugs in going back](124-two-bugs-in-going-back.md)
-- [Ranks go back too](125-ranks-go-back-too.md)
-- [Checkpoints in the simulator](126-checkpoints-in-the-simulator.md)
-- [Going back, on real machines](127-restart-on-real-machines.md)
-- [What a loss costs, in time and in memory](128-what-a-loss-costs.md)
 - [The second independent check](130-the-second-independent-check.md)
+- [The figures of version 0.1](140-the-figures-of-0.1.md)
+
+## Tools and figures
+
+- [A timeline and a log](83-timelines-and-logs.md)
+- [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
