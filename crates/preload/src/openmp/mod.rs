@@ -8,6 +8,7 @@
 mod allocators;
 mod dealer;
 mod exports;
+mod lineage;
 mod locks;
 mod loops;
 mod ordered;
@@ -30,9 +31,9 @@ use crate::synchronise;
 use crate::threads::base::context::Solo;
 use crate::threads::{self, stop};
 use libc::c_void;
+use lineage::Lineage;
 use lockclock_protocol::call::Call;
 use loops::Loop;
-use regions::Lineage;
 use settings::Settings;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;

@@ -4,10 +4,9 @@
 //! Functions that do not depend on teams, such as `omp_get_wtime` and `omp_alloc`, are left to libgomp.
 
 use super::exports::exports;
-use super::regions::Ancestor;
+use super::lineage::{Ancestor, MAX_ACTIVE_LEVELS};
 use super::schedule::{MONOTONIC, Schedule};
-use super::settings::{self, MAX_ACTIVE_LEVELS};
-use super::{Task, with_task};
+use super::{Task, settings, with_task};
 use libc::c_int;
 
 /// Defines functions of the task alone, under their names in C and in Fortran.

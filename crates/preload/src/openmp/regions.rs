@@ -1,11 +1,12 @@
 //! `parallel` regions: one barrier to begin, which carries what is to be done, and one to end.
 
 use super::exports::exports;
+use super::lineage::Lineage;
 use super::loops::{self, Plan};
-use super::settings::{MAX_ACTIVE_LEVELS, Settings};
+use super::settings::Settings;
 use super::task_reductions::Reductions;
 use super::team::Team;
-use super::thread_locals::{self, ThreadLocals};
+use super::thread_locals::{self};
 use super::{Body, Function, Task, pool, with_task};
 use crate::threads::base::context::MAIN;
 use crate::threads::{restart, solitude};
@@ -15,46 +16,6 @@ use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use std::hint::black_box;
 use std::mem::MaybeUninit;
-
-/// A thread's place in one region of several threads.
-#[derive(Clone, Copy, Default)]
-pub struct Ancestor {
-    level: u32,
-    pub number: u32,
-    pub size: u32,
-}
-
-/// The regions that a task is in. Only the *active* ones are listed, which have more than one thread.
-#[derive(Clone, Copy, Default)]
-pub struct Lineage {
-    pub level: u32,
-    pub active_level: usize,
-    active: [Ancestor; MAX_ACTIVE_LEVELS],
-    /// The leader's, in the innermost region.
-    pub thread_locals: ThreadLocals,
-}
-
-impl Lineage {
-    /// The place at that level of nesting, of this thread or of the one whose region led to it.
-    pub fn at(&self, level: u32) -> Option<Ancestor> {
-        let active = self.active[..self.active_level].iter().find(|ancestor| ancestor.level == level);
-        (level <= self.level).then(|| active.copied().unwrap_or(Ancestor { level, number: 0, size: 1 }))
-    }
-
-    /// How many threads there are if every team around this task has as many regions as its own.
-    pub fn threads(&self) -> u32 {
-        self.active[..self.active_level].iter().map(|ancestor| ancestor.size).product()
-    }
-
-    fn within(mut self, Team { number, size, .. }: Team) -> Self {
-        self.level += 1;
-        if size > 1 {
-            self.active[self.active_level] = Ancestor { level: self.level, number, size };
-            self.active_level += 1;
-        }
-        self
-    }
-}
 
 /// All that a thread needs to take part in a region.
 #[derive(Clone, Copy)]
@@ -148,7 +109,18 @@ extern "C" fn teams(function: Function, data: *mut c_void, count: u32, thread_li
     }
 }
 
+/// A region's reductions come first among its variables. It gives the size of the team, for the merging.
+unsafe extern "C" fn parallel_with_reductions(function: Function, data: *mut c_void, threads: u32) -> u32 {
+    let mut region = Region::new(Body(function, data), threads);
+    // SAFETY: the compiler has put them there.
+    region.reductions = unsafe { data.cast::<Reductions>().read() };
+    region.reductions.register(region.team.size, Team::ALONE);
+    region.lead();
+    region.team.size
+}
+
 exports! {
     parallel: GOMP_parallel;
+    parallel_with_reductions: GOMP_parallel_reductions;
     teams: GOMP_teams_reg;
 }

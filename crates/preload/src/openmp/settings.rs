@@ -1,14 +1,11 @@
 //! What OpenMP calls the internal control variables, and the `OMP_` variables that they start from.
 
-use super::regions::Lineage;
+use super::lineage::{Lineage, MAX_ACTIVE_LEVELS};
 use super::schedule::{Kind, Schedule};
 use crate::threads;
 use crate::threads::base::cores::cores;
 use lockclock::runtime;
 use std::env;
-
-/// How many regions of several threads can be nested. Further ones get one thread.
-pub const MAX_ACTIVE_LEVELS: usize = 8;
 
 /// Each task has its own, and passes them on to the regions and tasks that it makes.
 #[derive(Clone, Copy)]

@@ -2,11 +2,9 @@
 //! copies of the variables, and finds a variable's copy for a task.
 
 use super::exports::exports;
-use super::regions::Region;
 use super::team::Team;
-use super::{Body, Function, allocate, free, team, with_task};
+use super::{allocate, free, team, with_task};
 use crate::threads::stop;
-use libc::c_void;
 
 /// The compiler's description of one construct's reductions. Its variables follow it.
 #[repr(C)]
@@ -97,16 +95,6 @@ extern "C" fn unregister_in_team() {
     team.barrier();
 }
 
-/// A region's reductions come first among its variables. It gives the size of the team, for the merging.
-unsafe extern "C" fn parallel(function: Function, data: *mut c_void, threads: u32) -> u32 {
-    let mut region = Region::new(Body(function, data), threads);
-    // SAFETY: the compiler has put them there.
-    region.reductions = unsafe { data.cast::<Reductions>().read() };
-    region.reductions.register(region.team.size, Team::ALONE);
-    region.lead();
-    region.team.size
-}
-
 /// Replaces `count` addresses by those of this thread's copies. The originals of the first few are wanted after them.
 unsafe extern "C" fn find_copies(count: usize, originals: usize, addresses: *mut usize) {
     let (thread, reductions) = with_task(|task| (task.team.number, task.reductions));
@@ -127,6 +115,5 @@ exports! {
     register: GOMP_taskgroup_reduction_register;
     unregister: GOMP_taskgroup_reduction_unregister;
     unregister_in_team: GOMP_workshare_task_reduction_unregister;
-    parallel: GOMP_parallel_reductions;
     find_copies: GOMP_task_reduction_remap;
 }
