@@ -88,7 +88,7 @@ pub enum Notice {
     ChoreDone(Findings, PathBuf),
     /// The job is over.
     Ended(Ending),
-    /// Since then it has passed that on, and given its workers time to exit. Now it exits itself.
+    /// The node has passed the job's end on, and given its workers time to exit. Now it exits itself.
     Finished,
     /// This node stops, though the job may go on. The text says why, after the node's name.
     Left(String),

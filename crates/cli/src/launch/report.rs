@@ -126,7 +126,7 @@ fn advice(picture: &Picture, saving: Saving) -> Option<String> {
             100.0 * unlocking
         ));
     }
-    // Most writes were made under locks and folded, yet far more was fetched than was ever changed.
+    // Most writes were made under locks and written back, yet far more was fetched than was ever changed.
     let count = |name: &str| picture.counters.get(name).copied().unwrap_or(0);
     let fetched = picture.bytes_by_purpose.get("fetches").copied().unwrap_or(0);
     let crowded = count("folded_bytes") > count("published_bytes")

@@ -3,7 +3,7 @@
 //! They go through numbered *exchanges*, each a dissemination barrier (`stages`). A node *enters* one when all its members
 //! have arrived, and *completes* it when it has heard that all nodes have entered, and has had the updates meant for it.
 //!
-//! In two cases the others hear that from the first node alone, which *releases* them. If a member needs a round, the first
+//! In two cases the other nodes wait for word from the first node, which *releases* them. If a member needs a round, the first
 //! node has one run beforehand. And a node whose members all *stay* for the next meeting, as OpenMP's do between regions,
 //! signals only the first. If all the others stay, that one holds their release back for an *interlude*, until its own
 //! members have come again. One release then stands for both meetings.

@@ -3,9 +3,14 @@
 //! Each machine has a `warden`. Where one command starts the whole job, that is a `head`, which starts the wardens and
 //! passes on their `streams`. What they decide is in [`lockclock_protocol::restart`], and here is their I/O.
 //!
-//! A warden's threads share its `state`, of which a `run` lasts one incarnation. They reach other wardens over the `network`. As a `host` it runs its machine's
-//! `nodes`, serves their `workers`, reads each one's `process` within a `budget`, puts `files` back, and gives `main` its `input`. With
-//! `--data`, each machine has a copy of its part of the checkpoint in a `folder`.
+//! | Module | Has |
+//! |---|---|
+//! | `state`, `run` | what a warden's threads share, and the part of it that lasts one incarnation |
+//! | `network` | the connections to other wardens |
+//! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
+//! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
+//! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
+//! | `folder` | with `--data`, this machine's part of the checkpoint on disk |
 
 mod budget;
 mod files;

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 
-/// All of it.
+/// The state of one incarnation on this machine.
 #[derive(Default)]
 pub struct Run {
     pub nodes: NodeState,

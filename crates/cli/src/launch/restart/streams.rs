@@ -1,4 +1,5 @@
-//! Whose streams are the job's, and what passes over a warden's own if they are the head's.
+//! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
+//! over each warden's own.
 
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;

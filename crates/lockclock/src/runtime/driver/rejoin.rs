@@ -1,4 +1,4 @@
-//! Taking up a line, at first or after a [pause](crate::runtime::pause), and the driver's other parts in that.
+//! Connecting the driver to its node's line: when a worker starts, and when a copy of it goes on after a [pause](crate::runtime::pause).
 
 use super::{Driver, Turn, or_abort};
 use lockclock_protocol::call::Call;

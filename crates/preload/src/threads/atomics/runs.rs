@@ -21,11 +21,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-/// Others wait for a thread that computes with the lock kept. So it may do that only for one part in so many of the time
-/// that ending a run has lately taken, within these bounds.
+/// Other threads wait while one keeps the lock from one atomic instruction to the next. So that gap counts as short only
+/// up to the time that ending a run has lately taken, divided by this, and clamped to [`SHORT_GAP`].
 const GAP_SHARE: u32 = 8;
 const SHORT_GAP: RangeInclusive<Duration> = Duration::from_micros(100)..=Duration::from_millis(1);
-/// A longer gap must be made up for by so many short ones. A place may owe that much, since any gap can be interrupted.
+/// A long gap must be made up for by this many short ones. One is forgiven, since a thread can always be preempted.
 const PROBATION: u8 = 16;
 /// After so many instructions, others have their turn.
 const LONGEST_RUN: u32 = 256;

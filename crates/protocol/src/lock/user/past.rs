@@ -1,11 +1,11 @@
 //! Keeping the [causal past](crate::types::past) of a node's workers and tokens.
 //!
 //! Why it is safe. A saved write happens before a worker either under a lock that one of this node's workers has used, or by way of
-//! another node. The first kind is in this node's pages. The second the worker has *heard* of. Unless it knows where those
-//! lie, it defers nothing until their round is over; if it does, its team must give those pages up.
+//! another node. Writes of the first kind are in this node's pages already. Those of the second the worker has only *heard* of.
+//! If it knows their pages, its team gives those up. If it does not, it defers no round until theirs is over.
 //!
-//! What a deferred round would have passed on is *owed* by the node. A worker's releases name it from its next barrier on,
-//! or from when it takes a lock that does. Any other publication waits for that round.
+//! The node *owes* the pages that a deferred round would have written back. A worker's releases name those pages from its next
+//! barrier on, or from when it takes a lock whose token names them. Any other publication waits for that round.
 
 use super::LockUser;
 use crate::context::Context;

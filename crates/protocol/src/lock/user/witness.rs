@@ -3,7 +3,7 @@
 //! The node keeps each such release, and sends it to one other machine, its *witness*. The unlock returns when that has
 //! answered. The lock's home gets the releases a little later and several at a time, as it does those that [run ahead](super::ahead).
 //!
-//! Why it is safe. Such a release is on two machines, and so are all of its lock's before it. In a new epoch both submit it before they
+//! Why it is safe. Such a release is on two machines, and so are all of its lock's before it. In a new epoch both machines submit it before they
 //! report, so no home serves without it. The two machines are the only copies of some shard, whose repair does not count until
 //! the job has settled. So if both die, the job stops as it would have anyway. Publications and rounds first flush what is only witnessed.
 
