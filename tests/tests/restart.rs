@@ -5,7 +5,7 @@ use lockclock_tests::{
 };
 use serde_json::Value;
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 
 const RESTART: &str = "--on-failure restart --failure-timeout 2s";
 /// Far enough apart that none is taken.
@@ -241,6 +241,119 @@ fn a_program_that_has_changed_is_not_gone_on_with() {
     sandbox.shell("cp tethered other; echo >> other; mv other tethered").finish().success();
     kill_mains_machine(&status);
     assert!(job.finish().failure().contains("tethered has changed"));
+}
+
+/// Runs a scene of `set_back` natively, and on four machines, of which `main`'s dies where the scene says. Each run has a
+/// folder that the shell's `setup` has filled, and the shell's `words` after the scene's name.
+fn set_back(sandbox: &Sandbox, checkpoints: &str, setup: &str, words: &str) -> Running {
+    sandbox.compile("tests/programs/set_back.c", &[]);
+    let native = format!(
+        "touch saved killed; for to in cluster native; do (mkdir $to; cd $to; {setup}); done
+         cd native; ../set_back {words} > output; rm ../saved ../killed"
+    );
+    sandbox.shell(&native).finish().success();
+    let run = format!("../lockclock run --nodes 4 --name {} {RESTART} {checkpoints}", sandbox.job_name());
+    let job = sandbox.shell(&format!("cd cluster; exec {run} -- ../set_back {words} > output"));
+    let awaits = |what: &str| job.stderr().contains(&format!("awaiting ../{what}"));
+    eventually("the scene to begin", || (awaits("") || !is_alive(job.pid())).then_some(()));
+    if awaits("saved") {
+        let before = await_status(sandbox, "main to run", |_| true)["restart"]["checkpoints"].as_u64();
+        await_status(sandbox, "checkpoints", |it| {
+            it["checkpoints"].as_u64() >= Some(before.unwrap_or(0) + 2)
+        });
+        fs::write(sandbox.path("saved"), "").unwrap();
+        eventually("the scene to go on", || awaits("killed").then_some(()));
+    }
+    if awaits("killed") {
+        kill_mains_machine(&await_status(sandbox, "main to run", |_| true));
+        fs::write(sandbox.path("killed"), "").unwrap();
+    }
+    job
+}
+
+fn ends_as_natively(checkpoints: &str, setup: &str, words: &str) {
+    let sandbox = Sandbox::new();
+    assert_as_native(&sandbox, set_back(&sandbox, checkpoints, setup, words), 0);
+}
+
+fn is_stopped(checkpoints: &str, setup: &str, words: &str, reason: &str) {
+    let said = set_back(&Sandbox::new(), checkpoints, setup, words).finish().failure();
+    assert!(said.contains(reason), "{said}");
+}
+
+#[test]
+fn a_pause_does_not_begin_a_timeout_again() {
+    ends_as_natively(CHECKPOINTS, ":", "timeouts");
+}
+
+#[test]
+fn a_pause_does_not_cut_a_write_to_a_pipe_short() {
+    ends_as_natively(CHECKPOINTS, ":", "long_write");
+}
+
+#[test]
+fn rewinding_standard_input_does_not_fail_in_silence() {
+    let sandbox = Sandbox::new();
+    let job = set_back(&sandbox, CHECKPOINTS, "echo line > data", "two_passes < data");
+    assert!(assert_as_native(&sandbox, job, 0).contains("tried to seek in standard input"));
+}
+
+#[test]
+fn what_has_passed_through_another_programs_pipe_is_not_gone_back_over() {
+    is_stopped(NO_CHECKPOINTS, ":", "named_pipe 3< <(seq 100 999)", "opened the pipe");
+    is_stopped(
+        NO_CHECKPOINTS,
+        ":",
+        "inherited 3< <(seq 100 999) 4> copy",
+        "a pipe or socket that it inherited",
+    );
+    is_stopped(NO_CHECKPOINTS, "seq 100 999 > data", "inherited 3< data 4> >(cat)", "that it inherited");
+}
+
+#[test]
+fn only_a_checkpoint_has_the_offsets_of_inherited_files() {
+    is_stopped(NO_CHECKPOINTS, "seq 100 999 > data", "inherited 3< data 4> copy", "a file that it inherited");
+    ends_as_natively(CHECKPOINTS, "seq 100 999 > data", "inherited_and_saved 3< data 4> copy");
+}
+
+#[test]
+fn one_of_a_files_two_names_cannot_be_put_back() {
+    is_stopped(NO_CHECKPOINTS, "echo old > data; ln data snapshot", "hard_link", "which has hard links");
+}
+
+#[test]
+fn nothing_is_removed_through_a_symbolic_link_that_took_a_directorys_place() {
+    ends_as_natively(NO_CHECKPOINTS, "mkdir old; echo good > old/result", "symbolic_link");
+}
+
+#[test]
+fn a_file_that_was_only_opened_is_left_alone() {
+    ends_as_natively(NO_CHECKPOINTS, "touch -d 2001-01-01 input", "input");
+}
+
+#[test]
+fn a_file_that_was_emptied_through_its_descriptors_name_is_put_back() {
+    ends_as_natively(NO_CHECKPOINTS, "echo old > data", "reopened");
+}
+
+#[test]
+fn a_mapping_stays_tied_to_a_file_that_was_renamed() {
+    ends_as_natively(CHECKPOINTS, ":", "mapped_and_renamed");
+}
+
+#[test]
+fn a_mapping_cannot_be_tied_to_the_copy_of_a_file_that_was_removed() {
+    is_stopped(CHECKPOINTS, ":", "mapped_and_removed", "it is mapped, and is not the same file");
+}
+
+/// A file system in memory lists entries by their age, so those that are put back come in other places.
+#[test]
+fn a_directory_is_not_read_on_from_a_place_that_has_lost_its_meaning() {
+    let memory = tempfile::tempdir_in("/dev/shm").unwrap();
+    fs::set_permissions(memory.path(), fs::Permissions::from_mode(0o777)).unwrap();
+    let setup =
+        format!("ln -s $(mktemp -dp {}) spool; touch spool/{{1..300}}-{:0200}", memory.path().display(), 0);
+    is_stopped(CHECKPOINTS, &setup, "spool", "its entries are not in the order");
 }
 
 /// Runs `hoard` with 32 MB on each of four machines, and loses one once each has only so many megabytes to spare.

@@ -102,12 +102,16 @@ pub struct Tally {
 pub enum Change {
     /// These bytes of an open file, and its length.
     Bytes(RawFd, Range<u64>),
-    /// Whether something exists under a name.
+    /// That nothing lies under a name. If something does, it is left as it is.
     Creation(Name),
+    /// The mode of what lies under a name.
+    Mode(Name),
     /// All that lies under a name.
     Removal(Name),
     /// Both of those, for a thing that gets another name.
     Move(Name, Name),
+    /// The offset in a file that the program has inherited, which only a checkpoint records.
+    InheritedOffset,
     /// Whatever the program that it is about to start will do.
     Spawn,
     /// Something that cannot be put back. The text follows "the program".

@@ -26,7 +26,7 @@ pub enum Was {
     Nothing,
     Directory { mode: u32 },
     Link(OsString),
-    File { length: u64, mode: u32 },
+    File { length: u64, mode: u32, inode: u64 },
 }
 
 /// One entry of the log.

@@ -50,7 +50,7 @@ impl Recorder {
             let place = place_of(line[0]);
             if self.logged.borrow_mut().insert(place.clone()) {
                 let length = term.fleet().files.get(&place).map_or(0, Vec::len) as u64;
-                let record = Record::Name(place.clone(), Was::File { length, mode: 0 });
+                let record = Record::Name(place.clone(), Was::File { length, mode: 0, inode: 0 });
                 term.log(self.interval.get().unwrap_or(start), vec![record]).await?;
             }
             let append = || {

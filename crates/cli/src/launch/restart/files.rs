@@ -57,6 +57,9 @@ pub fn undo(
         let explain = |error| format!("{} cannot be put back: {error}", place.path().display());
         change(place.path()).map_err(|error| Failure::Obstacle(explain(error)))
     };
+    for (new, old) in renamed(&earliest) {
+        put_back(old, &|path| fs::rename(new, path).or(Ok(())))?;
+    }
     for (place, was) in earliest.iter().rev() {
         put_back(place, &|path| clear(path, was, reruns_children))?;
     }
@@ -72,11 +75,36 @@ pub fn undo(
     earliest.iter().try_for_each(|(place, was)| put_back(place, &|path| seal(path, was)))
 }
 
+/// What lies under a name. If a symbolic link has taken the place of a directory on the way, the name is another's.
+fn direct_metadata(path: &Path) -> io::Result<fs::Metadata> {
+    if path.ancestors().skip(1).any(Path::is_symlink) {
+        return Err(ErrorKind::NotFound.into());
+    }
+    fs::symlink_metadata(path)
+}
+
+/// The files that have a new name and have left their old one empty, with both names.
+///
+/// A copy would have the same bytes, but a mapping or a Fortran unit knows its file by the inode.
+fn renamed<'a>(earliest: &BTreeMap<&'a Place, &Was>) -> Vec<(&'a Path, &'a Place)> {
+    let (mut new, mut old) = (BTreeMap::new(), Vec::new());
+    for (&place, was) in earliest {
+        let has_parent =
+            || place.path().parent().is_some_and(|it| direct_metadata(it).is_ok_and(|it| it.is_dir()));
+        match (was, direct_metadata(place.path())) {
+            (Was::Nothing, Ok(now)) if now.is_file() => _ = new.insert(now.ino(), place.path()),
+            (Was::File { inode, .. }, Err(_)) if has_parent() => old.push((inode, place)),
+            _ => {}
+        }
+    }
+    old.into_iter().filter_map(|(inode, place)| Some((new.remove(inode)?, place))).collect()
+}
+
 /// Removes what is under a name, unless it is of the kind that was there.
 ///
 /// A directory that the program made may still hold what its children wrote there. They will write that again.
 fn clear(path: &Path, was: &Was, reruns_children: bool) -> io::Result<()> {
-    match (fs::symlink_metadata(path), was) {
+    match (direct_metadata(path), was) {
         (Err(_), _) => Ok(()),
         (Ok(now), Was::File { .. }) if now.is_file() => Ok(()),
         (Ok(now), Was::Directory { .. }) if now.is_dir() => Ok(()),
@@ -164,20 +192,36 @@ impl Recorder {
         match change {
             Change::Irreversible(what) => Err(what),
             Change::Spawn => Err("ran another program".into()),
+            Change::InheritedOffset => Err("used a file that it inherited".into()),
             Change::Bytes(file, bytes) => {
                 fs::read_link(format!("/proc/{pid}/fd/{file}")).map_or(Ok(()), |path| self.save(&path, bytes))
             }
-            Change::Creation(name) => resolve(pid, &name).map_or(Ok(()), |path| self.save(&path, 0..0)),
-            Change::Removal(name) => resolve(pid, &name).map_or(Ok(()), |path| self.save(&path, 0..u64::MAX)),
+            Change::Creation(name) => resolve(pid, &name)
+                .filter(|path| fs::symlink_metadata(path).is_err())
+                .map_or(Ok(()), |path| self.save(&path, 0..0)),
+            Change::Mode(name) => resolve(pid, &name).map_or(Ok(()), |path| self.save(&path, 0..0)),
+            // A call that follows links empties the file, and leaves it its name.
+            Change::Removal(name) if name.follows => {
+                resolve(pid, &name).map_or(Ok(()), |path| self.save(&path, 0..u64::MAX))
+            }
+            Change::Removal(name) => resolve(pid, &name).map_or(Ok(()), |path| self.save_name(&path)),
             Change::Move(from, to) => resolve(pid, &from)
                 .zip(resolve(pid, &to))
                 .map_or(Ok(()), |(from, to)| self.save_both(&from, &to)),
         }
     }
 
+    /// For a name that is to lose what lies under it. That comes back as a copy, which no other name would lead to.
+    fn save_name(&mut self, path: &Path) -> Result<(), String> {
+        if fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && it.nlink() > 1) {
+            return Err(format!("removed or renamed {}, which has hard links,", path.display()));
+        }
+        self.save(path, 0..u64::MAX)
+    }
+
     fn save_both(&mut self, from: &Path, to: &Path) -> Result<(), String> {
-        self.save(from, 0..u64::MAX)?;
-        self.save(to, 0..u64::MAX)?;
+        self.save_name(from)?;
+        self.save_name(to)?;
         let entries = fs::read_dir(from).into_iter().filter(|_| !from.is_symlink()).flatten().flatten();
         entries.into_iter().try_for_each(|entry| self.save_both(&entry.path(), &to.join(entry.file_name())))
     }
@@ -220,8 +264,13 @@ impl Recorder {
 fn look_at(path: &Path) -> io::Result<Option<Was>> {
     Ok(match fs::symlink_metadata(path) {
         _ if path.starts_with("/proc") || path.starts_with("/sys") => None,
-        Err(_) => Some(Was::Nothing),
-        Ok(now) if now.is_file() => Some(Was::File { length: now.len(), mode: now.mode() }),
+        // Going back removes what was recorded as missing, so a failure of the disk or the server must not count as that.
+        Err(error) => match error.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Some(Was::Nothing),
+            ErrorKind::PermissionDenied | ErrorKind::InvalidFilename => None,
+            _ => return Err(error),
+        },
+        Ok(now) if now.is_file() => Some(Was::File { length: now.len(), mode: now.mode(), inode: now.ino() }),
         Ok(now) if now.is_dir() => Some(Was::Directory { mode: now.mode() }),
         Ok(now) if now.is_symlink() => Some(Was::Link(fs::read_link(path)?.into())),
         Ok(_) => None,
@@ -239,10 +288,14 @@ fn resolve(pid: u32, name: &Name) -> Option<PathBuf> {
     };
     let mut path = Path::new(&start).join(&name.path);
     for _ in 0..MAX_LINKS {
-        let parent = path.parent()?.canonicalize().ok()?;
+        let mut parent = path.parent()?.canonicalize().ok()?;
+        // By `/proc/self` the process means itself, and not its warden.
+        if parent.starts_with(format!("/proc/{}", std::process::id())) {
+            parent = parent.ends_with("fd").then(|| format!("/proc/{pid}/fd").into())?;
+        }
         path = parent.join(path.file_name()?);
         match fs::read_link(&path) {
-            Ok(target) if name.follows && !path.starts_with("/proc") => path = parent.join(target),
+            Ok(target) if name.follows => path = parent.join(target),
             _ => return Some(path),
         }
     }

@@ -11,6 +11,7 @@ mod opened;
 pub mod transfers;
 
 pub use file::before_leaving;
+pub use identity::Identity;
 
 use super::trap::descriptors;
 use super::{commons, heap, in_program, is_alone, layout, stop};

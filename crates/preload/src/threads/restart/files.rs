@@ -2,20 +2,20 @@
 //!
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
-use super::{REQUESTS, ask, borrow, connect, is_active, or_wait};
+use super::{REQUESTS, ask, borrow, connect, inherited, is_active, or_wait};
 use crate::threads::base::context::is_child;
 use crate::threads::base::system_call::{SystemCall, vectors};
 use libc::*;
 use lockclock::runtime::{self, pause};
-use lockclock_sys::warden::{self, Change, FromWorker, Name, ToWorker, encode};
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
+use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
+use rustix::fs::{AtFlags, FileType, OFlags, fcntl_getfl, fstat, statat, tell};
 use rustix::io::Errno;
 use std::ffi::{CStr, OsStr};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 const CHANGES: [i64; 34] = [
     SYS_write,
@@ -53,6 +53,9 @@ const CHANGES: [i64; 34] = [
     SYS_socket,
     SYS_io_uring_setup,
 ];
+/// These matter only on standard input, and on what else the program has inherited.
+const TRANSFERS: [i64; 7] =
+    [SYS_read, SYS_readv, SYS_lseek, SYS_recvfrom, SYS_recvmsg, SYS_sendto, SYS_sendmsg];
 /// The kernel makes none of these again after a handler.
 const SLEEPS: [i64; 13] = [
     SYS_nanosleep,
@@ -97,11 +100,39 @@ impl SystemCall {
 
 /// Whether a call must be made by [`make`].
 pub fn concerns(call: SystemCall) -> bool {
-    let is_input = || [SYS_read, SYS_readv].contains(&call.number) && call.arguments[0] == 0;
+    let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
-        && (CHANGES.contains(&call.number) || SLEEPS.contains(&call.number) && is_timed() || is_input())
+        && (CHANGES.contains(&call.number)
+            || SLEEPS.contains(&call.number) && is_timed()
+            || is_input(call)
+            || may_be_extra())
         && !is_child()
+}
+
+fn is_input(call: SystemCall) -> bool {
+    [SYS_read, SYS_readv, SYS_lseek].contains(&call.number) && call.arguments[0] == 0
+}
+
+/// Makes a call on standard input. That is a pipe even if the job was given a file, and `rewind` reports no failure.
+unsafe fn use_input(call: SystemCall) -> Result<usize, Errno> {
+    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+    if call.number != SYS_lseek {
+        let starving = |socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Starving)));
+        runtime::privately(|| with_socket(starving));
+    }
+    // SAFETY: the caller's promise.
+    let result = unsafe { call.make_raw() };
+    if result == Err(Errno::SPIPE)
+        && call.arguments[2] as c_int == SEEK_SET
+        && !HAS_WARNED.swap(true, Relaxed)
+    {
+        runtime::warn(format_args!(
+            "the program tried to seek in standard input, which is a pipe in a job that restarts; if it reads its input \
+             twice, have it open the file by name"
+        ));
+    }
+    result
 }
 
 /// Makes a call that [`concerns`] the warden.
@@ -113,20 +144,36 @@ pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
     unsafe {
         if SLEEPS.contains(&call.number) {
             return sleep(call);
-        } else if !CHANGES.contains(&call.number) {
-            runtime::privately(|| {
-                with_socket(|socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Starving))))
-            });
-            return call.make_raw();
+        } else if !CHANGES.contains(&call.number) && runtime::privately(|| use_of_extra(call).is_none()) {
+            return if is_input(call) { use_input(call) } else { call.make_raw() };
         }
-        // A pause would begin a new interval of the log, which knows nothing of this change.
-        pause::forbidden(|| {
-            if runtime::privately(|| change_of(call).map(announce)).is_some() {
+        // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
+        // cut a write to a pipe short.
+        let make = || {
+            let changes = || use_of_extra(call).into_iter().chain(change_of(call));
+            if runtime::privately(|| changes().map(announce).count()) > 0 {
                 hold_lease();
             }
             call.make_raw()
-        })
+        };
+        undisturbed(|| pause::forbidden(make))
     }
+}
+
+/// Runs `work` while the signal that asks for a pause waits.
+fn undisturbed<T>(work: impl FnOnce() -> T) -> T {
+    let change_mask = |how: c_int, signals: u64| {
+        let mut old = 0_u64;
+        let arguments =
+            [how as usize, &raw const signals as usize, &raw mut old as usize, size_of::<u64>(), 0, 0];
+        // SAFETY: both sets are private. It is made directly, since the trap keeps that signal open.
+        let _ = unsafe { SystemCall { number: SYS_rt_sigprocmask, arguments }.make_raw() };
+        old
+    };
+    let blocked = change_mask(SIG_BLOCK, 1 << (PAUSE_SIGNAL - 1));
+    let result = work();
+    change_mask(SIG_SETMASK, blocked);
+    result
 }
 
 /// To be told before the runtime itself stores these bytes of a file, or at its offset. No pause may come between.
@@ -176,7 +223,7 @@ fn ask_for_lease(message: &FromWorker) {
     });
 }
 
-/// Makes it again for as long as only a pause ends it. A sleep of a given length goes on with what is left.
+/// Makes it again for as long as only a pause ends it, with what is left of its time.
 unsafe fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
     let mut left = timespec { tv_sec: 0, tv_nsec: 0 };
     let is_relative = call.number == SYS_clock_nanosleep && call.arguments[1] == 0;
@@ -186,7 +233,7 @@ unsafe fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
         call.arguments[index + 1] = &raw mut left as usize;
     }
     loop {
-        let before = (REQUESTS.load(Relaxed), runtime::signals_relayed());
+        let before = (REQUESTS.load(Relaxed), runtime::signals_relayed(), warden::since_boot());
         // SAFETY: the caller's promise.
         let result = unsafe { call.make_raw() };
         if result != Err(Errno::INTR)
@@ -196,7 +243,56 @@ unsafe fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
             return result;
         }
         length.inspect(|&index| call.arguments[index] = call.arguments[index + 1]);
+        // SAFETY: the caller's promise.
+        unsafe { shorten(&mut call, warden::since_boot().saturating_sub(before.2), &mut left) };
     }
+}
+
+/// Takes the time that has been `spent` off a timeout that the kernel does not count down. The new one may lie in `left`.
+#[allow(non_upper_case_globals)]
+unsafe fn shorten(call: &mut SystemCall, spent: Duration, left: &mut timespec) {
+    let (index, is_milliseconds) = match call.number {
+        SYS_poll => (2, true),
+        SYS_epoll_wait | SYS_epoll_pwait => (3, true),
+        SYS_rt_sigtimedwait => (2, false),
+        SYS_epoll_pwait2 => (3, false),
+        SYS_futex if call.arguments[1] as c_int & FUTEX_CMD_MASK == FUTEX_WAIT => (3, false),
+        _ => return,
+    };
+    let timeout = &mut call.arguments[index];
+    if is_milliseconds && *timeout as c_int > 0 {
+        *timeout = (*timeout as u32 as usize).saturating_sub(spent.as_millis() as usize);
+    } else if !is_milliseconds && *timeout != 0 {
+        // SAFETY: the kernel has just read it.
+        let whole = unsafe { *(*timeout as *const timespec) };
+        let rest = Duration::new(whole.tv_sec as u64, whole.tv_nsec as u32).saturating_sub(spent);
+        *left = timespec { tv_sec: rest.as_secs() as _, tv_nsec: rest.subsec_nanos().into() };
+        *timeout = std::ptr::from_mut(left) as usize;
+    }
+}
+
+/// What a call does to a file, pipe or socket that the job's command was given besides its three streams.
+#[allow(non_upper_case_globals)]
+fn use_of_extra(call: SystemCall) -> Option<Change> {
+    let indices: &[usize] = match call.number {
+        SYS_sendfile => &[0, 1],
+        SYS_copy_file_range | SYS_splice => &[0, 2],
+        SYS_write | SYS_writev => &[0],
+        number if TRANSFERS.contains(&number) => &[0],
+        _ => &[],
+    };
+    let kinds = || indices.iter().filter_map(|&it| inherited::kind_of_extra(call.arguments[it] as RawFd));
+    if kinds().any(|kind| !kind.is_file()) {
+        return Some(Change::Irreversible("used a pipe or socket that it inherited".into()));
+    }
+    kinds().next().map(|_| Change::InheritedOffset)
+}
+
+/// Whether another program may be at the other end of what has this name. No checkpoint is taken while that is open.
+fn is_pipe(name: &Name) -> bool {
+    let directory = if name.directory < 0 { rustix::fs::CWD } else { borrow(name.directory) };
+    statat(directory, &name.path, AtFlags::empty())
+        .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo() && !inherited::is_standard(&it))
 }
 
 /// The change that writing so many bytes makes, if the descriptor is that of a file with a name.
@@ -222,6 +318,9 @@ unsafe fn change_of(call: SystemCall) -> Option<Change> {
         |at: usize| unsafe { (at as *const u64).as_ref().copied() },
     );
     let open = |name: Option<Name>, flags: usize| match flags as c_int {
+        _ if name.as_ref().is_some_and(is_pipe) => {
+            name.map(|it| Change::Irreversible(format!("opened the pipe {}", it.path.display())))
+        }
         flags if flags & O_TRUNC != 0 => name.map(Change::Removal),
         flags => name.filter(|_| flags & O_CREAT != 0).map(Change::Creation),
     };
@@ -239,22 +338,24 @@ unsafe fn change_of(call: SystemCall) -> Option<Change> {
         SYS_open => open(name(here, a, true), b),
         SYS_openat => open(name(a, b, true), c),
         SYS_openat2 => open(name(a, b, true), word(c)? as usize),
-        SYS_creat | SYS_truncate => name(here, a, true).map(Change::Removal),
+        SYS_creat => open(name(here, a, true), O_TRUNC as usize),
+        SYS_truncate => name(here, a, true).map(Change::Removal),
         SYS_unlink | SYS_rmdir => name(here, a, false).map(Change::Removal),
         SYS_unlinkat => name(a, b, false).map(Change::Removal),
         SYS_rename => Some(Change::Move(name(here, a, false)?, name(here, b, false)?)),
         SYS_renameat | SYS_renameat2 if call.number == SYS_renameat || e as c_uint & RENAME_EXCHANGE == 0 => {
             Some(Change::Move(name(a, b, false)?, name(c, d, false)?))
         }
-        SYS_mkdir | SYS_mknod | SYS_chmod => name(here, a, call.number == SYS_chmod).map(Change::Creation),
-        SYS_mkdirat | SYS_mknodat | SYS_fchmodat => {
-            name(a, b, call.number == SYS_fchmodat).map(Change::Creation)
-        }
+        SYS_mkdir | SYS_mknod => name(here, a, false).map(Change::Creation),
+        SYS_mkdirat | SYS_mknodat => name(a, b, false).map(Change::Creation),
+        SYS_chmod => name(here, a, true).map(Change::Mode),
+        SYS_fchmodat => name(a, b, true).map(Change::Mode),
         SYS_symlink => name(here, b, false).map(Change::Creation),
         SYS_symlinkat => name(b, c, false).map(Change::Creation),
         SYS_socket if ![AF_INET, AF_INET6].contains(&(a as c_int)) => None,
         SYS_socket => Some(Change::Irreversible("used the network".into())),
         SYS_io_uring_setup => Some(Change::Irreversible("used io_uring".into())),
+        number if TRANSFERS.contains(&number) => None,
         _ => Some(Change::Irreversible("made a hard link, or exchanged two names,".into())),
     }
 }

@@ -2,6 +2,7 @@
 //! [`checkpoint`](super::process::checkpoint) has the rest of a worker's part in `--on-failure restart`.
 
 pub mod files;
+pub mod inherited;
 
 use lockclock::runtime::{self};
 use lockclock_sys::descriptor::out_of_the_way;

@@ -41,7 +41,7 @@ pub fn greet() {
         let Err(error) = script::run(&blueprint, handover.0, &encode(&handover));
         runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
     }
-    descriptors::note_inherited();
+    crate::threads::restart::inherited::note();
     threads::find_id_word();
     threads::find_loaders_data();
     crate::owners::start_counting();

@@ -50,6 +50,8 @@ impl Surroundings {
     /// For the program's thread. An error says what the worker has that cannot be kept.
     pub fn capture(may_ignore_termination: bool) -> Result<Self, String> {
         let timers = fs::read_to_string("/proc/self/timers").unwrap_or_default().matches("ID:").count();
+        // These come first, so that one which runs out meanwhile is seen to have left its signal.
+        let intervals = std::array::from_fn(|kind| read(|old| call(SYS_getitimer, [kind, old, 0, 0])));
         let pending = Signals(read(|set| call(SYS_rt_sigpending, [set, SET_BYTES, 0, 0]))[0] as u64);
         let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };
         if !lockclock_sys::descendants::children().is_empty() {
@@ -64,7 +66,7 @@ impl Surroundings {
         Ok(Self {
             actions: std::array::from_fn(|index| action(index as c_int + 1)),
             handlers_stack: read(|old| call(SYS_sigaltstack, [0, old, 0, 0])),
-            timers: std::array::from_fn(|kind| read(|old| call(SYS_getitimer, [kind, old, 0, 0]))),
+            timers: intervals,
             directory: rustix::process::getcwd(Vec::new())
                 .map_err(|_| "is in a directory that has been removed")?,
             creation_mask,

@@ -1,0 +1,67 @@
+//! The descriptors that a worker had from its start. Their other ends, or their offsets, lie outside the job.
+
+use super::borrow;
+use rustix::fs::{FileType, Stat, fstat};
+use rustix::io::{FdFlags, fcntl_getfd};
+use std::os::fd::RawFd;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// The job's three streams, and any pipes and sockets of its launcher's, as the process had them from the start. A copy has its own in their place.
+static STREAMS: Mutex<Vec<(RawFd, Identity)>> = Mutex::new(Vec::new());
+/// The files, pipes and sockets besides the three streams that the job's command was given, and whether there are any.
+static EXTRAS: Mutex<Vec<Identity>> = Mutex::new(Vec::new());
+static HAS_EXTRAS: AtomicBool = AtomicBool::new(false);
+
+type Identity = (u64, u64);
+
+/// All that the process has open now.
+pub fn open_files() -> Vec<(RawFd, Stat)> {
+    let numbers = lockclock_sys::descendants::numbered(c"/proc/self/fd");
+    numbers.into_iter().filter_map(|number| Some((number, fstat(borrow(number)).ok()?))).collect()
+}
+
+pub fn identity(status: &Stat) -> Identity {
+    (status.st_dev, status.st_ino)
+}
+
+/// To be called when the process begins, and when it has become a copy.
+pub fn note() {
+    let is_stream =
+        |status: &Stat| matches!(FileType::from_raw_mode(status.st_mode), FileType::Fifo | FileType::Socket);
+    let files = open_files()
+        .into_iter()
+        .filter(|(number, status)| *number <= libc::STDERR_FILENO || is_stream(status));
+    *STREAMS.lock().expect("never poisoned") =
+        files.map(|(number, status)| (number, identity(&status))).collect();
+    let is_extra = |(number, status): &(RawFd, Stat)| {
+        let is_file = FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink > 0;
+        let outlives_exec = fcntl_getfd(borrow(*number)) == Ok(FdFlags::empty());
+        *number > libc::STDERR_FILENO && (is_file || is_stream(status)) && outlives_exec
+    };
+    let extras: Vec<_> = open_files().into_iter().filter(is_extra).map(|it| identity(&it.1)).collect();
+    HAS_EXTRAS.store(!extras.is_empty(), Relaxed);
+    *EXTRAS.lock().expect("never poisoned") = extras;
+}
+
+/// The three streams and the launcher's, by the numbers that they had.
+pub fn streams() -> Vec<(RawFd, Identity)> {
+    STREAMS.lock().expect("never poisoned").clone()
+}
+
+/// Whether the job's command was given more than the three streams.
+pub fn has_extras() -> bool {
+    HAS_EXTRAS.load(Relaxed)
+}
+
+/// The kind of what is open as `file`, if it is one of those.
+pub fn kind_of_extra(file: RawFd) -> Option<FileType> {
+    let status = fstat(borrow(Some(file).filter(|&file| file >= 0 && has_extras())?)).ok()?;
+    let is_extra = EXTRAS.lock().expect("never poisoned").contains(&identity(&status));
+    is_extra.then(|| FileType::from_raw_mode(status.st_mode))
+}
+
+/// Whether it is the job's standard input, output or error.
+pub fn is_standard(status: &Stat) -> bool {
+    streams().iter().any(|&(number, it)| number <= libc::STDERR_FILENO && it == identity(status))
+}

@@ -1,0 +1,164 @@
+// Ordinary things that a restart must put back, or refuse to. The argument names one.
+//
+// The test chooses the moments. It lets a checkpoint be taken in `be_saved`, and kills a machine in `be_killed`.
+#define _GNU_SOURCE
+#include <dirent.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/epoll.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
+
+static int ends[2];
+
+static void await(const char *name) {
+    fprintf(stderr, "awaiting %s\n", name);
+    while (access(name, F_OK)) usleep(10000);
+}
+
+// The pipe puts later checkpoints off.
+static void be_saved(void) {
+    await("../saved");
+    CHECK(pipe(ends) == 0);
+}
+
+static void be_killed(void) { await("../killed"); }
+
+static void add(const char *name, const char *text) {
+    FILE *file = fopen(name, "a");
+    CHECK(file && fputs(text, file) >= 0 && fclose(file) == 0);
+}
+
+// Each wait is longer than the time between checkpoints.
+static void timeouts(void) {
+    sigset_t none;
+    sigemptyset(&none);
+    CHECK(poll(NULL, 0, 1500) == 0);
+    CHECK(sigtimedwait(&none, NULL, &(struct timespec){1, 500000000}) < 0 && errno == EAGAIN);
+    CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){}, 1, 1500) == 0);
+}
+
+static void *drain(void *unused) {
+    char bytes[4096];
+    size_t total = 0;
+    sleep(2);
+    for (ssize_t count; (count = read(ends[0], bytes, sizeof bytes)) > 0;) total += count;
+    printf("%zu bytes came\n", total);
+    return unused;
+}
+
+static void long_write(void) {
+    static char bytes[300000];
+    pthread_t reader;
+    CHECK(pipe(ends) == 0 && pthread_create(&reader, NULL, drain, NULL) == 0);
+    CHECK(write(ends[1], bytes, sizeof bytes) > 0 && close(ends[1]) == 0 && pthread_join(reader, NULL) == 0);
+}
+
+static void two_passes(void) {
+    while (getchar() != EOF) {}
+    rewind(stdin);
+}
+
+static void copy_slowly(int from, int to) {
+    char bytes[8];
+    CHECK(read(from, bytes, 4) >= 0 && write(to, bytes, 4) == 4);
+    be_killed();
+    CHECK(read(from, bytes, 4) >= 0 && write(to, bytes, 4) == 4);
+}
+
+static void named_pipe(void) { copy_slowly(open("/dev/fd/3", O_RDONLY), STDOUT_FILENO); }
+
+static void inherited(void) { copy_slowly(3, 4); }
+
+static void inherited_and_saved(void) { be_saved(), inherited(); }
+
+// `snapshot` is a hard link to `data`.
+static void hard_link(void) {
+    struct stat status;
+    CHECK(stat("snapshot", &status) == 0 && printf("it has %ld bytes\n", status.st_size) > 0);
+    add("data", "more\n");
+    CHECK(unlink("data") == 0);
+    be_killed();
+}
+
+// `old/result` exists.
+static void symbolic_link(void) {
+    CHECK(mkdir("best", 0777) == 0);
+    add("best/result", "worse\n");
+    CHECK(rename("best", "rejected") == 0 && symlink("old", "best") == 0);
+    be_killed();
+}
+
+// Fortran's OPEN does this to a file that it is only to read.
+static void input(void) {
+    struct stat status;
+    int file = open("input", O_RDWR | O_CREAT, 0666);
+    CHECK(fstat(file < 0 ? open("input", O_RDONLY) : file, &status) == 0);
+    printf("it is of %ld\n", status.st_mtime);
+    be_killed();
+}
+
+// `data` is not empty.
+static void reopened(void) {
+    FILE *file = fopen("data", "r");
+    printf("it begins with %d\n", fgetc(file));
+    CHECK(freopen(NULL, "w", file) && fputs("new\n", file) >= 0 && fclose(file) == 0);
+    be_killed();
+}
+
+static void map_then(int (*lose)(const char *)) {
+    int file = open("draft", O_RDWR | O_CREAT, 0666);
+    CHECK(ftruncate(file, 4096) == 0);
+    char byte, *mapping = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+    be_saved();
+    mapping[0] = 7;
+    CHECK(pread(file, &byte, 1, 0) == 1 && munmap(mapping, 4096) == 0 && lose("draft") == 0);
+    printf("the file had %d\n", byte);
+    be_killed();
+}
+
+static int publish(const char *name) { return rename(name, "final"); }
+
+static void mapped_and_renamed(void) { map_then(publish); }
+
+static void mapped_and_removed(void) { map_then(unlink); }
+
+// `spool` has more entries than libc reads at once.
+static void spool(void) {
+    DIR *folder = opendir("spool");
+    int count = 0;
+    for (struct dirent *entry; (entry = readdir(folder));) {
+        if (entry->d_name[0] == '.') continue;
+        if (++count == 10) be_saved();
+        CHECK(unlinkat(dirfd(folder), entry->d_name, 0) == 0);
+    }
+    printf("%d entries\n", count);
+    be_killed();
+}
+
+int main(int count, char **arguments) {
+#define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
+    SCENE(timeouts);
+    SCENE(long_write);
+    SCENE(two_passes);
+    SCENE(named_pipe);
+    SCENE(inherited);
+    SCENE(inherited_and_saved);
+    SCENE(hard_link);
+    SCENE(symbolic_link);
+    SCENE(input);
+    SCENE(reopened);
+    SCENE(mapped_and_renamed);
+    SCENE(mapped_and_removed);
+    SCENE(spool);
+    return 2;
+}
