@@ -163,10 +163,9 @@ fn a_word_that_only_looks_like_a_threads_id_is_left_alone() {
 }
 
 /// Stops a thread that has yet to flush a stream, has the program end, and then does something to the thread's process.
-fn restarts_for_an_unflushed_thread(harm: fn(u32)) {
-    let sandbox = Sandbox::new();
+fn harm_an_unflushed_thread(sandbox: &Sandbox, options: &str, harm: fn(u32)) -> Finished {
     sandbox.compile("tests/programs/unflushed.c", &[]);
-    let options = format!("--name {} --count-main {RESTART} {NO_CHECKPOINTS}", sandbox.job_name());
+    let options = format!("--name {} --count-main {options}", sandbox.job_name());
     let job = sandbox.start(&format!("run {options} -- ./unflushed"));
     eventually("the thread to begin", || job.stderr().contains("ready").then_some(()));
     let thread = eventually("its process", || sandbox.status()?["nodes"][1]["workers"][0].as_u64()) as u32;
@@ -175,7 +174,12 @@ fn restarts_for_an_unflushed_thread(harm: fn(u32)) {
     fs::write(sandbox.path("stop"), "").unwrap();
     eventually("the program to end", || is_told_of_the_end(thread).then_some(()));
     harm(thread);
-    let finished = job.finish();
+    job.finish()
+}
+
+fn restarts_for_an_unflushed_thread(harm: fn(u32)) {
+    let sandbox = Sandbox::new();
+    let finished = harm_an_unflushed_thread(&sandbox, &format!("{RESTART} {NO_CHECKPOINTS}"), harm);
     assert!(finished.stderr.contains("restart 1: "), "{finished:?}");
     finished.success();
     assert_eq!(fs::read_to_string(sandbox.path("log")).unwrap(), "kept\n");
@@ -190,6 +194,18 @@ fn a_thread_or_a_node_that_is_killed_after_the_programs_end_has_failed() {
 #[test]
 fn so_has_a_thread_that_stays_stopped_then() {
     restarts_for_an_unflushed_thread(|_| ());
+}
+
+#[test]
+fn a_job_that_cannot_go_back_fails_for_such_a_thread() {
+    let harms: [fn(u32); 3] =
+        [|thread| signal(thread, Signal::KILL), |thread| signal(parent(thread), Signal::KILL), |_| ()];
+    for options in ["--on-failure stop", "--on-failure continue"] {
+        for harm in harms {
+            let reason = harm_an_unflushed_thread(&Sandbox::new(), options, harm).failure();
+            assert!(reason.contains("what it had buffered may be lost"), "{options}: {reason}");
+        }
+    }
 }
 
 /// A stopped worker has its node's signal pending then.

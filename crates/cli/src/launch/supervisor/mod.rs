@@ -18,7 +18,9 @@ use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::job::{Death, Ending, Exit, Mode, OnFailure};
 use lockclock_protocol::types::view::Member;
 use lockclock_protocol::{NodeId, Slot, WorkerId};
+use signal_hook::consts::SIGKILL;
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::Receiver;
@@ -63,6 +65,8 @@ pub struct Supervisor<'a> {
     /// Workers that the job has gone on without.
     dead: BTreeSet<WorkerId>,
     ending: Option<(Ending, Instant)>,
+    /// What befell the first thread that was to flush its streams at the program's end, and could not.
+    unflushed: Option<String>,
     /// Whether to leave without waiting for the nodes.
     hurried: bool,
     /// In one incarnation of a job that restarts: what to add to each picture. The warden says how the job ends.
@@ -89,6 +93,7 @@ impl<'a> Supervisor<'a> {
             admitted: BTreeSet::new(),
             dead: BTreeSet::new(),
             ending: None,
+            unflushed: None,
             hurried: false,
             restarts: None,
         }
@@ -122,6 +127,7 @@ impl<'a> Supervisor<'a> {
             self.advance_survey();
         }
         let ending = self.ending.take().map_or_else(|| self.bereaved(), |(ending, _)| ending);
+        let ending = self.unless_unflushed(ending);
         let picture = self.paint();
         let caveat = self.caveat();
         drop(self.nodes);
@@ -133,6 +139,29 @@ impl<'a> Supervisor<'a> {
         ending.reason.iter().filter(|_| self.restarts.is_none()).for_each(say);
         caveat.into_iter().for_each(say);
         (Ending { status: late.unwrap_or(ending.status), ..ending }, picture)
+    }
+
+    /// A program that ends well has failed if one of its threads could not flush. The warden of a job that restarts
+    /// goes back instead.
+    fn unless_unflushed(&mut self, ending: Ending) -> Ending {
+        let left = self.survey.own().filter_map(|(slot, known)| Some((slot, *known.workers.first()?)));
+        for (slot, worker) in left.collect::<Vec<_>>() {
+            self.note_unflushed(slot, worker, "did not finish");
+        }
+        let counts = ending.status == 0 && self.setting.job.mode == Mode::Threads && self.restarts.is_none();
+        let failure = |what| Ending {
+            status: Ending::FAILED,
+            reason: Some(format!("{what} as the program ended, so what it had buffered may be lost")),
+        };
+        self.unflushed.take().filter(|_| counts).map_or(ending, failure)
+    }
+
+    /// The program knows already of workers that the job has gone on without.
+    fn note_unflushed(&mut self, slot: Slot, worker: WorkerId, how: impl Display) {
+        if !self.lost.contains(&slot) && !self.dead.contains(&worker) {
+            let (name, host) = (self.setting.worker(worker), self.setting.host(slot));
+            self.unflushed.get_or_insert(format!("{name} on {host} {how}"));
+        }
     }
 
     /// The last words of a job that went on after deaths. An ordinary program does not notice them.
@@ -190,6 +219,12 @@ impl<'a> Supervisor<'a> {
             Notice::Started { worker, .. } => drop(self.survey.at(slot).workers.insert(worker)),
             Notice::Exited { worker, exit, died } => {
                 self.survey.at(slot).workers.remove(&worker);
+                // Any other signal may be a crash of a thread that `exit` would have ended by now.
+                let is_too_late =
+                    self.ending.is_some() || died && self.setting.job.on_failure == OnFailure::Stop;
+                if exit == Exit::Signal(SIGKILL) && is_too_late {
+                    self.note_unflushed(slot, worker, exit);
+                }
                 if died {
                     self.handle_death(slot, worker, exit);
                 }
@@ -264,6 +299,9 @@ impl<'a> Supervisor<'a> {
         info!("{what}");
         let known = self.survey.at(slot);
         let (was_gone, workers) = (known.gone.replace(how).is_some(), std::mem::take(&mut known.workers));
+        if let Some(&worker) = workers.first().filter(|_| self.ending.is_some()) {
+            self.note_unflushed(slot, worker, "went down with its node");
+        }
         if was_gone || self.ending.is_some() {
             return;
         }
