@@ -31,6 +31,22 @@ write it back, and bring the twin up to date. The byte's own thread then found n
 it for a store, and undid the first. Now every write-back publishes first: 21 of 24 runs of the reproducer failed before, and none of 24 after. The argument above dated from
 when each worker had pages of its own, and no test synced one page from several threads of one node.
 
+## Three more ways to put an old byte back
+
+A review of that cure found three. `kept_in_file.c` has each. The runs were on three posed nodes, with one and with three workers to a node.
+
+| What happened | Runs that failed, before | After | Cure |
+|---|---|---|---|
+| A thread stored a byte, and then wrote another over it with `pwrite`. Before the mapping was read again, some other thread wrote the store back | 24 of 24 | 0 of 24 | A write to the file is preceded by a write-back of those bytes, as a read is |
+| The write-back at exit did not publish, so a thread that still synced undid it. The status was 0 | 6 of 24 | 0 of 24 | It publishes |
+| Under `continue`, a byte that was synced within a section was undone by the next thread that synced its page | 8 of 8 | 0 of 8 | Below |
+
+The last had been a known limit, since such a section must not be saved in part. Leaving the twin as it was would keep others from writing the old byte, but
+the lock's next holder could then store that old value, and find nothing to write. Keeping the mapping's lock until the section ends could deadlock. So the bytes
+are listed in shared memory, and others pass over them. Their thread saves and publishes the section just before it unlocks, when it is whole, and then takes them off the list.
+
+Those tests had looked at the file with `pread`, which first writes back, and so mended what it was to find. The new one looks through a mapping of the kernel's own.
+
 ## Why the tests missed it
 
 `mappings.c` had one mapping for each file, wrote every byte of it, and touched the file in no other way. Writing back

@@ -228,6 +228,28 @@ fn a_synced_byte_stays_in_the_file_though_a_neighbour_wrote_it_back() {
 }
 
 #[test]
+fn a_byte_that_is_synced_within_a_section_stays_in_the_file() {
+    let program = Program::new("kept_in_file.c");
+    for what in ["sections", "handed-on", "death"] {
+        program.run("--on-failure continue --workers-per-node 2", what).success();
+    }
+}
+
+#[test]
+fn a_write_back_does_not_undo_a_pwrite_over_an_earlier_store() {
+    Program::new("kept_in_file.c").run("", "overwritten").success();
+}
+
+#[test]
+fn threads_that_still_sync_do_not_undo_the_last_stores_before_exit() {
+    let program = Program::new("kept_in_file.c");
+    for _ in 0..5 {
+        program.run("", "exit").success();
+        assert_eq!(fs::read(program.sandbox.path("mapped.bin")).unwrap(), [255; 4096]);
+    }
+}
+
+#[test]
 fn msync_saves_no_part_of_a_section_whose_thread_then_dies() {
     Program::new("mapped_files.c").run("--on-failure continue", "death").success();
 }

@@ -36,7 +36,7 @@ fn state_in(call: &Call) -> State {
         Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
         Call::Wait { cond, .. } => State::Wait(cond.0.0),
         Call::Signal { cond, .. } => State::Signal(cond.0.0),
-        Call::Publish | Call::PublishAroundSections => State::Publish,
+        Call::Publish | Call::PublishAroundSections | Call::PublishSection(_) => State::Publish,
         Call::Ask(Question::Barrier(_)) => State::Barrier,
         Call::Ask(Question::Spawn { .. }) => State::Create,
         Call::Ask(Question::Join(_)) => State::Join,

@@ -1,7 +1,7 @@
 //! What the other modules must do before the program synchronises.
 
 use super::base::context::in_program;
-use super::{atomics, heap, output, streams};
+use super::{atomics, heap, mappings, output, streams};
 use lockclock_protocol::call::Call;
 
 /// To be told of each call that the program's synchronisation makes, before it is made.
@@ -10,6 +10,7 @@ pub fn before(call: &Call) {
         atomics::kept::give_up_for(call);
         output::before(call);
         heap::before(call);
+        mappings::unsaved::before(call);
         streams::discard_all();
         atomics::spinning::note_progress();
     }

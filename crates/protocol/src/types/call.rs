@@ -46,6 +46,8 @@ pub enum Call {
     Publish,
     /// The same, but what is written under the locks that the worker holds stays in their sections.
     PublishAroundSections,
+    /// Saves what an unlock of this lock would, and publishes that too. The lock stays held.
+    PublishSection(LockId),
     /// Counts these bytes as written now, later than `after`, whatever they hold: for reused memory. Stops
     /// with [`Refusal::Lost`] at the first page that has died with a node.
     Rewrite {

@@ -29,7 +29,7 @@ use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
 use footprint::Footprint;
-use lockclock_memory::{Block, Changes, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, Page, PageDiff, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
 use plan::Step;
@@ -196,6 +196,11 @@ impl Worker {
     /// The locks that the worker holds.
     pub fn held(&self) -> impl Iterator<Item = LockId> {
         self.writes.sections.iter().map(|section| section.lock)
+    }
+
+    /// The bytes of a page that its open sections had written at its last lock call, and that no release has saved.
+    pub fn unsaved(&self, page: Page) -> Option<&PageDiff> {
+        self.writes.unreleased(page)
     }
 
     /// Takes steps until one has something for the node, or waits on a seat.

@@ -110,6 +110,11 @@ impl Worker {
                 self.plan_comparison();
                 self.then(Step::Publish(None));
             }
+            Call::PublishSection(lock) if !self.holds(lock) => return Err(Refusal::NotHeld),
+            Call::PublishSection(lock) => {
+                self.plan_comparison();
+                self.steps.extend([Step::Release { lock, keep: true }, Step::Publish(None)]);
+            }
             Call::Alive(worker) => self.then(Step::Send(Request::Alive(worker))),
             Call::Ask(question) => self.plan_question(question),
         }

@@ -144,6 +144,10 @@ impl Writes {
         [&self.posted, &self.unlocked, &self.unreleased].into_iter()
     }
 
+    pub fn unreleased(&self, page: Page) -> Option<&PageDiff> {
+        self.unreleased.get(page)
+    }
+
     /// Whether the image lacks some of the worker's bytes on a page.
     pub fn lies_on(&self, page: Page) -> bool {
         self.layers().any(|layer| layer.get(page).is_some())

@@ -38,6 +38,7 @@ pub enum Place {
     /// Only a lock.
     Loading,
     Turn,
+    UnsavedStores,
 }
 
 impl Place {
@@ -193,6 +194,16 @@ impl<T: Copy, const LIMIT: usize> List<T, LIMIT> {
         let Some(index) = self.items().iter().position(|found| found == item) else { return false };
         self.items[index] = self.items[self.length - 1];
         self.pop().is_some()
+    }
+
+    /// Removes the items that are not `wanted`, and may reorder the others.
+    pub fn retain(&mut self, mut wanted: impl FnMut(&T) -> bool) {
+        for index in (0..self.length).rev() {
+            if !wanted(&self.items[index]) {
+                self.length -= 1;
+                self.items[index] = self.items[self.length];
+            }
+        }
     }
 
     pub fn items(&mut self) -> &mut [T] {

@@ -1,15 +1,19 @@
 //! Keeps a shared mapping and its file in agreement.
 //!
 //! Why it is safe. Only bytes that differ from the mapping's twin are written back, so what others have written to
-//! the file stays. The twin changes under the mapping's lock. It may show a store that only one node has yet, and a worker
-//! on another then takes the old byte for a store. So a thread publishes before it takes that lock, whatever the twin shows. It
-//! then mends what earlier holders have undone, and no later one lacks its stores.
+//! the file stays. The twin changes under the mapping's lock. A thread publishes before it takes that lock, whatever the twin
+//! shows, so no later holder has an older byte than the one it syncs. What it may not publish yet, it lists as
+//! [`unsaved`], and later holders leave that alone.
+//!
+//! A store that its thread has not synced may reach the file early, through a neighbour on its node, and go back to the
+//! last synced value, through a worker that lacks it. So every call that uses those bytes of the file syncs them first.
 
 use super::header::Header;
 use super::identity::Identity;
+use super::unsaved::{self, Foreign};
 use super::{PIECE_BYTES, bytes, copy_changed, read_in, status};
 use crate::threads::restart;
-use crate::threads::{Solo, commons, me, stop};
+use crate::threads::{Solo, commons, is_alone, me, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
@@ -47,7 +51,7 @@ pub struct SharedFile {
 /// Why a part of a mapping is written back.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Occasion {
-    /// The file is about to be read, or the part to be unmapped.
+    /// The file is about to be read or written, or the part to be unmapped.
     Reading,
     /// The program wants it on the disk.
     Syncing,
@@ -132,15 +136,18 @@ impl Header {
             return;
         }
         let keeps_twin = matches!(occasion, Occasion::Reading | Occasion::Syncing);
-        if keeps_twin && commons::may_publish() {
-            crate::synchronise(Call::Publish).expect("a publication is never refused");
+        if !is_alone() {
+            let call = if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections };
+            crate::synchronise(call).expect("a publication is never refused");
         }
         let written = self.locked(|header| {
+            let foreign = unsaved::foreign(&part);
             let changed: Vec<_> = header.changed(part).collect();
             let is_needed = !changed.is_empty() && (header.file.is_linked || occasion != Occasion::Exiting);
             if !is_needed && occasion != Occasion::Syncing {
                 return Ok(());
             }
+            unsaved::list(&changed);
             let write = |file: BorrowedFd| {
                 runtime::pause::forbidden(|| {
                     for piece in &changed {
@@ -150,7 +157,7 @@ impl Header {
                             piece.len(),
                         );
                     }
-                    header.store(&changed, file, keeps_twin)
+                    header.store(&changed, &foreign, file, keeps_twin)
                 })?;
                 if occasion == Occasion::Syncing { rustix::fs::fdatasync(file) } else { Ok(()) }
             };
@@ -170,7 +177,13 @@ impl Header {
     }
 
     /// Changed bytes often alternate with unchanged ones, so they go through a real mapping, and not by `pwrite`.
-    fn store(&self, changed: &[Range<usize>], file: BorrowedFd, keeps_twin: bool) -> Result<(), Errno> {
+    fn store(
+        &self,
+        changed: &[Range<usize>],
+        foreign: &Foreign,
+        file: BorrowedFd,
+        keeps_twin: bool,
+    ) -> Result<(), Errno> {
         let (start, length) = (self.range().start, self.range().len());
         let end_of_file = self.showing(&(0..status(file)?.st_size as u64)).end;
         let access = ProtFlags::READ | ProtFlags::WRITE;
@@ -179,8 +192,9 @@ impl Header {
             let real = mmap(std::ptr::null_mut(), length, access, MapFlags::SHARED, file, self.file.offset)?;
             for piece in changed.iter().map(|piece| piece.start..piece.end.min(end_of_file).max(piece.start))
             {
-                let now = bytes(piece.clone()).to_vec();
+                let mut now = bytes(piece.clone()).to_vec();
                 let twin = bytes(self.twin_of(piece.clone()).expect("it has changed"));
+                foreign.within(piece.clone()).for_each(|at| now[at] = twin[at]);
                 let target = real.cast::<u8>().add(piece.start - start);
                 let differing = now.iter().zip(&*twin).enumerate().filter(|(_, (now, before))| now != before);
                 for (count, (index, (&now, _))) in differing.enumerate() {

@@ -1,7 +1,7 @@
 //! The program's own mappings. Each is a block of the shared heap.
 //!
 //! A file is read in when it is mapped. If the mapping is shared, what was stored to it is written back by `msync`,
-//! by `munmap`, before a system call reads that part of the file, and at exit, by whichever thread does those.
+//! by `munmap`, before a system call uses that part of the file, and at exit, by whichever thread does those.
 //! To map a part that a writable mapping already shows gives that same memory, so the two cannot disagree.
 
 mod file;
@@ -9,6 +9,7 @@ mod header;
 mod identity;
 mod opened;
 pub mod transfers;
+pub mod unsaved;
 
 pub use file::before_leaving;
 pub use identity::Identity;
@@ -175,6 +176,7 @@ fn unmap(header: &mut Header, part: Range<usize>) {
 fn release(header: &mut Header) {
     if let Kind::SharedFile { .. } = header.kind {
         transfers::unlist(header);
+        unsaved::forget(header.range());
         header.untie();
     }
     header.release();

@@ -189,42 +189,52 @@ impl MappedFile {
     }
 }
 
-/// Writes back what a call is about to read. If it will write to a mapped file, gives that for [`after`].
+/// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
+/// If it will write to a mapped file, gives that for [`after`].
 ///
 /// # Safety
 /// The call's pointers must be good.
 pub unsafe fn before(call: SystemCall) -> Option<MappedFile> {
     use libc::*;
     let [first, second, third, fourth, ..] = call.arguments;
+    let write_back_transferred = || {
+        let mapped = MappedFile::of(first as c_int)?;
+        let start = if is_positioned(call) { fourth as u64 } else { mapped.offset(first as c_int)? };
+        let length = if [SYS_read, SYS_pread64, SYS_write, SYS_pwrite64].contains(&call.number) {
+            third
+        } else {
+            // SAFETY: the caller's promise.
+            unsafe { pointers::vectors(second, third) }.map(|piece| piece.iov_len).sum()
+        };
+        mapped.write_back(start..start.saturating_add(length as u64));
+        Some(mapped)
+    };
     #[allow(non_upper_case_globals)]
     match call.number {
-        SYS_read | SYS_readv | SYS_pread64 | SYS_preadv => {
-            let mapped = MappedFile::of(first as c_int)?;
-            let start = if matches!(call.number, SYS_read | SYS_readv) {
-                mapped.offset(first as c_int)?
-            } else {
-                fourth as u64
-            };
-            let length = match call.number {
-                SYS_read | SYS_pread64 => third,
-                // SAFETY: the caller's promise.
-                _ => unsafe { pointers::vectors(second, third) }.map(|piece| piece.iov_len).sum(),
-            };
-            mapped.write_back(start..start.saturating_add(length as u64));
+        SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 => _ = write_back_transferred(),
+        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 => {
+            return write_back_transferred();
         }
-        SYS_preadv2 | SYS_fsync | SYS_fdatasync => MappedFile::of(first as c_int)?.write_back(WHOLE_FILE),
+        SYS_fsync | SYS_fdatasync => MappedFile::of(first as c_int)?.write_back(WHOLE_FILE),
+        SYS_ftruncate => {
+            return MappedFile::of(first as c_int)
+                .inspect(|mapped| mapped.write_back(second as u64..u64::MAX));
+        }
         SYS_splice | SYS_copy_file_range | SYS_sendfile | SYS_fallocate => {
             let source = if call.number == SYS_sendfile { second } else { first };
             MappedFile::of(source as c_int).inspect(|source| source.write_back(WHOLE_FILE));
             // What the call changes is then all that differs from the twin.
             return MappedFile::of(target_of_copy(call)?).inspect(|target| target.write_back(WHOLE_FILE));
         }
-        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 | SYS_ftruncate => {
-            return MappedFile::of(first as c_int);
-        }
         _ => {}
     }
     None
+}
+
+/// Whether a read or a write names its own offset.
+fn is_positioned(call: SystemCall) -> bool {
+    let streams = [libc::SYS_read, libc::SYS_readv, libc::SYS_write, libc::SYS_writev];
+    !streams.contains(&call.number) && call.arguments[3] as i64 >= 0
 }
 
 /// The descriptor that a call writes to, if the kernel itself finds the bytes.
@@ -239,7 +249,6 @@ fn target_of_copy(call: SystemCall) -> Option<c_int> {
 /// Has the mappings show what a call that gave `result` has written.
 pub fn after(call: SystemCall, mapped: MappedFile, result: usize) {
     let [first, second, _, fourth, ..] = call.arguments;
-    let is_positioned = !matches!(call.number, libc::SYS_write | libc::SYS_writev) && fourth as i64 >= 0;
     if target_of_copy(call).is_some() {
         mapped.refresh(WHOLE_FILE, |header, part, file| match header.twin_of(0..0) {
             Some(_) => header.locked(|header| header.catch_up(part, file)),
@@ -247,7 +256,7 @@ pub fn after(call: SystemCall, mapped: MappedFile, result: usize) {
         });
     } else if call.number == libc::SYS_ftruncate {
         mapped.read_again(second as u64..mapped.size.max(second as u64));
-    } else if is_positioned {
+    } else if is_positioned(call) {
         mapped.read_again(fourth as u64..(fourth + result) as u64);
     } else if let Some(end) = mapped.offset(first as c_int) {
         mapped.read_again(end.saturating_sub(result as u64)..end);
