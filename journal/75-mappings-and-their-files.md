@@ -47,6 +47,14 @@ are listed in shared memory, and others pass over them. Their thread saves and p
 
 Those tests had looked at the file with `pread`, which first writes back, and so mended what it was to find. The new one looks through a mapping of the kernel's own.
 
+## Still open
+
+A write looks for mappings of its file in the list as its thread last saw it, since taking the list's lock would cost every write of every program a section. So it misses
+a mapping that is newer than that. Six threads each wrote one byte of a file and then mapped it for reading, 20 ms apart. After a barrier the earlier mappings lacked the later bytes.
+
+A cure would have each thread enrol at its first write to any file, and `mmap` tell those threads by errand and then read the file again. It must also cover
+writes through other threads' descriptors and streams, and would make `mmap` wait for every writer. It is not built.
+
 ## Why the tests missed it
 
 `mappings.c` had one mapping for each file, wrote every byte of it, and touched the file in no other way. Writing back
