@@ -10,7 +10,7 @@ scenes of `tests/programs/set_back.c`. Unless the table says otherwise, the job 
 | writes 300,000 bytes to a pipe in one call | With no failure, 65,536 came: the request to pause ended the call | That signal waits until the call is over |
 | rewinds standard input, which is a file | With no failure, the second pass read nothing | The same, with a warning |
 | reads `<(seq 100 999)` | It went back to its start, and the pipe did not: it printed 101 and 102 for 100 and 101 | The job stops |
-| copies from an inherited descriptor to another | Before the first checkpoint, nothing had their offsets, and the copy differed | The job stops |
+| copies from an inherited descriptor to another | Before the first checkpoint, nothing had their offsets, and the copy differed | The offsets are in the undo log |
 | renames a directory, and puts a symbolic link to another in its place | Undoing followed the link, and **removed a file that the program had never touched** | No link is followed |
 | appends to a file that has two names, and removes one | The other name kept the new bytes | The job stops |
 | empties a file with `freopen(NULL, ...)` | `/proc/self` was taken for the warden's, so nothing was saved | It is put back |
@@ -32,5 +32,5 @@ names but those that are there from the start.
 
 Most have one cause: the log restores bytes under names, while a program also holds inodes, offsets and the far ends of pipes.
 
-The offsets of inherited files could be set back, and we first meant to. But after `3>&1` such a file shares its offset with the command's own output, which
-would then be overwritten. What is left is in [LIMITS.md](../docs/LIMITS.md#failures).
+For inherited files we first had the job stop, and changed the new test to expect that. A review found the test weaker for it, so it is back as it was.
+Only the offset of a file that the program has used is set back, since others may share one that it has not. What is left is in [LIMITS.md](../docs/LIMITS.md#failures).

@@ -327,8 +327,8 @@ fn what_has_passed_through_another_programs_pipe_is_not_gone_back_over() {
 }
 
 #[test]
-fn only_a_checkpoint_has_the_offsets_of_inherited_files() {
-    is_stopped(NO_CHECKPOINTS, "seq 100 999 > data", "inherited 3< data 4> copy", "a file that it inherited");
+fn inherited_files_go_back_to_their_offsets() {
+    ends_as_natively(NO_CHECKPOINTS, "seq 100 999 > data", "inherited 3< data 4> copy");
     ends_as_natively(CHECKPOINTS, "seq 100 999 > data", "inherited_and_saved 3< data 4> copy");
 }
 

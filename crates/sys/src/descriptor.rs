@@ -1,10 +1,20 @@
 //! The runtime's own file descriptors, in a process that belongs to someone else.
 
-use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_setfd};
-use std::os::fd::{OwnedFd, RawFd};
+use rustix::io::{FdFlags, fcntl_dupfd_cloexec, fcntl_getfd, fcntl_setfd};
+use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 
 /// Where the runtime keeps its descriptors: above those of most programs, below the usual limit of 1,024.
 pub const FIRST_PRIVATE: RawFd = 1000;
+
+/// The descriptors besides the three streams that this process's children inherit. It is for a process that opens no such
+/// descriptor itself, and closes none.
+pub fn passed_on() -> impl Iterator<Item = BorrowedFd<'static>> {
+    let numbers =
+        crate::descendants::numbered(c"/proc/self/fd").into_iter().filter(|&it| it > libc::STDERR_FILENO);
+    // SAFETY: asking about one that has been closed only fails, and those that are kept stay open.
+    let files = numbers.map(|number| unsafe { BorrowedFd::borrow_raw(number) });
+    files.filter(|file| fcntl_getfd(file) == Ok(FdFlags::empty()))
+}
 
 /// Renumbers a descriptor, so that the program's own are numbered as they would be without lockclock.
 pub fn out_of_the_way(file: OwnedFd) -> OwnedFd {

@@ -110,8 +110,8 @@ pub enum Change {
     Removal(Name),
     /// Both of those, for a thing that gets another name.
     Move(Name, Name),
-    /// The offset in a file that the program has inherited, which only a checkpoint records.
-    InheritedOffset,
+    /// The offset in a file that the program has inherited, and so shares with its warden.
+    InheritedOffset(RawFd),
     /// Whatever the program that it is about to start will do.
     Spawn,
     /// Something that cannot be put back. The text follows "the program".

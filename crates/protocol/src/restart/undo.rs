@@ -36,6 +36,8 @@ pub enum Record {
     Name(Place, Was),
     /// What lay in a file, from this offset on.
     Bytes(Place, u64, ByteBuf),
+    /// The offset of a descriptor that the job's command was given, by its number.
+    Offset(i32, u64),
     /// Something that cannot be put back. The text follows "the program".
     Irreversible(String),
 }

@@ -3,11 +3,14 @@
 //! Before a worker changes anything, its warden records what was there, and every member keeps that record.
 
 use lockclock_protocol::restart::{CheckpointId, Failure, Over, Peer, Place, Record, UndoLog, Was};
+use lockclock_sys::descriptor::passed_on;
 use lockclock_sys::warden::{Change, Name};
+use rustix::fs::{SeekFrom, fstat, seek, tell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -67,6 +70,10 @@ pub fn undo(
         put_back(place, &|path| remake(path, was))?;
     }
     for record in log.records().rev() {
+        if let Record::Offset(number, offset) = *record {
+            await_lease()?;
+            set_offset(number, offset)?;
+        }
         let (Record::Name(place, _) | Record::Bytes(place, ..)) = record else { continue };
         if let Some(Was::File { .. }) = earliest.get(place) {
             put_back(place, &|path| refill(path, record))?;
@@ -135,6 +142,12 @@ fn refill(path: &Path, record: &Record) -> io::Result<()> {
     }
 }
 
+/// A job that goes back to its start inherits the descriptor again.
+fn set_offset(number: RawFd, offset: u64) -> io::Result<()> {
+    let own = passed_on().find(|it| it.as_raw_fd() == number);
+    own.map_or(Ok(()), |file| Ok(seek(file, SeekFrom::Start(offset)).map(drop)?))
+}
+
 fn seal(path: &Path, was: &Was) -> io::Result<()> {
     match *was {
         Was::File { mode, .. } | Was::Directory { mode } if fs::metadata(path)?.mode() != mode => {
@@ -166,6 +179,8 @@ pub struct Recorder {
     pub disks: u64,
     /// For each name that has been recorded: the length of its file then, and the pieces that have been too.
     known: BTreeMap<PathBuf, (Place, u64, BTreeSet<u64>)>,
+    /// The inherited files whose offsets have been recorded, by device and inode.
+    offsets: BTreeSet<(u64, u64)>,
     bytes: u64,
     has_given_up: bool,
     records: Vec<Record>,
@@ -192,7 +207,12 @@ impl Recorder {
         match change {
             Change::Irreversible(what) => Err(what),
             Change::Spawn => Err("ran another program".into()),
-            Change::InheritedOffset => Err("used a file that it inherited".into()),
+            Change::InheritedOffset(file) => {
+                fs::metadata(format!("/proc/{pid}/fd/{file}"))
+                    .iter()
+                    .for_each(|file| self.save_offsets(file));
+                Ok(())
+            }
             Change::Bytes(file, bytes) => {
                 fs::read_link(format!("/proc/{pid}/fd/{file}")).map_or(Ok(()), |path| self.save(&path, bytes))
             }
@@ -208,6 +228,14 @@ impl Recorder {
             Change::Move(from, to) => resolve(pid, &from)
                 .zip(resolve(pid, &to))
                 .map_or(Ok(()), |(from, to)| self.save_both(&from, &to)),
+        }
+    }
+
+    fn save_offsets(&mut self, file: &fs::Metadata) {
+        if self.offsets.insert((file.dev(), file.ino())) {
+            let own = passed_on()
+                .filter(|it| fstat(it).is_ok_and(|it| (it.st_dev, it.st_ino) == (file.dev(), file.ino())));
+            self.records.extend(own.filter_map(|it| Some(Record::Offset(it.as_raw_fd(), tell(it).ok()?))));
         }
     }
 

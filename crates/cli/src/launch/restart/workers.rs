@@ -56,7 +56,6 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
         match warden::receive(socket).map_err(|_| Over)? {
             FromWorker::Hello => greet(term, id, pid, socket)?,
             FromWorker::Change(Change::Spawn) if reruns_children => grant()?,
-            FromWorker::Change(Change::InheritedOffset) if has_checkpoint(term)? => grant()?,
             FromWorker::Change(change) => record(term, pid, change).and_then(|()| grant())?,
             FromWorker::Renew => grant()?,
             FromWorker::Starving => term.with(|state| state.run.workers.feed.is_starving = true)?,
@@ -117,10 +116,6 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     }
     send(&encode(&ToWorker::Become(blueprint)))?;
     share.of(Some(id)).try_for_each(|(_, bytes)| send(&bytes[..]))
-}
-
-fn has_checkpoint(term: &Term) -> Result<bool, Over> {
-    term.with(|state| state.logic.heritage.as_ref().is_some_and(|it| it.manifest.roster.is_some()))
 }
 
 /// Returns once every member could undo a change.

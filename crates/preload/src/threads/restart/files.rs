@@ -144,13 +144,15 @@ pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
     unsafe {
         if SLEEPS.contains(&call.number) {
             return sleep(call);
-        } else if !CHANGES.contains(&call.number) && runtime::privately(|| use_of_extra(call).is_none()) {
+        } else if !CHANGES.contains(&call.number)
+            && runtime::privately(|| use_of_extras(call).next().is_none())
+        {
             return if is_input(call) { use_input(call) } else { call.make_raw() };
         }
         // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
         // cut a write to a pipe short.
         let make = || {
-            let changes = || use_of_extra(call).into_iter().chain(change_of(call));
+            let changes = || use_of_extras(call).chain(change_of(call));
             if runtime::privately(|| changes().map(announce).count()) > 0 {
                 hold_lease();
             }
@@ -273,7 +275,7 @@ unsafe fn shorten(call: &mut SystemCall, spent: Duration, left: &mut timespec) {
 
 /// What a call does to a file, pipe or socket that the job's command was given besides its three streams.
 #[allow(non_upper_case_globals)]
-fn use_of_extra(call: SystemCall) -> Option<Change> {
+fn use_of_extras(call: SystemCall) -> impl Iterator<Item = Change> {
     let indices: &[usize] = match call.number {
         SYS_sendfile => &[0, 1],
         SYS_copy_file_range | SYS_splice => &[0, 2],
@@ -281,11 +283,12 @@ fn use_of_extra(call: SystemCall) -> Option<Change> {
         number if TRANSFERS.contains(&number) => &[0],
         _ => &[],
     };
-    let kinds = || indices.iter().filter_map(|&it| inherited::kind_of_extra(call.arguments[it] as RawFd));
-    if kinds().any(|kind| !kind.is_file()) {
-        return Some(Change::Irreversible("used a pipe or socket that it inherited".into()));
-    }
-    kinds().next().map(|_| Change::InheritedOffset)
+    indices.iter().map(move |&index| call.arguments[index] as RawFd).filter_map(|file| {
+        Some(match inherited::kind_of_extra(file)? {
+            FileType::RegularFile => Change::InheritedOffset(file),
+            _ => Change::Irreversible("used a pipe or socket that it inherited".into()),
+        })
+    })
 }
 
 /// Whether another program may be at the other end of what has this name. No checkpoint is taken while that is open.
