@@ -56,6 +56,8 @@ pub(super) struct Reader {
     /// The pages that it could ever write, and those of them that it could before its last publication.
     pub ever_writable: PageSet,
     pub long_writable: PageSet,
+    /// The pages that their home offered when it last counted them for this worker.
+    pub offered: PageSet,
     /// The pages found changed in its last so many publications.
     pub changed: PageSet,
     pub publications: u8,
@@ -76,6 +78,7 @@ impl Reader {
             retiring: none,
             is_outdated: false,
             ever_writable: none,
+            offered: none,
             long_writable: none,
             changed: none,
             publications: 0,

@@ -139,7 +139,12 @@ impl PageUser {
         let cached = self.block(block);
         cached.requests -= 1;
         match sent {
-            Sent::Publish { claimable, .. } => self.claim_homed(block, pages & claimable, cx),
+            Sent::Publish { diff, claimable, stepper, .. } => {
+                if let Some(reader) = cached.readers.iter_mut().find(|it| Some(it.worker) == stepper) {
+                    reader.offered = (reader.offered & !diff.pages().collect::<PageSet>()) | pages;
+                }
+                self.claim_homed(block, pages & claimable, cx)
+            }
             Sent::Surrender(surrender) => cached.ownership.surrendering &= !surrender.pages,
             Sent::Watch(asked) => self.restart_samples(block, asked & pages, true),
             Sent::Update(_) => {

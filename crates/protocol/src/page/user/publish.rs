@@ -174,9 +174,10 @@ impl PageUser {
         }
         self.update_borrowers(block, pages | abandoned, cx);
         self.capture(block, pages, cx);
-        let claimable = self.claimable(worker, occasion, block, cx);
-        let is_step = cx.outlives_workers() && matches!(occasion, Occasion::Barrier { .. });
-        self.send_unpublished(block, claimable, is_step.then_some(worker), cx);
+        // Where a death ends the job anyway, a claim risks nothing.
+        let step = cx.outlives_workers().then(|| self.count_step(worker, occasion, block)).flatten();
+        let claimable = if cx.outlives_workers() { step.unwrap_or_default() } else { PageSet::ALL };
+        self.send_unpublished(block, claimable, step.map(|_| worker), cx);
         if occasion.sends_pages_home(cx) {
             let cached = self.block(block);
             let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.ever_writable);
@@ -186,18 +187,21 @@ impl PageUser {
         self.close_idle(worker, occasion, block, cx);
     }
 
-    /// Where a death ends the job anyway, a claim risks nothing. Elsewhere a page must have been rewritten barrier
-    /// after barrier.
-    fn claimable(&mut self, worker: WorkerId, occasion: Occasion, block: Block, cx: &Context) -> PageSet {
-        if !cx.outlives_workers() {
-            return PageSet::ALL;
+    /// Counts a block's unpublished pages towards a worker's [streaks](super::streaks), if that can be, and gives those
+    /// that it may claim.
+    fn count_step(&mut self, worker: WorkerId, occasion: Occasion, block: Block) -> Option<PageSet> {
+        let reader = self.blocks[&block].find_reader(worker);
+        let (writable, offered) = reader.map_or_else(Default::default, |it| (it.writable, it.offered));
+        let (published, streaks) = (self.unpublished.pages(block), &mut self.accounts.of(worker).streaks);
+        match occasion {
+            Occasion::Barrier { .. } if !streaks.repeats(block, published) => {
+                planted::bug!(OwnedTooSoon => return Some(PageSet::ALL));
+                Some(streaks.note(block, published & writable))
+            }
+            // The home offers a page at the third rewrite that no other node has interrupted, so twice at the fourth.
+            Occasion::Other => Some(streaks.note_early(block, published, published & writable)? & offered),
+            _ => None,
         }
-        let Occasion::Barrier { .. } = occasion else { return PageSet::NONE };
-        let writable =
-            self.blocks[&block].find_reader(worker).map_or(PageSet::NONE, |reader| reader.writable);
-        let steady = self.accounts.of(worker).streaks.note(block, self.unpublished.pages(block) & writable);
-        planted::bug!(OwnedTooSoon => return PageSet::ALL);
-        steady
     }
 
     pub(super) fn send_unpublished(
