@@ -71,6 +71,8 @@ limits! {
     recent_glimpses: usize = 64, 1;
     /// So many short runs of stores, close together, show that other nodes write the pages between them.
     interleaved_runs: usize = 24, 2;
+    /// A page that has stayed with another node for so many barriers may come back, however often it has moved.
+    resting_barriers: u64 = 4, 1;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.
     relayed_pages: usize = 8, 1;
     /// The most changes of a page that are sent to a subscriber before faults must prove again that it is read.

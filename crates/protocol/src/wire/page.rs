@@ -201,7 +201,8 @@ pub struct Claim {
     pub pages: PageSet,
     /// The node that they are borrowed from, unless they are homed.
     pub from: Option<NodeId>,
-    /// The claimant writes their whole block, so it need not have published them first.
+    /// Of homed pages: the claimant writes their whole block, so it need not have published them first. Of borrowed
+    /// ones: it has not yielded any of the block for some barriers, so their earlier moves do not count.
     pub is_reclaim: bool,
 }
 

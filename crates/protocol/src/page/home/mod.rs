@@ -150,6 +150,9 @@ impl Pages {
     ) {
         let shard = cx.view.shard_of_block(block);
         let (entry, stored) = (self.entry(block), chains.store(shard).home_block(block));
+        if claim.is_reclaim {
+            entry.moves.forget(claim.pages);
+        }
         let (pages, private, keeper) = match claim.from {
             Some(owner)
                 if entry.begin_transfer(

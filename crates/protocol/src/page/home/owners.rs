@@ -17,11 +17,18 @@ pub(super) struct Handovers {
     pub parked: Vec<(NodeId, ToPageHome)>,
 }
 
-/// The pages that have passed from one owner to another, once and twice. They do not pass a third time, but go home.
+/// The pages that have passed from one owner to another, once and twice. They do not pass a third time, but go home,
+/// unless they have rested in between. Two nodes that both write a page give it no rest, and a partition that changes does.
 #[derive(Default)]
 pub(super) struct Moves {
     once: PageSet,
     twice: PageSet,
+}
+
+impl Moves {
+    pub fn forget(&mut self, pages: PageSet) {
+        (self.once, self.twice) = (self.once & !pages, self.twice & !pages);
+    }
 }
 
 impl Handovers {

@@ -42,6 +42,8 @@ pub(super) struct Account {
     is_asleep: bool,
     pub publication: Option<Publication>,
     pub streaks: Streaks,
+    /// Its node's count of barriers, as of its last one.
+    pub barriers: u64,
     pub samples: Option<Samples>,
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,

@@ -34,6 +34,8 @@ pub(super) struct Ownership {
     /// Pages on their way from this node to another, and from another to this one.
     pub yielded: PageSet,
     pub inheriting: PageSet,
+    /// The barriers that the node had counted when it last yielded any.
+    yielded_at: u64,
 }
 
 impl Ownership {
@@ -87,10 +89,11 @@ impl PageUser {
 
     /// Claims those of these pages that are borrowed, from their owners.
     pub(super) fn claim_borrowed(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
-        let cached = self.block(block);
+        let cached = self.blocks.entry(block).or_default();
         let pages = pages & !cached.ownership.refused;
+        let is_reclaim = self.barriers >= cached.ownership.yielded_at + cx.job.limits.resting_barriers;
         for (owner, borrowed) in cached.borrowed.by_owner() {
-            self.claim(block, Claim { pages: pages & borrowed, from: Some(owner), is_reclaim: false }, cx);
+            self.claim(block, Claim { pages: pages & borrowed, from: Some(owner), is_reclaim }, cx);
         }
     }
 
@@ -177,6 +180,7 @@ impl PageUser {
             cached.make_provisional(page, &twin, cx);
         }
         cached.ownership.yielded |= given;
+        cached.ownership.yielded_at = self.barriers;
         cx.counters.pages_yielded += given.len() as u64;
         let borrowers = self.disown(block, given);
         cx.tell_page_home(block, ToPageHome::Yielded { transfer, given, borrowers });

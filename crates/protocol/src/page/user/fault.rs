@@ -67,7 +67,7 @@ impl PageUser {
         let trail = may_interleave.then(|| self.trail(worker, fault.page.block(), cx)).flatten();
         let window = match (trail, cx.job.cache) {
             (Some(_), _) => Some(1),
-            (None, None) => self.bring_next_rows(worker, fault, stream, cx),
+            (None, None) if !stream.is_long() => self.bring_next_rows(worker, fault, stream, cx),
             _ => None,
         };
         let stream = window.map_or(stream, |pages| stream.with_window(pages));
@@ -135,8 +135,11 @@ impl PageUser {
             self.make_homed(home_block, refused, cx);
             self.request(home_block, page, refused, false, cx);
         }
-        for (block, window) in stream.to_fetch() {
+        for (block, mut window) in stream.to_fetch() {
             let cached = self.block(block);
+            if block == home_block && has_expired && matches!(fault.need, Need::Unlocked(_)) {
+                window |= cached.subscription.expired_around(fault.page);
+            }
             let ahead = match (is_subscribed, has_expired) {
                 (true, _) => window & cached.subscription.pages(),
                 (false, true) => window,

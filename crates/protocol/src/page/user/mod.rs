@@ -66,6 +66,8 @@ pub(crate) struct PageUser {
     charged: VecDeque<Block>,
     charge: usize,
     spill: spill::Spill,
+    /// The most barriers in a row that its workers have published for.
+    barriers: u64,
     /// The blocks with delegated pages that the next round will make doubtful.
     vouched: Vec<Block>,
     /// The doubtful pages that workers still have, and that the round waits for.

@@ -77,6 +77,8 @@ impl PageUser {
         let account = self.accounts.of(worker);
         if let Occasion::Barrier { passed } = occasion {
             account.streaks.pass_barriers(passed.saturating_add(1));
+            self.barriers = self.barriers.max(account.barriers + 1);
+            account.barriers = self.barriers;
         }
         account.publication =
             Some(Publication { team, occasion, within, stage: Stage::AwaitingClaims(self.in_flight.last()) });

@@ -6,7 +6,7 @@
 //! comes, the subscription ends. No barrier is counted, since a program may pass any number between two reads.
 
 use crate::Limits;
-use lockclock_memory::PageSet;
+use lockclock_memory::{BLOCK_PAGES, Page, PageSet};
 
 /// Each proof lets so many times more changes pass before the next test.
 const TRUST_FACTOR: u16 = 4;
@@ -35,6 +35,13 @@ impl Subscription {
 
     pub fn unproven(&self) -> PageSet {
         self.unproven
+    }
+
+    /// The run of expired pages that this one is in. They were used together, and so probably will be again.
+    pub fn expired_around(&self, page: Page) -> PageSet {
+        let run =
+            page.run_around(BLOCK_PAGES, |it| if it == page.block() { self.expired } else { PageSet::NONE });
+        PageSet::run(run.start, (run.end.0 - run.start.0) as u32)
     }
 
     /// A worker has faulted on these pages, or is about to.
