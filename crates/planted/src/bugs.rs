@@ -12,6 +12,8 @@ pub enum Bug {
     OwnedTooSoon,
     /// A page is claimed after one rewrite between barriers on a seat.
     SampledOnce,
+    /// A page that is published before its barrier is claimed at its first offer.
+    ClaimedBeforeItsBarrier,
     /// A node finishes its part of a round before it has checked the delegated pages that its workers keep.
     RoundEndsBeforeItsChecks,
     /// A node keeps a page through a write-back, though it has only older bytes of that lock.

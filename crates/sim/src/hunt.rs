@@ -55,7 +55,7 @@ const NEED_TEAMS: [Bug; 11] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 15] = [
+const LEFT_TO_STORIES: [Bug; 16] = [
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
     Bug::FlushMissesPostedReleases,
@@ -67,6 +67,7 @@ const LEFT_TO_STORIES: [Bug; 15] = [
     Bug::NeighboursBarrierNotPassedOn,
     Bug::RedoneUnderAllLocks,
     Bug::SampledOnce,
+    Bug::ClaimedBeforeItsBarrier,
     Bug::SealIgnored,
     Bug::VoidUpdateCountsAsKept,
     Bug::WitnessSubmitsOnce,

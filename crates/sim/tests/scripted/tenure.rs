@@ -139,6 +139,38 @@ fn a_page_that_is_rewritten_only_now_and_then_outlives_its_writer() {
 }
 
 #[test]
+pub fn a_page_that_is_published_before_its_barrier_is_claimed_at_its_fourth_rewrite() {
+    // The steps, the step before which another node reads the page, and whether each step also writes after it has published.
+    for (steps, read, writes_again) in
+        [(3, 0, false), (4, 0, false), (4, 0, true), (6, 4, false), (5, 4, true)]
+    {
+        let mut story = Story::new(4, 4);
+        let page = story.page_at(&[3, 0]);
+        story.meet(&[0, 1]);
+        for step in 1..=steps {
+            if step == read {
+                story.gets(2, page);
+            }
+            story.sets(1, page, step);
+            story.does(1, async |t| t.just(Call::Publish).await);
+            if step == read {
+                (0..2).for_each(|_| story.meet(&[2, 3]));
+            }
+            if step < steps {
+                writes_again.then(|| story.sets(1, after(page, 8), step));
+                story.meet(&[0, 1]);
+            }
+        }
+        story.settle();
+        assert_eq!(has_claimed(&story), (steps, read) == (4, 0), "{steps} steps, read before {read}");
+        if !has_claimed(&story) {
+            story.crash(1);
+            assert_eq!(story.gets(2, page), steps);
+        }
+    }
+}
+
+#[test]
 fn two_steps_of_two_neighbours_are_not_three_rewrites() {
     let mut story = Story::in_pairs(OnFailure::Continue);
     let page = story.page_at(&[3, 0]);

@@ -201,7 +201,11 @@ impl PageUser {
                 Some(streaks.note(block, published & writable))
             }
             // The home offers a page at the third rewrite that no other node has interrupted, so twice at the fourth.
-            Occasion::Other => Some(streaks.note_early(block, published, published & writable)? & offered),
+            Occasion::Other => {
+                let steady = streaks.note_early(block, published, published & writable)?;
+                planted::bug!(ClaimedBeforeItsBarrier => return Some(PageSet::ALL));
+                Some(steady & offered)
+            }
             _ => None,
         }
     }
