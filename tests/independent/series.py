@@ -5,7 +5,7 @@
     series.py faults                     lists the faults that must come from outside: cuts and losses of power
     series.py run --bin BIN ...          on each machine, and again with the same options after it has lost power
     series.py check FOLDER               on all machines' results, each in a subfolder
-    series.py --brief ...                leaves out seven jobs, and so takes seven minutes
+    series.py --brief ...                leaves out eight jobs, and so ends within seven minutes
 
 Each job has its own stretch of time, so machines need not talk. A machine kills and pauses its own processes.
 """
@@ -102,7 +102,7 @@ SERIES = [
         ((7, "kill", 3), (14, "kill", 2), (21, "cut", 5), (29, "pause", 4)),
     ),
 ]
-NOT_BRIEF = ("chains-ahead", "rumours-threads", "rumours-ranks", "rumours-ahead", "crew", "halos")
+NOT_BRIEF = ("chains-ahead", "peak-ahead", "rumours-threads", "rumours-ranks", "rumours-ahead", "crew", "halos")
 
 
 def start_of(job):
