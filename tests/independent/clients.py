@@ -82,6 +82,13 @@ def judge_chores(folder, finished=True):
     return figures + chores.figures
 
 
+def judge_folios(folder, finished=True):
+    figures = judge_complaints(folder, finished)
+    if finished and b"farewell" not in (folder / "folio").read_bytes():
+        raise Violation("promise mappings: main's last stores are not in the file")
+    return figures
+
+
 def ledger(**settings):
     return Client("ledger", partial(named_arguments, settings), judge_history, aimed=0.7)
 
@@ -125,6 +132,10 @@ def relay(**settings):
 
 def chores(**settings):
     return Client("chores", partial(named_arguments, settings), judge_chores, aimed=0)
+
+
+def folios(**settings):
+    return Client("folios", partial(named_arguments, settings), judge_folios, aimed=0)
 
 
 def crew(**settings):

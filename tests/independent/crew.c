@@ -1,9 +1,10 @@
 /* An OpenMP client, whose every construct has an answer that is known beforehand.
  *
- *     crew cells=20000
+ *     crew cells=20000 rare=0
  *
  * In each step a field is shifted by an amount that changes, so that each thread reads what others have just written.
  * Every other step has a region for each construct, and the rest have one region for all. Each prints its number.
+ * With `rare`, each step also has tasks, sections, a lock, a nested region, `copyin` and `lastprivate`.
  */
 #include "client.h"
 #include <omp.h>
@@ -62,6 +63,47 @@ static void check(long step) {
     tick(&me);
 }
 
+static long inherited;
+#pragma omp threadprivate(inherited)
+
+static void use_rare_constructs(long step) {
+    static uint64_t links[CHUNKS], halves[2], inner, locked;
+    static omp_lock_t lock;
+    long last = -1, tasked = 0;
+    if (!step) omp_init_lock(&lock), omp_set_max_active_levels(2);
+    inherited = step;
+#pragma omp parallel copyin(inherited)
+    {
+        REQUIRE(&me, inherited == step, "openmp copyin gave %ld in step %ld", inherited, step);
+        omp_set_lock(&lock), locked++, omp_unset_lock(&lock);
+#pragma omp sections
+        {
+            halves[0]++;
+#pragma omp section
+            halves[1] += 2;
+        }
+        REQUIRE(&me, halves[0] == step + 1ul && halves[1] == 2 * halves[0], "openmp the sections of step %ld", step);
+#pragma omp single
+        {
+            for (int at = 1; at < CHUNKS; at++) {
+#pragma omp task depend(in : links[at - 1]) depend(out : links[at])
+                links[at] = links[at - 1] + step;
+            }
+#pragma omp taskloop reduction(+ : tasked)
+            for (int at = 0; at < CHUNKS; at++) tasked += at;
+        }
+#pragma omp for schedule(guided) lastprivate(last)
+        for (int at = 0; at < CHUNKS; at++) last = links[at];
+        if (omp_get_thread_num() == step % workers) {
+#pragma omp parallel num_threads(2) reduction(+ : inner)
+            inner += omp_get_thread_num() + 1;
+        }
+    }
+    REQUIRE(&me, last == (CHUNKS - 1) * step && tasked == CHUNKS * (CHUNKS - 1) / 2, "openmp the tasks of step %ld", step);
+    REQUIRE(&me, locked == (uint64_t)workers * (step + 1), "openmp %lu entries under a lock in step %ld", locked, step);
+    REQUIRE(&me, inner == 3 * (step + 1ul), "openmp the nested region of step %ld", step);
+}
+
 int main(int words, char **arguments) {
     static void (*const parts[])(long) = {shift, deal, count, check};
     long step = 0;
@@ -73,6 +115,7 @@ int main(int words, char **arguments) {
 #pragma omp parallel
     me = enrol(omp_get_thread_num());
     for (; !me.stopping; step++) {
+        if (atoi(setting("rare", "0"))) use_rare_constructs(step);
         int together = step & 1 ? 4 : 1;
         for (int first = 0; first < 4; first += together) {
 #pragma omp parallel

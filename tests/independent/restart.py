@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from functools import partial
 
-from clients import atlas, chains, chores, crew, halos, ledger, parcels, peak, regions, relay, rumours, sweeps
+from clients import atlas, chains, chores, crew, folios, halos, ledger, parcels, peak, regions, relay, rumours, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
@@ -52,6 +52,8 @@ LOADS = {
     "rumours-handover": {"client": rumours(ways="lmms", handover=1, mortal=0), "workers": 12, "per_node": 2},
     "rumours-crowded": {"client": rumours(ways="lms", mortal=0), "workers": 36, "per_node": 6, "own_cores": 2},
     "regions": {"client": regions(odds=4), "workers": 12, "per_node": 2},
+    "folios": {"client": folios(), "workers": 12, "per_node": 2},
+    "crew-rare": {"client": crew(rare=1, cells=2000), "workers": 12, "per_node": 2},
 }
 
 

@@ -2,7 +2,8 @@
 
 import itertools
 
-from clients import atlas, chains, chores, crew, flood, halos, parcels, peak, regions, relay, rumours, stills, sweeps, turns
+from clients import atlas, chains, chores, crew, flood, folios, halos, parcels, peak, regions, relay, rumours, stills
+from clients import sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -331,6 +332,7 @@ STORMS = {
     "regions-reduction": {"client": regions(always=1), **THREADED},
     "regions-reductions": {"client": regions(always=2, slab=20000), **THREADED},
     "regions-alone": {"client": regions(slab=1024), "threads": True, "workers": 6},
+    "crew-rare": {"client": crew(rare=1, cells=2000), **THREADED},
 }
 for number, (name, load) in enumerate(STORMS.items()):
     seed, ahead = 1000 + 3 * number, {**load, "options": (*AHEAD, *load.get("options", ()))}
@@ -339,3 +341,17 @@ for number, (name, load) in enumerate(STORMS.items()):
     FULL.append(Scenario(f"{name}-ahead-storm", seed + 1, **SQUALL, **ahead))
     FULL.append(Scenario(f"{name}-fatal", seed + 2, (CALM,) * 3, **ending, **load))
 FULL.append(Scenario("rumours-crowded-deaths", 1040, ("loss", "kill-worker", "cut", "kill"), client=rumours(), **CROWDED))
+FOLIOS = {  # the ways, and the job
+    "every-way": ("ulnwrmy", THREADED),
+    "stores": ("ulrmy", THREADED),
+    "writes": ("uwwrm", {**THREADED, "per_node": 3, "machines": 4}),
+    "sections": ("lnnr", {**THREADED, "workers": 6}),
+    "apart": ("ulnwrmy", {"threads": True, "workers": 6}),
+}
+for number, (name, (ways, job)) in enumerate(FOLIOS.items()):
+    seed, name = 1100 + 5 * number, f"folios-{name}"
+    for turn, (mode, options) in enumerate({"continue": (), "stop": (), "ahead": AHEAD}.items()):
+        storm = {**SQUALL, "on_failure": "stop" if turn else "continue", "options": options}
+        FULL.append(Scenario(f"{name}-{mode}-storm", seed + turn, **storm, client=folios(ways=ways), **job))
+    faults = (CALM, "kill-worker", DROPS[number], "hiccup", DROPS[number + 4], "kill")
+    FULL.append(Scenario(f"{name}-deaths", seed + 3, faults, client=folios(ways=ways, rounds=0), dither_s=1, **job))

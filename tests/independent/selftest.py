@@ -12,7 +12,8 @@ import onset
 import relapse
 import restart
 import scenes
-from clients import crew, flood, judge_chores, judge_complaints, judge_digest, judge_flood, judge_history, ledger, stills
+from clients import crew, flood, folios, judge_chores, judge_complaints, judge_digest, judge_flood, judge_history
+from clients import ledger, stills
 from command import require
 from digest import Machine, Verdict
 from history import History, load, parse
@@ -221,6 +222,19 @@ def wrong_regions(build, folder):
         require(wanted in said if wanted else not said, f"{program}: the checker said: {said}")
 
 
+def wrong_folios(build, folder):
+    """It passes on libc alone. It fails for a write that is not made, and for a file that lacks the last word."""
+    for program, seconds, wanted in ("folios_threads", 1, None), ("folios_boastful", 60, "promise mappings byte"):
+        records = folder / program
+        records.mkdir()
+        command = [build / program, f"folder={records}", f"seconds={seconds}"]
+        subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
+        said = objection(folios().judge, records)
+        require(wanted in said if wanted else not said, f"{program}: the checker said: {said}")
+    (folder / "folios_threads" / "folio").write_bytes(bytes(100))
+    require("last stores" in objection(folios().judge, folder / "folios_threads"), "the last word was not missed")
+
+
 def ignored_handover(build, folder):
     """Under `release` a hand-over makes no section serial, and that is noticed."""
     program = [build / "rumours_threads", f"folder={folder}", "threads=6", "mortal=0", "ways=m", "handover=1"]
@@ -426,5 +440,6 @@ def checks(build, full):
     short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
     long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, ignored_handover, too_many_losses)
+    long += (wrong_folios,)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
