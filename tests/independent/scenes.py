@@ -127,12 +127,15 @@ def play(build, scene, style, options, rule, folder):
     with (folder / "log").open("w") as log:
         job = subprocess.Popen(command, cwd=folder, stdin=subprocess.DEVNULL, stdout=log, stderr=log)
 
+    goes_on = folder / "goes-on"  # A long scene leaves this now and then, since slowness is no hang.
+
     def over():
         injure(folder, name, nodes)
         return job.poll() is not None or (folder / "failed").exists()
 
     try:
-        wait_until("the scene ends", over)
+        while wait_until("the scene ends", lambda: over() or goes_on.exists()) and not over():
+            goes_on.unlink()
     finally:
         if job.poll() is None:
             crash(family(job.pid))

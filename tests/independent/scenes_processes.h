@@ -133,6 +133,7 @@ SCENE(mapping_is_synced_beside_a_neighbour) {
     for (int turn = 1; turn <= 5000; turn++) {
         UNDER(role, ((uint8_t *)s->pointer)[role] = turn);
         EXPECT(msync(s->pointer, PAGE, MS_SYNC), 0), expect_file("mapped", role, turn);
+        if (turn % 500 == 0) tell("goes-on");
     }
 }
 
