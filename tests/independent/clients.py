@@ -138,6 +138,10 @@ def folios(**settings):
     return Client("folios", partial(named_arguments, settings), judge_folios, aimed=0)
 
 
+def gates(**settings):
+    return Client("gates", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
 def crew(**settings):
     return Client("crew", partial(named_arguments, settings), judge_complaints, aimed=0)
 

@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from functools import partial
 
-from clients import atlas, chains, chores, crew, folios, halos, ledger, parcels, peak, regions, relay, rumours, sweeps
+from clients import atlas, chains, chores, crew, folios, gates, halos, ledger, parcels, peak, regions, relay, rumours, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
@@ -54,6 +54,7 @@ LOADS = {
     "regions": {"client": regions(odds=4), "workers": 12, "per_node": 2},
     "folios": {"client": folios(), "workers": 12, "per_node": 2},
     "crew-rare": {"client": crew(rare=1, cells=2000), "workers": 12, "per_node": 2},
+    "gates": {"client": gates(style="bba"), "workers": 12, "per_node": 2},
 }
 
 

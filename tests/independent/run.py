@@ -75,6 +75,8 @@ def compile_clients(build, only=None):
         "chores_no_atomics": ["chores.c", "-DTHREADS", "-include", "no_atomics.h"],
         "folios_threads": ["folios.c", "-DTHREADS"],
         "folios_boastful": ["folios.c", "-DTHREADS", "-DBOASTFUL=1"],
+        "gates_threads": ["gates.c", "-DTHREADS"],
+        "gates_boastful": ["gates.c", "-DTHREADS", "-DBOASTFUL=1"],
         "crew_threads": ["crew.c", "-DTHREADS", "-fopenmp"],
         "crew_no_barriers": ["crew.c", "no_barriers.c", "-DTHREADS", "-fopenmp"],
         "scenes_ranks": ["scenes.c", *ranks],

@@ -2,8 +2,8 @@
 
 import itertools
 
-from clients import atlas, chains, chores, crew, flood, folios, halos, parcels, peak, regions, relay, rumours, stills
-from clients import sweeps, turns
+from clients import atlas, chains, chores, crew, flood, folios, gates, halos, parcels, peak, regions, relay, rumours
+from clients import stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -333,6 +333,10 @@ STORMS = {
     "regions-reductions": {"client": regions(always=2, slab=20000), **THREADED},
     "regions-alone": {"client": regions(slab=1024), "threads": True, "workers": 6},
     "crew-rare": {"client": crew(rare=1, cells=2000), **THREADED},
+    "gates-plain": {"client": gates(sums=0, words=4096), "threads": True, "workers": 24, "per_node": 4},
+    "gates-sums": {"client": gates(), "threads": True, "workers": 24, "per_node": 4},
+    "gates-styles": {"client": gates(style="bact"), **THREADED},
+    "gates-teams": {"client": gates(style="bbac", team=4, words=100), "threads": True, "workers": 24, "per_node": 3},
 }
 for number, (name, load) in enumerate(STORMS.items()):
     seed, ahead = 1000 + 3 * number, {**load, "options": (*AHEAD, *load.get("options", ()))}
@@ -355,3 +359,4 @@ for number, (name, (ways, job)) in enumerate(FOLIOS.items()):
         FULL.append(Scenario(f"{name}-{mode}-storm", seed + turn, **storm, client=folios(ways=ways), **job))
     faults = (CALM, "kill-worker", DROPS[number], "hiccup", DROPS[number + 4], "kill")
     FULL.append(Scenario(f"{name}-deaths", seed + 3, faults, client=folios(ways=ways, rounds=0), dither_s=1, **job))
+FULL.append(Scenario("gates-continue-storm", 1130, **STORM, client=gates(style="bact"), **THREADED))

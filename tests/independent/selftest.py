@@ -235,6 +235,22 @@ def wrong_folios(build, folder):
     require("last stores" in objection(folios().judge, folder / "folios_threads"), "the last word was not missed")
 
 
+def wrong_gates(build, folder):
+    """It passes on libc alone. It fails for a write that is not made, and where its mutex does not publish."""
+    trials = [
+        ("gates_threads", (), ["seconds=1", "style=bact"], None),
+        ("gates_boastful", (), ["seconds=60"], "promise publication word"),
+        ("gates_threads", (LOCKCLOCK, "run", "--consistency", "entry", "--"), ["seconds=60"], "promise publication"),
+    ]
+    for number, (program, launcher, settings, wanted) in enumerate(trials):
+        records = folder / str(number)
+        records.mkdir()
+        command = [*launcher, build / program, f"folder={records}", *settings]
+        subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
+        said = objection(judge_complaints, records)
+        require(wanted in said if wanted else not said, f"{program}: the checker said: {said}")
+
+
 def ignored_handover(build, folder):
     """Under `release` a hand-over makes no section serial, and that is noticed."""
     program = [build / "rumours_threads", f"folder={folder}", "threads=6", "mortal=0", "ways=m", "handover=1"]
@@ -440,6 +456,6 @@ def checks(build, full):
     short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
     long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, ignored_handover, too_many_losses)
-    long += (wrong_folios,)
+    long += (wrong_folios, wrong_gates)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
