@@ -74,6 +74,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Reading a box of an array](114-boxes.md)
 - [A model too large for its first machine](117-spilling.md)
 - [Rows that are dealt round a team](118-interleaved-rows.md)
+- [The same wave in other shapes](183-other-shapes.md)
 
 ## Failures and the network
 

@@ -67,7 +67,7 @@ impl PageUser {
         let trail = may_interleave.then(|| self.trail(worker, fault.page.block(), cx)).flatten();
         let window = match (trail, cx.job.cache) {
             (Some(_), _) => Some(1),
-            (None, None) if !stream.is_long() => self.bring_next_rows(worker, fault, stream, cx),
+            (None, None) => self.bring_next_rows(worker, fault, stream, cx),
             _ => None,
         };
         let stream = window.map_or(stream, |pages| stream.with_window(pages));

@@ -48,11 +48,6 @@ impl Stream {
         self.length == 0
     }
 
-    /// Whether it is too long for a row of a [box](super::strides).
-    pub fn is_long(self) -> bool {
-        self.length > BLOCK_PAGES
-    }
-
     pub fn is_short(self) -> bool {
         self.length < BLOCK_PAGES / 2
     }
