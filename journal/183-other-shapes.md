@@ -26,7 +26,7 @@ and 44 in the second. The builds before had link-time optimisation, and those af
 ## A lock before the barrier hid every rewrite
 
 Under `continue` a page must be rewritten barrier after barrier before its node may keep it. Rewrites were counted where a barrier published them. But a worker that has
-written much publishes before it takes a lock, so the barrier found nothing, and the whole wavefield went to two machines in every step: 15.3 GiB in all, where it is now 4.0.
+written much publishes before it takes a lock, so the barrier found nothing, and the whole wavefield went to two machines in every step: 15.5 GiB in all, where it is now 4.7.
 
 Such a publication now counts for the barrier that follows. That one has yet to come, so the claim waits for a fourth rewrite. The memory model and the oracle are as they were.
 
