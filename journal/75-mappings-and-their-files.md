@@ -47,13 +47,14 @@ are listed in shared memory, and others pass over them. Their thread saves and p
 
 Those tests had looked at the file with `pread`, which first writes back, and so mended what it was to find. The new one looks through a mapping of the kernel's own.
 
-## Still open
+## A mapping that its file's writer had not heard of
 
-A write looks for mappings of its file in the list as its thread last saw it, since taking the list's lock would cost every write of every program a section. So it misses
-a mapping that is newer than that. Six threads each wrote one byte of a file and then mapped it for reading, 20 ms apart. After a barrier the earlier mappings lacked the later bytes.
+A write looks for mappings of its file in the list as its thread last saw it, since taking the list's lock would cost every write of every program a section. So it missed
+a mapping that was newer than that, and the mapping lacked those bytes for good. Every test had mapped its files before it started the writers, or had each writer map them too.
 
-A cure would have each thread enrol at its first write to any file, and `mmap` tell those threads by errand and then read the file again. It must also cover
-writes through other threads' descriptors and streams, and would make `mmap` wait for every writer. It is not built.
+Now a thread enrols under that lock at its first write to any file. A shared `mmap` strikes all such threads off by errand, and then compares the mapping with its file.
+A thread that finds itself struck off after a write enrols again, and sees the mapping. The reproducer failed in 23 of 24 runs before, and in none of 24 after. The price is a section
+for each thread that writes files, a second `fstat` for each write, and a second reading of a file that is mapped once any thread has written one.
 
 ## Why the tests missed it
 

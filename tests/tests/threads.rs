@@ -241,6 +241,14 @@ fn a_write_back_does_not_undo_a_pwrite_over_an_earlier_store() {
 }
 
 #[test]
+fn a_mapping_shows_what_other_threads_wrote_to_its_file_before_they_heard_of_it() {
+    let program = Program::new("kept_in_file.c");
+    for options in ["", "--on-failure continue --workers-per-node 2"] {
+        program.run(options, "late").success();
+    }
+}
+
+#[test]
 fn threads_that_still_sync_do_not_undo_the_last_stores_before_exit() {
     let program = Program::new("kept_in_file.c");
     for _ in 0..5 {

@@ -10,7 +10,9 @@ enum { TURNS = 120, PAGE = 4096 };
 static pthread_mutex_t mutexes[TEAM], common = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t changed = PTHREAD_COND_INITIALIZER;
 static volatile unsigned char *mapping;
+static pthread_barrier_t barrier;
 static long turns_taken;
+static int mains_file;
 
 static int open_file(void) { return open("mapped.bin", O_RDWR | O_CREAT, 0600); }
 static volatile unsigned char *map(int access) { return mmap(NULL, PAGE, access, MAP_SHARED, open_file(), 0); }
@@ -71,6 +73,20 @@ static void *store_and_overwrite(void *number) {
     return NULL;
 }
 
+/* Nothing orders a thread's writes with the others' calls of `mmap`. Odd threads write through `main`'s descriptor. */
+static void *write_while_others_map(void *number) {
+    long me = (long)number;
+    int file = me % 2 ? mains_file : open("late.bin", O_WRONLY), reading = open("late.bin", O_RDONLY);
+    unsigned char *own = NULL, one = 1;
+    for (int at = me; at < PAGE; at += TEAM) {
+        if (!own && at > me * PAGE / TEAM) own = mmap(NULL, PAGE, PROT_READ, MAP_SHARED, reading, 0);
+        CHECK(pwrite(file, &one, 1, at) == 1);
+    }
+    pthread_barrier_wait(&barrier);
+    CHECK(!memchr(own, 0, PAGE));
+    return NULL;
+}
+
 static void *flush_for_ever(void *unused) {
     for (;;) write_back();
     return unused;
@@ -92,6 +108,10 @@ int main(int argc, char **argv) {
         team(hand_on);
     } else if (!strcmp(argv[1], "overwritten")) {
         team(store_and_overwrite);
+    } else if (!strcmp(argv[1], "late")) {
+        mains_file = open("late.bin", O_RDWR | O_CREAT | O_TRUNC, 0600);
+        CHECK(ftruncate(mains_file, PAGE) == 0 && pthread_barrier_init(&barrier, NULL, TEAM) == 0);
+        team(write_while_others_map);
     } else if (!strcmp(argv[1], "death")) {
         CHECK(pthread_join(start(sync_and_die, NULL), NULL) == EOWNERDEAD);
         mapping[0] = 2;

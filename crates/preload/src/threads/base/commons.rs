@@ -39,6 +39,7 @@ pub enum Place {
     Loading,
     Turn,
     UnsavedStores,
+    FileWriters,
 }
 
 impl Place {

@@ -212,7 +212,7 @@ impl Header {
     }
 
     /// Makes `part` show the bytes that have changed in the file. It stores no others, since threads may be using them.
-    /// The mapping must be writable, and locked.
+    /// The mapping must be locked.
     pub fn catch_up(&mut self, part: Range<usize>, file: BorrowedFd) -> Result<(), Errno> {
         for start in part.clone().step_by(PIECE_BYTES) {
             let piece = start..part.end.min(start + PIECE_BYTES);
@@ -220,10 +220,14 @@ impl Header {
             read_in(file, self.offset_of(start), &mut now)?;
             // SAFETY: both are the mapping's.
             let (twin, contents) =
-                unsafe { (bytes(self.twin_of(piece.clone()).expect("it is writable")), bytes(piece)) };
-            if now != twin {
-                (0..now.len()).filter(|&at| now[at] != twin[at]).for_each(|at| contents[at] = now[at]);
-                copy_changed(&now, twin);
+                unsafe { (self.twin_of(piece.clone()).map(|twin| bytes(twin)), bytes(piece)) };
+            match twin {
+                Some(twin) if now != twin => {
+                    (0..now.len()).filter(|&at| now[at] != twin[at]).for_each(|at| contents[at] = now[at]);
+                    copy_changed(&now, twin);
+                }
+                Some(_) => {}
+                None => copy_changed(&now, contents),
             }
         }
         Ok(())

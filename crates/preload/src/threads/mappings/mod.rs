@@ -10,12 +10,13 @@ mod identity;
 mod opened;
 pub mod transfers;
 pub mod unsaved;
+mod writers;
 
 pub use file::before_leaving;
 pub use identity::Identity;
 
 use super::trap::descriptors;
-use super::{commons, heap, in_program, is_alone, layout, stop};
+use super::{commons, heap, in_program, layout, stop};
 use file::Occasion;
 use header::{Header, Kind};
 use libc::{MAP_FAILED, c_int, c_void, off_t};
@@ -104,7 +105,6 @@ fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno
     let header = Header::make(length, kind)?;
     if let Some(source) = source {
         fill(header, source).inspect_err(|_| release(header))?;
-        publish_contents();
     }
     let start = header.range().start;
     // Another thread may have mapped the same part meanwhile.
@@ -117,9 +117,9 @@ fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno
 }
 
 /// The program did not write what a new mapping holds, so it cannot know that this needs passing on. Within a section
-/// it goes with the locks.
+/// that must stay whole it goes with the locks.
 fn publish_contents() {
-    if !is_alone() && !commons::is_in_programs_section() {
+    if commons::may_publish() {
         crate::synchronise(Call::Publish).expect("a publication is never refused");
     }
 }
@@ -127,12 +127,21 @@ fn publish_contents() {
 fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
     // SAFETY: the range is new.
     read_in(file, offset, unsafe { bytes(header.range()) })?;
-    if let Kind::SharedFile { .. } = header.kind {
-        header.tie_to(file, offset)?;
-        // Other threads can find the block in the list.
-        heap::before(&Call::Publish);
-        transfers::list(header)?;
+    if header.kind == Kind::PrivateFile {
+        publish_contents();
+        return Ok(());
     }
+    header.tie_to(file, offset)?;
+    // Other threads can find the block in the list.
+    heap::before(&Call::Publish);
+    publish_contents();
+    transfers::list(header)?;
+    if writers::strike_off_all() {
+        let within_file = header.showing(&(0..status(file)?.st_size as u64));
+        header.locked(|header| header.catch_up(within_file, file))?;
+    }
+    // Whoever is handed the mapping must find it listed, and up to date.
+    publish_contents();
     Ok(())
 }
 

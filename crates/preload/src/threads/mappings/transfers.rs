@@ -5,14 +5,14 @@ use super::file::Occasion;
 use super::header::Header;
 use super::identity::Identity;
 use super::opened::{Opened, Reopened};
-use super::{Source, status};
+use super::{Source, status, writers};
 use crate::threads::commons::{self, List, Place, Record};
 use crate::threads::stop;
 use crate::threads::trap::{SystemCall, descriptors, pointers};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
-use rustix::fs::{FileType, Mode, OFlags, tell};
+use rustix::fs::{FileType, Mode, OFlags, Stat, tell};
 use rustix::io::Errno;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
@@ -36,6 +36,11 @@ static MAPPED: Record<List<Mapped, MAX_MAPPINGS>> = unsafe { Record::at(Place::M
 pub fn list(header: &Header) -> Result<(), Errno> {
     let mapped = Mapped { file: header.file.identity, start: header.range().start, is_joinable: false };
     MAPPED.with(|list| list.push(mapped)).map(drop).ok_or(Errno::NOMEM)
+}
+
+/// Runs `work` where no mapping can be listed meanwhile. Afterwards a glance shows all that had been.
+pub fn with_list_locked<R>(work: impl FnOnce() -> R) -> R {
+    MAPPED.with(|_| work())
 }
 
 pub fn unlist(header: &Header) {
@@ -121,6 +126,13 @@ pub struct MappedFile {
     size: u64,
 }
 
+/// `None` unless the descriptor is of a regular file, and open in this process.
+fn regular(descriptor: c_int) -> Option<(BorrowedFd<'static>, Stat)> {
+    // SAFETY: a descriptor that is closed only makes the calls fail.
+    let file = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })?;
+    Some((file, status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?))
+}
+
 fn seems_mapped(inode: u64) -> bool {
     MAPPED.seems_to_have(|mapped| mapped.file.inode == inode).is_some()
 }
@@ -147,9 +159,7 @@ impl MappedFile {
 
     /// The same for a descriptor that is open in this process.
     pub fn here(descriptor: c_int) -> Option<Self> {
-        // SAFETY: a descriptor that is closed only makes the calls fail.
-        let file = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })?;
-        let status = status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
+        let (file, status) = regular(descriptor)?;
         seems_mapped(status.st_ino).then_some(())?;
         Some(Self { file, reopened: None, identity: Identity::of(file).ok()?, size: status.st_size as u64 })
     }
@@ -189,12 +199,25 @@ impl MappedFile {
     }
 }
 
+/// The file that a call writes to, if it is known to be mapped.
+pub struct Target(Option<MappedFile>);
+
 /// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
-/// If it will write to a mapped file, gives that for [`after`].
+/// If it will write to a file that is mapped, or may be by then, gives that for [`after`].
 ///
 /// # Safety
 /// The call's pointers must be good.
-pub unsafe fn before(call: SystemCall) -> Option<MappedFile> {
+pub unsafe fn before(call: SystemCall) -> Option<Target> {
+    let may_be_file = |descriptor| !descriptors::is_own(descriptor) || regular(descriptor).is_some();
+    let is_watched = target_of(call).is_some_and(|target| writers::may_enrol() && may_be_file(target));
+    is_watched.then(writers::enrol);
+    // SAFETY: the caller's promise.
+    let mapped = unsafe { write_back_for(call) };
+    (is_watched || mapped.is_some()).then_some(Target(mapped))
+}
+
+/// Gives the mapped file that the call writes to.
+unsafe fn write_back_for(call: SystemCall) -> Option<MappedFile> {
     use libc::*;
     let [first, second, third, fourth, ..] = call.arguments;
     let write_back_transferred = || {
@@ -237,7 +260,14 @@ fn is_positioned(call: SystemCall) -> bool {
     !streams.contains(&call.number) && call.arguments[3] as i64 >= 0
 }
 
-/// The descriptor that a call writes to, if the kernel itself finds the bytes.
+/// The descriptor that a call writes to.
+fn target_of(call: SystemCall) -> Option<c_int> {
+    use libc::*;
+    let writes = [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_ftruncate];
+    writes.contains(&call.number).then_some(call.arguments[0] as c_int).or_else(|| target_of_copy(call))
+}
+
+/// The same, if the kernel itself finds the bytes.
 fn target_of_copy(call: SystemCall) -> Option<c_int> {
     match call.number {
         libc::SYS_sendfile | libc::SYS_fallocate => Some(call.arguments[0] as c_int),
@@ -247,13 +277,13 @@ fn target_of_copy(call: SystemCall) -> Option<c_int> {
 }
 
 /// Has the mappings show what a call that gave `result` has written.
-pub fn after(call: SystemCall, mapped: MappedFile, result: usize) {
+pub fn after(call: SystemCall, Target(known): Target, result: usize) {
     let [first, second, _, fourth, ..] = call.arguments;
+    // Its size before the call is not known then.
+    let mapped_meanwhile = || Some(MappedFile { size: u64::MAX, ..MappedFile::of(target_of(call)?)? });
+    let Some(mapped) = known.or_else(|| writers::enrol().then(mapped_meanwhile)?) else { return };
     if target_of_copy(call).is_some() {
-        mapped.refresh(WHOLE_FILE, |header, part, file| match header.twin_of(0..0) {
-            Some(_) => header.locked(|header| header.catch_up(part, file)),
-            None => header.read_again(part, file),
-        });
+        mapped.refresh(WHOLE_FILE, |header, part, file| header.locked(|header| header.catch_up(part, file)));
     } else if call.number == libc::SYS_ftruncate {
         mapped.read_again(second as u64..mapped.size.max(second as u64));
     } else if is_positioned(call) {
