@@ -142,6 +142,10 @@ def gates(**settings):
     return Client("gates", partial(named_arguments, settings), judge_complaints, aimed=0)
 
 
+def drawers(**settings):
+    return Client("drawers", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
 def crew(**settings):
     return Client("crew", partial(named_arguments, settings), judge_complaints, aimed=0)
 

@@ -9,7 +9,8 @@ import time
 from collections import Counter
 from functools import partial
 
-from clients import atlas, chains, chores, crew, folios, gates, halos, ledger, parcels, peak, regions, relay, rumours, sweeps
+from clients import atlas, chains, chores, crew, drawers, folios, gates, halos, ledger, parcels, peak, regions, relay
+from clients import rumours, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
@@ -55,6 +56,7 @@ LOADS = {
     "folios": {"client": folios(), "workers": 12, "per_node": 2},
     "crew-rare": {"client": crew(rare=1, cells=2000), "workers": 12, "per_node": 2},
     "gates": {"client": gates(style="bba"), "workers": 12, "per_node": 2},
+    "drawers": {"client": drawers(), "workers": 12, "per_node": 2},
 }
 
 
@@ -193,4 +195,7 @@ def checks(build, full, isolated, explore):
         scenarios.append(Scenario(f"restart-terminated-{name}", seed, (), TERMINATIONS, **seldom))
         if name != "crew":
             scenarios.append(Scenario(f"restart-disks-{name}", seed + 1, (), ("empty", "old"), **job))
+    if full:
+        job = {**RESTARTING, **LOADS["drawers"]}
+        scenarios.append(Scenario("restart-disks-drawers", 650 + explore, (), ("empty", "old"), **job))
     return ((each.name, partial(run, each, build, isolated)) for each in scenarios)

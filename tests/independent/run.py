@@ -77,6 +77,8 @@ def compile_clients(build, only=None):
         "folios_boastful": ["folios.c", "-DTHREADS", "-DBOASTFUL=1"],
         "gates_threads": ["gates.c", "-DTHREADS"],
         "gates_boastful": ["gates.c", "-DTHREADS", "-DBOASTFUL=1"],
+        "drawers_threads": ["drawers.c", "-DTHREADS"],
+        "drawers_boastful": ["drawers.c", "-DTHREADS", "-DBOASTFUL=1"],
         "crew_threads": ["crew.c", "-DTHREADS", "-fopenmp"],
         "crew_no_barriers": ["crew.c", "no_barriers.c", "-DTHREADS", "-fopenmp"],
         "scenes_ranks": ["scenes.c", *ranks],

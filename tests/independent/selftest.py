@@ -235,9 +235,11 @@ def wrong_folios(build, folder):
     require("last stores" in objection(folios().judge, folder / "folios_threads"), "the last word was not missed")
 
 
-def wrong_gates(build, folder):
-    """It passes on libc alone. It fails for a write that is not made, and where its mutex does not publish."""
+def wrong_gates_and_drawers(build, folder):
+    """They pass on libc alone. They fail for a change that is not made, and gates where its mutex does not publish."""
     trials = [
+        ("drawers_threads", (), ["seconds=1"], None),
+        ("drawers_boastful", (), ["seconds=60"], "promise files the mode"),
         ("gates_threads", (), ["seconds=1", "style=bact"], None),
         ("gates_boastful", (), ["seconds=60"], "promise publication word"),
         ("gates_threads", (LOCKCLOCK, "run", "--consistency", "entry", "--"), ["seconds=60"], "promise publication"),
@@ -456,6 +458,6 @@ def checks(build, full):
     short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
     long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, ignored_handover, too_many_losses)
-    long += (wrong_folios, wrong_gates)
+    long += (wrong_folios, wrong_gates_and_drawers)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
