@@ -137,6 +137,24 @@ SCENE(mapping_is_synced_beside_a_neighbour) {
     }
 }
 
+/* Nothing orders the write and the `mmap`, but a barrier follows both. */
+SCENE(mapping_shows_a_write_that_raced_with_it) {
+    if (role == 0) close(new_file("mapped", PAGE));
+    meet();
+    int file = open("mapped", O_RDWR);
+    for (uint8_t turn = 1; turn <= 60; turn++) {
+        int mapper = turn % ROLES;
+        usleep((turn * 7 + role * 13) % 5 * 2000);
+        if (role == mapper) s->pointer = mmap(NULL, PAGE, PROT_READ, MAP_SHARED, file, 0);
+        else EXPECT(pwrite(file, &turn, 1, role), 1);
+        meet();
+        for (int other = 0; other < ROLES; other++) EXPECT(other == mapper || ((uint8_t *)s->pointer)[other] == turn, 1);
+        meet();
+        if (role == mapper) EXPECT(munmap(s->pointer, PAGE), 0);
+        meet();
+    }
+}
+
 SCENE(dead_section_never_reaches_the_file) {
     map_a_file(role, 0);
     if (role == 1) UNDER(A, ((uint8_t *)s->pointer)[0] = 1);
