@@ -360,3 +360,7 @@ for number, (name, (ways, job)) in enumerate(FOLIOS.items()):
     faults = (CALM, "kill-worker", DROPS[number], "hiccup", DROPS[number + 4], "kill")
     FULL.append(Scenario(f"{name}-deaths", seed + 3, faults, client=folios(ways=ways, rounds=0), dither_s=1, **job))
 FULL.append(Scenario("gates-continue-storm", 1130, **STORM, client=gates(style="bact"), **THREADED))
+for number, (passes, drop) in enumerate(itertools.product((1, 5), DROPS[:3])):
+    load = {"client": stills(restless=1, pages=2600, run=1 + 20 * (number % 3), passes=passes), "workers": 6}
+    faults = (*(CALM,) * 6, "kill-worker", drop, *(CALM,) * 6, "kill")
+    FULL.append(Scenario(f"stills-passes-{passes}-{drop}", 1140 + number, faults, dither_s=1, **load))

@@ -1,11 +1,12 @@
 /* Ranks that store the values already there, barrier after barrier, and audit what must outlive them all the same.
  *
- *     stills pages=256 run=1 seldom=10 recall=0 trusting=0 restless=0
+ *     stills pages=256 run=1 seldom=10 recall=0 trusting=0 restless=0 passes=0
  *
  * Each rank has an array of `pages`, whose kinds come in runs of `run`. A page holds the words of one edition. Only
  * PRIVATE pages may die with their rank, and SAVED_LATE ones before their write is saved. With `recall`, others
  * read those too, so nobody may die. With `trusting`, the audit wrongly takes them to be safe.
- * With `restless`, they change at every step.
+ * With `restless`, they change at every step. With `passes`, a step stores its words in so many passes over
+ * the array, and takes a lock after each. That is still only one rewrite from barrier to barrier.
  *
  * After the audit the file "0.rash" is made, and the pages that may be lost are read: they must be right, or stop
  * the job. A resumed job audits the run before it. Progress is told through files, as in halos.c.
@@ -31,12 +32,13 @@ struct page {
 };
 
 static struct stage {
-    pthread_mutex_t locks[MOST];
+    pthread_mutex_t locks[MOST], toll;
+    long tolls;
     _Alignas(PAGE) uint8_t wishes[2][MOST];
 } *stage;
 
 static uint64_t *arrays;
-static int pages, run, seldom, recall, trusting, restless, present_run;
+static int pages, run, seldom, recall, trusting, restless, passes, present_run;
 
 static struct page page_of(int rank, int number) {
     int kind = mix(rank + 1, number / run) % (2 * PRIVATE);
@@ -77,22 +79,22 @@ static void expect_page(struct worker *me, struct page page, long from, long to)
     }
 }
 
-static void store(struct worker *me, struct page page, long step) {
+static void store(struct worker *me, struct page page, long step, int pass) {
     pthread_mutex_t *lock = &stage->locks[me->index];
     int locked = page.kind == LOCKED && changes(page, step);
     if (step == saving_step(page))
         acquire(me, lock), page.words[SAVED_WORD] = value(page, SAVED_WORD, step), release(me, lock);
     if (locked) acquire(me, lock);
-    for (int at = 0; at < WORDS; at++)
+    for (int at = pass; at < WORDS; at += passes ?: 1)
         if (at != SAVED_WORD || !saving_step(page)) page.words[at] = value(page, at, step);
     if (locked) release(me, lock);
 }
 
-static void rewrite(struct worker *me, long step) {
+static void rewrite(struct worker *me, long step, int pass) {
     for (int number = 0; number < pages; number++) {
         struct page page = page_of(me->index, number);
-        if (page.kind == RESTING || !draw(me, 16)) expect_page(me, page, step - 1, step - 1);
-        if (step == 1 || (page.kind == SELDOM ? step % seldom == 0 : page.kind != RESTING)) store(me, page, step);
+        if (!pass && (page.kind == RESTING || !draw(me, 16))) expect_page(me, page, step - 1, step - 1);
+        if (step == 1 || (page.kind == SELDOM ? step % seldom == 0 : page.kind != RESTING)) store(me, page, step, pass);
     }
 }
 
@@ -109,7 +111,9 @@ static int before(int rank) { return (rank + workers - 1) % workers; }
 /* Returns whether the ranks go on. */
 static int take_step(struct worker *me, int passed, long step) {
     uint8_t *wishes = stage->wishes[step & 1];
-    rewrite(me, step);
+    if (!passes) rewrite(me, step, 0);
+    for (int pass = 0; pass < passes; pass++)
+        rewrite(me, step, pass), acquire(me, &stage->toll), stage->tolls++, release(me, &stage->toll);
     if (tick(me)) wishes[me->index] = 1;
     record(me, "U\n");
     int died = meet(me, NULL, step);
@@ -156,7 +160,7 @@ int main(int count, char **arguments) {
     (void)count, configure(arguments);
     pages = atoi(setting("pages", "256")), run = atoi(setting("run", "1")), seldom = atoi(setting("seldom", "10"));
     recall = atoi(setting("recall", "0")), trusting = atoi(setting("trusting", "0"));
-    restless = atoi(setting("restless", "0"));
+    restless = atoi(setting("restless", "0")), passes = atoi(setting("passes", "0"));
     if (workers > MOST) return fputs("too many ranks\n", stderr), 2;
     stage = shared("stage", sizeof *stage, 0);
     struct worker me = enrol(lockclock_rank());
