@@ -43,13 +43,18 @@ impl PendingRequests {
 
 impl Context {
     /// Sends a request to its home, and remembers it until it is answered.
-    pub fn send_request(&mut self, worker: WorkerId, message: impl FnOnce(RequestId) -> Message) {
+    pub fn send_request(
+        &mut self,
+        worker: WorkerId,
+        message: impl FnOnce(RequestId) -> Message,
+    ) -> RequestId {
         self.pending.last.0 += 1;
         let id = self.pending.last;
         let message = message(id);
         self.send_to_primary(self.shard_of_request(&message), message.clone());
         self.pending.by_id.insert(id, PendingRequest { worker, message });
         *self.pending.counts.entry(worker).or_default() += 1;
+        id
     }
 
     pub fn resend_requests(&mut self) {
@@ -63,7 +68,7 @@ impl Context {
     fn shard_of_request(&self, message: &Message) -> ShardId {
         let of_lock = |&(lock, _): &(LockId, _)| self.view.shard_of_lock(lock);
         match message {
-            Message::Cond(cond, ..) => self.view.shard_of_cond(*cond),
+            Message::Cond(_, request) => self.view.shard_of_cond(request.cond),
             Message::WriteBack(_, locks) => {
                 locks.first().map(of_lock).expect("a write-back names some locks, all of one shard")
             }

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::types::call::{Answer, Outcome, Refusal};
-use crate::wire::{Message, ToCondHome};
+use crate::wire::{CondRequest, Message, ToCondHome};
 use crate::{CondId, WorkerId};
 use rustc_hash::FxHashMap;
 
@@ -55,15 +55,15 @@ impl CondWaiters {
         queued == Queued::Woken || alarmed
     }
 
-    pub fn enqueue(&mut self, worker: WorkerId, cond: CondId, cx: &mut Context) {
+    pub fn begin_wait(&mut self, worker: WorkerId, cond: CondId) {
         self.set(worker, Queued::Joining(cond));
-        cx.send_request(worker, |id| Message::Cond(cond, id, ToCondHome::Enqueue(worker)));
     }
 
     /// Takes a worker out of its queue, if it is still in it.
     pub fn dequeue(&self, worker: WorkerId, cx: &mut Context) {
         if let Queued::In(cond) | Queued::Joining(cond) = self.get(worker).queued {
-            cx.send_request(worker, |id| Message::Cond(cond, id, ToCondHome::Dequeue(worker)));
+            let request = CondRequest { cond, action: ToCondHome::Dequeue(worker), after: Vec::new() };
+            cx.send_request(worker, |id| Message::Cond(id, request));
         }
     }
 
@@ -80,10 +80,16 @@ impl CondWaiters {
         self.0.values_mut().for_each(|waiter| waiter.alarmed = true);
     }
 
-    /// The homes forget their queues in a new epoch, so all who were in one are woken.
+    /// The homes forget their queues in a new epoch, so all who were in one are woken. One that is joining may have let its
+    /// mutex go already, so a signal could now overtake it. It asks again all the same, and must then be taken out.
     pub fn enter(&mut self) {
-        for waiter in self.0.values_mut().filter(|waiter| matches!(waiter.queued, Queued::In(_))) {
-            waiter.queued = Queued::Woken;
+        for waiter in self.0.values_mut() {
+            planted::bug!(JoiningWaiterSleepsIntoNewEpoch if matches!(waiter.queued, Queued::Joining(_)) => continue);
+            match waiter.queued {
+                Queued::In(_) => waiter.queued = Queued::Woken,
+                Queued::Joining(_) => waiter.alarmed = true,
+                Queued::No | Queued::Woken => {}
+            }
         }
     }
 

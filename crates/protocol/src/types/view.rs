@@ -101,9 +101,9 @@ impl View {
         self.shard_of(lock.0.0 >> self.neighbourhood_bits)
     }
 
-    /// The shard that queues a condition variable's waiters.
+    /// The shard that queues a condition variable's waiters. It is that of a mutex beside it.
     pub fn shard_of_cond(&self, cond: CondId) -> ShardId {
-        self.shard_of(cond.0.0)
+        self.shard_of_lock(LockId(cond.0))
     }
 
     /// The shard that keeps a block's pages. Neighbouring blocks are dealt round the shards, since a barrier

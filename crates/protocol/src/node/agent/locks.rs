@@ -122,7 +122,8 @@ impl Agent {
     pub(super) fn may_commit(&mut self, worker: WorkerId, release: &mut Release, cx: &mut Context) -> bool {
         while self.pages.await_requests(worker, release.after) {
             if self.pages.are_safe(&release.opened, cx) {
-                return cx.pending.count(worker) == 0
+                let tied = self.locks.tied_to_release(worker, release.lock, !release.changes.is_empty());
+                return cx.pending.count(worker) == tied
                     && self.locks.await_shown_saved(worker, Some(release.lock), cx);
             }
             release.after =

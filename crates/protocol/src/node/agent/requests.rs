@@ -2,13 +2,13 @@
 
 use super::Agent;
 use super::client::{Publication, Release, Sequel, Task};
-use crate::WorkerId;
 use crate::context::{Context, Output};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
+use crate::wire::ToCondHome;
 use crate::wire::request::{Done, Request, Within, WriteBack};
-use crate::wire::{Message, ToCondHome};
+use crate::{CondId, WorkerId};
 use tracing::debug;
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
@@ -104,13 +104,12 @@ impl Agent {
                 );
             }
             Request::Enqueue(cond) => {
-                client.task = Task::PendingRequests;
-                self.condvars.enqueue(worker, cond, cx);
+                self.condvars.begin_wait(worker, cond);
+                self.tell_cond_home(worker, cond, ToCondHome::Enqueue(worker), cx);
             }
             Request::Sleep => client.task = Task::Sleep,
             Request::Signal { cond, all } => {
-                client.task = Task::PendingRequests;
-                cx.send_request(worker, |id| Message::Cond(cond, id, ToCondHome::Signal { all }));
+                self.tell_cond_home(worker, cond, ToCondHome::Signal { all }, cx)
             }
             Request::Publish { write_back, within } => {
                 let (occasion, sequel) = (Occasion::Other, Sequel::Answer);
@@ -157,6 +156,15 @@ impl Agent {
             Request::Mail(..) => unreachable!("the engine gives it to the post"),
             Request::Cancel => self.cancel(worker, cx),
             Request::HeldBack { outer, inner } => self.warnings.handle_held_back(outer, inner, cx),
+        }
+    }
+
+    fn tell_cond_home(&mut self, worker: WorkerId, cond: CondId, action: ToCondHome, cx: &mut Context) {
+        if self.locks.tell_cond_home(worker, cond, action, cx) {
+            let pages = self.pages.take_back(worker, false, cx);
+            self.reply(worker, Ok(Answer::Done), pages, cx);
+        } else {
+            self.client(worker).task = Task::PendingRequests;
         }
     }
 
