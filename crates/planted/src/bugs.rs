@@ -40,6 +40,8 @@ pub enum Bug {
     TiedThoughUnlocksRunAhead,
     /// A new epoch does not wake a waiter whose enqueue is unanswered.
     JoiningWaiterSleepsIntoNewEpoch,
+    /// A release on other pages makes a worker forget that a publishing mutex has handed it data.
+    HandoverEndsUnwritten,
     /// A node's witness may be on its own machine, or on one that shares no shard with it.
     AnyWitnessWillDo,
     /// A release goes to the witness, though an earlier one of its lock is neither there nor saved.

@@ -68,10 +68,14 @@ impl Sections {
         nested
     }
 
-    /// The publishing mutexes that it has used and let go, and so may have handed it data that `lock` now guards.
-    pub fn handovers_before(&self, lock: LockId) -> impl Iterator<Item = LockId> {
-        let mutexes = (!self.used_publishing.contains(&lock)).then_some(&self.used_publishing);
-        mutexes.into_iter().flatten().copied().filter(|&other| !self.holds(other))
+    /// Gives the publishing mutexes that it has used and let go, and so may have handed it data that `lock` now guards.
+    pub fn take_handovers(&mut self, lock: LockId, lies_beneath: impl Fn(LockId) -> bool) -> Vec<LockId> {
+        if self.used_publishing.contains(&lock) {
+            return Vec::new();
+        }
+        let is_free = |mutex: &LockId| self.held.iter().all(|held| held.lock != *mutex);
+        planted::bug!(HandoverEndsUnwritten => return self.used_publishing.extract_if(.., is_free).filter(|&it| lies_beneath(it)).collect());
+        self.used_publishing.extract_if(.., |mutex| is_free(mutex) && lies_beneath(*mutex)).collect()
     }
 
     /// Gives the locks that a publication must write back. A publishing mutex that is being unlocked carries its

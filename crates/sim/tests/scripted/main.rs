@@ -1,6 +1,7 @@
 //! Worlds driven by hand: stories of failures, and golden traces of the common paths.
 
 mod ahead;
+mod conditions;
 mod deferred;
 mod delegations;
 mod detours;

@@ -12,6 +12,7 @@ macro_rules! catches {
 }
 
 use crate::ahead::*;
+use crate::conditions::*;
 use crate::deferred::*;
 use crate::keepers::*;
 use crate::loans::*;
@@ -44,6 +45,14 @@ catches! {
     silent_neighbour: NeighboursBarrierNotPassedOn by a_neighbour_that_is_at_its_locks_passes_on_what_a_seat_has_published,
     kept_pages: HeardPagesKept by a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round,
     unnamed_pages: ShownPagesNotNamed by a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round,
+    early_signal: CondRequestOvertakesRelease by a_signal_does_not_overtake_the_wait_before_it,
+    early_wait: CondRequestOvertakesRelease by a_wait_does_not_overtake_the_signal_before_it,
+    unclocked_wait: TiedReleaseTakesNoClock by a_signal_after_the_unlock_does_not_overtake_the_wait_before_it,
+    unclocked_signal: TiedReleaseTakesNoClock by a_wait_does_not_overtake_the_signal_before_it,
+    tie_ahead: TiedThoughUnlocksRunAhead by a_signal_after_the_unlock_does_not_overtake_the_wait_before_it,
+    unsorted_requests: CondRequestsServedAsTheyCame by requests_that_wait_for_one_release_are_served_in_the_order_of_their_sections,
+    unheard_wait: JoiningWaiterSleepsIntoNewEpoch by a_wait_that_its_home_never_heard_of_ends_with_the_epoch,
+    forgotten_handover: HandoverEndsUnwritten by what_a_mutex_has_handed_over_is_written_back_for_the_lock_that_takes_it_on,
     near_witness: AnyWitnessWillDo by a_witness_is_on_another_machine,
     witnessed_gap: WitnessedOverAGap by a_witness_does_not_answer_for_an_earlier_release_that_it_lacks,
     forgetful_witness: WitnessSubmitsOnce by a_witness_submits_again_until_the_job_has_settled,

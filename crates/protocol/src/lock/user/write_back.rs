@@ -21,6 +21,7 @@ impl LockUser {
     ///
     /// Data may change from one lock to another by way of a publishing mutex, whose own bytes are not written back
     /// when it is unlocked. A diff names only the bytes that differ from those, so the next holder needs them in the page.
+    /// Once is enough until the worker takes that mutex again, since each of its releases waits for this.
     pub fn write_back_handovers(
         &mut self,
         worker: WorkerId,
@@ -28,8 +29,7 @@ impl LockUser {
         lies_beneath: impl Fn(LockId) -> bool,
         cx: &mut Context,
     ) {
-        let mutexes = self.sections(worker).handovers_before(lock);
-        let mutexes: Vec<LockId> = mutexes.filter(|&mutex| lies_beneath(mutex)).collect();
+        let mutexes = self.sections(worker).take_handovers(lock, lies_beneath);
         self.write_back(worker, mutexes, cx);
     }
 

@@ -9,7 +9,8 @@ use crate::types::call::{Answer, Refusal};
 use crate::wire::request::{Done, Reply};
 use crate::wire::{ReleaseBatch, ToLockUser};
 use crate::{LockId, NodeId, WorkerId};
-use lockclock_memory::Clock;
+use lockclock_memory::{Clock, Page};
+use smallvec::SmallVec;
 use std::sync::Arc;
 
 /// Merges a lock's bytes into the node's pages as they appear.
@@ -72,6 +73,12 @@ impl Agent {
         };
         predicted.iter().for_each(|&page| self.pages.prefetch(page, cx));
         if wait {
+            // What the release would wait for, with the lock held, is begun while the token is on its way.
+            let predicted: SmallVec<[Page; 2]> = predicted.into();
+            if !cx.job.consistency.always_publishes() && !self.locks.is_publishing(lock) {
+                let lies_beneath = |other| predicted.iter().any(|&page| self.pages.has_bytes_of(page, other));
+                self.locks.write_back_handovers(worker, lock, lies_beneath, cx);
+            }
             self.locks.ask_ahead(worker, lock, cx);
         }
         self.client(worker).task = Task::Acquire(lock);
