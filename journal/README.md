@@ -52,6 +52,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Biased locks](112-biased-locks.md)
 - [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md)
 - [A witness, for tokens that stay](119-witnesses.md)
+- [Barriers made by hand](182-barriers-made-by-hand.md)
 
 ## Barriers and stencils
 

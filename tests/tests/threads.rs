@@ -141,6 +141,11 @@ fn reused_blocks_hold_only_their_new_values() {
 }
 
 #[test]
+fn a_barrier_made_by_hand_has_no_wake_up_too_few_or_too_many() {
+    Program::new("exact_wakes.c").compare_under(EVERY_CONSISTENCY, "");
+}
+
+#[test]
 fn mutexes_spin_locks_and_semaphores_exclude() {
     Program::new("locks.c").compare_under(EVERY_CONSISTENCY, "");
 }

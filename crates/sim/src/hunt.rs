@@ -55,12 +55,16 @@ const NEED_TEAMS: [Bug; 11] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 16] = [
+const LEFT_TO_STORIES: [Bug; 22] = [
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
+    Bug::CondRequestOvertakesRelease,
+    Bug::CondRequestsServedAsTheyCame,
     Bug::FlushMissesPostedReleases,
     Bug::GivenUpPagesForgotten,
+    Bug::HandoverEndsUnwritten,
     Bug::InterludeEndsAsTwoMeetings,
+    Bug::JoiningWaiterSleepsIntoNewEpoch,
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,
@@ -69,6 +73,8 @@ const LEFT_TO_STORIES: [Bug; 16] = [
     Bug::SampledOnce,
     Bug::ClaimedBeforeItsBarrier,
     Bug::SealIgnored,
+    Bug::TiedReleaseTakesNoClock,
+    Bug::TiedThoughUnlocksRunAhead,
     Bug::VoidUpdateCountsAsKept,
     Bug::WitnessSubmitsOnce,
     Bug::WitnessedOverAGap,
