@@ -42,6 +42,8 @@ pub enum Bug {
     JoiningWaiterSleepsIntoNewEpoch,
     /// A release on other pages makes a worker forget that a publishing mutex has handed it data.
     HandoverEndsUnwritten,
+    /// A waiter's next barrier need not show what was saved between its wake-up and the return of its wait.
+    WaitHeardOnlyUntilWoken,
     /// A node's witness may be on its own machine, or on one that shares no shard with it.
     AnyWitnessWillDo,
     /// A release goes to the witness, though an earlier one of its lock is neither there nor saved.

@@ -76,6 +76,7 @@ const LEFT_TO_STORIES: [Bug; 22] = [
     Bug::TiedReleaseTakesNoClock,
     Bug::TiedThoughUnlocksRunAhead,
     Bug::VoidUpdateCountsAsKept,
+    Bug::WaitHeardOnlyUntilWoken,
     Bug::WitnessSubmitsOnce,
     Bug::WitnessedOverAGap,
 ];

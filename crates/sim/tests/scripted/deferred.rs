@@ -2,9 +2,9 @@
 
 use crate::story::{Story, read};
 use lockclock_memory::Address;
-use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::{CondId, LockId};
 use lockclock_sim::program::Patience;
 
 struct Scene {
@@ -205,4 +205,28 @@ fn a_write_back_leaves_a_page_with_the_node_that_wrote_it() {
 
     assert_eq!((story.reads(2, lock, x), story.total(|it| it.pages_fetched)), (5, fetched));
     assert_eq!(story.gets(8, x), 5);
+}
+
+#[test]
+pub fn a_team_sees_what_was_saved_while_a_woken_member_waited_for_its_mutex() {
+    let Scene { mut story, x, lock, flags: [(mutex, _), _] } = Scene::new(OnFailure::Stop);
+    let cond = CondId(mutex.0);
+    let waiter = story.blocks(2, async move |t| {
+        t.lock(mutex).await;
+        t.just(Call::Wait { cond, lock: mutex, publishes: false }).await;
+        t.unlock(mutex).await;
+    });
+    story.does(4, async move |t| {
+        t.lock(mutex).await;
+        t.just(Call::Signal { cond, all: false, publishes: false }).await;
+    });
+    story.settle();
+    for _ in 0..3 {
+        story.meet_with_round(&[6, 8]);
+    }
+    story.writes(7, lock, x, 5);
+    story.does(4, async move |t| t.unlock(mutex).await);
+    story.finishes(waiter);
+    story.meet(&[2, 3]);
+    assert_eq!(story.gets(3, x), 5);
 }

@@ -53,6 +53,7 @@ catches! {
     unsorted_requests: CondRequestsServedAsTheyCame by requests_that_wait_for_one_release_are_served_in_the_order_of_their_sections,
     unheard_wait: JoiningWaiterSleepsIntoNewEpoch by a_wait_that_its_home_never_heard_of_ends_with_the_epoch,
     forgotten_handover: HandoverEndsUnwritten by what_a_mutex_has_handed_over_is_written_back_for_the_lock_that_takes_it_on,
+    slow_waiter: WaitHeardOnlyUntilWoken by a_team_sees_what_was_saved_while_a_woken_member_waited_for_its_mutex,
     near_witness: AnyWitnessWillDo by a_witness_is_on_another_machine,
     witnessed_gap: WitnessedOverAGap by a_witness_does_not_answer_for_an_earlier_release_that_it_lacks,
     forgetful_witness: WitnessSubmitsOnce by a_witness_submits_again_until_the_job_has_settled,

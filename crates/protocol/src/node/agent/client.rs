@@ -113,6 +113,8 @@ pub(super) struct Client {
     pub spawns: Spawns,
     /// The barrier that it is arriving at must show it saved writes.
     pub needs_round: bool,
+    /// A wait of its on a condition variable has ended since its last release.
+    pub has_woken: bool,
     /// It will come straight back to that barrier.
     pub stays: bool,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.

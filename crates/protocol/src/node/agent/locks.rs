@@ -113,6 +113,11 @@ impl Agent {
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
         let Release { lock, changes, opened, keep, joined, after, .. } = &mut release;
+        // A wait returns only when it has its mutex again, which may be some rounds after it was woken.
+        planted::bug!(WaitHeardOnlyUntilWoken => self.client(worker).has_woken = false);
+        if std::mem::take(&mut self.client(worker).has_woken) {
+            self.locks.assume_all_heard(worker, cx);
+        }
         cx.counters.sections += u64::from(*joined) + u64::from(!*keep);
         if self.locks.held_by(worker).all(|held| held == *lock) {
             self.pages.keep_private_writes(changes, cx);

@@ -271,6 +271,7 @@ impl Agent {
             }
             Task::Dequeue if is_answered => {
                 self.locks.assume_all_heard(worker, cx);
+                self.client(worker).has_woken = true;
                 (self.condvars.end_wait(worker), Done::default())
             }
             Task::Wake(outcome) if self.meshes.unseal(worker) => {
