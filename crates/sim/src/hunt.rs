@@ -55,7 +55,7 @@ const NEED_TEAMS: [Bug; 11] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 22] = [
+const LEFT_TO_STORIES: [Bug; 23] = [
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
     Bug::CondRequestOvertakesRelease,
