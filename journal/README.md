@@ -123,6 +123,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Numbers that come round again](79-wrap-arounds.md)
 - [Two known traps, judged against the memory model](55-two-traps.md)
 - [Starting threads together](96-starting-threads-together.md)
+- [What a process keeps for its threads](184-what-a-process-keeps.md)
 
 ## OpenMP and atomics
 

@@ -66,6 +66,34 @@ fn regions_change_size_and_nest() {
 }
 
 #[test]
+fn a_team_follows_what_any_member_sets_for_the_whole_process() {
+    let program = Program::new("process_wide.cpp");
+    program.is_right();
+    program.compare("--on-failure restart", "").success();
+}
+
+#[test]
+fn fortrans_library_gives_every_thread_its_arguments_and_random_numbers() {
+    if installed(&["gfortran"]) {
+        Program::new("library.f90").compare("", "first second").success();
+    }
+}
+
+#[test]
+fn a_seek_in_a_standard_stream_works_or_stops_the_job() {
+    let program = Program::new("seeks.cpp");
+    let run = |launcher: &str, words: &str| {
+        program.sandbox.shell(&format!("seq 100 3000 > data; {launcher} ./seeks {words}")).finish()
+    };
+    let job = "./lockclock run --nodes 4 --";
+    assert_eq!(run(job, "input < data").success(), run("", "input < data").success());
+    assert!(run(job, "output > file").failure().contains("tried to seek in standard output"));
+    assert!(run(job, "unsynced < data").failure().contains("sync_with_stdio(false)"));
+    // These fail without lockclock too.
+    assert_eq!(run(job, "output | cat").success(), run("", "output | cat").success());
+}
+
+#[test]
 fn a_team_fills_the_nodes_in_order_and_an_inner_team_stays_on_one() {
     let mut program = Program::new("places.c");
     for (variables, nodes) in

@@ -309,9 +309,7 @@ fn a_pause_does_not_cut_a_write_to_a_pipe_short() {
 
 #[test]
 fn rewinding_standard_input_does_not_fail_in_silence() {
-    let sandbox = Sandbox::new();
-    let job = set_back(&sandbox, CHECKPOINTS, "echo line > data", "two_passes < data");
-    assert!(assert_as_native(&sandbox, job, 0).contains("tried to seek in standard input"));
+    is_stopped(CHECKPOINTS, "echo line > data", "two_passes < data", "tried to seek in standard input");
 }
 
 #[test]

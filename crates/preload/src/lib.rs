@@ -23,6 +23,7 @@ mod threads;
 #[cfg(not(target_arch = "x86_64"))]
 mod threads {
     pub fn before(_: &crate::Call) {}
+    pub fn after() {}
     pub fn is_still_private(_: usize) -> bool {
         false
     }
@@ -115,7 +116,9 @@ fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     threads::serial::aside(call, |call| {
         threads::solitude::elide(&call).unwrap_or_else(|| {
             threads::before(&call);
-            runtime::call_until(call, deadline)
+            let outcome = runtime::call_until(call, deadline);
+            threads::after();
+            outcome
         })
     })
 }

@@ -15,6 +15,8 @@ use std::os::fd::{AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 pub const THREADS_VARIABLE: &str = "LOCKCLOCK_THREADS";
 /// The number of the job's real machines.
 pub const MACHINES_VARIABLE: &str = "LOCKCLOCK_MACHINES";
+/// The digits of those of the job's standard input and output that are files, although a worker may have a pipe instead.
+pub const FILES_VARIABLE: &str = "LOCKCLOCK_STANDARD_FILES";
 /// The signal that has a threads program's worker flush its output and exit: the last of the real-time ones.
 pub const JOB_ENDED: c_int = 64;
 

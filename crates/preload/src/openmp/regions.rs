@@ -9,7 +9,7 @@ use super::team::Team;
 use super::thread_locals::{self};
 use super::{Body, Function, Task, pool, with_task};
 use crate::threads::base::context::MAIN;
-use crate::threads::{restart, solitude};
+use crate::threads::{restart, settings, solitude};
 use libc::c_void;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
@@ -69,6 +69,7 @@ impl Region {
             self.body.run();
             if stays && !restart::is_active() {
                 runtime::call(Call::Stay).expect("a promise is never refused");
+                return settings::putting_off(|| team.barrier());
             }
             team.barrier();
         });

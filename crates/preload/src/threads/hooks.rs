@@ -1,7 +1,7 @@
-//! What the other modules must do before the program synchronises.
+//! What the other modules must do when the program synchronises.
 
 use super::base::context::in_program;
-use super::{atomics, heap, mappings, output, streams};
+use super::{atomics, heap, mappings, output, settings, streams};
 use lockclock_protocol::call::Call;
 
 /// To be told of each call that the program's synchronisation makes, before it is made.
@@ -9,9 +9,15 @@ pub fn before(call: &Call) {
     if in_program() {
         atomics::kept::give_up_for(call);
         output::before(call);
+        settings::post_changes();
         heap::before(call);
         mappings::unsaved::before(call);
         streams::discard_all();
         atomics::spinning::note_progress();
     }
+}
+
+/// To be called once such a call has been answered.
+pub fn after() {
+    settings::follow();
 }

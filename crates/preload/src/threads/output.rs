@@ -8,7 +8,7 @@
 use super::base::context::{MAIN, is_alone, is_rank, me};
 use super::base::system_call::{Emulated, SystemCall, vectors};
 use super::remote::{self, Errand};
-use super::signals;
+use super::{iostreams, signals};
 use libc::{FILE, c_int, c_void};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -24,14 +24,8 @@ use std::sync::{Mutex, OnceLock};
 const MAX_LINE: usize = 1 << 20;
 /// A write of this much is never split by another's, so longer ones are cut between lines.
 const ATOMIC_BYTES: usize = 16 << 10;
-/// Where `std::cout` keeps its precision, its width and its flags.
-const COUT_FORMAT_OFFSET: usize = 16;
-
-type CoutFormat = [u32; 5];
-type Method = unsafe extern "C" fn(*mut c_void);
 
 unsafe extern "C" {
-    static mut stdin: *mut FILE;
     static mut stdout: *mut FILE;
     static mut stderr: *mut FILE;
     fn __fpending(stream: *mut FILE) -> usize;
@@ -48,8 +42,6 @@ struct Streams {
     inodes: [Option<u64>; 2],
     /// With `--tag-output` a thread writes to its own stream, whose lines bear its number.
     is_tagged: bool,
-    /// `std::cout` and its `flush`, in a C++ program.
-    cout: Option<(usize, Method)>,
 }
 
 struct Line {
@@ -84,65 +76,25 @@ fn with_lines<R>(work: impl FnOnce(&mut [Line; 2]) -> R) -> R {
     runtime::privately(|| work(&mut LINES.lock().expect("never poisoned")))
 }
 
-/// C++'s streams are set up by the executable's constructors, which run only in `main`; so it is done here.
 pub fn start() {
+    iostreams::start();
     let is_tagged = std::env::var_os("LOCKCLOCK_TAGGED").is_some();
-    // SAFETY: the names are those of C++'s library, where these are their types.
-    unsafe {
-        let find = |name: &std::ffi::CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
-        let method = |name| std::mem::transmute::<*mut c_void, Option<Method>>(find(name));
-        let cout = method(c"_ZNSt8ios_base4InitC1Ev").zip(method(c"_ZNSo5flushEv")).map(|(set_up, flush)| {
-            set_up(std::ptr::dangling_mut());
-            (find(c"_ZSt4cout").addr(), flush)
-        });
-        STREAMS.get_or_init(|| Streams {
-            files: [stdout.addr(), stderr.addr()],
-            inodes: inodes(),
-            is_tagged,
-            cout,
-        });
-    }
+    // SAFETY: the process has only this thread.
+    let files = unsafe { [stdout.addr(), stderr.addr()] };
+    STREAMS.get_or_init(|| Streams { files, inodes: inodes(), is_tagged });
 }
 
-/// What a thread inherits of its creator's output.
-#[derive(Serialize, Deserialize)]
-pub struct Settings {
-    cout_format: Option<CoutFormat>,
-    /// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.
-    sends_lines: bool,
-    /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
-    standard: [usize; 3],
+/// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.
+pub fn sends_lines() -> bool {
+    let stream = streams().files[0] as *mut FILE;
+    // SAFETY: the standard streams last as long as the process. An unbuffered one has a buffer of one byte.
+    unsafe { __flbf(stream) != 0 || __fbufsize(stream) == 1 }
 }
 
-fn cout_format() -> Option<*mut CoutFormat> {
-    streams().cout.map(|(cout, _)| (cout + COUT_FORMAT_OFFSET) as *mut CoutFormat)
-}
-
-impl Settings {
-    pub fn capture() -> Self {
-        // SAFETY: the stream is set up.
-        let cout_format = cout_format().map(|format| unsafe { format.read() });
-        // SAFETY: the standard streams last as long as the process. An unbuffered one has a buffer of one byte.
-        let sends_lines = unsafe { __flbf(stdout) != 0 || __fbufsize(stdout) == 1 };
-        // SAFETY: only this thread changes them.
-        let standard = unsafe { [stdin, stdout, stderr] }.map(<*mut FILE>::addr);
-        Self { cout_format, sends_lines, standard }
-    }
-
-    pub fn restore(&self) {
-        // SAFETY: both streams are set up, and have not been used.
-        unsafe {
-            cout_format().zip(self.cout_format).inspect(|(place, format)| place.write(*format));
-            if self.sends_lines {
-                libc::setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
-            }
-            for (variable, stream) in
-                [&raw mut stdin, &raw mut stdout, &raw mut stderr].into_iter().zip(self.standard)
-            {
-                crate::settle(variable, stream as _);
-            }
-        }
-    }
+/// Has it do so, before its first use.
+pub fn send_lines() {
+    // SAFETY: the standard streams last as long as the process.
+    unsafe { libc::setvbuf(streams().files[0] as _, std::ptr::null_mut(), libc::_IOLBF, 0) };
 }
 
 /// Sends on what must come before anything that another thread prints after `call`.
@@ -168,9 +120,9 @@ pub fn before(call: &Call) {
 
 /// Empties libc's and C++'s buffers for the two descriptors.
 pub fn flush_streams() {
+    iostreams::flush();
     // SAFETY: the standard streams last as long as the process.
     unsafe {
-        streams().cout.inspect(|&(cout, flush)| flush(cout as _));
         for file in streams().files.map(|file| file as *mut FILE) {
             if __fpending(file) > 0 {
                 libc::fflush(file);

@@ -41,7 +41,9 @@ impl Additive {
 }
 
 /// A generator of the job, and the numbers that this worker has taken from it.
-struct Sequence<T> {
+pub struct Sequence<T> {
+    /// Which of the [`SEEDINGS`] are its own.
+    index: usize,
     state: Record<T>,
     step: fn(&mut T) -> u64,
     taken: Solo<Taken>,
@@ -50,18 +52,34 @@ struct Sequence<T> {
 struct Taken {
     numbers: VecDeque<u64>,
     draws: usize,
+    /// How many seedings had come before they were taken.
+    seedings: u64,
 }
 
+impl Taken {
+    const fn after(seedings: u64) -> Self {
+        Self { numbers: VecDeque::new(), draws: 0, seedings }
+    }
+}
+
+/// How often each generator has been seeded. It is apart from their states, which change far more often.
+// SAFETY: zeroes are counts.
+static SEEDINGS: Record<[u64; 3]> = unsafe { Record::at(Place::Seedings) };
+
 impl<T> Sequence<T> {
-    const fn new(state: Record<T>, step: fn(&mut T) -> u64) -> Self {
-        Self { state, step, taken: Solo::new(Taken { numbers: VecDeque::new(), draws: 0 }) }
+    pub const fn new(index: usize, state: Record<T>, step: fn(&mut T) -> u64) -> Self {
+        Self { index, state, step, taken: Solo::new(Taken::after(0)) }
     }
 
-    fn draw(&self) -> u64 {
+    pub fn draw(&self) -> u64 {
         if is_alone() {
             return self.state.with(self.step);
         }
+        let seedings = SEEDINGS.glance_at(|counts| &counts[self.index]);
         self.taken.with(|taken| {
+            if taken.seedings != seedings {
+                *taken = Taken::after(seedings);
+            }
             taken.draws += 1;
             if taken.numbers.is_empty() {
                 let batch = (taken.draws / DRAWS_PER_GROWTH).pow(2).clamp(1, MAX_BATCH);
@@ -71,21 +89,21 @@ impl<T> Sequence<T> {
         })
     }
 
-    fn seed<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
-        self.taken.with(|taken| *taken = Taken { numbers: VecDeque::new(), draws: 0 });
+    pub fn seed<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
+        SEEDINGS.with(|counts| counts[self.index] += 1);
         self.state.with(change)
     }
 }
 
 // SAFETY: both are plain numbers, and the additive one is set up on first use.
-static ADDITIVE: Sequence<Additive> = Sequence::new(unsafe { Record::at(Place::Random) }, |state| {
+static ADDITIVE: Sequence<Additive> = Sequence::new(0, unsafe { Record::at(Place::Random) }, |state| {
     let mut result = 0;
     // SAFETY: both pointers are good.
     unsafe { random_r(state.ready(), &mut result) };
     result as u64
 });
 // SAFETY: as above.
-static CONGRUENTIAL: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::Rand48) }, |state| {
+static CONGRUENTIAL: Sequence<u64> = Sequence::new(1, unsafe { Record::at(Place::Rand48) }, |state| {
     *state = state.wrapping_mul(MULTIPLIER).wrapping_add(INCREMENT) % (1 << STATE_BITS);
     *state
 });

@@ -1,16 +1,17 @@
 //! What threads of one process have in common without saying so. A new worker is given its creator's.
+//! The part whose later changes it follows too is in [`super::settings`].
 
 use super::base::context::in_program;
-use super::base::program::{environ, program};
+use super::base::program::program;
 use super::base::signal_set::Signals;
-use super::{output, signals, stop};
+use super::settings::Settings;
+use super::{fortran, output, signals};
 use libc::{c_int, c_long, sigaction};
 use lockclock::{next, runtime};
 use serde::{Deserialize, Serialize};
 use std::arch::asm;
-use std::ffi::{CStr, CString};
 use std::mem::zeroed;
-use std::ptr::{null, null_mut};
+use std::ptr::null_mut;
 
 /// The signals that a program may use.
 const SIGNALS: std::ops::RangeInclusive<c_int> = 1..=64;
@@ -23,18 +24,15 @@ unsafe extern "C" {
 /// The state of a process, as its threads would share it.
 #[derive(Serialize, Deserialize)]
 pub struct Surroundings {
-    /// The address of the environment, which is in the shared heap.
-    environment: usize,
+    settings: Settings,
     /// `optind` and `optarg`.
     options: (c_int, usize),
-    folder: Option<CString>,
-    file_mask: libc::mode_t,
-    locale: CString,
     handlers: Vec<Handler>,
     mains_process: libc::pid_t,
-    /// Rounding, and whether tiny numbers are flushed to zero.
-    floating_point: u32,
-    output: output::Settings,
+    /// Rounding, traps, and whether tiny numbers are flushed to zero: for the vector unit, and for the x87.
+    floating_point: (u32, u16),
+    sends_lines: bool,
+    fortran: Option<fortran::Options>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,41 +45,30 @@ struct Handler {
 
 impl Surroundings {
     pub fn capture() -> Self {
-        let mut floating_point = 0;
-        // SAFETY: each only reads the process's state, but for `umask`, whose change is undone.
+        let (mut vector, mut x87) = (0, 0);
+        // SAFETY: each only reads the process's state.
         unsafe {
-            asm!("stmxcsr [{}]", in(reg) &raw mut floating_point, options(nostack));
-            let file_mask = libc::umask(0o077);
-            libc::umask(file_mask);
+            asm!("stmxcsr [{}]", "fnstcw [{}]", in(reg) &raw mut vector, in(reg) &raw mut x87, options(nostack));
             Self {
-                environment: environ.addr(),
+                settings: Settings::capture(),
                 options: (optind, optarg),
-                folder: rustix::process::getcwd(Vec::new()).ok(),
-                file_mask,
-                locale: CStr::from_ptr(libc::setlocale(libc::LC_ALL, null())).into(),
                 handlers: SIGNALS.filter_map(Handler::of).collect(),
                 mains_process: signals::mains_process(),
-                floating_point,
-                output: output::Settings::capture(),
+                floating_point: (vector, x87),
+                sends_lines: output::sends_lines(),
+                fortran: fortran::Options::capture(),
             }
         }
     }
 
     /// To be called by the program's thread.
     pub fn restore(&self) {
-        if let Some(folder) = &self.folder
-            && let Err(error) = rustix::process::chdir(folder)
-        {
-            stop(format_args!(
-                "cannot enter {folder:?} ({error}); every machine needs the working directory"
-            ));
-        }
+        self.settings.restore();
+        self.sends_lines.then(output::send_lines);
+        self.fortran.inspect(fortran::Options::restore);
         // SAFETY: the creator had all these in force, in the same program.
         unsafe {
-            environ = self.environment as _;
             (optind, optarg) = self.options;
-            libc::umask(self.file_mask);
-            libc::setlocale(libc::LC_ALL, self.locale.as_ptr());
             for &Handler { signal, function, flags, blocked } in &self.handlers {
                 let action = sigaction {
                     sa_sigaction: function,
@@ -91,10 +78,10 @@ impl Surroundings {
                 };
                 libc::sigaction(signal, &action, null_mut());
             }
-            asm!("ldmxcsr [{}]", in(reg) &self.floating_point, options(nostack));
+            let (vector, x87) = &self.floating_point;
+            asm!("ldmxcsr [{}]", "fnclex", "fldcw [{}]", in(reg) vector, in(reg) x87, options(nostack));
         }
         signals::set_mains_process(self.mains_process);
-        self.output.restore();
     }
 }
 

@@ -17,8 +17,9 @@ use local::{Local, Sink};
 use lockclock_node::control::{Notice, Order};
 use lockclock_protocol::Slot;
 use lockclock_protocol::job::Mode;
-use lockclock_sys::process::MACHINES_VARIABLE;
+use lockclock_sys::process::{FILES_VARIABLE, MACHINES_VARIABLE};
 use output::{Stream, Style};
+use rustix::fs::FileType;
 use std::env;
 use std::ffi::OsString;
 use std::io::{self, IsTerminal};
@@ -74,9 +75,17 @@ pub fn start(
 pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
     let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
     let terminal = io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into()));
+    let statuses = [rustix::fs::fstat(io::stdin()), rustix::fs::fstat(io::stdout())];
+    let are_files =
+        statuses.map(|status| status.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()));
+    let files: String =
+        ('0'..).zip(are_files).filter_map(|(digit, is_file)| is_file.then_some(digit)).collect();
     let own = || {
         env::vars_os()
-            .chain([(MACHINES_VARIABLE.into(), machines.to_string().into())])
+            .chain([
+                (MACHINES_VARIABLE.into(), machines.to_string().into()),
+                (FILES_VARIABLE.into(), files.into()),
+            ])
             .chain(terminal)
             .collect()
     };

@@ -40,6 +40,9 @@ pub enum Place {
     Turn,
     UnsavedStores,
     FileWriters,
+    Settings,
+    FortransRandom,
+    Seedings,
 }
 
 impl Place {
@@ -74,6 +77,12 @@ impl<T> Record<T> {
     {
         // SAFETY: the place is this record's.
         unsafe { (self.address().0 as *const T).read_volatile() }
+    }
+
+    /// One field of it, likewise.
+    pub fn glance_at<F: Copy>(&self, field: impl FnOnce(&T) -> &F) -> F {
+        // SAFETY: the place is this record's.
+        unsafe { std::ptr::read_volatile(field(&*(self.address().0 as *const T))) }
     }
 
     /// For a record that all its users guard with some other lock than its own.

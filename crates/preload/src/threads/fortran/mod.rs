@@ -7,10 +7,13 @@
 
 mod items;
 mod library;
+mod options;
 mod parameters;
+mod random;
 mod transfers;
 
 pub use library::{flush_units, is_running};
+pub use options::Options;
 
 use super::base::commons::{Place, Record};
 use super::base::context::{MAIN, in_program, me};

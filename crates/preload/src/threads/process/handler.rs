@@ -20,7 +20,7 @@ use crate::threads::restart::{files, is_active};
 use crate::threads::trap::opens::Opens;
 use crate::threads::trap::signature::Signature;
 use crate::threads::trap::{attachments, channels, descriptors, forward, pointers};
-use crate::threads::{mappings, serial, signals, stop, streams};
+use crate::threads::{mappings, serial, settings, signals, stop, streams};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
 use std::cell::Cell;
@@ -101,6 +101,7 @@ unsafe fn consider(call: SystemCall) -> Emulated {
             atomics::kept::give_up_quietly();
         }
         refuse_impossible(call);
+        settings::note_system_call(call.number);
         pointers::refuse_others(call, signature);
         if !only_allocates(call) {
             streams::send_held_back();
@@ -182,6 +183,10 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
         // SAFETY: as above.
         libc::SYS_futex => unsafe { atomics::futex::emulate(call) },
         libc::SYS_read if first == 0 => streams::read_input(second),
+        libc::SYS_lseek => {
+            streams::before_seek(first as c_int, second as i64, third as c_int);
+            None
+        }
         // SAFETY: as above.
         libc::SYS_kill | libc::SYS_rt_sigqueueinfo => unsafe {
             signals::send_to_program(call).or_else(|| children::signal(call))

@@ -7,7 +7,7 @@ use crate::threads::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::threads::base::image::{self, Constructor, Identity, Object};
 use crate::threads::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
 use crate::threads::base::{cores, layout};
-use crate::threads::{atomics, heap, libraries, output, plots, stack, stop};
+use crate::threads::{atomics, heap, libraries, output, plots, stack, stop, streams};
 use libc::{c_char, c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_sys::process::THREADS_VARIABLE;
@@ -56,6 +56,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     cores::undo_binding();
     size_pythons_teams();
     output::start();
+    streams::note_jobs_files();
     exit::start();
     children::start();
     runtime::on_trap(atomics::serve);

@@ -4,7 +4,7 @@
 use super::proxy::{self, is_foreign};
 use super::visit::{FlushAll, Open, Operation};
 use super::{AT_END, FAILED, fields, pages, standard_input};
-use crate::threads::base::context::{MAIN, in_program, is_deputy, me};
+use crate::threads::base::context::{in_program, is_deputy, me};
 use crate::threads::base::variadic::variadic;
 use crate::threads::trap::descriptors;
 use crate::threads::{remote, spawn_texts, stop};
@@ -127,9 +127,12 @@ pub unsafe fn read_foreign(stream: *mut FILE, buffer: *mut u8, count: usize) -> 
     if count > PIECE_BYTES { while_locked(stream, read_all) } else { read_all() }
 }
 
+pub(super) fn visit(stream: *mut FILE, operation: Operation) -> Result<i64, c_int> {
+    proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.visit(operation).result).1)
+}
+
 fn apply(stream: *mut FILE, operation: Operation) -> c_int {
-    let result = proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.visit(operation).result).1);
-    result.map_or_else(fail, |result| result as c_int)
+    visit(stream, operation).map_or_else(fail, |result| result as c_int)
 }
 
 fn flush(stream: *mut FILE) -> c_int {
@@ -169,13 +172,13 @@ on_stream! {
     fn [pclose] |stream| close(stream, Operation::ClosePipe), else |stream| pages::unlist(stream.addr());
 }
 
-/// `fflush(NULL)` reaches the streams that this thread is using, and `main`'s.
+/// `fflush(NULL)` reaches every thread's streams.
 fn flush_others(stream: *mut FILE) {
     if stream.is_null() && in_program() {
         let outputs = proxy::streams().into_iter().filter(|&stream| stream != standard_input());
         outputs.for_each(|stream| _ = flush(stream as _));
-        if me() != MAIN {
-            remote::try_ask(MAIN, &FlushAll);
+        for owner in descriptors::owners().into_iter().filter(|&owner| owner != me()) {
+            remote::try_ask(owner, &FlushAll);
         }
     }
 }

@@ -11,10 +11,12 @@ mod folders;
 mod functions;
 pub mod pages;
 mod proxy;
+mod seeks;
 mod visit;
 
 pub use functions::{opening, piping, read_foreign, reopening, while_locked};
 pub use proxy::{build_at, discard_all, is_foreign, read_input, send_held_back, start};
+pub use seeks::{before_seek, note_jobs_files};
 
 use libc::{FILE, c_int};
 

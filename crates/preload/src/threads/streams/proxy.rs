@@ -79,7 +79,13 @@ pub fn build_at(address: usize) -> bool {
 
 fn build(stream: usize) {
     let owner = if stream == standard_input() { MAIN } else { plots::tenant_at(stream) };
-    let lost = Description { flags: FAILED, descriptor: -2, orientation: -1, is_channel: false };
+    let lost = Description {
+        flags: FAILED,
+        descriptor: -2,
+        orientation: -1,
+        is_channel: false,
+        is_read_ahead_by_cin: false,
+    };
     let Some(real) = remote::ask(owner, &Describe(stream)).unwrap_or(Some(lost)) else {
         stop(format_args!("used a FILE at {stream:#x}, which has been closed"));
     };
@@ -87,6 +93,11 @@ fn build(stream: usize) {
         stop(format_args!(
             "used another thread's FILE that is of wide characters, or writes to a file that is mapped. That works \
              only in the thread that opened it"
+        ));
+    }
+    if real.is_read_ahead_by_cin {
+        stop(format_args!(
+            "used the standard input, which main's std::cin reads ahead after sync_with_stdio(false); leave that call out"
         ));
     }
     // SAFETY: the page is nobody's here, and libc makes a whole stream in it.

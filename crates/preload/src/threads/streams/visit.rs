@@ -1,6 +1,7 @@
 //! What a deputy does with one of its process's streams, for a thread that has a proxy of it.
 
 use super::*;
+use crate::threads::iostreams;
 use crate::threads::remote::{self, Errand};
 use crate::threads::trap::channels;
 use lockclock::interpose::fail;
@@ -60,6 +61,7 @@ pub struct Description {
     pub descriptor: c_int,
     pub orientation: c_int,
     pub is_channel: bool,
+    pub is_read_ahead_by_cin: bool,
 }
 
 /// `fdopen`.
@@ -99,7 +101,9 @@ impl Errand for Describe {
         // SAFETY: it is open, and these words are only read.
         let &mut Fields { flags, descriptor, orientation, .. } =
             exists(self.0).then(|| unsafe { fields(self.0) })?;
-        Some(Description { flags, descriptor, orientation, is_channel: channels::is_channel(descriptor) })
+        let is_read_ahead_by_cin = self.0 == standard_input() && iostreams::is_input_private();
+        let is_channel = channels::is_channel(descriptor);
+        Some(Description { flags, descriptor, orientation, is_channel, is_read_ahead_by_cin })
     }
 }
 

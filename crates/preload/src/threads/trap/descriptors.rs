@@ -33,6 +33,13 @@ enum Lease {
     Held(WorkerId),
 }
 
+#[repr(C)]
+struct Leases {
+    /// No number from here on has ever been leased.
+    end: usize,
+    numbers: [Lease; NUMBERS],
+}
+
 struct Leased {
     /// They are kept until the thread ends, so that opening again costs no message.
     numbers: BTreeSet<c_int>,
@@ -40,7 +47,7 @@ struct Leased {
 }
 
 // SAFETY: zeroes are numbers that are all free.
-static LEASES: Record<[Lease; NUMBERS]> = unsafe { Record::at(Place::Descriptors) };
+static LEASES: Record<Leases> = unsafe { Record::at(Place::Descriptors) };
 static LEASED: Mutex<Leased> = Mutex::new(Leased { numbers: BTreeSet::new(), has_thread_ended: false });
 static ALL_CLOSED: Condvar = Condvar::new();
 /// Others' leases, as this worker last saw them. One is out of date only if that worker's thread has ended.
@@ -77,7 +84,9 @@ pub fn owner_of(number: c_int) -> Option<WorkerId> {
     } else if let known @ Some(_) = OWNERS.with(|owners| owners.get(&number).copied()) {
         return known;
     }
-    let Lease::Held(owner) = LEASES.with(|leases| leases.get(number as usize).copied())? else { return None };
+    let Lease::Held(owner) = LEASES.with(|leases| leases.numbers.get(number as usize).copied())? else {
+        return None;
+    };
     if is_open(number) {
         stop(format_args!(
             "used descriptor {number}, which it inherited or was sent, and which cannot be told from that of {}; use \
@@ -113,16 +122,26 @@ fn lease(
     mut numbers: impl Iterator<Item = c_int>,
     will_do: impl Fn(c_int) -> bool,
 ) -> Option<c_int> {
-    LEASES.with(|leases| {
+    LEASES.with(|Leases { end, numbers: leases }| {
         let is_free = |&number: &c_int| leases.get(number as usize) == Some(&Lease::Free) && will_do(number);
-        numbers.find(is_free).inspect(|&number| leases[number as usize] = Lease::Held(owner))
+        let number = numbers.find(is_free)?;
+        leases[number as usize] = Lease::Held(owner);
+        *end = (number as usize + 1).max(*end);
+        Some(number)
     })
+}
+
+/// The workers that may have files open.
+pub fn owners() -> BTreeSet<WorkerId> {
+    let holder = |lease: &Lease| if let &Lease::Held(owner) = lease { Some(owner) } else { None };
+    LEASES.with(|leases| leases.numbers[..leases.end].iter().filter_map(holder).chain([MAIN]).collect())
 }
 
 /// Ends the leases that a worker has given up.
 pub fn release(numbers: &[c_int]) {
     if !numbers.is_empty() {
-        LEASES.with(|leases| numbers.iter().for_each(|&number| leases[number as usize] = Lease::Free));
+        LEASES
+            .with(|leases| numbers.iter().for_each(|&number| leases.numbers[number as usize] = Lease::Free));
     }
 }
 
