@@ -15,6 +15,7 @@ and with `--nodes 4 --workers-per-node 2`. These differed, all with status 0.
 | `fesetround` or `feenableexcept`, then `pthread_create` | Only the vector unit's state was inherited, so `fegetround` and `printf` differed | Both units' |
 | `rewind`, `fseek` or `ftell` of `stdin` in a thread | It moved the descriptor beneath `main`'s buffer, and wrong lines were read | It seeks in `main`'s stream |
 | `fflush(NULL)` | It missed other threads' streams | It asks every thread that holds a descriptor |
+| Threads `fwrite` binary traces to `stdout` at once | They were cut at bytes that looked like line ends, and mixed | Each call stays whole, once one has had a zero byte |
 | `rewind(stdout)`, to fill in a file's header | The header was appended | The job stops |
 | `rewind(stdin)` with `--on-failure restart` | A warning, and no more input | The job stops |
 | `std::cin` in a thread after `sync_with_stdio(false)` | It skipped what `main` had read ahead | The job stops |
@@ -34,12 +35,12 @@ The test of rewinding under `restart` asked for a warning. It now asks for a fai
 
 THREADS.md said that later changes are each thread's own. That was written for threads that a program creates when it needs them, and nearly always
 holds there. OpenMP then made threads that outlive the serial parts, and nobody read the sentence again. Every test set things up before its first region.
-The tests of Fortran were about units, since those had lost lines, and never asked what else the library keeps. The tests' standard output is never
+The tests of Fortran were about units, since those had lost lines, and never asked what else the library keeps. The tests' standard output was text, and was never
 sought in, and they sought only in streams from `fopen`, whose proxies have a function for it. A thread's `stdin` is libc's own stream, and has none.
 
 ## Still open
 
-- Lines of one `printf` or `fwrite` can be parted by another thread's, since a process's buffer empties in mid-call. That is silent.
+- Lines of one `printf` can be parted by another thread's, since a process's buffer empties in mid-call. That is silent.
 - Batches of random numbers are not given back, so threads that take turns get other numbers than natively. Giving them back would cost a lock at each barrier.
 - A signal handler that is installed after a thread has started is not that thread's, and `strtok` cannot be handed on. Both scenes crash the job.
 - `clock` and `getpid` speak of one process, and `ftell(stdout)` gives -1.

@@ -94,6 +94,18 @@ fn a_seek_in_a_standard_stream_works_or_stops_the_job() {
 }
 
 #[test]
+fn records_that_threads_write_to_standard_output_at_once_stay_whole() {
+    let program = Program::new("traces.c");
+    for options in ["", "--on-failure restart"] {
+        let job = format!("./lockclock run --nodes 4 {options} -- ./traces");
+        for script in [format!("{job} write > file"), format!("{job} reopen")] {
+            let script = format!("rm -f file; {script}; ./traces read < file");
+            assert_eq!(program.sandbox.shell(&script).finish().success(), "1200 whole traces\n");
+        }
+    }
+}
+
+#[test]
 fn a_team_fills_the_nodes_in_order_and_an_inner_team_stays_on_one() {
     let mut program = Program::new("places.c");
     for (variables, nodes) in

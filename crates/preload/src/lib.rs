@@ -24,6 +24,13 @@ mod threads;
 mod threads {
     pub fn before(_: &crate::Call) {}
     pub fn after() {}
+    pub fn keeping_whole<'a, R>(
+        _: *mut libc::FILE,
+        _: impl FnOnce() -> &'a [u8],
+        work: impl FnOnce() -> R,
+    ) -> R {
+        work()
+    }
     pub fn is_still_private(_: usize) -> bool {
         false
     }

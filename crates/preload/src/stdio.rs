@@ -1,6 +1,6 @@
 //! Streams. For large transfers libc hands the caller's buffer straight to the kernel, so these need staging.
 
-use crate::threads::streams;
+use crate::threads::{keeping_whole, streams};
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
 use lockclock::runtime::{is_shared, overlaps_shared};
@@ -84,7 +84,14 @@ macro_rules! transfers {
         unsafe extern "C" fn $name(buffer: *mut c_void, size: usize, count: usize, stream: *mut FILE) -> usize {
             let real = next!(fn $name(*mut c_void, usize, usize, *mut FILE) -> usize);
             // SAFETY: our caller has promised what libc's function asks.
-            unsafe { transfer(real, Use::$usage, buffer, size, count, stream) }
+            let work = || unsafe { transfer(real, Use::$usage, buffer, size, count, stream) };
+            match size.wrapping_mul(count) {
+                total @ 1.. if matches!(Use::$usage(0), Use::Reads(_)) => {
+                    // SAFETY: as above.
+                    keeping_whole(stream, || unsafe { std::slice::from_raw_parts(buffer.cast(), total) }, work)
+                }
+                _ => work(),
+            }
         }
 
         $(#[unsafe(no_mangle)]

@@ -3,9 +3,11 @@
 //! `main`'s process writes them for all threads. Each holds back its unfinished line, unless the program is
 //! about to let another thread go on from it: threads that take turns may well be printing one line together.
 //!
+//! Once a thread has written a zero byte with `fwrite`, its output is not text. It is then cut only between such calls.
+//!
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
-use super::base::context::{MAIN, is_alone, is_rank, me};
+use super::base::context::{MAIN, in_program, is_alone, is_rank, me};
 use super::base::system_call::{Emulated, SystemCall, vectors};
 use super::remote::{self, Errand};
 use super::{iostreams, signals};
@@ -57,6 +59,10 @@ static LINES: Mutex<[Line; 2]> =
     Mutex::new([const { Line { is_redirected: false, text: Vec::new(), is_recent: false } }; 2]);
 /// Whether some of what libc still has in its buffers may be on its way to `main`.
 static IS_SENDING: AtomicBool = AtomicBool::new(false);
+
+/// Whether this thread writes records to the standard output, and whether it is in the middle of one.
+static IS_BINARY: AtomicBool = AtomicBool::new(false);
+static IS_IN_RECORD: AtomicBool = AtomicBool::new(false);
 
 fn streams() -> &'static Streams {
     STREAMS.get().expect("they are found before the program runs")
@@ -131,6 +137,30 @@ pub fn flush_streams() {
     }
 }
 
+/// Runs an `fwrite`. libc empties its buffer whenever that is full, and another thread's record could come between.
+pub fn keeping_whole<'a, R>(
+    stream: *mut FILE,
+    bytes: impl FnOnce() -> &'a [u8],
+    work: impl FnOnce() -> R,
+) -> R {
+    let is_output = in_program() && !is_alone() && stream.addr() == streams().files[0];
+    if !(is_output && (IS_BINARY.load(Relaxed) || bytes().contains(&0))) {
+        return work();
+    }
+    IS_BINARY.store(true, Relaxed);
+    IS_IN_RECORD.store(true, Relaxed);
+    let result = work();
+    if with_lines(|lines| !lines[0].text.is_empty()) {
+        // SAFETY: the standard streams last as long as the process.
+        unsafe { libc::fflush(stream) };
+    }
+    IS_IN_RECORD.store(false, Relaxed);
+    if send(0, |line| line.text.len()).is_err() {
+        super::streams::note_failure(stream);
+    }
+    result
+}
+
 /// Sends on the unfinished lines.
 pub fn flush_own() {
     (0..2).for_each(|index| _ = send(index, |line| line.text.len()));
@@ -140,7 +170,7 @@ pub fn flush_own() {
 pub fn flush_all() {
     with_lines(|lines| {
         for (index, line) in lines.iter_mut().enumerate() {
-            _ = Print { index, text: std::mem::take(&mut line.text).into() }.run();
+            _ = Print { index, text: std::mem::take(&mut line.text).into(), is_whole: false }.run();
         }
     });
     if IS_SENDING.load(Relaxed) {
@@ -177,21 +207,26 @@ pub fn before_spawn() {
     }
 }
 
+fn is_binary(index: usize) -> bool {
+    index == 0 && IS_BINARY.load(Relaxed)
+}
+
 fn index_of(descriptor: c_int) -> Option<usize> {
     [libc::STDOUT_FILENO, libc::STDERR_FILENO].iter().position(|&standard| standard == descriptor)
 }
 
 /// Does the program's `write`, if it is to the job's output and other threads may be writing too.
 pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> Option<Result<usize, Errno>> {
-    let index = index_of(descriptor)
-        .filter(|&index| (is_rank() || !is_alone()) && with_lines(|lines| !lines[index].is_redirected))?;
+    let is_held = |index| is_binary(index) || with_lines(|lines| !lines[index].is_redirected);
+    let index = index_of(descriptor).filter(|&index| (is_rank() || !is_alone()) && is_held(index))?;
     // Reading the pieces may fault, which must not happen under the lock that the job's end needs.
     let bytes = pieces.collect::<Vec<_>>().concat();
     let sent = send(index, |line| {
         line.text.extend_from_slice(&bytes);
         line.is_recent = true;
         match bytes.iter().rev().position(|&byte| byte == b'\n') {
-            _ if line.text.len() > MAX_LINE => line.text.len(),
+            _ if is_binary(index) && IS_IN_RECORD.load(Relaxed) => 0,
+            _ if is_binary(index) || line.text.len() > MAX_LINE => line.text.len(),
             Some(unfinished) => line.text.len() - unfinished,
             None => 0,
         }
@@ -206,7 +241,7 @@ fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Err
             let length = choose(&mut lines[index]);
             lines[index].text.drain(..length).collect::<Vec<_>>()
         });
-        let print = Print { index, text: text.into() };
+        let print = Print { index, is_whole: is_binary(index) && !text.is_empty(), text: text.into() };
         let is_tagged = || streams().is_tagged && remote::try_ask(MAIN, &IsRedirected) != Some(true);
         let outcome = if print.text.is_empty() || is_printer() || is_tagged() {
             print.run()
@@ -225,18 +260,34 @@ fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Err
 struct Print {
     index: usize,
     text: ByteBuf,
+    /// Whether no other such text may come between its parts.
+    is_whole: bool,
 }
 
 impl Errand for Print {
     type Outcome = Result<(), c_int>;
 
     fn run(self) -> Self::Outcome {
+        static TURN: Mutex<()> = Mutex::new(());
+        if !self.is_whole {
+            return self.write();
+        }
+        // Deputies could not finish their errands while a thread stood still with the turn.
+        runtime::pause::forbidden(|| {
+            let _turn = TURN.lock().expect("never poisoned");
+            self.write()
+        })
+    }
+}
+
+impl Print {
+    fn write(&self) -> Result<(), c_int> {
         // SAFETY: a write to a descriptor that is closed only fails.
         let stream = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO + self.index as c_int) };
         let mut rest = &self.text[..];
         while !rest.is_empty() {
-            let last_end =
-                rest.get(..ATOMIC_BYTES).and_then(|most| most.iter().rposition(|&byte| byte == b'\n'));
+            let most = rest.get(..ATOMIC_BYTES).filter(|_| !self.is_whole);
+            let last_end = most.and_then(|most| most.iter().rposition(|&byte| byte == b'\n'));
             super::restart::files::before_write(libc::STDOUT_FILENO + self.index as c_int, None, rest.len());
             match rustix::io::write(stream, last_end.map_or(rest, |end| &rest[..=end])) {
                 Ok(count) => rest = &rest[count..],

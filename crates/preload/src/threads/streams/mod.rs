@@ -68,6 +68,12 @@ fn standard_input() -> usize {
     (&raw const _IO_2_1_stdin_).addr()
 }
 
+/// Marks one of this thread's streams as `ferror` would find it after a failed write.
+pub fn note_failure(stream: *mut FILE) {
+    // SAFETY: the program has just used it, and is not using it now.
+    unsafe { fields(stream.addr()).flags |= FAILED };
+}
+
 /// Flushes the streams that this process has opened, but for those that some thread is using.
 pub fn flush_own() {
     pages::for_each(|stream| {
