@@ -3,7 +3,7 @@
 use crate::mutex::{pthread_mutex_lock, pthread_mutex_unlock};
 use crate::patience::deadline;
 use crate::threads::serial;
-use crate::{settle, shared, shared_or_libc, status, synchronise, synchronise_until};
+use crate::{any_lock, settle, shared, shared_or_libc, status, synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
@@ -25,6 +25,7 @@ unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Dead
         status(synchronise_until(Call::Wait { cond: CondId(cond), lock, publishes }, deadline))
     };
     if let Some(mutex) = shared(mutex) {
+        any_lock::before_using(cond);
         let result = wait(LockId(mutex), true);
         serial::resume(LockId(mutex));
         return result;
@@ -44,6 +45,7 @@ unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Dead
 }
 
 fn signal(cond: Address, all: bool) -> c_int {
+    any_lock::before_using(cond);
     serial::before_signal();
     status(synchronise(Call::Signal { cond: CondId(cond), all, publishes: true }))
 }

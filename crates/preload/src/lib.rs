@@ -3,6 +3,7 @@
 //!
 //! Every stand-in asks of its caller what libc's function asks, and hands private memory on to that function.
 
+mod any_lock;
 mod api;
 mod barrier;
 mod cond;

@@ -6,7 +6,7 @@
 use crate::owners::kind_of;
 use crate::patience::{Patience, waits};
 use crate::threads::{serial, solitude::holds};
-use crate::{settle, shared_or_libc, status, synchronise, synchronise_until, threads};
+use crate::{any_lock, settle, shared_or_libc, status, synchronise, synchronise_until, threads};
 use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
 use lockclock::next;
 use lockclock::runtime::{self, Deadline};
@@ -43,6 +43,7 @@ fn lock(address: Address, patience: Patience) -> c_int {
         _ => {
             let error = acquire(lock, patience);
             if error == 0 {
+                any_lock::note_lock(lock);
                 serial::enter(lock);
             }
             error
@@ -92,6 +93,7 @@ fn unlock(lock: LockId) -> c_int {
     if still_held {
         return 0;
     }
+    any_lock::note_unlock(lock);
     status(
         synchronise(Call::Unlock(lock))
             .map(|_| serial::leave())

@@ -7,7 +7,7 @@
 
 use crate::mutex::acquire;
 use crate::patience::{Patience, waits};
-use crate::{shared_or_libc, status, synchronise};
+use crate::{any_lock, shared_or_libc, status, synchronise};
 use libc::{c_int, pthread_rwlock_t, pthread_rwlockattr_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
@@ -163,6 +163,7 @@ unsafe extern "C" fn pthread_rwlock_unlock(lock: *mut pthread_rwlock_t) -> c_int
         Some((number, 1)) => Some(seat(lock, number)),
         Some((number, depth)) => reading.held.insert(lock, (number, depth - 1)).and(None),
     });
+    any_lock::note_unlock(LockId(lock));
     given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))))
 }
 

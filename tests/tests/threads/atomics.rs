@@ -95,6 +95,31 @@ fn shared_pointers_promises_and_latches_work() {
     }
 }
 
+/// Runs parts of `quick_paths.cpp`, whose instructions differ with the optimisation.
+fn compare_quick_paths(parts: &[&str]) {
+    if !installed(&["c++"]) {
+        return;
+    }
+    for optimisation in ["-O0", "-O2"] {
+        let program = Program::with_flags("atomics/quick_paths.cpp", &["-std=c++20", optimisation]);
+        for part in parts {
+            for options in ["", "--workers-per-node 2"] {
+                program.compare(options, part).success();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_last_owner_and_a_ready_future_see_what_was_written_without_waiting() {
+    compare_quick_paths(&["last-owner", "ready-futures", "look-alikes"]);
+}
+
+#[test]
+fn a_mutex_publishes_once_it_has_met_a_condition_variable_any() {
+    compare_quick_paths(&["any-mutex", "any-shared-mutex"]);
+}
+
 #[test]
 fn rusts_own_threads_locks_and_channels_work() {
     let program = Program::new("atomics/standard_threads.rs");

@@ -41,12 +41,18 @@ struct Operands {
 
 impl Registers<'_> {
     /// A register, with what lies above it. `ah` and its kind are rotated down.
-    fn get(&self, register: Register) -> u64 {
+    pub fn get(&self, register: Register) -> u64 {
         (self.0[slot(register)] as u64).rotate_right(offset(register))
     }
 
-    fn set(&mut self, register: Register, value: u64) {
+    pub fn set(&mut self, register: Register, value: u64) {
         self.0[slot(register)] = value.rotate_left(offset(register)) as greg_t;
+    }
+
+    /// Takes the arithmetic flags from `flags`.
+    pub fn set_flags(&mut self, flags: u64) {
+        let others = self.0[REG_EFL as usize] as u64 & !ARITHMETIC_FLAGS;
+        self.0[REG_EFL as usize] = (others | flags & ARITHMETIC_FLAGS) as greg_t;
     }
 
     /// The address of the word that an atomic instruction changes.
@@ -105,7 +111,7 @@ impl Registers<'_> {
         };
         // SAFETY: the caller's promise.
         unsafe { operands.operate(instruction.mnemonic(), bytes) };
-        self.0[REG_EFL as usize] = (flags & !ARITHMETIC_FLAGS | operands.flags & ARITHMETIC_FLAGS) as greg_t;
+        self.set_flags(operands.flags);
         IMPLIED.into_iter().zip(operands.implied).for_each(|(register, value)| self.set(register, value));
         if matches!(instruction.mnemonic(), Mnemonic::Xadd | Mnemonic::Xchg) {
             self.set(register, operands.source);

@@ -5,6 +5,7 @@
 //! the work. On shared memory that is done under a lock of the job's, named after the word. A site that keeps meeting
 //! private memory gets a [`trampoline`] in place of its trap. Plain loads and stores cannot be found so, and [`spinning`]
 //! does what can be done for threads that poll with them. An OpenMP program's atomics share one lock, and come in [`runs`].
+//! Two loads that nearly every C++ program relies on are found by what follows them: see [`quick_paths`].
 //!
 //! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. The
 //! publication before it means that whoever sees the new value can see all that came before, though one who saw it
@@ -16,6 +17,7 @@ mod execute;
 pub mod futex;
 pub mod kept;
 mod libraries;
+mod quick_paths;
 pub mod runs;
 mod scan;
 mod sites;
@@ -35,6 +37,7 @@ use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
+use quick_paths::Path;
 
 /// The widest operand. Atomics of different widths that overlap must take the same lock.
 const WIDEST: usize = 16;
@@ -57,6 +60,13 @@ fn perform(instruction: &Instruction, registers: &mut Registers) {
             publish();
         }
         return;
+    }
+    if quick_paths::is_test(instruction) {
+        return match quick_paths::perform(instruction, registers) {
+            Path::Quick if is_worker() && !solitude::is_solitary() => refresh(),
+            Path::Quick | Path::Slow => {}
+            Path::Neither => sites::remove_trap(instruction),
+        };
     }
     let word = registers.word_of(instruction);
     let is_jobs = is_jobs(word);

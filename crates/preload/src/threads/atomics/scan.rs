@@ -3,6 +3,7 @@
 //! Only the functions that the unwind tables list are decoded. Hand-written code keeps tables of constants between
 //! its functions, and some of those bytes would pass for atomics.
 
+use super::quick_paths;
 use crate::threads::base::image::Object;
 use gimli::{BaseAddresses, CieOrFde, EhFrame, EhFrameHdr, LittleEndian, UnwindSection};
 use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
@@ -12,7 +13,17 @@ use std::ops::Range;
 pub fn atomics_in(object: &Object) -> Vec<usize> {
     let code = object.span(libc::PF_X);
     let functions = functions(object).unwrap_or_default().into_iter();
-    functions.filter(|it| code.start <= it.start && it.end <= code.end).flat_map(atomics_within).collect()
+    let has_futures = has_symbol_with(object, quick_paths::WAIT_FOR_FUTURE);
+    let functions = functions.filter(|it| code.start <= it.start && it.end <= code.end);
+    functions.flat_map(|function| atomics_within(function, has_futures)).collect()
+}
+
+/// Linkers put the names of dynamic symbols into the first segment.
+fn has_symbol_with(object: &Object, part: &[u8]) -> bool {
+    object.segments(libc::PT_LOAD).next().is_some_and(|(_, first)| {
+        // SAFETY: the segment is loaded.
+        unsafe { !libc::memmem(first.start as _, first.len(), part.as_ptr().cast(), part.len()).is_null() }
+    })
 }
 
 fn functions(object: &Object) -> Option<Vec<Range<usize>>> {
@@ -39,18 +50,16 @@ fn functions(object: &Object) -> Option<Vec<Range<usize>>> {
 }
 
 /// A function with bytes that are no instruction holds data, so nothing found in it can be trusted.
-fn atomics_within(function: Range<usize>) -> Vec<usize> {
+fn atomics_within(function: Range<usize>, has_futures: bool) -> Vec<usize> {
     // SAFETY: the function lies in the file's code.
     let code = unsafe { bytes(function.clone()) };
-    let mut found = Vec::new();
-    for instruction in Decoder::with_ip(64, code, function.start as u64, DecoderOptions::NONE) {
-        if instruction.is_invalid() {
-            return Vec::new();
-        } else if is_fence(&instruction) || is_read_modify_write(&instruction) {
-            found.push(instruction.ip() as usize);
-        }
+    let code: Vec<_> =
+        Decoder::with_ip(64, code, function.start as u64, DecoderOptions::NONE).into_iter().collect();
+    if code.iter().any(Instruction::is_invalid) {
+        return Vec::new();
     }
-    found
+    let atomics = code.iter().filter(|it| is_fence(it) || is_read_modify_write(it));
+    atomics.map(|it| it.ip() as usize).chain(quick_paths::tests_in(&code, has_futures)).collect()
 }
 
 /// Compilers write a fence as `mfence`, or as a locked `or` of zero on the stack.

@@ -124,6 +124,14 @@ fn set_traps(file: Found, found: &[usize]) {
     }
 }
 
+/// Lets an instruction run as it is from now on.
+pub fn remove_trap(instruction: &Instruction) {
+    let address = instruction.ip() as usize;
+    let first = with_sites(|sites| sites.traps[&address].original[0]);
+    // SAFETY: that byte was there before.
+    change_code(address..address + 1, || unsafe { (address as *mut u8).write_volatile(first) });
+}
+
 /// Runs `change` while this process's copy of some code allows stores.
 fn change_code(code: Range<usize>, change: impl FnOnce()) {
     let start = code.start / PAGE_SIZE * PAGE_SIZE;
