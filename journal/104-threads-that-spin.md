@@ -22,7 +22,7 @@ one that was lost might be a system call.
 
 A thread that is found spinning is shown the news, which costs one message to its node, and publishes its own writes, which may be
 what the other side is spinning for. Two threads that hand a flag back and forth ten times now finish in 0.16 s, start included. So the warning is
-left for a loop that has lasted three seconds.
+left for a loop that has lasted three seconds. It must also have been seen 200 times, since on an overloaded machine that very test once earned the warning.
 
 I also had every second sleep in a row publish. A test of the warning about late publishing mutexes then failed, because its threads
 wait for files in a loop of sleeps and rely on that publishing nothing. The rule was wrong, not the test: a thread that sleeps between

@@ -29,6 +29,8 @@ const STATES_KEPT: usize = 32;
 const FRESH_STATES: u32 = 8;
 /// How long a thread may spin before it is named.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// And how often it must have been seen to, since on a crowded machine it may hardly have run in that time.
+const SIGHTINGS: u32 = 200;
 
 static IS_WATCHED: AtomicBool = AtomicBool::new(false);
 /// Whether the thread has not synchronised since it last yielded, or was found spinning.
@@ -40,8 +42,8 @@ struct Watch {
     /// Hashes of the registers at the latest ticks.
     states: [u64; STATES_KEPT],
     fresh_states: u32,
-    /// When to name the thread, if it is spinning.
-    deadline: Option<Deadline>,
+    /// When to name the thread, if it is spinning, and how often it has been seen to.
+    deadline: Option<(Deadline, u32)>,
     is_named: bool,
 }
 
@@ -162,7 +164,9 @@ impl Watch {
 
 fn note_spin(site: usize) {
     WATCH.with(|watch| {
-        if watch.deadline.get_or_insert_with(|| Deadline::after(PATIENCE)).has_passed() && !watch.is_named {
+        let (deadline, sightings) = watch.deadline.get_or_insert_with(|| (Deadline::after(PATIENCE), 0));
+        *sightings = sightings.saturating_add(1);
+        if deadline.has_passed() && *sightings >= SIGHTINGS && !watch.is_named {
             watch.is_named = true;
             runtime::warn(format_args!(
                 "{} has been spinning at {} for {PATIENCE:?}. If it waits for a plain or a release store, that reaches it \
