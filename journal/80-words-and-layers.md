@@ -54,3 +54,21 @@ under `stop`: medians and ranges of seven alternate runs of 4 s.
 |---|---|---|---|
 | `records`, 64 workers | 127,366 (113,385 to 139,898) | 125,603 (113,814 to 140,995) | 0.99 |
 | `hot` | 7,792 (7,392 to 8,032) | 7,752 (7,304 to 8,360) | 0.99 |
+
+## At release 0.2
+
+We had hoped that `protocol` would end with fewer special cases than it began with. **It has more.** These counts leave out comments and planted bugs, and all but the first leave out tests.
+
+| `protocol` | `fc1533c` | `43c13c9` | The same without `restart/` |
+|---|---|---|---|
+| Files | 113 | 182 | 169 |
+| Lines of code | 12,370 | 20,067 | 18,377 |
+| `if`s | 627 | 954 | 903 |
+| `if`s in 100 lines | 5.1 | 4.8 | 4.9 |
+| Files in which one quiet section runs code, counted as above | 60 | 97 | |
+
+What [went](README.md#designs-that-were-replaced) was outweighed by owned pages, keepers, seats, meshes, deferred rounds, witnesses, biases, ties and spilling.
+
+**The layers of `preload`.** Most of threads mode was one cycle of imports. It now has a `base/` that uses nothing else, and a `process/` that no service uses. The services between
+them are still a cycle of some thirty files, and that is no accident of layout: output, streams, mappings and atomics each act before the program synchronises, and
+may synchronise or send an errand in doing so. Calling them through a table of functions would hide that, and not end it.
