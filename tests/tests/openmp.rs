@@ -67,6 +67,9 @@ fn regions_change_size_and_nest() {
 
 #[test]
 fn a_team_follows_what_any_member_sets_for_the_whole_process() {
+    if !installed(&["c++"]) {
+        return;
+    }
     let program = Program::new("process_wide.cpp");
     program.is_right();
     program.compare("--on-failure restart", "").success();
@@ -81,6 +84,9 @@ fn fortrans_library_gives_every_thread_its_arguments_and_random_numbers() {
 
 #[test]
 fn a_seek_in_a_standard_stream_works_or_stops_the_job() {
+    if !installed(&["c++"]) {
+        return;
+    }
     let program = Program::new("seeks.cpp");
     let run = |launcher: &str, words: &str| {
         program.sandbox.shell(&format!("seq 100 3000 > data; {launcher} ./seeks {words}")).finish()
