@@ -254,6 +254,11 @@ fn a_mapping_shows_what_other_threads_wrote_to_its_file_before_they_heard_of_it(
 }
 
 #[test]
+fn what_is_left_in_a_system_calls_unused_registers_does_no_harm() {
+    Program::new("leftovers.c").compare("", "").success();
+}
+
+#[test]
 fn threads_that_still_sync_do_not_undo_the_last_stores_before_exit() {
     let program = Program::new("kept_in_file.c");
     for _ in 0..5 {

@@ -77,6 +77,11 @@ pub fn call_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     calls::make(call, deadline)
 }
 
+/// Whether an address is shared, and belongs to something. To touch any other shared address is a crash.
+pub fn is_dealt(address: usize) -> bool {
+    is_shared(address) && calls::is_dealt(lockclock_memory::Address(address as u64))
+}
+
 /// Looks at the page logic. `look` runs [`inside()`], so it must own what it uses: make it a `move` closure.
 pub fn inspect<T>(look: impl FnOnce(&Worker) -> T) -> T {
     join::ensure();

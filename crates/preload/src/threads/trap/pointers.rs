@@ -95,11 +95,12 @@ pub unsafe fn make(call: SystemCall, signature: Signature) -> Result<usize, Errn
 }
 
 /// Opens a page's length of shared memory for writing. False if `start` is not shared.
+///
+/// It may be only what was left in an unused register, so it must not be touched unless the job has dealt it out.
 fn open_page_from(start: usize) -> bool {
     // SAFETY: shared memory can always be written, and this changes no value, whatever other workers store there.
     let open =
         |address: usize| unsafe { asm!("lock or byte ptr [{}], 0", in(reg) address, options(nostack)) };
     let ends = [start, start.saturating_add(PAGE_SIZE - 1)].into_iter();
-    ends.take_while(|&address| runtime::is_shared(address)).for_each(open);
-    runtime::is_shared(start)
+    ends.take_while(|&address| runtime::is_dealt(address)).inspect(|&address| open(address)).count() > 0
 }

@@ -215,6 +215,25 @@ impl SystemCall {
             | SYS_shmat | SYS_shmdt | SYS_getpid | SYS_gettid | SYS_getppid | SYS_getuid | SYS_geteuid
             | SYS_getgid | SYS_getegid | SYS_umask | SYS_kill | SYS_tgkill | SYS_alarm | SYS_pause
             | SYS_sched_yield | SYS_socket | SYS_eventfd2 | SYS_epoll_create1 | SYS_close_range => of([]),
+            SYS_timer_delete
+            | SYS_timer_getoverrun
+            | SYS_timerfd_create
+            | SYS_eventfd
+            | SYS_epoll_create
+            | SYS_inotify_init
+            | SYS_inotify_init1
+            | SYS_getpgrp
+            | SYS_getpgid
+            | SYS_setpgid
+            | SYS_getsid
+            | SYS_setsid
+            | SYS_getpriority
+            | SYS_setpriority
+            | SYS_sched_getscheduler
+            | SYS_sched_get_priority_max
+            | SYS_sched_get_priority_min
+            | SYS_tkill
+            | SYS_sync => of([]),
             SYS_getrandom => of([Pointer(Fills(b))]),
             SYS_getgroups => of([Number, Pointer(Updates(count(a) * size_of::<gid_t>()))]),
             SYS_uname => of([updates::<utsname>()]),
