@@ -168,6 +168,8 @@ pub enum Bug {
     YieldForgetsItsWriters,
     /// A page's borrowers are not told that its owner has given it up.
     BorrowersNotTold,
+    /// The same, but only those that have yet to hear that their loan has ended.
+    UnawareBorrowerForgotten,
     /// An owner does not list a reader that it has sent to another reader.
     RelayedReaderUnlisted,
     /// A reader keeps a page from another reader, though the owner's notice came first.

@@ -55,7 +55,7 @@ const NEED_TEAMS: [Bug; 11] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 23] = [
+const LEFT_TO_STORIES: [Bug; 24] = [
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
     Bug::CondRequestOvertakesRelease,
@@ -71,6 +71,7 @@ const LEFT_TO_STORIES: [Bug; 23] = [
     Bug::NeighboursBarrierNotPassedOn,
     Bug::RedoneUnderAllLocks,
     Bug::SampledOnce,
+    Bug::UnawareBorrowerForgotten,
     Bug::ClaimedBeforeItsBarrier,
     Bug::SealIgnored,
     Bug::TiedReleaseTakesNoClock,

@@ -87,6 +87,19 @@ pub fn a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told() {
 }
 
 #[test]
+pub fn a_write_at_the_home_waits_for_a_borrower_that_its_owner_has_yet_to_reach() {
+    let (mut story, x) = Story::with_a_loan();
+    let (lock, y) = (story.lock_at(&[3], after(x, 4096)), after(x, 8));
+    story.sets(2, x, 2);
+    story.cut(1, 2);
+    story.blocks(2, async |t| t.just(Call::Publish).await);
+    story.writes(6, lock, y, 3);
+    story.does(6, async |t| t.just(Call::Publish).await);
+
+    assert_eq!(story.reads(4, lock, y), 3);
+}
+
+#[test]
 fn an_owner_that_has_written_since_the_loan_does_not_yield() {
     let (mut story, x) = Story::with_a_loan();
     story.sets(2, x, 2);

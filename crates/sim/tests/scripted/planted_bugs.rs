@@ -63,6 +63,7 @@ catches! {
     lost_past: DeferredRoundLostWithItsEpoch by word_of_a_deferred_round_is_not_lost_with_its_token,
     hasty_sample: SampledOnce by a_seated_team_comes_to_own_only_what_it_keeps_rewriting,
     early_claim: ClaimedBeforeItsBarrier by a_page_that_is_published_before_its_barrier_is_claimed_at_its_fourth_rewrite,
+    unaware_borrower: UnawareBorrowerForgotten by a_write_at_the_home_waits_for_a_borrower_that_its_owner_has_yet_to_reach,
     stale_seat: SeatIgnoresInvalidations by a_member_passes_on_what_another_barrier_has_shown_it,
     overtaken_halo: MeshOvertakesUpdates by only_the_node_that_lacks_its_halo_waits_for_it,
     forgotten_borrower: MeshForgetsOtherBorrowers by all_wait_for_a_borrower_outside_the_mesh,

@@ -186,13 +186,18 @@ impl PageUser {
         cx.tell_page_home(block, ToPageHome::Yielded { transfer, given, borrowers });
     }
 
-    /// Stops acting as these pages' owner, and gives their borrowers, which their home is to tell.
+    /// Stops acting as these pages' owner, and gives their borrowers, which their home is to tell. A node whose loan an
+    /// update has ended still counts until it has heard that, or the home's next write could overtake it.
     fn disown(&mut self, block: Block, pages: PageSet) -> Vec<(crate::NodeId, PageSet)> {
         let cached = self.blocks.entry(block).or_default();
         cached.ownership.owned &= !pages;
         cached.ownership.private &= !pages;
         self.accounts.expose(block, cached, pages);
-        let borrowers = cached.loans.end(pages);
+        let mut borrowers = cached.loans.end(pages);
+        let has_pages = !pages.is_empty();
+        planted::bug!(UnawareBorrowerForgotten => let has_pages = false);
+        let unaware = self.in_flight.being_updated(block).filter(|_| has_pages);
+        borrowers.extend(unaware.map(|node| (node, pages)));
         self.invalidate(block, pages);
         borrowers
     }

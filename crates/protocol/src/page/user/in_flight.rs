@@ -114,7 +114,12 @@ impl InFlight {
 
     /// Whether some borrower of a block's pages has yet to hear of a change.
     pub fn is_updating(&self, block: Block) -> bool {
-        self.about(block).any(|sent| matches!(sent, Sent::Update(_)))
+        self.being_updated(block).next().is_some()
+    }
+
+    /// The borrowers that have yet to acknowledge an update of a block.
+    pub fn being_updated(&self, block: Block) -> impl Iterator<Item = NodeId> {
+        self.about(block).filter_map(|sent| if let Sent::Update(node) = *sent { Some(node) } else { None })
     }
 
     /// The latest request so far.
