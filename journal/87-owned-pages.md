@@ -46,3 +46,13 @@ A shot reads its part of the model as 64 short runs at even distances. `strides.
 In a job that outlives its workers nothing is lent, because published bytes must be on two machines and a borrower is not a
 backup. Halos there still go through their homes: three crossings where the version by hand has one. Letting the subscriber count as
 the second copy would need a recovery that collects pages from borrowers.
+
+## A borrower that had yet to hear
+
+Seed 9,933 of `--restarts` read an old byte under its lock, at `509d1cf`. An owner had changed a lent page, sent its borrowers word, and struck them off its list. One such message was late.
+Meanwhile a write-back recalled the page. The owner named no borrower to the home, so the write-back finished, and the next token left those bytes out. The borrower still took its old copy for good.
+
+A yield had always waited until no update was on its way, but a surrender cannot wait. It now names every node that has yet to acknowledge one (`1f3401c`).
+
+The bug was as old as loans, and some hundreds of thousands of seeds had passed with it. It needs one link to lag for as long as a recall, a write-back and a token's journey take on others.
+It has a story now.
