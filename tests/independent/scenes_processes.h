@@ -1,5 +1,6 @@
 /* What threads share beside memory: descriptors, streams, mapped files, signals and children. */
 #include <spawn.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 static int new_file(const char *name, size_t bytes) {
@@ -209,4 +210,22 @@ SCENE(ended_threads_machine_dies) {
     if (role) return;
     pthread_join(threads[1], NULL), threads[1] = 0, tell("kill-1"), hear("did-kill-1");
     expect_bulk(s->bulk, BULK / 4, 7);
+}
+
+/* Each role in turn changes what belongs to the whole program. */
+SCENE(settings_belong_to_all) {
+    char name[16], here[PAGE];
+    for (int turn = 1; turn <= 9; turn++) {
+        int mine = role == turn % ROLES;
+        sprintf(name, "room%d", turn);
+        if (mine) EXPECT(mkdir(name, 0700) || chdir(name) || setenv("ROOM", name, 1), 0), umask(turn);
+        meet();
+        EXPECT(strcmp(strrchr(getcwd(here, PAGE), '/') + 1, name), 0), EXPECT(strcmp(getenv("ROOM") ?: "", name), 0);
+        struct stat about;
+        sprintf(name, "file%d", role);
+        EXPECT(close(open(name, O_CREAT, 0777)) || stat(name, &about), 0), EXPECT(about.st_mode & 0777, 0777 & ~turn);
+        meet();
+        if (role == (turn + 1) % ROLES) EXPECT(chdir(".."), 0);
+        meet();
+    }
 }
