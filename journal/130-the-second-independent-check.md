@@ -10,14 +10,34 @@ The whole check, `run.py --full`, on one heavily loaded computer, with builds of
 
 | Commit | Checks | Sections | Barriers | Restarts | Verdict |
 |---|---|---|---|---|---|
-| **ad1c360**, the last change to the system | 1,967 | 2,038,027 | 1,192,945 | 142 | passed |
+| **1f3401c**, the last change to the system | 2,196 | 1,425,634 | 425,406 | 395 | passed |
+| 43c13c9, stopped for a newer commit | 654 | | | | none had failed |
+| f1a53b3, the second run | 2,129 | 1,682,581 | 1,136,144 | 372 | passed, though bugs 10 to 15 were there |
+| f1a53b3, the first run, cut off after six minutes | | | | | **two failed, and [we do not know which](#two-failures-that-were-lost)** |
+| ad1c360 | 1,967 | 2,038,027 | 1,192,945 | 142 | passed |
 | 1e16991 | 1,967 | 1,061,921 | 646,598 | 142 | passed |
 | 6b43447, stopped for a newer commit | 489 | | | | none had failed |
 | ab11aeb, only the jobs nearest to what had changed | 1,707 | | | | two failed: bugs 4 and 5 |
 | 98e613f | 1,956 | 1,068,214 | 755,266 | 140 | two failed, and [the check was wrong](#where-the-check-itself-changed) |
 | 942fed2 | 1,760 | 1.2 million | 964,000 | | three failed: two for bug 1, and a self-test that had to change |
 
-**On 64 machines**, `series.py` ran a release build of 1e16991, and was not repeated after ad1c360, which changes only `restart`. They were virtual, with four cores each, and linked by tunnels. Nothing wrong was read.
+A release build of 1f3401c then passed 318 of the jobs with other seeds.
+
+**On 64 machines**, `series.py --brief` ran that release build, once. All nine jobs passed. The machines were virtual, and linked by tunnels.
+
+| Job | Mode | Faults | Checked |
+|---|---|---|---|
+| peak, 8,192 ranks | `continue` | kill, cut, pause, loss of power, a worker's death | 12,283,058 sections, up to 273,868 in a second |
+| peak, 1,024 ranks whose locks mostly stay at their node | `continue` | kill, cut | 6,087,475 sections, up to 341,646 in a second |
+| peak, 1,024 ranks, three runs | `continue`, `--data` | loss of power, kill, and two blackouts, followed by an empty disk and an old one | 6,544,685 sections; both disks were named and restored |
+| chains, 256 ranks | `continue` | kill, cut, pause | 1,778,293 reads |
+| regions, 256 threads | `stop` | a short pause | 320 regions |
+| rumours, 248 ranks | `stop` | a short pause, and a kill | the job ended with an error, as it must |
+| rumours, 248 threads | `restart` | `main`'s machine killed; cut, pause, loss of power | 343,738 letters, four restarts |
+
+The brief series has no job with `--run-ahead` alone, no halos, and no `--resume` under `restart`. On real machines those were last checked at 1e16991.
+
+**Earlier**, the series of that time ran a release build of 1e16991 on 64 machines. They were virtual, with four cores each, and linked by tunnels. Nothing wrong was read.
 
 | Job | Mode | Faults | Checked |
 |---|---|---|---|
@@ -35,6 +55,24 @@ The whole check, `run.py --full`, on one heavily loaded computer, with builds of
 **One of those jobs failed at first.** The timetable killed rumours' threads after 41 s, when 126 of 236 had finished, the last of them in that same second.
 That job then got 60 s, with the same work and faults, and was run once more. It took 44 s. An earlier series, at c2adfd1, passed on eight machines.
 
+## Two failures that were lost
+
+The first run on f1a53b3 was cut off, and its logs and records were lost. One note was left: there had been two failures, and the second was "a wrong byte".
+We know neither check's name. **Neither failure came back, so we cannot say that either is cured.** The same commit then passed all this, mostly at loads of 90 to 200 on 32 cores:
+
+| On f1a53b3 | Runs |
+|---|---|
+| The whole check | 2,129 checks |
+| Atlas, the one client whose complaint then spoke of a byte, with its own seeds and nine other sets | 361 more jobs |
+| The jobs that come first in the whole check, and some later kinds | 548 more jobs |
+| Scenes, whose complaints may also speak of a byte | 12,531 more, 4,089 of them with a mapped file |
+| `mapping_is_synced_beside_a_neighbour` by itself, which had been written during the lost run | 56 |
+
+There are guesses, and none is proved. That scene took 84 to 176 s in those 56 runs, and 28 of them passed the 120 s after which the driver calls a wait a hang. That could be the first failure.
+And f1a53b3 really did give wrong bytes: in mapped files (bugs 10 and 11), and under a lock when one link lagged (bug 15). All three are cured, but no check of that time was ever seen to meet them.
+
+Keep a run's log, and the folders of its failures, where they outlive the run.
+
 ## What is new
 
 | | |
@@ -50,6 +88,10 @@ That job then got 60 s, with the same work and faults, and was run once more. It
 | Regions | Short OpenMP regions with reductions and teams of changing size, between which `main` alone reads and writes. |
 | Witnesses | Locks that stay at their node. That node is killed, or its witness, or one after the other, or both. It is cut off from all but its witness, or only from that. |
 | Relapses | Under `restart`, a second machine is killed, paused or cut off as the job goes back, or with a checkpoint every 30 ms. In other jobs a machine is lost while the rest are told that they have 8 to 48 MB free. |
+| Folios | Threads share a mapped file byte by byte, change it by stores and by `pwrite`, sync it inside and outside sections, and know what each byte must be. `main` exits while others still sync. |
+| Gates | A stencil whose barrier is made of a mutex and a condition variable, in four styles, with a sum on the same page. |
+| Drawers | Under `restart`, each thread's symbolic link, modes and lengths must agree with its memory. Some waits outlast a checkpoint. |
+| Passes | Stills, with a lock after each pass over 2,600 pages, and one or five passes in a step. |
 | Series | Seventeen jobs for real machines, with a timetable of faults. |
 | Together | Older and newer clients with two to four neighbours on a node, under `continue`, and through blackouts with old and empty disks. |
 | Stop, ahead | The same under `stop`, without and with `--run-ahead`. A storm of short faults must cost nobody. One lasting fault must end the job with an error, and all that was recorded until then must still fit one history. |
@@ -63,7 +105,8 @@ and a record's lost end after a restart. Rumours fails for each of five kinds of
 mutexes one step more than the job's `--consistency` says. Chains fails for a write that is not made, and when its model trusts hearsay or mutexes that
 do not publish. On a build of 1e16991 it finds bug 6, and 5 of 10 such jobs fail. Regions fails for a write that `main` does not make, and for sums that are merged under no lock.
 A hand-over that makes nothing serial is noticed, and so is a relapse that ends the job. The jobs of witnesses use the older checkers, and fail unless releases were witnessed.
-Three of the new scenes have such proof. Those in which a team hears through a death pass
+Folios, gates and drawers each fail for a change that is not made. Gates also fails under `entry`, and folios for a file without `main`'s last stores. Crew's rarer constructs have no such proof of their own.
+The scenes of a raced mapping and of settings failed on the builds before their cures. Three more of the new scenes have such proof. Those in which a team hears through a death pass
 even without the team's barrier, since the system shows more than it must. The series' own judging of exit statuses has failed only for jobs that were not run.
 
 ## The promises
@@ -77,6 +120,9 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | 3. A dead holder's writes are discarded | the same; `holder_dies_beside_a_neighbour` and `dies_after_*`, with the survivors on the dead worker's node too |
 | 4. A barrier of all shows all that was saved | ledger, peak, atlas, halos; `barrier_of_all_*` |
 | 5. Never stale | ledger, peak, atlas; `alone_is_not_stale` |
+| Killing, pausing, cutting off or restarting a machine never costs a right answer | every job with faults, under each `--on-failure`; reboots; faults at the onset and on choked links |
+| A machine that comes back with an old or empty disk catches up before it votes or answers | every rejoin and reboot, after which another machine fails; blackouts with empty, old and damaged disks. It is judged by what clients read and by `status`. Votes are not seen from outside |
+| Saved data is never lost | the final audits of ledger, peak and atlas, also after blackouts. With more failures than copies the job must stop, and say so |
 | Neighbours; nested locks; condition waits; after unlock; changing lock; `free` in a section; publishing mutexes | as in entry 50, and again together, ahead and under `restart`; sweeps' margins |
 | An unlock in doubt; cut off; more failures than copies; rejoining; `--data` and `--resume` for ranks; `--cache`; sealing; the header; the command | as in entry 50 |
 | Writes outside any lock | as in entry 50; chores' notes |
@@ -88,12 +134,13 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | A release that is only at its node and its witness survives either; the loss of both stops the job | witnesses; the series' `peak-own` |
 | Under `auto`, a signal under three mutexes makes sections serial | rumours with a hand-over, under `stop`, ahead and `restart` |
 | A serial section lets others run while it waits | chains, whose sections wait for locks and sleep. A spin or a blocking read in a section is not checked |
+| A barrier or queue that is made by hand works under `auto`, and no wake-up is lost | gates, in every mode; parcels; `hand_made_queue` |
 | Data may change locks across a publication | rumours' batons |
 | `--consistency release`; `serial`, and where it is refused | rumours, under `stop` and ahead, and for `serial` under `restart`; `command-bad_input` |
 | `--keep-free` changes no answer | spill. That it saves a machine from running out of memory is not checked |
 | The ended and the joining do not count for a barrier of all | `*_does_not_count_for_a_barrier` |
 | Published bytes are on two machines before they leave their node | halos' and flood's audits of the dead; neighbours; rumours' notes; `atomic_outlives_its_machine` |
-| Only a page that one node keeps rewriting may be lost, and never with a worker alone | stills, restless too; rumours' bulletins; `owned_page_*`, `*still_page*`, `seldom_rewritten_page` |
+| Only a page that one node keeps rewriting may be lost, and never with a worker alone | stills, restless and in passes too; rumours' bulletins; `owned_page_*`, `*still_page*`, `seldom_rewritten_page` |
 | A lost page stops the job, and is never old | restless stills; halos together; rumours' pulses; `ended_threads_machine_dies`, `lost_pages_are_not_dealt_again` |
 | `--workers-per-node`, and `main` is not counted | `command-placement`. The default on real machines is not checked |
 | `--run-ahead`: no program can tell, and none goes on without a lost section | all jobs ahead; scenes; `early_unlock_is_never_missed` |
@@ -105,24 +152,25 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 | `restart`: short of memory, the job gives up copies or stops with the reason, and is safe again after a checkpoint | relapses. The shortage is posed, so that nobody is killed for memory is not checked |
 | `restart`: a kill after the program's end; a directory that children have filled | not checked |
 | `restart` for ranks, and with `--rerun-children` | restart's jobs, of five clients as ranks; chores' children. Rust ranks are not checked |
-| `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Chores also rename, overwrite and remove files and folders. `command-input*` for standard input. Links and modes are not checked |
+| `restart`: files are put back, and output comes once | their records, and chores' files; crew's output. Chores also rename, overwrite and remove files and folders. `command-input*` for standard input. Drawers for symbolic links and modes. The stops for hard links, named pipes and inherited descriptors are not checked |
 | `restart`: `--resume`, also with an empty, old or damaged disk | crew; rumours and the ledger, as ranks too. **Bug 4** |
 | `restart`: SIGTERM takes a last checkpoint | the same, with the signal sent to one command, to all, and to every process. Nothing from before it may be done again. **Bug 5** |
 | Read-modify-writes are atomic, and publish | chores; crew; `atomics_share_a_word`, `handlers_add_too`, `dies_just_after_a_failed_swap` |
 | Fences, futexes and spin locks | `fences_order_stores_and_loads`, `mutex_made_of_a_futex`, `spin_lock_with_a_release_store` |
 | A sequentially consistent store orders earlier writes | `sequential_store_orders_earlier_writes`. **Bug 1**: only if the reader fences too |
 | An atomic in a section saves only itself, under `continue` | chores; `atomic_in_a_dead_section` |
-| OpenMP: regions, schedules, reductions, `critical`, `atomic`, `ordered`, `single`, thread-local data | crew and regions, under `stop`, ahead and `restart`. Tasks, nesting, locks, `sections`, `copyin` and Fortran are not checked |
+| OpenMP: regions, schedules, reductions, `critical`, `atomic`, `ordered`, `single`, thread-local data | crew and regions, under `stop`, ahead and `restart`. Crew's `rare` jobs have tasks, nesting, locks, `sections`, `copyin` and `lastprivate`. Fortran is not checked |
 | OpenMP is refused with `continue` | `command-openmp_needs_all_its_threads` |
 | Descriptors and streams work from any thread; a write is made at most once | chores; `descriptors_are_shared`, `descriptor_outlives_its_opener`. `DIR`s and Fortran's units are not checked |
 | They fail, and do not hang, when their opener dies; a dead caller holds nothing | `files_die_with_their_opener`, `reader_is_freed_*`, `dead_reader_takes_nothing`, `stream_is_unlocked_by_a_death` |
 | Lines stay whole, in the order of the locks | chores; `output_follows_the_locks` |
 | Pipes and signals publish | `pipe_publishes`, `signal_publishes` |
 | A signal reaches any thread once, and its handler may use shared memory | chores; `handler_ends_a_wait` |
-| A mapping and its file agree, and a dead section never reaches the file | chores; `mapping_*`, `dead_section_never_reaches_the_file` |
+| A mapping and its file agree, and a dead section never reaches the file | folios, in every mode; chores; `mapping_*`, `dead_section_never_reaches_the_file`. **Bugs 9 to 11** |
+| The working directory, `umask` and the environment are the whole program's | `settings_belong_to_all`. The time zone, the locale and `std::cout` are not checked |
 | Any thread may start a child, or wait for it; a child's writes are its own | chores; `children_belong_to_all`, `childs_writes_are_its_own` |
 | `LOCKCLOCK_LOG` | `command-logging` |
-| Libraries and `dlopen`; Python; C++; the Rust crate; large atomics; the warning about spinning; keys and random numbers; ssh and Slurm; `--trace`; any figure of speed | not checked |
+| Seeking in the standard streams; `fflush(NULL)`; a kill before the last flush; libraries and `dlopen`; Python; C++, with `shared_ptr` and `future`; the Rust crate; large atomics; the warning about spinning; keys and random numbers; ssh and Slurm; `--trace`; any figure of speed | not checked |
 
 ## Bugs found
 
@@ -150,6 +198,21 @@ A plain name is a client with all its jobs, and one in `this face` is a scene or
 7. **Under `restart`, a thread that was killed after the program's end lost what its streams held** (1238e0e, 410243f). No job here has a fault so late, and none has one now.
 8. **With `--rerun-children`, a directory that a child had filled could not be removed**, and the job stopped (fb28a51). Chores' children write no files.
 
+**Later bugs.** This check found the first. It missed the others, which came from reviews and other tests.
+
+9. **A byte was missing from its file just after its `msync`** (cured in f1a53b3). A neighbour had written it back first, and a thread on another node then undid that.
+   No earlier test synced one page from several threads of one node. [Entry 75](75-mappings-and-their-files.md#a-twin-that-was-newer-after-all) has this and the next two.
+10. **Another thread's write-back undid a `pwrite`, the stores before exit, or a byte that was synced within a section** (4229530). Chores never write to the file that they map, and the scenes
+    wrote and stored different bytes. Folios was written once the review had told of these. It failed 9 of its 21 jobs on f1a53b3, in every mode, and none of 84 with the cure.
+11. **A new mapping missed the write of a thread that had not heard of it** (ce18392). Every client mapped its file before the writers began. The scene that was then written failed 34 runs of 36 before the cure.
+12. **A thread that was killed before its last flush lost its output, and the job did not fail** (768e601). It is bug 7 outside `restart`, and no job here has a fault so late.
+13. **Under `restart`, long waits never ended, and pipes, links and inherited files were put back wrongly** (c333ab2, c2dfd13; [entry 181](181-going-back-under-review.md)). Our jobs varied the faults, and hardly what the program did to files. Drawers now has some of it.
+14. **What a process keeps for its threads was each thread's own, and two quick paths of C++ ordered nothing** (entries [184](184-what-a-process-keeps.md) and [185](185-threads-that-need-not-wait.md)).
+    The documents had allowed much of the first, and this check has no client in C++.
+15. **An old byte was read under its lock** (1f3401c; [entry 87](87-owned-pages.md#a-borrower-that-had-yet-to-hear)). The simulator found it. One link must lag while a recall, a write-back and a token's journey take place on others.
+    Our jobs do stall single links, but none was seen to meet it, and none aims at it now.
+16. **A system call crashed its thread if an unused register held a shared address that had not been dealt** (7580370). A random test met it once in 595 runs. It depends on what was left in a register, and our clients make few rare calls.
+
 The simulator found that a warden which wakes from a pause could put files back under a later incarnation (1beecc1). No job here
 paused a machine during a restart, as relapses now do. It also found the two stops that ad1c360 cures, and others that [entry 126](126-checkpoints-in-the-simulator.md) lists.
 
@@ -173,6 +236,8 @@ longer runs it. [Entry 160](160-serial-sections.md) has the cure, and the test i
 | Output may be repeated by as many bytes as the job has announced | `restart-disks-old` failed at 98e613f. The job announced 8 bytes and repeated 8, but the judge looked for other words, after which it would have allowed any number |
 | One job of the series has 60 s, and not 42 | [See above](#the-last-runs). The 42 s were the timetable's, and no promise. This change and the two before it were accepted by someone who had not written them |
 | Chains' first model had a publishing mutex publish what was written under itself | It failed in most runs, on old builds too. The specification leaves out what is written under a lock that is still held, and the memory model now says that this goes for the mutex itself |
+| The long scene of a mapping hangs if it makes no 500 turns in 120 s, and no longer if all 5,000 take that long | Under load it was slow, and its answers were right. The 120 s were never a limit on speed. Its work and assertions are the same, and someone who had not written the change accepted it |
+| `series.py --brief` leaves out `peak-ahead` too | To end within seven minutes. No failure led to that |
 | Each byte of a value of chains differs from the one before | One of some 300 trial runs failed. A write under nested locks had left one byte as it was, and such a store binds nothing |
 
 ## Other tests that were changed
@@ -213,3 +278,4 @@ Each was judged from its diff.
 | Planted bugs are added, and moved between seeds and stories (a42543a, 8612d99, 112e121) | as strict: each must still be caught, and more of them now by seeds |
 | After a wake-up, a join or a creation, the oracle owes a team the writes that were begun before that, and not all up to its barrier (ba1dbd9) | **less strict than before, and as strict as the specification.** Seed 19717 had failed for an outsider's write that was earlier only by the clock |
 | Regenerated traces with witnesses and new fields | they record the new messages, and judge no promise |
+| Rewinding standard input under `restart` must stop the job, and not only warn (627b791) | as strict about silence. It no longer asks that the job finishes, but that program never read after its rewind |
