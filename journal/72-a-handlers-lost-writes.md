@@ -53,3 +53,18 @@ old code it failed in 2 of seeds 1 to 40, so it is a net for the unknown, and `h
 The longer program that first found it passed 2,000 new seeds of two epochs each, half under `userfaultfd` and half under
 `mprotect`, and the reported seed 32 times in 32. The machine's load was about twice its cores. The same seeds had first
 found the crowding of [entry 73](73-where-a-handler-can-run.md#giving-up-a-wait-but-not-too-often).
+
+## The same for the release
+
+These runs were on posed nodes of one machine of 32 cores. Other work kept its load at 60 to 190, except during the last row.
+
+| Run | Commit and build | Result |
+|---|---|---|
+| That program with its timer, seeds from 810,001, two epochs each | 43c13c9, `quick` | **One crash in 971 runs,** of [a register that was not in use](74-system-calls-made-once.md#a-register-that-was-not-in-use) |
+| The same seeds, to 812,000. Half ran under each mechanism, and half with two or four workers to a node | 1f3401c, `quick` | 2,000 of 2,000 passed. The slowest took 113 s |
+| `sort --parallel=8` of 100 MB, on four nodes, once | 1f3401c, release | The native bytes, in 72 s. Natively it took 1.2 s |
+| `lockclock chaos --faults 200 --workers-per-node 4`, with seed 2200745635 | 1f3401c, `quick` | Passed: 27 jobs, 595,734 unlocks, and no machine dropped without cause |
+| The 54 runs of the reported programs, each beside a native one | ce18392, `quick` | **Two differed:** those that start about 35,000 threads did not end within their 120 s |
+| The same, three times running, with no other work | 1f3401c, release | None differed |
+
+Starting a thread took 0.9 ms while cores were idle, and over 8 ms while none was.

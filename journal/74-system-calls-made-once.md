@@ -29,6 +29,12 @@ It costs a little. In three runs each at load 40, in microseconds of a thread's 
 global took 4.7 to 4.9 before and 5.0 to 5.4 after (0.7 natively). An `open` and a `close` took 9.1 to 9.7, and 10.9 to 11.8
 after (2.7 natively). That includes the changes of the next two entries.
 
+## A register that was not in use
+
+For a call that has no signature, each of the six registers is taken for a possible pointer, and its page is opened. `timer_delete` had none. In one random program an unused
+register held the first address of the job's space, which is shared but had not been dealt, and so the thread crashed. Now only dealt addresses are opened, and more calls that take no
+pointer have signatures (`leftovers.c`). The tests had left those registers to chance.
+
 ## Why the tests missed it
 
 The one test of a recall used `poll`, which is harmless to repeat: it was written to show that the repeat worked, and not
