@@ -2,14 +2,11 @@
  * too, and the readers load the count under theirs alone. That is a data race, which the order of one machine's stores
  * makes harmless. GNU sort merges in this way.
  */
-#include "common.h"
-
-enum { PAGES = 600, WORDS = 512, BATCH = 12 };
+#include "counted_pages.h"
 
 static pthread_mutex_t mutexes[TEAM], queue;
 static pthread_cond_t told;
 static int is_told[TEAM], ends[2];
-static volatile long filled, pages[PAGES][WORDS];
 
 static void tell(long reader) {
     pthread_mutex_lock(&mutexes[reader]);
@@ -22,18 +19,9 @@ static void tell(long reader) {
 
 static void fill(void) {
     long batch = filled / BATCH;
-    for (long page = filled; page < filled + BATCH; page++) pages[page][0] = page + 1;
-    filled += BATCH;
+    fill_batch();
     if (batch + 1 < TEAM) tell(batch + 1);
     else pthread_cond_signal(&told);
-}
-
-/* It looks at every page, so as to have old copies of those that are yet to be filled. */
-static void read_all(void) {
-    for (long page = 0; page < PAGES; page++) {
-        long known = filled, value = pages[page][0];
-        CHECK(page >= known || value == page + 1);
-    }
 }
 
 static void *work(void *argument) {
