@@ -101,6 +101,11 @@ fn once_runs_once_and_keys_are_destroyed() {
 }
 
 #[test]
+fn destructors_run_at_the_end_of_a_thread_whose_stack_is_shared() {
+    Program::new("last_destructors.c").compare("", "").success();
+}
+
+#[test]
 fn globals_stack_and_surroundings_are_shared_however_the_program_is_linked() {
     for flags in [&[][..], &["-no-pie", "-fno-pie"], &["-Wl,-z,now"], &["-Wl,-z,norelro"]] {
         Program::with_flags("globals.c", flags).compare_under(&["auto"], "-o value");

@@ -3,7 +3,7 @@
 use super::driver::Driver;
 use super::fatal::fatal;
 use super::inside::privately;
-use super::space::{self, is_shared};
+use super::space::{self, overlaps_shared};
 use lockclock_protocol::job::Welcome;
 use lockclock_sys::channel::Line;
 use lockclock_sys::futex::Event;
@@ -13,6 +13,9 @@ use std::cell::Cell;
 use std::hint::black_box;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
+
+/// libc runs a thread's destructors up to this far above the shared part of its stack, into which calls then grow.
+const SHARED_FRAMES_REACH: usize = 16 << 10;
 
 pub(super) struct Runtime {
     pub welcome: Welcome,
@@ -84,7 +87,7 @@ pub(super) extern "C" fn disown() {
 
 /// Runs `work` on a stack that is not shared: the caller's own, if that will do.
 pub fn on_private_stack<T>(work: impl FnOnce() -> T) -> T {
-    if !is_shared(stack::pointer()) {
+    if !overlaps_shared(stack::pointer() - SHARED_FRAMES_REACH, SHARED_FRAMES_REACH) {
         return work();
     }
     // SAFETY: only the one user thread can have a shared stack, and it is on that stack, not on ours.
