@@ -106,6 +106,17 @@ fn destructors_run_at_the_end_of_a_thread_whose_stack_is_shared() {
 }
 
 #[test]
+fn what_a_thread_sets_for_the_process_holds_for_all_threads() {
+    let program = Program::new("process_wide.c");
+    for story in ["at-its-end", "through-a-pipe", "ignored-late", "handled-late"] {
+        program.compare("", story).success();
+    }
+    if installed(&["c++"]) {
+        Program::with_flags("hooks.cpp", &["-std=c++17"]).compare("", "").success();
+    }
+}
+
+#[test]
 fn globals_stack_and_surroundings_are_shared_however_the_program_is_linked() {
     for flags in [&[][..], &["-no-pie", "-fno-pie"], &["-Wl,-z,now"], &["-Wl,-z,norelro"]] {
         Program::with_flags("globals.c", flags).compare_under(&["auto"], "-o value");

@@ -1,10 +1,11 @@
-//! C++'s standard streams. They are a system library's globals, so each process has its own.
+//! C++'s standard streams, and its [`Hook`]s. They are a system library's globals, so each process has its own.
 
 use super::base::layout;
 use libc::c_void;
 use lockclock::runtime;
 use serde::{Deserialize, Serialize};
 use std::ffi::CStr;
+use std::mem::transmute;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -14,6 +15,51 @@ const COUT: usize = 0;
 const CIN: usize = 3;
 
 type Method = unsafe extern "C" fn(*mut c_void);
+type Get = unsafe extern "C" fn() -> usize;
+type Set = unsafe extern "C" fn(usize);
+
+/// A function or an object that the program can put in the place of the library's own.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Hook {
+    Terminate,
+    NewHandler,
+    MemoryResource,
+}
+
+impl Hook {
+    pub const ALL: [Self; 3] = [Self::Terminate, Self::NewHandler, Self::MemoryResource];
+
+    /// The names of the functions that get and set it.
+    fn names(self) -> [&'static CStr; 2] {
+        match self {
+            Self::Terminate => [c"_ZSt13get_terminatev", c"_ZSt13set_terminatePFvvE"],
+            Self::NewHandler => [c"_ZSt15get_new_handlerv", c"_ZSt15set_new_handlerPFvvE"],
+            Self::MemoryResource => [
+                c"_ZNSt3pmr20get_default_resourceEv",
+                c"_ZNSt3pmr20set_default_resourceEPNS_15memory_resourceE",
+            ],
+        }
+    }
+
+    fn functions(self) -> Option<(Get, Set)> {
+        LIBRARY.get()?.hooks[self as usize]
+    }
+
+    /// Its address, or 0 unless the program is in C++.
+    pub fn get(self) -> usize {
+        // SAFETY: it takes no argument.
+        self.functions().map_or(0, |(get, _)| unsafe { get() })
+    }
+
+    /// # Safety
+    /// Another thread of the program must have had it in force.
+    pub unsafe fn set(self, address: usize) {
+        if let Some((_, set)) = self.functions() {
+            // SAFETY: the caller's promise.
+            unsafe { set(address) };
+        }
+    }
+}
 
 /// A `std::ios`, as libstdc++'s ABI fixes it.
 #[repr(C)]
@@ -36,6 +82,7 @@ struct Library {
     flush: Method,
     /// The address of each stream's [`Ios`], and that of the buffer which it had at first.
     streams: [(usize, usize); COUNT],
+    hooks: [Option<(Get, Set)>; Hook::ALL.len()],
 }
 
 static LIBRARY: OnceLock<Library> = OnceLock::new();
@@ -58,7 +105,7 @@ pub fn start() {
     // SAFETY: the names are those of C++'s library, where these are their types.
     unsafe {
         let find = |name: &CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
-        let method = |name| std::mem::transmute::<*mut c_void, Option<Method>>(find(name));
+        let method = |name| transmute::<*mut c_void, Option<Method>>(find(name));
         if let Some((set_up, flush)) = method(c"_ZNSt8ios_base4InitC1Ev").zip(method(c"_ZNSo5flushEv")) {
             set_up(std::ptr::dangling_mut());
             let streams = NAMES.map(find).map(|stream| {
@@ -66,7 +113,11 @@ pub fn start() {
                 let ios = stream.byte_offset(stream.cast::<*const isize>().read().sub(3).read());
                 (ios.addr(), (*ios.cast::<Ios>()).buffer)
             });
-            LIBRARY.get_or_init(|| Library { cout: find(NAMES[COUT]).addr(), flush, streams });
+            let hooks = Hook::ALL.map(|hook| {
+                let [get, set] = hook.names().map(find);
+                transmute::<*mut c_void, Option<Get>>(get).zip(transmute::<*mut c_void, Option<Set>>(set))
+            });
+            LIBRARY.get_or_init(|| Library { cout: find(NAMES[COUT]).addr(), flush, streams, hooks });
         }
     }
 }

@@ -12,6 +12,7 @@
 
 pub(crate) mod atomics;
 pub mod base;
+mod dispositions;
 mod fortran;
 mod handles;
 pub(crate) mod heap;

@@ -6,7 +6,9 @@
 use super::base::commons::{Place, Record};
 use super::base::context::{Solo, in_program, is_alone};
 use super::base::program::environ;
-use super::iostreams::{self, Format};
+use super::base::signal_set::SIGNALS;
+use super::dispositions::Disposition;
+use super::iostreams::{self, Format, Hook};
 use super::stop;
 use libc::{FILE, c_long};
 use lockclock::runtime;
@@ -16,7 +18,8 @@ use std::ffi::{CStr, CString};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-const KINDS: usize = 6 + iostreams::COUNT;
+/// More than there are kinds of setting.
+const KINDS: usize = 128;
 /// Room for the longest setting, which is a path.
 const SETTING_BYTES: usize = 2 * libc::PATH_MAX as usize;
 
@@ -39,12 +42,14 @@ enum Setting {
     /// `stdin`, `stdout` and `stderr`, to which a program may assign streams of its own.
     Standard([usize; 3]),
     Iostream(usize, Option<Format>),
+    Hook(Hook, usize),
+    Disposition(Disposition),
 }
 
 /// One setting of each kind, and how many posts they take account of.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Settings {
-    all: [Setting; KINDS],
+    all: Vec<Setting>,
     posts: u64,
 }
 
@@ -76,12 +81,28 @@ fn file_mask() -> libc::mode_t {
 }
 
 impl Setting {
+    /// One of each kind, as it is in this process.
+    fn all() -> Vec<Self> {
+        let mut blanks = vec![
+            Self::Environment(0),
+            Self::TimeZone(0),
+            Self::Locale(CString::default()),
+            Self::Folder(None),
+            Self::FileMask(0),
+            Self::Standard([0; 3]),
+        ];
+        blanks.extend((0..iostreams::COUNT).map(|index| Self::Iostream(index, None)));
+        blanks.extend(Hook::ALL.map(|hook| Self::Hook(hook, 0)));
+        blanks.extend(SIGNALS.map(|signal| Self::Disposition(Disposition::of(signal))));
+        blanks.into_iter().map(|blank| blank.successor(true).unwrap_or(blank)).collect()
+    }
+
     /// What has taken its place in this process, if anything has.
     fn successor(&self, asks_kernel: bool) -> Option<Self> {
         // SAFETY: only this thread changes these variables.
         let current = unsafe {
             match self {
-                Self::Folder(_) | Self::FileMask(_) if !asks_kernel => return None,
+                Self::Folder(_) | Self::FileMask(_) | Self::Disposition(_) if !asks_kernel => return None,
                 Self::Locale(name) if name.as_c_str() == locale() => return None,
                 Self::Environment(_) => Self::Environment(environ.addr()),
                 Self::TimeZone(_) => Self::TimeZone(timezone),
@@ -90,9 +111,11 @@ impl Setting {
                 Self::FileMask(_) => Self::FileMask(file_mask()),
                 Self::Standard(_) => Self::Standard([stdin, stdout, stderr].map(<*mut FILE>::addr)),
                 &Self::Iostream(index, _) => Self::Iostream(index, Format::of(index)),
+                &Self::Hook(hook, _) => Self::Hook(hook, hook.get()),
+                Self::Disposition(known) => Self::Disposition(Disposition::of(known.signal())),
             }
         };
-        (current != *self).then_some(current)
+        if current == *self { None } else { Some(current) }
     }
 
     /// Puts it in force, and gives it as it then is here. An error is a complaint about the working directory.
@@ -121,6 +144,8 @@ impl Setting {
                     crate::settle(&raw mut stderr, errors as _);
                 }
                 Self::Iostream(index, Some(format)) => format.apply_to(*index),
+                &Self::Hook(hook, value) => hook.set(value),
+                Self::Disposition(disposition) => disposition.adopt(),
                 Self::Folder(None) | Self::Iostream(_, None) => {}
             }
         }
@@ -131,17 +156,8 @@ impl Setting {
 impl Settings {
     /// Those of this thread, for one that it is about to create.
     pub fn capture() -> Self {
-        let blank = |kind| match kind {
-            0 => Setting::Environment(0),
-            1 => Setting::TimeZone(0),
-            2 => Setting::Locale(CString::default()),
-            3 => Setting::Folder(None),
-            4 => Setting::FileMask(0),
-            5 => Setting::Standard([0; 3]),
-            _ => Setting::Iostream(kind - 6, None),
-        };
         KNOWN.with(|known| {
-            let all = std::array::from_fn(blank).map(|blank| blank.successor(true).unwrap_or(blank));
+            let all = Setting::all();
             let posts = known.get_or_insert_with(|| Self { all: all.clone(), posts: 0 }).posts;
             Self { all, posts }
         })
@@ -153,7 +169,7 @@ impl Settings {
             (setting, Ok(())) => setting,
             (_, Err(complaint)) => stop(format_args!("{complaint}")),
         };
-        let all = self.all.clone().map(adopt);
+        let all = self.all.iter().cloned().map(adopt).collect();
         KNOWN.with(|known| *known = Some(Self { all, posts: self.posts }));
     }
 
@@ -199,7 +215,7 @@ fn is_time() -> bool {
 
 /// To be told of each system call of the program's.
 pub fn note_system_call(number: i64) {
-    if [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_umask].contains(&number) {
+    if [libc::SYS_chdir, libc::SYS_fchdir, libc::SYS_umask, libc::SYS_rt_sigaction].contains(&number) {
         IS_KERNELS_CHANGED.store(true, Relaxed);
     }
 }
@@ -215,7 +231,10 @@ pub fn post_changes() {
 pub fn follow() {
     if is_time() && !IS_PUT_OFF.load(Relaxed) {
         let posts = BOARD.glance_at(|board| &board.posts);
-        KNOWN.with(|known| known.as_mut().filter(|known| known.posts < posts).map(Settings::follow));
+        KNOWN.with(|known| match known {
+            Some(known) if known.posts < posts => known.follow(),
+            _ => {}
+        });
     }
 }
 

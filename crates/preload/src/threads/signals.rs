@@ -4,8 +4,9 @@
 //! those from outside are, and a thread that waits for it or unblocks it takes it from there.
 
 use super::base::context::{MAIN, in_program, is_alone, me};
-use super::base::signal_set::Signals;
+use super::base::signal_set::{SIGNALS, Signals};
 use super::base::system_call::{Emulated, SystemCall};
+use super::dispositions::Disposition;
 use super::remote::{self, Errand};
 use super::trap::channels;
 use super::trap::forward::Forwarded;
@@ -17,8 +18,6 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
-
-const SIGNALS: std::ops::RangeInclusive<c_int> = 1..=64;
 
 /// The kernel's names for the program's thread in this process, and for `main`'s process.
 static PROGRAMS_THREAD: AtomicI32 = AtomicI32::new(0);
@@ -33,9 +32,9 @@ pub struct Sent {
 
 #[derive(Serialize, Deserialize)]
 enum Delivery {
-    ToThread(Sent),
+    ToThread(Sent, Disposition),
     /// Answered by whether it is still pending, and blocked by the program's thread there.
-    ToProcess(Sent),
+    ToProcess(Sent, Disposition),
     /// Answered by whether the program's thread there would take it.
     Offer(c_int),
 }
@@ -89,7 +88,7 @@ pub fn send_to(thread: WorkerId, sent: Sent) {
     if thread != me() {
         channels::publish();
     }
-    deliver(thread, Delivery::ToThread(sent));
+    deliver(thread, Delivery::ToThread(sent, Disposition::of(sent.signal)));
 }
 
 impl Sent {
@@ -118,8 +117,12 @@ impl Errand for Delivery {
 
     fn run(self) -> bool {
         match self {
-            Self::ToThread(sent) => sent.deliver(Some(PROGRAMS_THREAD.load(Relaxed))),
-            Self::ToProcess(sent) => {
+            Self::ToThread(sent, disposition) => {
+                disposition.adopt();
+                sent.deliver(Some(PROGRAMS_THREAD.load(Relaxed)));
+            }
+            Self::ToProcess(sent, disposition) => {
+                disposition.adopt();
                 sent.deliver(None);
                 return Signals::pending().has(sent.signal) && !Self::Offer(sent.signal).run();
             }
@@ -163,7 +166,7 @@ pub unsafe fn send_to_program(call: SystemCall) -> Emulated {
         return Some(Ok(0));
     }
     channels::publish();
-    if deliver(MAIN, Delivery::ToProcess(sent)) && !runtime::in_handler() {
+    if deliver(MAIN, Delivery::ToProcess(sent, Disposition::of(signal))) && !runtime::in_handler() {
         offer_round(signal);
     }
     Some(Ok(0))
@@ -189,7 +192,9 @@ fn offer_round(signal: c_int) {
         } else {
             remote::try_ask(MAIN, &take).flatten()
         };
-        taken.map(|sent| deliver(taker, Delivery::ToThread(sent)));
+        if let Some(sent) = taken {
+            deliver(taker, Delivery::ToThread(sent, Disposition::of(signal)));
+        }
     }
 }
 

@@ -3,18 +3,12 @@
 
 use super::base::context::in_program;
 use super::base::program::program;
-use super::base::signal_set::Signals;
 use super::settings::Settings;
 use super::{fortran, output, signals};
-use libc::{c_int, c_long, sigaction};
-use lockclock::{next, runtime};
+use libc::{c_int, c_long};
+use lockclock::next;
 use serde::{Deserialize, Serialize};
 use std::arch::asm;
-use std::mem::zeroed;
-use std::ptr::null_mut;
-
-/// The signals that a program may use.
-const SIGNALS: std::ops::RangeInclusive<c_int> = 1..=64;
 
 unsafe extern "C" {
     static mut optind: c_int;
@@ -27,20 +21,11 @@ pub struct Surroundings {
     settings: Settings,
     /// `optind` and `optarg`.
     options: (c_int, usize),
-    handlers: Vec<Handler>,
     mains_process: libc::pid_t,
     /// Rounding, traps, and whether tiny numbers are flushed to zero: for the vector unit, and for the x87.
     floating_point: (u32, u16),
     sends_lines: bool,
     fortran: Option<fortran::Options>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Handler {
-    signal: c_int,
-    function: usize,
-    flags: c_int,
-    blocked: Signals,
 }
 
 impl Surroundings {
@@ -52,7 +37,6 @@ impl Surroundings {
             Self {
                 settings: Settings::capture(),
                 options: (optind, optarg),
-                handlers: SIGNALS.filter_map(Handler::of).collect(),
                 mains_process: signals::mains_process(),
                 floating_point: (vector, x87),
                 sends_lines: output::sends_lines(),
@@ -64,31 +48,17 @@ impl Surroundings {
     /// To be called by the program's thread.
     pub fn restore(&self) {
         self.settings.restore();
-        self.sends_lines.then(output::send_lines);
+        if self.sends_lines {
+            output::send_lines();
+        }
         self.fortran.inspect(fortran::Options::restore);
         // SAFETY: the creator had all these in force, in the same program.
         unsafe {
             (optind, optarg) = self.options;
-            for &Handler { signal, function, flags, blocked } in &self.handlers {
-                let action = sigaction {
-                    sa_sigaction: function,
-                    sa_flags: flags,
-                    sa_mask: blocked.into(),
-                    ..zeroed()
-                };
-                libc::sigaction(signal, &action, null_mut());
-            }
             let (vector, x87) = &self.floating_point;
             asm!("ldmxcsr [{}]", "fnclex", "fldcw [{}]", in(reg) vector, in(reg) x87, options(nostack));
         }
         signals::set_mains_process(self.mains_process);
-    }
-}
-
-impl Handler {
-    fn of(signal: c_int) -> Option<Self> {
-        let sigaction { sa_sigaction: function, sa_flags: flags, sa_mask, .. } = runtime::action_of(signal);
-        (function != libc::SIG_DFL).then(|| Self { signal, function, flags, blocked: sa_mask.into() })
     }
 }
 

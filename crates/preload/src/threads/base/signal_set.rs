@@ -4,6 +4,9 @@ use libc::{c_int, sigset_t};
 use serde::{Deserialize, Serialize};
 use std::ptr::{null, null_mut};
 
+/// The signals that a program may use.
+pub const SIGNALS: std::ops::RangeInclusive<c_int> = 1..=64;
+
 /// A set of signals.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Signals(pub u64);

@@ -92,6 +92,7 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         } else if !runtime::may_fault() {
             return None;
         }
+        settings::note_system_call(call.number);
         let signature = call.signature();
         if runtime::inside() {
             return needs_making(call, signature).then(|| pointers::make(call, signature));
@@ -101,7 +102,6 @@ unsafe fn consider(call: SystemCall) -> Emulated {
             atomics::kept::give_up_quietly();
         }
         refuse_impossible(call);
-        settings::note_system_call(call.number);
         pointers::refuse_others(call, signature);
         if !only_allocates(call) {
             streams::send_held_back();

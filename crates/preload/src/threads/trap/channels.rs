@@ -4,7 +4,7 @@
 use crate::threads::base::commons;
 use crate::threads::base::context::{in_program, is_alone, me};
 use crate::threads::base::system_call::SystemCall;
-use crate::threads::{heap, output, solitude};
+use crate::threads::{heap, output, settings, solitude};
 use libc::*;
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -89,6 +89,7 @@ pub fn publish() {
     if !runtime::in_handler() && !solitude::is_solitary() && commons::may_publish() {
         if in_program() {
             output::before(&Call::Publish);
+            settings::post_changes();
             heap::before(&Call::Publish);
         }
         runtime::call(Call::Publish).expect("a publication is never refused");
@@ -99,5 +100,6 @@ pub fn publish() {
 pub fn refresh() {
     if !is_alone() && !runtime::in_handler() {
         let _ = runtime::call(Call::Alive(me()));
+        settings::follow();
     }
 }
