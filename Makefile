@@ -96,8 +96,14 @@ build/rtm_openmp: examples/rtm_openmp.c $(wildcard examples/rtm/*.h) | build
 build/rtm_threads: examples/rtm_threads.c $(wildcard examples/rtm/*.h) | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
 
-$(YARDSTICKS) build/cliffs build/far_apart: build/%: benchmarks/%.c benchmarks/common.h | build
+$(YARDSTICKS) build/cliffs: build/%: benchmarks/%.c benchmarks/common.h | build
 	$(CC) $(CFLAGS) -pthread -o $@ $< -lm
+
+# The same for OpenMP.
+OPENMP_YARDSTICKS := build/solver build/gradient
+yardsticks: $(OPENMP_YARDSTICKS)
+$(OPENMP_YARDSTICKS): build/%: benchmarks/%.c benchmarks/common.h | build
+	$(CC) $(CFLAGS) -fopenmp -o $@ $< -lm
 
 build/wire_floor: benchmarks/wire_floor.c | build
 	$(CC) $(CFLAGS) -o $@ $<

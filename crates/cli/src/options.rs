@@ -1,8 +1,9 @@
 //! The options that describe a job, shared by every subcommand that starts one.
 
-use crate::units::{parse_duration, parse_size};
+use crate::units::{parse_duration, parse_link, parse_size};
 use anyhow::ensure;
 use clap::{Args, ValueEnum, value_parser};
+use lockclock_node::emulation::LinkSpeed;
 use lockclock_protocol::Limits;
 use lockclock_protocol::job::{self, Job, Mode};
 use std::num::NonZeroU16;
@@ -24,6 +25,10 @@ pub struct RunOptions {
     /// Machines to pose on this one, each on a loopback address [default: 3]
     #[arg(long, value_name = "N", conflicts_with = "hosts", value_parser = value_parser!(u16).range(1..))]
     pub nodes: Option<u16>,
+    /// The posed machines are this round trip apart, and each sends and receives at most RATE bytes a second,
+    /// as in 2ms,200M
+    #[arg(long, value_name = "RTT[,RATE]", conflicts_with = "hosts", value_parser = parse_link)]
+    pub link: Option<LinkSpeed>,
     /// Real machines, started over ssh: a list with commas, or @FILE with one on each line
     #[arg(long, value_name = "LIST")]
     pub hosts: Option<String>,

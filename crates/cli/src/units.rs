@@ -1,5 +1,6 @@
 //! Sizes and durations as people write them.
 
+use lockclock_node::emulation::LinkSpeed;
 use std::time::Duration;
 
 const PREFIXES: [char; 4] = ['K', 'M', 'G', 'T'];
@@ -25,6 +26,15 @@ pub fn parse_duration(text: &str) -> Result<Duration, String> {
         Err(_) => humantime::parse_duration(text).ok(),
     };
     span.filter(|span| !span.is_zero()).ok_or_else(|| "write a time such as 500ms, 1s or 2m".into())
+}
+
+/// Reads a round trip and perhaps a rate, as in `2ms` or `2ms,200M`.
+pub fn parse_link(text: &str) -> Result<LinkSpeed, String> {
+    let (round_trip, rate) = text.split_once(',').map_or((text, None), |(time, rate)| (time, Some(rate)));
+    Ok(LinkSpeed {
+        round_trip: parse_duration(round_trip)?,
+        bytes_per_second: rate.map(parse_size).transpose()?,
+    })
 }
 
 /// About three digits of `value`, divided by `step` until it fits one of the units.

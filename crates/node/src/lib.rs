@@ -8,6 +8,7 @@ mod clock;
 pub mod control;
 mod daemon;
 mod disk;
+pub mod emulation;
 pub mod figures;
 mod keepalive;
 mod launcher;

@@ -1,5 +1,6 @@
 //! What a node is told of its job before it listens.
 
+use crate::emulation::EmulatedNetwork;
 use crate::seal::JobKey;
 use lockclock_protocol::job::Job;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub struct Plan {
     pub addresses: Vec<SocketAddr>,
     /// The largest IP packet to send by UDP, if the routes are not to be trusted.
     pub mtu: Option<usize>,
+    /// With `--link`.
+    pub link: Option<EmulatedNetwork>,
     /// Whether each node and its workers keep to their share of the cores, if the user has said.
     pub bind: Option<bool>,
     /// Whether ranks keep address randomisation even where they share cores.

@@ -12,6 +12,8 @@ pub enum Source {
     Thread,
     Datagrams,
     Listener,
+    /// A packet that `--link` has held back is due.
+    Delayed,
     Incoming(u32),
     Outgoing(Slot),
     /// A worker's process has ended.
@@ -27,7 +29,8 @@ impl From<Source> for Token {
             Source::Incoming(id) => (3, id),
             Source::Outgoing(slot) => (4, slot.0.into()),
             Source::Exit(worker) => (5, worker.0),
-            Source::Thread => (6, 0),
+            Source::Delayed => (6, 0),
+            Source::Thread => (7, 0),
         };
         Self(kind << u32::BITS | index as usize)
     }
@@ -43,6 +46,7 @@ impl From<Token> for Source {
             3 => Self::Incoming(index),
             4 => Self::Outgoing(Slot(index as u16)),
             5 => Self::Exit(WorkerId(index)),
+            6 => Self::Delayed,
             _ => Self::Thread,
         }
     }

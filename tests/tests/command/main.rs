@@ -4,6 +4,7 @@ mod basics;
 mod hostile;
 mod hosts;
 mod install;
+mod link;
 mod placement;
 mod refusals;
 mod slurm;

@@ -3,6 +3,7 @@
 use super::cluster::{Cluster, Role};
 use crate::options::{OnFailure, RunOptions};
 use anyhow::{Context, ensure};
+use lockclock_node::emulation::EmulatedNetwork;
 use lockclock_node::plan::{Data, Plan};
 use lockclock_node::seal::{JobKey, fingerprint, random};
 use lockclock_protocol::job::{Job, Mode};
@@ -45,6 +46,7 @@ pub struct Setting {
     key: JobKey,
     port: Option<u16>,
     mtu: Option<usize>,
+    link: Option<EmulatedNetwork>,
     bind: Option<bool>,
     random_addresses: bool,
     keep_free: Option<u64>,
@@ -73,6 +75,11 @@ impl Setting {
         let (port, mtu) = (options.port, options.mtu.map(usize::from));
         let path = options.data.as_ref().map(std::path::absolute).transpose().context("bad --data")?;
         let data = path.map(|path| Data { path, resume: options.resume });
+        ensure!(
+            options.link.is_none() || cluster.role == Role::Posing,
+            "--link is for posed machines, and these have a network of their own; use it with --nodes"
+        );
+        let link = options.link.map(|speed| EmulatedNetwork::create(speed, job.machines));
         Ok(Self {
             name,
             checkpoints: (options.on_failure == OnFailure::Restart).then_some(Checkpoints {
@@ -89,6 +96,7 @@ impl Setting {
             key,
             port,
             mtu,
+            link: link.transpose().context("cannot set up --link")?,
             bind: options.bind,
             random_addresses: options.random_addresses,
             // A checkpoint counts on its pages staying in the image.
@@ -129,6 +137,7 @@ impl Setting {
                 None => self.cluster.addresses(self.job.nodes_per_host, port)?,
             },
             mtu: self.mtu,
+            link: self.link.clone(),
             bind: self.bind,
             random_addresses: self.random_addresses,
             keep_free: self.keep_free,

@@ -2,6 +2,7 @@
 //!
 //! Any packet may be lost. The first for a peer waits here for the handshake, which that packet starts if need be.
 
+mod delay_line;
 mod direct_sender;
 pub mod frames;
 mod outflow;
@@ -12,10 +13,12 @@ pub use direct_sender::DirectSender;
 pub use tcp::MAX_PACKET;
 pub use udp::{MAX_MTU, header_bytes};
 
+use crate::emulation::TIMESTAMP_BYTES;
 use crate::plan::Plan;
 use crate::seal::{self, Carrier, Lane, Refusal, Sealer};
 use crate::source::Source;
 use crate::version::Version;
+use delay_line::DelayLine;
 use lockclock_protocol::{Slot, Time};
 use mio::{Interest, Registry, event::Event, unix::SourceFd};
 use serde::{Deserialize, Serialize};
@@ -107,12 +110,15 @@ pub struct Network {
     sealer: Sealer,
     udp: Udp,
     tcp: Tcp,
+    /// With `--link`.
+    delay_line: Option<DelayLine>,
     /// Absent only while its datagrams are being handled.
     inbox: Option<Inbox>,
     peers: Vec<Peer>,
     /// Those that it falls to this node to greet unasked: the half of all slots that follow its own.
     to_meet: Vec<Slot>,
-    packet_limit: usize,
+    /// The longest text that goes by UDP, with its timestamp if it has one.
+    datagram_limit: usize,
     registry: Registry,
     /// Whether the poll announces datagrams.
     is_watched: bool,
@@ -137,14 +143,20 @@ impl Network {
             heard: Time(0),
             dialling: None,
         };
+        let (machine, nodes) = (plan.job.machine_of(me).0, plan.job.nodes_per_host);
+        let neighbours = machine * nodes..(machine + 1) * nodes;
+        let interface = plan.link.as_ref().map(|link| link.interface(machine)).transpose()?;
         Ok(Self {
             sealer: Sealer::new(me, slots, plan.key.clone(), plan.identity),
             udp,
             tcp: Tcp::bind(local, registry)?,
+            delay_line: interface.map(|it| DelayLine::new(it, neighbours, registry)).transpose()?,
             inbox: Some(Inbox::new()),
             peers: addresses.iter().map(peer).collect(),
             to_meet: (0..slots).cycle().skip(me.index() + 1).take(usize::from(slots / 2)).map(Slot).collect(),
-            packet_limit: mtu.unwrap_or(COMMON_MTU).min(MAX_MTU) - udp::header_bytes(local) - seal::OVERHEAD,
+            datagram_limit: mtu.unwrap_or(COMMON_MTU).min(MAX_MTU)
+                - udp::header_bytes(local)
+                - seal::OVERHEAD,
             registry: registry.try_clone()?,
             is_watched: false,
             datagrams_ready: false,
@@ -155,7 +167,7 @@ impl Network {
 
     /// The longest packet that goes by UDP.
     pub fn packet_limit(&self) -> usize {
-        self.packet_limit
+        self.datagram_limit - self.delay_line.as_ref().map_or(0, |_| TIMESTAMP_BYTES)
     }
 
     /// What has come from each slot.
@@ -188,7 +200,7 @@ impl Network {
                 self.peers[to.index()].dialling = None;
                 self.tcp.handle_writable(to);
             }
-            Source::Bell | Source::Thread | Source::Exit(_) => {}
+            Source::Bell | Source::Delayed | Source::Thread | Source::Exit(_) => {}
         }
     }
 
@@ -220,7 +232,14 @@ impl Network {
     }
 
     /// Hands what has arrived to `deliver`, up to one turn's share.
-    pub fn receive(&mut self, now: Time, mut deliver: impl FnMut(Lane, Slot, &[u8])) {
+    pub fn receive(&mut self, now: Time, deliver: impl FnMut(Lane, Slot, &[u8])) {
+        let Some(mut delay_line) = self.delay_line.take() else { return self.read_sockets(now, deliver) };
+        self.read_sockets(now, |lane, from, dated| delay_line.hold(lane, from, dated));
+        delay_line.release(deliver);
+        self.delay_line = Some(delay_line);
+    }
+
+    fn read_sockets(&mut self, now: Time, mut deliver: impl FnMut(Lane, Slot, &[u8])) {
         let mut inbox = self.inbox.take().expect("receiving does not nest");
         for _ in 0..BATCHES_PER_TURN {
             if !self.datagrams_ready {
@@ -294,7 +313,7 @@ impl Network {
             self.tcp.disconnect(from);
             peer.dialling = None;
             for (lane, text) in std::mem::take(&mut peer.held) {
-                self.send(from, lane, text, now);
+                self.send_dated(from, lane, text, now);
             }
         }
         Ok(())
@@ -321,6 +340,13 @@ impl Network {
     /// Sends a packet of at most [`MAX_PACKET`] bytes. A datagram waits for [`Self::flush`].
     pub fn send(&mut self, to: Slot, lane: Lane, mut text: Vec<u8>, now: Time) {
         assert!(text.len() <= MAX_PACKET);
+        if let Some(delay_line) = &self.delay_line {
+            delay_line.date(to, &mut text);
+        }
+        self.send_dated(to, lane, text, now);
+    }
+
+    fn send_dated(&mut self, to: Slot, lane: Lane, mut text: Vec<u8>, now: Time) {
         let peer = &mut self.peers[usize::from(to.0)];
         if !self.sealer.has_session(to) {
             if peer.held.len() == MAX_HELD {
@@ -328,7 +354,7 @@ impl Network {
             }
             peer.held.push((lane, text));
             self.greet(to, now);
-        } else if text.len() <= self.packet_limit {
+        } else if text.len() <= self.datagram_limit {
             self.udp.queue(to.0.into(), |out| self.sealer.seal(to, lane, Carrier::Datagram, &text, out));
         } else {
             if !self.tcp.is_connected(to) {
@@ -352,7 +378,8 @@ impl Network {
     /// A way for another thread to send to `to`, if there is a session.
     pub fn direct_sender(&self, to: Slot) -> Option<DirectSender> {
         let (outlet, socket) = (self.sealer.outlet(to)?.clone(), self.udp.socket().clone());
-        Some(DirectSender { outlet, socket, address: self.peers[to.index()].address })
+        let trailer: &[u8] = if self.delay_line.is_some() { &delay_line::AT_ONCE } else { &[] };
+        Some(DirectSender { outlet, socket, address: self.peers[to.index()].address, trailer })
     }
 
     /// Sends the datagrams that have been queued.

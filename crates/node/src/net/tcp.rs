@@ -5,6 +5,7 @@
 
 use super::frames::Frames;
 use super::outflow::Outflow;
+use crate::emulation::TIMESTAMP_BYTES;
 use crate::seal::{Lane, OVERHEAD, Outlet};
 use crate::source::Source;
 use lockclock_protocol::Slot;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tracing::debug;
 
-/// The longest packet that TCP carries, before sealing.
+/// The longest packet that TCP carries, before it is dated and sealed.
 pub const MAX_PACKET: usize = 1 << 20;
 /// Connections that have not yet shown the key. One more closes the oldest.
 const MAX_STRANGERS: usize = 256;
@@ -226,7 +227,9 @@ impl Incoming {
                 count => bytes += count,
             }
             // A stranger may send only the empty preface, so it cannot make the buffer grow.
-            while let Some(packet) = self.frames.pop(OVERHEAD + self.peer.map_or(0, |_| MAX_PACKET))? {
+            while let Some(packet) =
+                self.frames.pop(OVERHEAD + self.peer.map_or(0, |_| MAX_PACKET + TIMESTAMP_BYTES))?
+            {
                 self.peer = Some(open(packet).ok_or(ErrorKind::InvalidData)?);
             }
         }

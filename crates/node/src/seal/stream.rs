@@ -5,6 +5,7 @@
 
 use super::JobKey;
 use super::noise::builder;
+use crate::emulation::{Interface, TIMESTAMP_BYTES};
 use snow::{HandshakeState, TransportState};
 use socket2::SockRef;
 use std::io::{self, Read, Write};
@@ -17,7 +18,7 @@ const MAX_PIECE: usize = MAX_SEALED - 16;
 
 /// One end of a connection.
 pub struct SealedStream {
-    stream: TcpStream,
+    wire: Wire,
     noise: TransportState,
     buffer: Vec<u8>,
 }
@@ -25,47 +26,59 @@ pub struct SealedStream {
 impl SealedStream {
     /// Connects in order to send. Both ends must give the same `identity`. After `patience` without an
     /// acknowledgement, now or later, the connection fails.
-    pub fn connect(to: SocketAddr, key: &JobKey, identity: &[u8], patience: Duration) -> io::Result<Self> {
+    pub fn connect(
+        to: SocketAddr,
+        key: &JobKey,
+        identity: &[u8],
+        patience: Duration,
+        link: Option<Interface>,
+    ) -> io::Result<Self> {
         let stream = TcpStream::connect_timeout(&to, patience)?;
         stream.set_nodelay(true)?;
         // Not every kernel has the option, and without it a dead connection only lingers.
         let _ = SockRef::from(&stream).set_tcp_user_timeout(Some(patience));
         Self::shake_hands(
-            stream,
+            Wire { stream, link },
             builder(key, identity).build_initiator().map_err(io::Error::other)?,
             patience,
         )
     }
 
     /// Takes a connection in order to receive.
-    pub fn accept(stream: TcpStream, key: &JobKey, identity: &[u8], patience: Duration) -> io::Result<Self> {
+    pub fn accept(
+        stream: TcpStream,
+        key: &JobKey,
+        identity: &[u8],
+        patience: Duration,
+        link: Option<Interface>,
+    ) -> io::Result<Self> {
         SockRef::from(&stream).set_keepalive(true)?;
         Self::shake_hands(
-            stream,
+            Wire { stream, link },
             builder(key, identity).build_responder().map_err(io::Error::other)?,
             patience,
         )
     }
 
-    fn shake_hands(stream: TcpStream, mut noise: HandshakeState, patience: Duration) -> io::Result<Self> {
-        let mut buffer = vec![0; 2 + MAX_SEALED];
-        stream.set_read_timeout(Some(patience))?;
+    fn shake_hands(wire: Wire, mut noise: HandshakeState, patience: Duration) -> io::Result<Self> {
+        let mut buffer = vec![0; 2 + MAX_SEALED + TIMESTAMP_BYTES];
+        wire.stream.set_read_timeout(Some(patience))?;
         while !noise.is_handshake_finished() {
             if noise.is_my_turn() {
-                write_piece(&stream, &mut buffer, |out| noise.write_message(&[], out))?;
+                wire.write_piece(&mut buffer, |out| noise.write_message(&[], out))?;
             } else {
-                noise.read_message(read_piece(&stream, &mut buffer)?, &mut []).map_err(io::Error::other)?;
+                noise.read_message(wire.read_piece(&mut buffer)?, &mut []).map_err(io::Error::other)?;
             }
         }
-        stream.set_read_timeout(None)?;
-        Ok(Self { stream, noise: noise.into_transport_mode().map_err(io::Error::other)?, buffer })
+        wire.stream.set_read_timeout(None)?;
+        Ok(Self { wire, noise: noise.into_transport_mode().map_err(io::Error::other)?, buffer })
     }
 
     /// Sends one message. Its last piece is the first that is not full.
     pub fn send(&mut self, message: &[u8]) -> io::Result<()> {
         let end = message.len().is_multiple_of(MAX_PIECE).then_some(&[][..]);
         message.chunks(MAX_PIECE).chain(end).try_for_each(|piece| {
-            write_piece(&self.stream, &mut self.buffer, |out| self.noise.write_message(piece, out))
+            self.wire.write_piece(&mut self.buffer, |out| self.noise.write_message(piece, out))
         })
     }
 
@@ -73,7 +86,7 @@ impl SealedStream {
     pub fn receive(&mut self) -> io::Result<Vec<u8>> {
         let mut message = Vec::new();
         loop {
-            let (sealed, start) = (read_piece(&self.stream, &mut self.buffer)?, message.len());
+            let (sealed, start) = (self.wire.read_piece(&mut self.buffer)?, message.len());
             message.resize(start + sealed.len(), 0);
             let length = self.noise.read_message(sealed, &mut message[start..]).map_err(io::Error::other)?;
             message.truncate(start + length);
@@ -84,20 +97,38 @@ impl SealedStream {
     }
 }
 
-fn write_piece(
-    mut stream: &TcpStream,
-    buffer: &mut [u8],
-    seal: impl FnOnce(&mut [u8]) -> Result<usize, snow::Error>,
-) -> io::Result<()> {
-    let length = seal(&mut buffer[2..]).map_err(io::Error::other)?;
-    buffer[..2].copy_from_slice(&(length as u16).to_le_bytes());
-    stream.write_all(&buffer[..2 + length])
+/// Carries pieces, each behind its length. Under `--link`, each is followed by its timestamp.
+struct Wire {
+    stream: TcpStream,
+    link: Option<Interface>,
 }
 
-fn read_piece<'a>(mut stream: &TcpStream, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
-    let mut length = [0; 2];
-    stream.read_exact(&mut length)?;
-    let piece = &mut buffer[..u16::from_le_bytes(length).into()];
-    stream.read_exact(piece)?;
-    Ok(piece)
+impl Wire {
+    fn write_piece(
+        &self,
+        buffer: &mut [u8],
+        seal: impl FnOnce(&mut [u8]) -> Result<usize, snow::Error>,
+    ) -> io::Result<()> {
+        let length = seal(&mut buffer[2..]).map_err(io::Error::other)?;
+        buffer[..2].copy_from_slice(&(length as u16).to_le_bytes());
+        let mut end = 2 + length;
+        if let Some(link) = &self.link {
+            buffer[end..][..TIMESTAMP_BYTES].copy_from_slice(&link.send_blocking(length).to_le_bytes());
+            end += TIMESTAMP_BYTES;
+        }
+        (&self.stream).write_all(&buffer[..end])
+    }
+
+    fn read_piece<'a>(&self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let (mut stream, mut length) = (&self.stream, [0; 2]);
+        stream.read_exact(&mut length)?;
+        let piece = &mut buffer[..u16::from_le_bytes(length).into()];
+        stream.read_exact(piece)?;
+        if let Some(link) = &self.link {
+            let mut timestamp = [0; TIMESTAMP_BYTES];
+            stream.read_exact(&mut timestamp)?;
+            link.receive_blocking(piece.len(), u64::from_le_bytes(timestamp));
+        }
+        Ok(piece)
+    }
 }

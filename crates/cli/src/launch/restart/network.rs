@@ -3,6 +3,7 @@
 //! Beats go to every machine, and may be lost. Notes go by connections of their own, which last for one incarnation.
 //! When one of those breaks, the incarnation has failed.
 
+use lockclock_node::emulation::Interface;
 use lockclock_node::seal::{JobKey, SealedStream};
 use lockclock_protocol::restart::{Beat, Note};
 use lockclock_sys::warden::encode;
@@ -31,6 +32,8 @@ pub struct Network {
     pub key: JobKey,
     pub identity: [u8; 32],
     pub timeout: Duration,
+    /// With `--link`.
+    pub link: Option<Interface>,
 }
 
 impl Network {
@@ -48,7 +51,8 @@ impl Network {
                 let _ = thread::Builder::new().spawn(move || {
                     let patience = network.timeout.max(MIN_PATIENCE);
                     let mut stream =
-                        SealedStream::accept(stream, &network.key, &network.identity, patience).ok()?;
+                        SealedStream::accept(stream, &network.key, &network.identity, patience, network.link)
+                            .ok()?;
                     serve(&mut std::iter::from_fn(|| {
                         postcard::from_bytes(stream.receive().ok()?.get(4..)?).ok()
                     }));
@@ -65,6 +69,7 @@ impl Network {
             &self.key,
             &self.identity,
             patience.max(MIN_PATIENCE),
+            self.link,
         )
     }
 

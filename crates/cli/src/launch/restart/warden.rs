@@ -83,10 +83,11 @@ fn start(setting: Setting, streams: Streams) -> anyhow::Result<Arc<Warden>> {
     let folder =
         setting.data.as_ref().map(|data| Folder::open(&data.path, machine, fingerprint(kind.as_bytes())));
     let folder = folder.transpose().context("cannot make a folder in --data")?;
+    let link = plan.link.map(|link| link.interface(machine)).transpose().context("cannot set up --link")?;
     let warden = Arc::new(Warden::new(
         setting,
         me,
-        Network { addresses, key: plan.key, identity, timeout },
+        Network { addresses, key: plan.key, identity, timeout, link },
         streams,
         folder,
     ));
