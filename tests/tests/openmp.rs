@@ -66,6 +66,11 @@ fn regions_change_size_and_nest() {
 }
 
 #[test]
+fn a_combiner_sees_what_other_threads_wrote_in_its_loop() {
+    Program::new("combiners.c").is_right();
+}
+
+#[test]
 fn a_team_follows_what_any_member_sets_for_the_whole_process() {
     if !installed(&["c++"]) {
         return;

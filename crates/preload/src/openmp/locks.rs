@@ -105,14 +105,14 @@ extern "C" fn end_critical() {
     unset((&raw const UNNAMED[0]).cast());
 }
 
-/// Guards an update that no instruction can make, such as that of several reductions. It passes on nothing else.
+/// Guards an update that no instruction can make, such as that of several reductions. A user's combiner may follow
+/// pointers to anything that the other threads have written.
 extern "C" fn begin_atomic() {
-    runtime::called_from(call_site());
-    call(Call::Lock(named(&UNNAMED[1])));
+    set((&raw const UNNAMED[1]).cast());
 }
 
 extern "C" fn end_atomic() {
-    call(Call::UnlockOwn(named(&UNNAMED[1])));
+    unset((&raw const UNNAMED[1]).cast());
 }
 
 exports! {
