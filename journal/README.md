@@ -174,6 +174,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A timeline and a log](83-timelines-and-logs.md)
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
 - [The second independent check](130-the-second-independent-check.md)
+- [Three wrong answers that needed no fault](200-three-wrong-answers.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
 - [The first figures of version 0.2](141-the-first-figures-of-0.2.md)
 

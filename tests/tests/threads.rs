@@ -157,6 +157,16 @@ fn reused_blocks_hold_only_their_new_values() {
 }
 
 #[test]
+fn a_block_that_is_dealt_again_within_a_section_keeps_its_bytes() {
+    Program::new("churn.c").compare_under(&["auto"], "");
+}
+
+#[test]
+fn a_word_that_a_team_has_published_is_seen_under_the_mutex_that_announces_it() {
+    Program::new("announced.c").compare("--workers-per-node 2", "").success();
+}
+
+#[test]
 fn a_barrier_made_by_hand_has_no_wake_up_too_few_or_too_many() {
     Program::new("exact_wakes.c").compare_under(EVERY_CONSISTENCY, "");
 }

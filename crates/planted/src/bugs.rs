@@ -80,6 +80,10 @@ pub enum Bug {
     GatheredNeverSubmitted,
     /// Of the releases that gather at a node, only the first one's bytes are submitted.
     GatheredReleaseDropped,
+    /// Memory that is reused within a section takes its node's values, though the worker sees its own.
+    RewriteBuriesOwnBytes,
+    /// A worker is given a glimpse of a page that is withheld from it.
+    WithheldPageGlimpsed,
     /// A worker keeps the copy that it made of a glimpse, as if the page were granted.
     GlimpseKept,
     /// A grant leaves out the oldest release that the acquirer lacks.

@@ -55,7 +55,7 @@ const NEED_TEAMS: [Bug; 11] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 24] = [
+const LEFT_TO_STORIES: [Bug; 25] = [
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
     Bug::CondRequestOvertakesRelease,
@@ -78,6 +78,7 @@ const LEFT_TO_STORIES: [Bug; 24] = [
     Bug::TiedThoughUnlocksRunAhead,
     Bug::VoidUpdateCountsAsKept,
     Bug::WaitHeardOnlyUntilWoken,
+    Bug::WithheldPageGlimpsed,
     Bug::WitnessSubmitsOnce,
     Bug::WitnessedOverAGap,
 ];

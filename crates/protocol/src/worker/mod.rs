@@ -233,6 +233,9 @@ impl Worker {
             Step::Close => self.close(memory),
             Step::KeepFootprint => self.keep_footprint(memory),
             Step::Undo(ref pages) => self.copies.undo(pages.clone(), memory),
+            Step::Rewrite { ref range, after } => {
+                return Some(Request::Rewrite { range: range.clone(), after });
+            }
             Step::AgeCopies => self.age_copies(memory),
             Step::StoreUnlocked => return self.store_unlocked(memory),
             Step::Acquire { lock, wait, .. } => return self.acquire(lock, wait, memory),
@@ -298,6 +301,9 @@ impl Worker {
         if let Step::Arrive(_) = step {
             self.meetings.set_seats(&done.seats);
             self.meetings.is_ahead = done.is_double;
+        }
+        if let (Step::Rewrite { range, .. }, Ok(_)) = (step, done.outcome) {
+            self.rewrite_unreleased(range, memory);
         }
         self.take_grants(&done, memory);
         if step.shows_writes() {

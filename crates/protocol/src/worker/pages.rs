@@ -5,7 +5,7 @@ use super::mappings::CLOSED_TOGETHER;
 use super::plan::Step;
 use crate::types::call::{Access, Memory};
 use crate::wire::request::{Done, Glimpse, Request};
-use lockclock_memory::{Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageSet, runs};
+use lockclock_memory::{Address, Block, HUGE_PAGES, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, runs};
 use std::hint::black_box;
 use std::ops::Range;
 
@@ -130,6 +130,22 @@ impl Worker {
                 self.footprint.add(page..page.next());
             }
             self.writes.bind(page, diff);
+        }
+    }
+
+    /// The node has stamped `range` anew, with the values in its image. Where the open sections have bytes of their own,
+    /// the program sees those instead. They must be stamped later still, or storing them again would be lost.
+    pub(super) fn rewrite_unreleased(&mut self, range: &Range<Address>, memory: &mut impl Memory) {
+        planted::bug!(RewriteBuriesOwnBytes => return);
+        self.time = self.time.next(self.id.0);
+        for page in (range.start.page().0..range.end.0.div_ceil(PAGE_SIZE as u64)).map(Page) {
+            if self.writes.unreleased(page).is_some() {
+                let mut seen = memory.image().busy_page(page);
+                self.writes.overlay(page, &mut seen);
+                let (start, end) = (range.start.max(page.start()), range.end.min(page.next().start()));
+                let bytes = &seen[start.offset()..][..(end.0 - start.0) as usize];
+                self.writes.bind(page, PageDiff::written(start.offset(), bytes, self.time));
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use crate::types::call::{Access, Barrier, Call, Question, Refusal, Start};
 use crate::types::job::Consistency;
 use crate::wire::request::Request;
 use crate::{CondId, LockId};
-use lockclock_memory::Page;
+use lockclock_memory::{Address, Page, Stamp};
 use std::ops::Range;
 
 /// One step of a call, which needs at most one request.
@@ -20,6 +20,10 @@ pub(super) enum Step {
     Close,
     KeepFootprint,
     Undo(Range<Page>),
+    Rewrite {
+        range: Range<Address>,
+        after: Stamp,
+    },
     /// Takes what is bound to none to the image.
     StoreUnlocked,
     /// Must follow a comparison at once: during any wait, a signal handler may write to a copy.
@@ -69,7 +73,8 @@ impl Step {
                 | Self::Arrive(_)
                 | Self::Spawn(_)
                 | Self::Ask(_)
-                | Self::Send(Request::Alive(_) | Request::AwaitSpawns | Request::Rewrite { .. })
+                | Self::Rewrite { .. }
+                | Self::Send(Request::Alive(_) | Request::AwaitSpawns)
         )
     }
 }
@@ -86,7 +91,7 @@ impl Worker {
             }
             Call::Rewrite { range, after } => {
                 self.has_written = true;
-                self.then(Step::Send(Request::Rewrite { range, after }));
+                self.then(Step::Rewrite { range, after });
             }
             Call::KeepFootprint => self.then(Step::KeepFootprint),
             Call::Stay => self.meetings.stays = true,

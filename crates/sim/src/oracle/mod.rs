@@ -240,9 +240,9 @@ impl Oracle {
 
     /// Takes `range` out of use until it is rewritten, if the worker could free it without a race.
     pub fn free(&mut self, id: WorkerId, range: Range<Address>) -> bool {
-        let Worker { known, held, .. } = self.worker(id);
+        let known = &self.worker(id).known;
         let usable = |at| self.history.is_settled(at, known);
-        let allowed = !self.is_dead(id) && held.is_empty() && addresses(range.clone()).all(usable);
+        let allowed = !self.is_dead(id) && addresses(range.clone()).all(usable);
         if allowed {
             let known_to_nobody = self.history.new_batch(id, Vec::new());
             addresses(range).for_each(|at| self.history.record(at, known_to_nobody, None));

@@ -32,6 +32,8 @@ enum Move {
     Regroup,
     Free,
     Reuse,
+    /// Frees a field and has it dealt again at once, whatever locks are held.
+    Renew,
     Publish,
     AskAlive,
     Compute,
@@ -50,7 +52,7 @@ impl Habits {
         use Move::*;
         let mut moves = vec![Section, Section, Use, Use, Unlock];
         let common = [Section, Run, Transfer, Lock, Use, Look].map(|it| (it, 6));
-        let rare = [OwnSection, TryLock, TimedLock, Regroup, Free, Reuse, Publish, AskAlive, Compute]
+        let rare = [OwnSection, TryLock, TimedLock, Regroup, Free, Reuse, Renew, Publish, AskAlive, Compute]
             .map(|it| (it, 2));
         for (it, most) in common.into_iter().chain(rare) {
             let times = if dice.chance(60) { dice.roll(1..=most) } else { 0 };
@@ -124,6 +126,12 @@ impl<'a> Mix<'a> {
                 self.free(field).await?
             }
             Move::Reuse => self.reuse().await?,
+            Move::Renew => {
+                let field = self.usable_field()?;
+                if thread.free(field.bytes.clone()) {
+                    self.take_over(field, thread.time()).await?;
+                }
+            }
             Move::Publish => thread.just(Call::Publish).await,
             Move::AskAlive => {
                 thread.just(Call::Alive(WorkerId(self.dice.index(thread.id.0 as usize + 1) as u32))).await
@@ -208,7 +216,9 @@ impl<'a> Mix<'a> {
     /// As an allocator does: under a lock of its own, it notes the time that the next user must write after.
     async fn free(&mut self, field: &Field) -> Option<()> {
         let thread = self.thread;
-        thread.free(field.bytes.clone()).then_some(())?;
+        if !thread.held().is_empty() || !thread.free(field.bytes.clone()) {
+            return None;
+        }
         field.guard.set(Guard::Nobody);
         let allocator = self.arena.own_locks[thread.id.0 as usize];
         thread.lock(allocator).await;

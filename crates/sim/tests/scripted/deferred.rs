@@ -1,6 +1,6 @@
 //! Rounds that a team on a seat defers. Workers 2 and 3 are on machine 1, and 4 and 5 on machine 2.
 
-use crate::story::{Story, read};
+use crate::story::{Story, after, read};
 use lockclock_memory::Address;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::OnFailure;
@@ -76,6 +76,20 @@ pub fn what_a_seat_has_published_is_seen_through_a_chain_that_begins_with_its_ow
     scene.tell(1, 6, 8);
 
     assert_eq!(scene.story.gets(8, scene.x), 5);
+}
+
+#[test]
+pub fn what_a_seat_has_published_is_seen_on_a_page_that_only_a_grant_has_brought() {
+    let Scene { mut story, lock, flags: [(other, x), _], .. } = Scene::new(OnFailure::Stop);
+    let flag = after(x, 64);
+    story.writes(8, other, flag, 2);
+    story.reads(6, other, after(x, 1 << 30));
+    story.settle();
+    story.writes(2, lock, x, 5);
+    story.meet_on_seat(&[2, 3]);
+    story.writes(2, other, flag, 1);
+
+    assert_eq!(story.reads(6, other, x), 5);
 }
 
 #[test]

@@ -107,6 +107,23 @@ fn a_write_back_does_not_restore_the_old_bytes_of_a_reused_block() {
 }
 
 #[test]
+pub fn a_block_that_is_reused_within_a_section_keeps_the_bytes_that_equal_its_old_ones() {
+    let mut story = Story::new(4, 4);
+    let (block, elsewhere) = (story.page_at(&[0]), story.page_at(&[2]));
+    let (lock, depot) = (story.lock_at(&[3], block), story.lock_at(&[2], elsewhere));
+    story.does(1, async move |t| {
+        t.lock(lock).await;
+        t.set(block, 7).await;
+        write(&t, depot, elsewhere, 1).await;
+        t.just(Call::Rewrite { range: block..after(block, 8), after: t.time() }).await;
+        t.set(block, 7).await;
+        t.unlock(lock).await;
+    });
+
+    assert_eq!((story.gets(1, block), story.reads(2, lock, block)), (7, 7));
+}
+
+#[test]
 fn a_lock_keeps_written_back_bytes_until_every_cache_has_had_its_notice() {
     let mut story = Story::new(5, 5);
     let x = story.page_at(&[0, 4]);

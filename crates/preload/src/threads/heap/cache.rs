@@ -4,7 +4,8 @@
 //! dies first, the block is still in use as far as others know. And a used block is counted as written in
 //! full when it is handed out, since this worker's view of it may differ from others' in ways that a twin
 //! cannot see. Neither is needed for a block that was handed out since the worker last synchronised, because
-//! nobody else can know of it.
+//! nobody else can know of it. But the open sections may have bytes of such a block, which would hide its next user's
+//! from this worker. So nothing goes to the depot until those are saved.
 //!
 //! A block is never handed out if it lies on a page that has died with a node. Counting it as written finds
 //! that out, and a page that this worker has cannot die with another.
@@ -53,6 +54,8 @@ pub struct Cache {
     /// The locks held in this generation, once they have been asked for.
     held: Option<Vec<LockId>>,
     waiting: Vec<Waiting>,
+    /// The held locks whose sections may have bytes of blocks that are back in stock.
+    unsaved: BTreeSet<LockId>,
     /// The pages that it has found lost, and the bytes given up for that of which the depot has not heard.
     lost: BTreeSet<Page>,
     written_off: usize,
@@ -78,6 +81,7 @@ impl Cache {
             recent: [(0, 0); RECENT],
             held: None,
             waiting: Vec::new(),
+            unsaved: BTreeSet::new(),
             lost: BTreeSet::new(),
             written_off: 0,
             unshared: Unshared::new(),
@@ -135,11 +139,13 @@ impl Cache {
     /// Takes any heap block.
     pub fn free(&mut self, block: usize) {
         self.settle();
-        if (block, self.generation) == *self.recent(block) {
+        let is_recent = (block, self.generation) == *self.recent(block);
+        let held = self.held.get_or_insert_with(|| runtime::inspect(|worker| worker.held().collect()));
+        if is_recent {
+            self.unsaved.extend(held.iter());
             self.unshared.free(block);
             return self.restock(block);
         }
-        let held = self.held.get_or_insert_with(|| runtime::inspect(|worker| worker.held().collect()));
         match self.waiting.last_mut() {
             _ if held.is_empty() => self.restock(block),
             Some(waiting) if waiting.locks == *held => waiting.blocks.push(block),
@@ -154,6 +160,7 @@ impl Cache {
         self.unshared.note_synchronisation();
         if let Call::Unlock(saved) | Call::UnlockOwn(saved) | Call::Wait { lock: saved, .. } = call {
             self.waiting.iter_mut().for_each(|waiting| waiting.locks.retain(|lock| lock != saved));
+            self.unsaved.remove(saved);
         }
     }
 
@@ -188,7 +195,8 @@ impl Cache {
         let Some(class) = Class::at(block) else { return depot::free_vast(block) };
         let stock = &mut self.stocks[class.0];
         stock.used.push(block);
-        if stock.used.len() > 2 && stock.used.len() * class.size() > MAX_SPARE_BYTES {
+        let has_too_many = stock.used.len() > 2 && stock.used.len() * class.size() > MAX_SPARE_BYTES;
+        if has_too_many && self.unsaved.is_empty() {
             let runs = stock.take_used(class, stock.used.len() / 2);
             // Another worker may now use them, and they may come back within this generation.
             self.generation += 1;
