@@ -7,8 +7,9 @@ CFLAGS  ?= -O3 -Wall -Wextra
 RELEASE := target/release
 TESTED_PROFILE ?= quick
 WHEEL_PROFILE  ?= release
+SEEDS          ?= 5000
 
-.PHONY: all quick demo install wheel uninstall test needs planted-bugs fuzz lint advisories yardsticks comparisons clean
+.PHONY: all quick demo install wheel uninstall test needs planted-bugs random fuzz lint advisories yardsticks comparisons clean
 
 # With link-time optimisation, which takes minutes: for installing, and for benchmarks.
 all:
@@ -57,6 +58,10 @@ needs:
 planted-bugs:
 	$(CARGO) test --profile sim --package lockclock-sim --features planted-bugs --test scripted
 	target/sim/lockclock-sim bugs
+
+# Random programs on real processes, with fresh seeds. A thousand take some minutes.
+random: quick
+	target/quick/lockclock-random $(SEEDS) --jobs $$((($$(nproc) + 1) / 2))
 
 fuzz:
 	fuzz/run.sh

@@ -1,0 +1,39 @@
+//! What one seed means: a job, a program, and the commands that build and run it.
+
+use crate::dice::Dice;
+use crate::job::Job;
+use crate::{Feature, Kind, grid, threads};
+
+pub struct Case {
+    pub kind: Kind,
+    pub job: Job,
+    /// The name and the text of the generated file.
+    pub file: (&'static str, String),
+    /// The compiler's arguments, if that file is C.
+    pub build: Option<String>,
+    pub program: &'static str,
+}
+
+impl Case {
+    pub fn kind(seed: u64) -> Kind {
+        [Kind::Threads, Kind::Openmp, Kind::Threads, Kind::Openmp, Kind::Threads, Kind::Stencil]
+            [seed as usize % 6]
+    }
+
+    pub fn new(seed: u64, without: &[Feature]) -> Self {
+        let dice = &mut Dice::new(seed, without);
+        let kind = Self::kind(seed);
+        let is_openmp = kind == Kind::Openmp;
+        let job = Job::choose(dice, is_openmp);
+        if kind == Kind::Threads {
+            let file = ("script", threads::generate(dice, &job));
+            return Self { kind, job, file, build: None, program: "../player script" };
+        }
+        let file = ("solver.c", grid::generate(dice, &job, is_openmp));
+        let level = dice.pick(&["-O0", "-O1", "-O2", "-O2", "-O3", "-Os"]);
+        let threading = if is_openmp { "-fopenmp" } else { "-pthread" };
+        let build =
+            format!("{level} {threading} -I.. -o solver solver.c ../grid.o ../libpattern.so -Wl,-rpath,..");
+        Self { kind, job, file, build: Some(build), program: "./solver" }
+    }
+}

@@ -1,0 +1,97 @@
+//! The mode and the placement of a job.
+
+use crate::Feature;
+use crate::dice::Dice;
+use std::fmt::{self, Display};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Mode {
+    Stop,
+    RunAhead,
+    Restart,
+    Continue,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Consistency {
+    Entry,
+    Auto,
+    Release,
+}
+
+/// It is displayed as the options of `lockclock run`.
+pub struct Job {
+    pub mode: Mode,
+    pub consistency: Consistency,
+    pub threads: usize,
+    pub workers_per_node: usize,
+    /// Whether `main` is the first of those threads.
+    pub main_works: bool,
+    hosts: usize,
+    nodes_per_host: usize,
+    /// Options that no program needs to know of.
+    others: Vec<String>,
+}
+
+impl Job {
+    pub fn choose(dice: &mut Dice, is_openmp: bool) -> Self {
+        let mut mode = dice.pick(&[Mode::Stop, Mode::Stop, Mode::RunAhead, Mode::Restart, Mode::Continue]);
+        if mode == Mode::Continue && is_openmp || mode == Mode::Restart && !dice.allows(Feature::Restart) {
+            mode = Mode::Stop;
+        }
+        let consistency = match dice.below(5) {
+            0 => Consistency::Entry,
+            1 => Consistency::Release,
+            _ => Consistency::Auto,
+        };
+        let (hosts, nodes_per_host) =
+            dice.pick(&[(2, 1), (3, 1), (3, 1), (3, 1), (4, 1), (5, 1), (2, 2), (3, 2)]);
+        let workers_per_node = dice.pick(&[1, 1, 2, 2, 2, 3, 4]);
+        let places = hosts * nodes_per_host * workers_per_node;
+        let threads = if dice.percent(70) { places.min(12) } else { dice.between(2, 10) };
+
+        let mut others = Vec::new();
+        if mode == Mode::Restart {
+            others.push(format!("--checkpoint-every {}ms", dice.pick(&[20, 100, 300])));
+        }
+        if matches!(mode, Mode::Restart | Mode::Continue) {
+            // Nothing fails here, but the machine may be far too busy for the usual timeout.
+            others.push("--failure-timeout 30s".into());
+        }
+        if dice.percent(20) && mode != Mode::Restart && dice.allows(Feature::Cache) {
+            others.push(format!("--cache {}", dice.pick(&["1M", "4M", "32M"])));
+        }
+        if dice.percent(25) && dice.allows(Feature::ShrunkLimits) {
+            others.push("--shrunk-limits".into());
+        }
+        if dice.percent(10) && hosts >= 3 && mode != Mode::Restart {
+            others.push("--copies 3".into());
+        }
+        let main_works = !is_openmp && dice.percent(40);
+        Self { mode, consistency, threads, workers_per_node, main_works, hosts, nodes_per_host, others }
+    }
+}
+
+impl Display for Job {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "--nodes {} --workers-per-node {}", self.hosts, self.workers_per_node)?;
+        if self.nodes_per_host > 1 {
+            write!(out, " --nodes-per-host {}", self.nodes_per_host)?;
+        }
+        if self.main_works {
+            out.write_str(" --count-main")?;
+        }
+        out.write_str(match self.mode {
+            Mode::Stop => "",
+            Mode::RunAhead => " --run-ahead",
+            Mode::Restart => " --on-failure restart",
+            Mode::Continue => " --on-failure continue",
+        })?;
+        out.write_str(match self.consistency {
+            Consistency::Entry => " --consistency entry",
+            Consistency::Auto => "",
+            Consistency::Release => " --consistency release",
+        })?;
+        self.others.iter().try_for_each(|option| write!(out, " {option}"))
+    }
+}

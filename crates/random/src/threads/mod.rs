@@ -1,0 +1,148 @@
+//! Threads programs: teams that step, and between their steps every other way of handing data on.
+//!
+//! The author proposes accesses freely, and the script keeps those that the model allows. The protocol changes its
+//! ways when a pattern repeats, so each team has habits that it keeps for a while, and incidents break them.
+
+mod incidents;
+mod layout;
+mod model;
+mod script;
+mod teams;
+
+use crate::Feature;
+use crate::dice::Dice;
+use crate::job::{Consistency, Job, Mode};
+use layout::Layout;
+use model::{Field, Passes, Thread};
+use script::{Mutex, Replacement, Script, Waiting};
+
+const MAIN: Thread = 0;
+
+/// Mutexes that threads take in whatever order they come.
+const CONTENDED: usize = 6;
+
+/// Writes a script for `player.c`.
+pub fn generate(dice: &mut Dice, job: &Job) -> String {
+    let mutexes = choose_mutexes(dice, job);
+    let locks = mutexes.len();
+    let layout = Layout::choose(dice, locks + CONTENDED);
+    let replacing = if dice.allows(Feature::Free) { dice.pick(&[0, 3, 25]) } else { 0 };
+    let script = Script::new(&layout, mutexes);
+    let mut author = Author { dice, job, script, layout, locks, replacing, crew: Vec::new() };
+    for _ in 0..author.dice.pick(&[1, 1, 1, 2]) {
+        author.generation();
+    }
+    author.script.finish()
+}
+
+fn choose_mutexes(dice: &mut Dice, job: &Job) -> Vec<Mutex> {
+    // Under `restart`, changing a file would make the job spend its time on being able to put it back.
+    let plain =
+        if job.mode != Mode::Restart && dice.percent(50) { Waiting::Prompted } else { Waiting::Polled };
+    let passes_unlocked = job.mode != Mode::Continue && dice.allows(Feature::PlainHandOver);
+    let (count, signalled) = (dice.pick(&[2, 4, 8, 20]), dice.pick(&[0, 0, 25, 100]));
+    let mutex = |_| {
+        let waiting = if dice.percent(signalled) { Waiting::Signalled } else { plain };
+        let passes = match job.consistency {
+            Consistency::Release => Passes::Everything,
+            Consistency::Auto if waiting == Waiting::Signalled => Passes::Everything,
+            Consistency::Auto if passes_unlocked => Passes::UnlockedWrites,
+            Consistency::Auto | Consistency::Entry => Passes::Nothing,
+        };
+        Mutex { waiting, passes }
+    };
+    (0..count).map(mutex).collect()
+}
+
+struct Author<'a> {
+    dice: &'a mut Dice,
+    job: &'a Job,
+    script: Script,
+    layout: Layout,
+    /// How many mutexes are taken in the script's order.
+    locks: usize,
+    /// The percentage of writes that first replace their field's block.
+    replacing: usize,
+    /// The threads that work now, in the order in which they were dealt to nodes.
+    crew: Vec<Thread>,
+}
+
+impl Author<'_> {
+    /// `main` fills some fields, starts a crew, joins it, and reads everything.
+    fn generation(&mut self) {
+        let filled = self.dice.pick(&[0, 30, 100]);
+        for field in 0..self.fields() {
+            if self.dice.percent(filled) {
+                self.write(MAIN, field);
+            }
+        }
+        self.crew = if self.job.main_works { vec![MAIN] } else { Vec::new() };
+        while self.crew.len() < self.job.threads {
+            self.crew.push(self.script.create(MAIN));
+        }
+        for _ in 0..self.dice.between(1, 4) {
+            self.era();
+        }
+        for &thread in self.crew.iter().filter(|&&thread| thread != MAIN) {
+            self.script.join(MAIN, thread);
+        }
+        for field in 0..self.fields() {
+            self.script.read(MAIN, field, 0..self.script.length(field));
+        }
+    }
+
+    fn fields(&self) -> usize {
+        self.layout.fields.len()
+    }
+
+    fn anyone(&mut self) -> Thread {
+        self.dice.pick(&self.crew)
+    }
+
+    fn read(&mut self, thread: Thread, field: Field) {
+        let length = self.script.length(field);
+        let from = if self.dice.percent(25) { self.dice.below(length) } else { 0 };
+        let to = if from > 0 { length.min(from + 500) } else { length };
+        self.script.read(thread, field, from..to);
+    }
+
+    fn write(&mut self, thread: Thread, field: Field) {
+        if self.dice.percent(60) {
+            self.read(thread, field);
+        }
+        if self.layout.fields[field].place.is_none() && self.dice.percent(self.replacing) {
+            self.replace(thread, field);
+        } else {
+            self.script.write(thread, field, self.dice.percent(25));
+        }
+    }
+
+    fn replace(&mut self, thread: Thread, field: Field) {
+        use Replacement::*;
+        let how = self.dice.pick(&[Malloc, Malloc, Calloc, Calloc, Realloc, MallocFirst]);
+        let length = match self.dice.below(40) {
+            0 => self.dice.up_to_one_of(&[40_000, 300_000, 1_500_000]),
+            1..20 => self.dice.up_to_one_of(self.layout.lengths),
+            _ => self.layout.fields[field].length,
+        };
+        self.script.replace(thread, field, how, length);
+    }
+
+    /// Reads, and perhaps rewrites, up to `most` fields that the thread has only lately become sure to see.
+    fn catch_up(&mut self, thread: Thread, near: Field, most: usize) {
+        let mut news: Vec<_> =
+            (0..self.fields()).filter(|&field| self.script.is_news(thread, field)).collect();
+        if self.dice.percent(60) {
+            news.sort_by_key(|field| field.abs_diff(near));
+        } else {
+            self.dice.shuffle(&mut news);
+        }
+        for field in news.into_iter().take(most) {
+            if self.dice.percent(20) {
+                self.write(thread, field);
+            } else {
+                self.read(thread, field);
+            }
+        }
+    }
+}

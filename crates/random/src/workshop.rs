@@ -1,0 +1,131 @@
+//! A folder in which cases are built and run. Those that fail stay there, with all that it takes to run them again.
+
+use crate::Kind;
+use crate::case::Case;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::thread;
+use std::time::{Duration, Instant};
+
+const SOURCES: [(&str, &str); 6] = [
+    ("pattern.h", include_str!("../c/pattern.h")),
+    ("pattern.c", include_str!("../c/pattern.c")),
+    ("player.c", include_str!("../c/player.c")),
+    ("grid.h", include_str!("../c/grid.h")),
+    ("grid.c", include_str!("../c/grid.c")),
+    ("team.h", include_str!("../c/team.h")),
+];
+
+const BUILDS: [&str; 3] = [
+    "-O3 -shared -fPIC -Wl,-soname,libpattern.so -o libpattern.so pattern.c",
+    "-O2 -pthread -o player player.c libpattern.so -Wl,-rpath,$ORIGIN",
+    "-O2 -c grid.c",
+];
+
+/// What runs the programs.
+pub enum Runner {
+    /// This command, with these options besides the job's own.
+    Lockclock(PathBuf, String),
+    /// One machine's own threads, under ThreadSanitizer unless they are OpenMP's, which it cannot follow.
+    Native,
+}
+
+pub struct Workshop {
+    folder: PathBuf,
+    runner: Runner,
+    patience: Duration,
+}
+
+impl Workshop {
+    pub fn new(runner: Runner, patience: Duration) -> io::Result<Self> {
+        let folder = tempfile::Builder::new().prefix("lockclock-random-").tempdir()?.keep();
+        for (name, text) in SOURCES {
+            fs::write(folder.join(name), text)?;
+        }
+        let workshop = Self { folder, runner, patience };
+        for arguments in BUILDS {
+            workshop.compile(&workshop.folder, arguments)?;
+        }
+        Ok(workshop)
+    }
+
+    /// Runs a case in a folder of this name. If it fails, this says how, and how to run it again.
+    pub fn run(&self, name: &str, case: &Case) -> io::Result<Option<String>> {
+        let folder = self.folder.join(name);
+        fs::create_dir(&folder)?;
+        fs::write(folder.join(case.file.0), &case.file.1)?;
+        if let Some(arguments) = &case.build {
+            self.compile(&folder, arguments)?;
+        }
+        let command = match &self.runner {
+            Runner::Lockclock(path, options) => {
+                format!("{} run {} {options}", path.display(), case.job).trim_end().to_owned()
+                    + " -- "
+                    + case.program
+            }
+            Runner::Native => {
+                let reports = u8::from(case.kind != Kind::Openmp);
+                format!(
+                    "env OMP_WAIT_POLICY=passive TSAN_OPTIONS=report_bugs={reports}:detect_deadlocks=0 {}",
+                    case.program
+                )
+            }
+        };
+        let Some(fault) = self.watch(&folder, &command)? else {
+            return fs::remove_dir_all(folder).map(|()| None);
+        };
+        let build = case.build.as_ref().map_or(String::new(), |arguments| format!("cc -g {arguments}\n"));
+        fs::write(folder.join("commands"), format!("{build}{command}\n"))?;
+        let errors = String::from_utf8_lossy(&fs::read(folder.join("stderr"))?).into_owned();
+        let errors: String = errors.lines().take(8).map(|line| format!("    {line}\n")).collect();
+        Ok(Some(format!("{fault}\n{errors}  cd {} && {command}", folder.display())))
+    }
+
+    pub fn remove(self) -> io::Result<()> {
+        fs::remove_dir_all(self.folder)
+    }
+
+    fn compile(&self, folder: &Path, arguments: &str) -> io::Result<()> {
+        let mut compiler = Command::new("cc");
+        compiler.current_dir(folder).arg("-g").args(arguments.split_whitespace());
+        if let Runner::Native = self.runner {
+            compiler.arg("-fsanitize=thread");
+        }
+        let output = compiler.output()?;
+        if output.status.success() {
+            return Ok(());
+        }
+        let errors = String::from_utf8_lossy(&output.stderr);
+        Err(io::Error::other(format!("cc {arguments} failed in {}:\n{errors}", folder.display())))
+    }
+
+    /// Runs a command, and says what was wrong with its end.
+    fn watch(&self, folder: &Path, command: &str) -> io::Result<Option<String>> {
+        let mut child = Command::new("sh")
+            .args(["-c", &format!("exec {command}")])
+            .current_dir(folder)
+            .stdin(Stdio::null())
+            .stdout(File::create(folder.join("stdout"))?)
+            .stderr(File::create(folder.join("stderr"))?)
+            .spawn()?;
+        let start = Instant::now();
+        let status = loop {
+            if let Some(status) = child.try_wait()? {
+                break status;
+            }
+            if start.elapsed() > self.patience {
+                child.kill()?;
+                child.wait()?;
+                return Ok(Some(format!("it had not ended after {:?}", self.patience)));
+            }
+            thread::sleep(Duration::from_millis(10));
+        };
+        let output = fs::read_to_string(folder.join("stdout"))?;
+        if status.success() && output == "right\n" {
+            return Ok(None);
+        }
+        Ok(Some(format!("{status}, having printed {output:?}")))
+    }
+}

@@ -1,0 +1,24 @@
+//! Random programs with fresh seeds, in every mode and placement. `crates/random` makes them.
+
+use lockclock_tests::{Running, Sandbox};
+
+/// What the system still gets wrong.
+const WITHOUT: &str = "free,teams,plain-hand-over,atomic-stores,dynamic-loops,user-reductions";
+
+fn run(arguments: &str) {
+    let sandbox = Sandbox::new();
+    sandbox.install("lockclock-random");
+    let mut command = sandbox.command(sandbox.path("lockclock-random"));
+    command.args(arguments.split(' ')).args(["--failures", "1", "--patience", "200", "--without", WITHOUT]);
+    Running::start(&mut command).finish().success();
+}
+
+#[test]
+fn threads_that_hand_data_on_in_every_way_read_what_the_model_says() {
+    run("24 --only threads");
+}
+
+#[test]
+fn so_do_solvers_on_a_grid() {
+    run("18 --only openmp,stencil");
+}
