@@ -1,4 +1,4 @@
-// The imaging job of rtm.c as a plain POSIX threads program, which knows nothing of lockclock.
+// The imaging job of rtm.c as a plain POSIX threads program, which does not need lockclock.
 //
 //   cc -O3 -pthread -o rtm_threads examples/rtm_threads.c -lm
 //   ./rtm_threads --threads 8
@@ -67,6 +67,9 @@ static bool shots_are_left(const Survey *survey) {
     return left > 0;
 }
 
+// Null where the program runs without lockclock.
+void lockclock_handles_deaths(void) __attribute__((weak));
+
 int main(int argc, char **argv) {
     static Queue queue = {.lock = PTHREAD_MUTEX_INITIALIZER, .changed = PTHREAD_COND_INITIALIZER};
     Options options = parse_options(argc, argv);
@@ -74,6 +77,7 @@ int main(int argc, char **argv) {
     survey.tiles = or_exit(calloc(tile_count(&options), tile_bytes(&options)));
     for (int index = 0; index < tile_count(&options); index++) pthread_mutex_init(&tile_at(&survey, index)->lock, NULL);
 
+    if (lockclock_handles_deaths) lockclock_handles_deaths();
     while (shots_are_left(&survey)) run_round(&survey);
     return !deliver(&survey);
 }

@@ -34,6 +34,11 @@ void *lockclock_scratch(const char *name, size_t bytes);
 /* Waits for all living ranks. Returns 0, or EOWNERDEAD for all if a rank died since the last one. */
 int lockclock_barrier(void);
 
+/* For a threads program, and no sign of ranks: says that it can go on without a thread that has died.
+ * Until it is called, a thread's death ends the job even under --on-failure continue. A program that must
+ * also run without the library may declare it weak, or find it with dlsym. */
+void lockclock_handles_deaths(void);
+
 #ifdef __cplusplus
 }
 #endif

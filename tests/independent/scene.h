@@ -98,6 +98,8 @@ static void await_death(int role) {
 
 static void play(void) {
     static struct shared global;
+    extern void lockclock_handles_deaths(void) __attribute__((weak));
+    if (lockclock_handles_deaths) lockclock_handles_deaths();
     s = &global;
     set_stage();
     for (intptr_t role = 1; role < ROLES; role++) pthread_create(&threads[role], NULL, perform, (void *)role);

@@ -299,7 +299,11 @@ static int is_finished(void) {
     return finished;
 }
 
+/* Null where the program runs without lockclock. */
+void lockclock_handles_deaths(void) __attribute__((weak));
+
 int main(int argc, char **argv) {
+    if (lockclock_handles_deaths) lockclock_handles_deaths();
     if (argc != 4 || (seats = atoi(argv[3])) <= CONSUMERS || seats > MOST_SEATS) {
         fprintf(stderr, "usage: %s RECORDS SEED THREADS\n", argv[0]);
         return 2;

@@ -439,8 +439,16 @@ fn a_dead_thread_leaves_nothing_held_or_half_done() {
 }
 
 #[test]
-fn a_job_that_goes_on_after_deaths_names_each_and_ends_with_a_caveat() {
+fn a_program_that_has_not_said_that_it_handles_deaths_ends_with_the_first() {
     let job = Program::new("unaware.c").run("--on-failure continue", "");
+    assert_eq!(job.stdout, "");
+    let complaint = job.failure();
+    assert!(complaint.contains("thread 1") && complaint.contains("--on-failure restart"), "{complaint}");
+}
+
+#[test]
+fn a_job_that_goes_on_after_deaths_names_each_and_ends_with_a_caveat() {
+    let job = Program::new("unaware.c").run("--on-failure continue", "claims");
     let expected = [
         "lockclock: thread 1 on node 1 was killed by signal 9 (SIGKILL)",
         "lockclock: thread 2 on node 2 was killed by signal 11 (SIGSEGV, segmentation fault)",

@@ -34,7 +34,7 @@ use lockclock_protocol::job::Mode;
 
 /// This process's rank, from 0 to [`ranks`] - 1.
 ///
-/// Like every function here, it ends the process with a message if `lockclock run` did not start it.
+/// Like most functions here, it ends the process with a message if `lockclock run` did not start it.
 pub fn rank() -> u32 {
     runtime::welcome().worker.0
 }
@@ -52,4 +52,17 @@ pub fn ranks() -> u32 {
 /// False once `rank` is known to be dead, so that nothing more of it can be saved, or if there is no such rank.
 pub fn alive(rank: u32) -> bool {
     rank < ranks() && runtime::call(Call::Alive(WorkerId(rank))) == Ok(Answer::Alive(true))
+}
+
+/// Says that a threads program can go on without a thread that has died, as `--on-failure continue` asks of it.
+/// Without this a thread's death ends the job. Ranks need not call it, and outside a job it does nothing.
+pub fn handles_deaths() {
+    // A threads program's runtime is the one in `liblockclock.so`, and not this crate's.
+    // SAFETY: the symbol is null, or the function that the header declares.
+    unsafe {
+        let symbol = libc::dlsym(libc::RTLD_DEFAULT, c"lockclock_handles_deaths".as_ptr());
+        if let Some(say) = std::mem::transmute::<*mut libc::c_void, Option<extern "C" fn()>>(symbol) {
+            say();
+        }
+    }
 }

@@ -4,7 +4,8 @@ use crate::{errno, status};
 use libc::{c_char, c_int, c_void};
 use lockclock::Error;
 use lockclock::interpose::fail;
-use lockclock::runtime::host;
+use lockclock::runtime::{self, host};
+use lockclock_protocol::call::{Call, Question};
 use std::ffi::CStr;
 use std::ptr::NonNull;
 
@@ -52,6 +53,13 @@ unsafe fn look_up(name: *const c_char, find: impl FnOnce(&str) -> Result<NonNull
 #[unsafe(no_mangle)]
 extern "C" fn lockclock_barrier() -> c_int {
     status(lockclock::barrier())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn lockclock_handles_deaths() {
+    if runtime::joined() {
+        runtime::call(Call::Ask(Question::HandlesDeaths)).expect("any program may say so");
+    }
 }
 
 /// Not in the header: serves a Rust program's own copy of the runtime.

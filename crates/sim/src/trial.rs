@@ -70,6 +70,7 @@ fn judge_ending(world: &World, excuses: Excuses) -> Tally {
     let excused = excuses.may_lose_data
         || ending.reason.as_ref().is_some_and(|reason| world.wanted_lost_page(reason))
         || oracle.workers().any(fatal)
+        || (!oracle.handles_deaths() && oracle.workers().any(|id| oracle.may_be_dead(id)))
         || oracle.workers().all(|id| oracle.is_dead(id))
         || (job.on_failure == OnFailure::Stop && job.mode == Mode::Threads && world.has_suspects());
     if ending.status == 0 {

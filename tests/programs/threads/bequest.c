@@ -29,6 +29,7 @@ static void *fill(void *block) {
 static void *nothing(void *unused) { return unused; }
 
 int main(int argc, char **argv) {
+    handle_deaths();
     CHECK(argc == 2);
     size = strcmp(argv[1], "large") == 0 ? 300000 : 700;
     pthread_barrier_init(&alone, NULL, 1);

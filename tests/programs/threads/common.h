@@ -1,4 +1,4 @@
-/* What the threads programs share. None of them knows of lockclock. */
+/* What the threads programs share. None of them needs lockclock. */
 #define _GNU_SOURCE 1
 #include <errno.h>
 #include <pthread.h>
@@ -18,6 +18,11 @@
     } while (0)
 
 enum { TEAM = 6 };
+
+static inline void handle_deaths(void) {
+    extern void lockclock_handles_deaths(void) __asm__("lockclock_handles_deaths") __attribute__((weak));
+    if (lockclock_handles_deaths) lockclock_handles_deaths();
+}
 
 static inline pthread_t start(void *(*body)(void *), void *argument) {
     pthread_t thread;

@@ -31,6 +31,7 @@ static void *die_holding(void *unused) {
 }
 
 int main(void) {
+    handle_deaths();
     *(block = malloc(sizeof *block)) = 5;
     pthread_barrier_init(&barrier, NULL, 2);
     pthread_t thread = start(die_holding, NULL);

@@ -100,6 +100,7 @@ static void *sync_and_die(void *unused) {
 }
 
 int main(int argc, char **argv) {
+    handle_deaths();
     CHECK(argc == 2 && ftruncate(open_file(), 0) == 0 && ftruncate(open_file(), PAGE) == 0);
     mapping = map(PROT_READ | PROT_WRITE);
     if (!strcmp(argv[1], "sections")) {

@@ -30,6 +30,7 @@ static void *come_early(void *unused) {
 }
 
 int main(void) {
+    handle_deaths();
     CHECK(pthread_join(start(die, NULL), NULL) == EOWNERDEAD);
     pthread_barrier_init(&barrier, NULL, 3);
     sem_init(&gave_up, 0, 0);

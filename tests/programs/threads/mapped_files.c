@@ -84,6 +84,7 @@ static void *sync_and_die_in_section(void *unused) {
 }
 
 int main(int argc, char **argv) {
+    handle_deaths();
     CHECK(argc == 2);
     int file = open_fresh();
     char found = 0;

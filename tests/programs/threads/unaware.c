@@ -11,7 +11,8 @@ static void *work(void *number) {
     return NULL;
 }
 
-int main(void) {
+int main(int argc, char **argv) {
+    if (argc > 1 && !strcmp(argv[1], "claims")) handle_deaths();
     long sum = 0;
     for (long i = 0; i < 4; i++) {
         pthread_join(start(work, (void *)i), NULL);

@@ -26,7 +26,10 @@ static void *work(void *unused) {
     return unused;
 }
 
+void lockclock_handles_deaths(void) __attribute__((weak));
+
 int main(void) {
+    lockclock_handles_deaths();
     pthread_t thread;
     pthread_barrier_init(&barrier, NULL, 1);
     pthread_create(&thread, NULL, work, NULL);

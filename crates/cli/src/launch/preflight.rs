@@ -67,7 +67,8 @@ pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<Option<Stri
         "{name} uses <threads.h>, which libc serves by itself; use the same functions of <pthread.h>"
     );
     ensure!(
-        !imports(&program).any(|import| import.starts_with("lockclock_")),
+        !imports(&program)
+            .any(|import| import.starts_with("lockclock_") && import != "lockclock_handles_deaths"),
         "{name} uses lockclock.h, so it runs as ranks; say how many with --ranks N"
     );
 

@@ -110,6 +110,8 @@ pub struct Registry {
     pub(crate) workers: Vec<Record>,
     pub(crate) living: usize,
     deaths: usize,
+    /// A threads program that has not said so would go on with a dead thread's share missing.
+    handles_deaths: bool,
     regions: BTreeMap<(Term, String), (Address, u64)>,
     /// Bytes of the shared address space that have been dealt.
     dealt: u64,
@@ -250,6 +252,10 @@ impl Registry {
             Question::Region { ref name, bytes } => self.region((Term::Lasting, name.clone()), bytes, job),
             Question::Scratch { ref name, bytes } => self.region((Term::Scratch, name.clone()), bytes, job),
             Question::Frontier => Ok(Answer::Address(Address(SHARED_BASE.0 + self.dealt))),
+            Question::HandlesDeaths => {
+                self.handles_deaths = true;
+                Ok(Answer::Done)
+            }
             Question::Barrier(barrier) => return self.arrive(worker, barrier),
             Question::Publishing(lock) => {
                 if self.publishing.insert(lock) {
@@ -331,6 +337,15 @@ impl Registry {
             Exit::Status(status) if threads => self.end(Ending { status, reason: None }),
             Exit::Status(0) => self.retire(worker, Life::Left(0)),
             _ if job.death_ends_job(worker) => self.end(ending),
+            _ if threads && !self.handles_deaths => self.end(Ending {
+                reason: ending.reason.map(|death| {
+                    format!(
+                        "{death}, and the program has not called lockclock_handles_deaths(); one that needs all \
+                         its threads can outlive a machine with --on-failure restart"
+                    )
+                }),
+                ..ending
+            }),
             _ => {
                 if matches!(exit, Exit::Status(_))
                     || (self.living == 1 && self.deaths + 1 == self.workers.len())
@@ -389,7 +404,7 @@ fn ending_by(death: Death, job: &Job) -> Ending {
         Exit::MachineLost => Ending::FAILED,
     };
     if death.exit == Exit::MachineLost && job.on_failure == OnFailure::Stop {
-        reason.push_str("; a program that can go on without it may be run with --on-failure continue");
+        reason.push_str("; with --on-failure restart the job would have gone back to a checkpoint");
     }
     Ending { status, reason: Some(reason) }
 }

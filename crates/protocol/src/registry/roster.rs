@@ -31,6 +31,7 @@ impl Registry {
             workers: self.workers.iter().map(idle).collect(),
             living: self.living,
             deaths: self.deaths,
+            handles_deaths: self.handles_deaths,
             regions: self.regions.clone(),
             dealt: self.dealt,
             publishing: self.publishing.clone(),

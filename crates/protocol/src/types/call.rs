@@ -117,6 +117,8 @@ pub enum Question {
     TryJoin(WorkerId),
     /// The node that a worker runs on. Answered by [`Answer::Node`].
     Locate(WorkerId),
+    /// Says that a threads program can go on without a thread that has died.
+    HandlesDeaths,
 }
 
 /// What a creator says of a new thread.

@@ -53,6 +53,8 @@ pub struct Oracle {
     /// Whether any worker or machine has failed.
     troubled: bool,
     lost_a_node: bool,
+    /// Whether the program may be told of a death. Ranks always may, and threads once they have asked to be.
+    handles_deaths: bool,
     /// Jobs before this one on the same disks.
     pub(crate) earlier_runs: u64,
     pub(crate) tally: Tally,
@@ -144,6 +146,7 @@ impl Oracle {
             regions: BTreeMap::new(),
             troubled: false,
             lost_a_node: false,
+            handles_deaths: job.mode != Mode::Threads,
             earlier_runs: 0,
             tally: Tally::default(),
         }
@@ -173,6 +176,11 @@ impl Oracle {
     /// Whether any worker or machine has failed.
     pub fn is_troubled(&self) -> bool {
         self.troubled
+    }
+
+    /// Whether the program can go on without a worker.
+    pub fn handles_deaths(&self) -> bool {
+        self.handles_deaths
     }
 
     /// Every worker that the job has had, or been asked for.
@@ -343,6 +351,11 @@ impl Oracle {
         if self.is_dead(id) {
             return self.end_for_the_dead(id, &pending, outcome);
         }
+        let is_told_of_a_death = outcome == Err(Refusal::OwnerDead);
+        assert!(
+            self.handles_deaths || !is_told_of_a_death,
+            "{id:?} went on after a death that it cannot handle"
+        );
         self.extend_tenures(id, &pending.call);
         if let Call::Wait { .. } | Call::Ask(Question::Join(_)) = pending.call {
             self.worker_mut(id).overheard = self.history.batches.len();
@@ -390,6 +403,7 @@ impl Oracle {
                 let first = *self.regions.entry(name.clone()).or_insert(address);
                 assert_eq!(address, first, "region {name} has two addresses");
             }
+            (Question::HandlesDeaths, Ok(Answer::Done)) => self.handles_deaths = true,
             (Question::Spawn { .. }, Ok(Answer::Done)) => self.publish(id),
             (&Question::Child(_, index), Ok(Answer::Spawned(child))) => {
                 assert_eq!(child.0, index + 1, "threads are numbered in order");

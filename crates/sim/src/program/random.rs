@@ -218,6 +218,9 @@ impl RandomProgram {
     }
 
     async fn main(&self, mix: &mut Mix<'_>) {
+        if mix.dice.chance(90) {
+            _ = mix.thread.ask(Question::HandlesDeaths).await;
+        }
         let is_burst = mix.dice.chance(50);
         for _ in 1..self.workers {
             if is_burst {

@@ -1,7 +1,7 @@
 //! Threads that are created while the registry cannot answer, because its backup has just died.
 
 use crate::story::Story;
-use lockclock_protocol::call::{Answer, Call, Question, Start};
+use lockclock_protocol::call::{Answer, Call, Question, Refusal, Start};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::{ShardId, WorkerId};
 use lockclock_sim::program::Thread;
@@ -80,4 +80,23 @@ fn a_section_leaves_a_page_with_mains_node_if_no_other_has_had_it() {
     story.settle();
     story.writes(MAIN.0, lock, x, 2);
     assert_eq!((story.gets(MAIN.0, x), story.total(|it| it.pages_surrendered)), (2, 0));
+}
+
+#[test]
+fn a_threads_death_ends_a_program_that_has_not_said_that_it_handles_deaths() {
+    for handles_deaths in [false, true] {
+        let mut story = threads_program();
+        if handles_deaths {
+            story.does(0, async |t| t.ask(Question::HandlesDeaths).await).unwrap();
+        }
+        story.does(0, async |t| create(&t, 2).await);
+        story.settle();
+        story.crash(1);
+        let join = story.starts(0, async |t| t.ask(Question::Join(WorkerId(1))).await);
+        if handles_deaths {
+            assert_eq!(story.finishes(join), Err(Refusal::OwnerDead));
+        } else {
+            assert!(story.stops().contains("--on-failure restart") && !story.is_done(&join));
+        }
+    }
 }

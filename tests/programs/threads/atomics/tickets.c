@@ -15,6 +15,7 @@ static void *draw(void *argument) {
 }
 
 int main(void) {
+    handle_deaths();
     pthread_t threads[TEAM];
     for (long i = 0; i < TEAM; i++) threads[i] = start(draw, (void *)i);
     for (long i = 0; i < TEAM; i++)
