@@ -170,6 +170,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Reading the fast paths again](52-reading-the-fast-paths.md) (partly replaced by [86](86-one-image-for-each-node.md) and [88](88-one-barrier.md))
 - [Stories and planted bugs for a shared image](97-stories-for-a-shared-image.md)
 - [What a lost page may cost](98-what-a-lost-page-may-cost.md)
+- [Two deaths that a job went on after](255-deaths-that-end-a-job.md)
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
 - [A timeline and a log](83-timelines-and-logs.md)
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)

@@ -459,6 +459,20 @@ fn a_job_that_goes_on_after_deaths_names_each_and_ends_with_a_caveat() {
 }
 
 #[test]
+fn a_machine_that_dies_with_the_only_copy_of_a_page_ends_the_job_at_once() {
+    let sandbox = Program::new("orphaned_page.c").sandbox;
+    let options = format!("--nodes 4 --count-main --failure-timeout 2s --name {}", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} -- ./orphaned_page"));
+    let node = eventually("the thread's process to be gone", || {
+        let node = &sandbox.status()?["nodes"][1];
+        node["pid"].as_u64().filter(|_| job.stderr().contains("ready") && node["workers"][0].is_null())
+    });
+    lockclock_tests::signal(node as u32, lockclock_tests::Signal::KILL);
+    let complaint = job.finish().failure();
+    assert!(complaint.contains("node 1 kept the only copy"), "{complaint}");
+}
+
+#[test]
 fn malloc_deals_no_page_that_has_died_with_a_node() {
     let program = Program::new("bequest.c");
     // A claim waits until the pages' former users have answered, which takes no fixed number of steps.

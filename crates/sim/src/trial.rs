@@ -69,6 +69,8 @@ fn judge_ending(world: &World, excuses: Excuses) -> Tally {
     };
     let excused = excuses.may_lose_data
         || ending.reason.as_ref().is_some_and(|reason| world.wanted_lost_page(reason))
+        || (oracle.may_have_lost_pages()
+            && ending.reason.as_ref().is_some_and(|it| it.contains("the only copy")))
         || oracle.workers().any(fatal)
         || (!oracle.handles_deaths() && oracle.workers().any(|id| oracle.may_be_dead(id)))
         || oracle.workers().all(|id| oracle.is_dead(id))

@@ -15,7 +15,7 @@ use crate::types::job::Exit;
 use crate::types::past::RoundNumber;
 use crate::wire::{Arrival, FromCoordinator, MeshId, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
-use lockclock_memory::Stamp;
+use lockclock_memory::{Page, Stamp};
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -61,6 +61,8 @@ pub(crate) struct Coordinator {
     told: BTreeMap<NodeId, usize>,
     weighed: usize,
     recovered: usize,
+    /// A page that a home has found to have died with its owner.
+    lost: Option<(Page, NodeId)>,
     begun: RoundNumber,
     /// The last round that a worker waits for by its number.
     needed: RoundNumber,
@@ -148,7 +150,8 @@ impl Coordinator {
                 self.needed = self.needed.max(round).max(RoundNumber::start_of(cx.view.epoch).next())
             }
             ToCoordinator::ForeseeRound(round) => self.foreseen = self.foreseen.max(round),
-            ToCoordinator::Recovered => {
+            ToCoordinator::Recovered { lost } => {
+                self.lost = self.lost.or(lost);
                 self.recovered += 1;
                 if self.recovered == cx.view.members.len() {
                     self.settle(registry, cx);
@@ -280,6 +283,15 @@ impl Coordinator {
             if record.life == Life::Living && !cx.view.has(record.node) {
                 self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);
             }
+        }
+        // This follows the deaths, so that the job's end names a worker if it can.
+        if let Some((page, owner)) = self.lost {
+            self.asks.push(Ask::Stop(format!(
+                "data was lost: node {} kept the only copy of the page at {:#x} and has died; with --on-failure \
+                 restart the job would have gone back to a checkpoint",
+                owner.0,
+                page.start().0
+            )));
         }
         if may_have_lost_releases(registry, cx) {
             return;

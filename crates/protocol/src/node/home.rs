@@ -261,6 +261,16 @@ impl Home {
         recovered
     }
 
+    /// The first page whose owner has been dropped, with that owner. A job that outlives its workers goes on without those.
+    pub fn lost_page(&self, cx: &Context) -> Option<(Page, NodeId)> {
+        if cx.outlives_workers() {
+            return None;
+        }
+        let shards = cx.view.shards().filter(|&shard| cx.is_primary(shard));
+        let owned = shards.flat_map(|shard| self.chains.store(shard).owned_pages());
+        owned.filter(|&(_, owner)| !cx.view.has(owner)).min()
+    }
+
     fn finish_write_back(&mut self, occasion: Occasion, cx: &mut Context) {
         match occasion {
             Occasion::Publisher(node, request_id, _) => cx.send(node, Message::Done(request_id)),

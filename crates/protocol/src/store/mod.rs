@@ -16,8 +16,8 @@ pub use op::{Op, PageWrite, Seq, Source};
 
 use crate::registry::Registry;
 use crate::types::job::Job;
-use crate::{LockId, ShardId, WorkerId};
-use lockclock_memory::{Address, Block, Clock, PageSet};
+use crate::{LockId, NodeId, ShardId, WorkerId};
+use lockclock_memory::{Address, Block, Clock, Page, PageSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,6 +75,13 @@ impl Store {
             .filter(|(_, stored)| !stored.kept().is_empty())
             .map(|(&block, it)| (block, it))
             .collect()
+    }
+
+    /// The pages that are in one node's image alone, each with that node.
+    pub fn owned_pages(&self) -> impl Iterator<Item = (Page, NodeId)> {
+        self.blocks.iter().flat_map(|(block, stored)| {
+            block.pages(stored.owned()).filter_map(|page| Some((page, stored.owner(page)?)))
+        })
     }
 
     pub fn dirty(&self) -> impl Iterator<Item = LockId> {

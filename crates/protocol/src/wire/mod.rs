@@ -32,8 +32,8 @@ pub use purpose::Purpose;
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Barrier, Outcome};
 use crate::types::past::RoundNumber;
-use crate::{CondId, Epoch, LockId, ShardId, WorkerId};
-use lockclock_memory::{Block, Clock, Stamp};
+use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
+use lockclock_memory::{Block, Clock, Page, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// The protocol's version, which the handshake compares. It grows with each release that changes any message.
@@ -152,7 +152,10 @@ pub enum ToCoordinator {
         time: Stamp,
     },
     /// What dead nodes left unfinished at the sender's shards is now saved and written back, or gone for good.
-    Recovered,
+    Recovered {
+        /// A page of those shards whose only copy has died with its owner, if there is one.
+        lost: Option<(Page, NodeId)>,
+    },
     /// The sender knows that the job has ended.
     Heard,
     /// In answer to [`FromCoordinator::Flush`].

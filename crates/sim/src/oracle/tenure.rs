@@ -79,11 +79,16 @@ impl Oracle {
         self.trouble();
     }
 
+    /// Whether a node has died that may have had the only copy of some page, in a job that ends at once for that.
+    pub fn may_have_lost_pages(&self) -> bool {
+        !self.outlives_workers && !self.tenures.writers.is_disjoint(&self.tenures.lost)
+    }
+
     /// Whether `page` could have been kept by a dead node alone.
     pub fn may_be_lost(&self, page: Page) -> bool {
-        let Tenures { pages, writers, lost, .. } = &self.tenures;
+        let Tenures { pages, lost, .. } = &self.tenures;
         if !self.outlives_workers {
-            return !writers.is_disjoint(lost);
+            return self.may_have_lost_pages();
         }
         let is_saved = |at| self.history.writes(at).any(|write| self.saved.has(write.batch));
         pages.get(&page).is_some_and(|tenure| tenure.is_steady && lost.contains(&tenure.node))

@@ -149,7 +149,7 @@ fn a_loan_outlives_the_page_s_home_and_the_borrower_that_was_to_pass_it_on() {
 
 /// Nothing tells a page's home of a saved write until that is written back, so the page can be claimed meanwhile.
 #[test]
-fn a_page_that_dies_with_its_finished_writers_node_stops_the_job_though_it_has_a_saved_write() {
+fn a_page_that_dies_with_its_finished_writers_node_stops_the_job_before_anyone_touches_it() {
     let mut story = Story::in_pairs(OnFailure::Stop);
     let x = story.page_at(&[0, 4]);
     let lock = story.lock_at(&[3, 4], story.page_at(&[3]));
@@ -157,9 +157,18 @@ fn a_page_that_dies_with_its_finished_writers_node_stops_the_job_though_it_has_a
     story.sets(2, after(x, 8), 1);
     story.leave(&[2, 3]);
     story.crash(1);
+    assert!(story.stops().contains("only copy"));
+}
 
-    let reader = story.starts(6, async move |t| crate::story::read(&t, lock, x).await);
-    assert!(story.stops().contains("kept its only copy") && !story.is_done(&reader));
+#[test]
+fn a_machine_that_had_nothing_of_its_own_is_done_without() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let x = story.page_at(&[0, 4]);
+    let lock = story.lock_at(&[1, 4], story.page_at(&[3]));
+    story.writes(2, lock, x, 5);
+    story.leave(&[2, 3]);
+    story.crash(1);
+    assert_eq!(story.reads(6, lock, x), 5);
 }
 
 impl Story {

@@ -246,7 +246,8 @@ impl Engine {
             }
             if self.home.take_recovery() {
                 info!(epoch = self.cx.view.epoch.0, "this node has recovered");
-                self.cx.tell_coordinator(ToCoordinator::Recovered);
+                let lost = self.home.lost_page(&self.cx);
+                self.cx.tell_coordinator(ToCoordinator::Recovered { lost });
             }
             if !self.agent.holds_up_round() && self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
