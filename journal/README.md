@@ -124,6 +124,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Two known traps, judged against the memory model](55-two-traps.md)
 - [Starting threads together](96-starting-threads-together.md)
 - [What a process keeps for its threads](184-what-a-process-keeps.md)
+- [Right, or refused: what libc keeps for a process](240-right-or-refused.md)
 
 ## OpenMP and atomics
 

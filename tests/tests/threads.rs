@@ -108,7 +108,7 @@ fn destructors_run_at_the_end_of_a_thread_whose_stack_is_shared() {
 #[test]
 fn what_a_thread_sets_for_the_process_holds_for_all_threads() {
     let program = Program::new("process_wide.c");
-    for story in ["at-its-end", "through-a-pipe", "ignored-late", "handled-late"] {
+    for story in ["at-its-end", "through-a-pipe", "words", "ignored-late", "handled-late"] {
         program.compare("", story).success();
     }
     if installed(&["c++"]) {
@@ -245,7 +245,7 @@ fn mappings_are_shared_and_reach_their_files() {
 #[test]
 fn a_shared_mapping_writes_back_only_its_stores_and_all_of_them() {
     let program = Program::new("mapped_files.c");
-    for story in ["slices", "syncs", "calls", "renamed", "made-writable", "inherited"] {
+    for story in ["slices", "syncs", "calls", "renamed", "made-writable", "inherited", "unsynced"] {
         program.compare("", story).success();
     }
     program.run("", "abrupt").success();
@@ -304,7 +304,9 @@ fn two_mappings_of_one_file_agree_or_earn_a_warning() {
     let job = program.compare("", "views");
     assert_eq!(job.stderr, "");
     job.success();
-    assert!(program.compare("", "overlap").stderr.contains("two mappings of one file overlap"));
+    for story in ["overlap", "one-page"] {
+        assert!(program.compare("", story).stderr.contains("two mappings of one file overlap"));
+    }
 }
 
 #[test]
@@ -341,7 +343,7 @@ fn system_calls_are_made_once_on_any_shared_memory() {
 }
 
 #[test]
-fn output_is_in_order_and_in_whole_lines() {
+fn output_is_in_order_and_in_whole_lines_and_calls() {
     let job = Program::new("output.c").compare("", "");
     assert_eq!(job.stderr.lines().filter(|line| *line == "write in pieces").count(), 1200, "{}", job.stderr);
 }
@@ -532,6 +534,12 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     program.is_stopped("memory-stream", "work only in the thread that made them");
     program.is_stopped("wide-stream", "wide characters");
     program.is_stopped("redirect", "descriptor 1, which belongs to");
+    program.is_stopped("mapped-stream", "FILE of a file that is also mapped");
+    program.is_stopped("mapped-handler", "mapped file in a signal handler");
+    assert!(
+        program.run("--on-failure continue", "mapped-section").failure().contains("while it held a lock")
+    );
+    program.is_stopped("flockfile", "stdout locked with flockfile");
     program.is_stopped("cancel", "pthread_cancel");
     program.is_stopped("fork", "fork without exec");
     program.is_stopped("stack", "stack");

@@ -25,13 +25,6 @@ mod threads;
 mod threads {
     pub fn before(_: &crate::Call) {}
     pub fn after() {}
-    pub fn keeping_whole<'a, R>(
-        _: *mut libc::FILE,
-        _: impl FnOnce() -> &'a [u8],
-        work: impl FnOnce() -> R,
-    ) -> R {
-        work()
-    }
     pub fn is_still_private(_: usize) -> bool {
         false
     }
@@ -68,6 +61,9 @@ mod threads {
             open()
         }
         pub use opening as piping;
+        pub fn while_locked<R>(_: *mut FILE, work: impl FnOnce() -> R) -> R {
+            work()
+        }
         pub fn reopening(_: *mut FILE, open: impl FnOnce() -> *mut FILE) -> *mut FILE {
             open()
         }

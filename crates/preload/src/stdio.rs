@@ -1,19 +1,43 @@
 //! Streams. For large transfers libc hands the caller's buffer straight to the kernel, so these need staging.
 
-use crate::threads::{keeping_whole, streams};
+use crate::threads::streams;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
+use lockclock::next;
 use lockclock::runtime::{is_shared, overlaps_shared};
-use lockclock::{next, staged};
 
 /// The most that a stream's transfer stages at a time.
 const PIECE_BYTES: usize = 1 << 20;
 
 type Transfer = unsafe extern "C" fn(*mut c_void, usize, usize, *mut FILE) -> usize;
 
-staged! {
-    fn [puts](text: *const c_char => Text) -> c_int;
-    fn [fputs, fputs_unlocked](text: *const c_char => Text, stream: *mut FILE) -> c_int;
+pub(crate) fn standard_output() -> *mut FILE {
+    // SAFETY: libc has set it, and only the program changes it.
+    unsafe { stdout }
+}
+
+/// Stands in for functions that write a string to a stream.
+macro_rules! puts {
+    ($(fn $name:ident($($parameter:ident: $type:ty)?) on $stream:expr;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(text: *const c_char $(, $parameter: $type)?) -> c_int {
+            let real = next!(fn $name(*const c_char $(, $type)?) -> c_int);
+            let mut stage = Stage::default();
+            // SAFETY: our caller has promised what libc's function asks.
+            unsafe {
+                let text = stage.lend(text as _, Use::Text);
+                let result = streams::while_locked($stream, || real(text.cast() $(, $parameter)?));
+                stage.finish(0);
+                result
+            }
+        }
+    )*};
+}
+
+puts! {
+    fn puts() on standard_output();
+    fn fputs(stream: *mut FILE) on stream;
+    fn fputs_unlocked(stream: *mut FILE) on stream;
 }
 
 /// Stands in for functions that open a stream by a path. Each has `$around` call libc's.
@@ -61,7 +85,9 @@ unsafe fn transfer(
             return real(buffer, size, count, stream);
         }
         let is_cut = total > PIECE_BYTES;
-        is_cut.then(|| flockfile(stream));
+        if is_cut {
+            flockfile(stream);
+        }
         // By the byte, since programs use what was read of a last, incomplete item.
         let mut done = 0;
         while done < total {
@@ -73,7 +99,9 @@ unsafe fn transfer(
                 break;
             }
         }
-        is_cut.then(|| funlockfile(stream));
+        if is_cut {
+            funlockfile(stream);
+        }
         done / size
     }
 }
@@ -85,13 +113,7 @@ macro_rules! transfers {
             let real = next!(fn $name(*mut c_void, usize, usize, *mut FILE) -> usize);
             // SAFETY: our caller has promised what libc's function asks.
             let work = || unsafe { transfer(real, Use::$usage, buffer, size, count, stream) };
-            match size.wrapping_mul(count) {
-                total @ 1.. if matches!(Use::$usage(0), Use::Reads(_)) => {
-                    // SAFETY: as above.
-                    keeping_whole(stream, || unsafe { std::slice::from_raw_parts(buffer.cast(), total) }, work)
-                }
-                _ => work(),
-            }
+            if matches!(Use::$usage(0), Use::Reads(_)) { streams::while_locked(stream, work) } else { work() }
         }
 
         $(#[unsafe(no_mangle)]
@@ -106,6 +128,7 @@ macro_rules! transfers {
 }
 
 unsafe extern "C" {
+    static mut stdout: *mut FILE;
     fn flockfile(stream: *mut FILE);
     fn funlockfile(stream: *mut FILE);
     /// Reports a buffer overflow that `_FORTIFY_SOURCE` has caught.
@@ -147,9 +170,6 @@ unsafe extern "C" fn setbuf(stream: *mut FILE, buffer: *mut c_char) {
 #[used]
 #[unsafe(link_section = ".init_array")]
 static BUFFER_BY_LINES: extern "C" fn() = {
-    unsafe extern "C" {
-        static stdout: *mut FILE;
-    }
     extern "C" fn buffer_by_lines() {
         // SAFETY: the name ends in a zero, no other thread runs yet, and libc has set up its streams.
         unsafe {

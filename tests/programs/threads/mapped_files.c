@@ -101,6 +101,10 @@ int main(int argc, char **argv) {
         CHECK(*(volatile char *)view == 'V' && view[1] == 'E' && munmap(mapping, SIZE) == 0 && view[0] == 'V');
     } else if (!strcmp(argv[1], "overlap")) {
         CHECK(mmap(NULL, SLICE, WRITABLE, MAP_SHARED, file, 0) != MAP_FAILED && map(file, WRITABLE));
+    } else if (!strcmp(argv[1], "one-page")) {
+        CHECK(mmap(NULL, 1, PROT_READ, MAP_SHARED, open("mapped.bin", O_RDONLY), 0) != MAP_FAILED && map(file, WRITABLE));
+    } else if (!strcmp(argv[1], "unsynced")) {
+        map(file, WRITABLE)[0] = 'U';
     } else if (!strcmp(argv[1], "syncs")) {
         mapping = map(file, WRITABLE);
         team(store_and_sync);

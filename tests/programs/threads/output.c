@@ -29,12 +29,23 @@ static void *in_pieces(void *unused) {
     return unused;
 }
 
+/* Each way has the same two lines, and prints them often enough to fill libc's buffer at any place in them. */
+static void *in_two_lines(void *number) {
+    for (int i = 0; i < 5000; i++) {
+        if ((long)number % 3 == 0) printf("%s\nand the second\n", "the first line");
+        if ((long)number % 3 == 1) puts("the first line\nand the second");
+        if ((long)number % 3 == 2) flockfile(stdout), puts("the first line"), puts("and the second"), funlockfile(stdout);
+    }
+    return NULL;
+}
+
 int main(void) {
     pthread_barrier_init(&barrier, NULL, TEAM);
     puts("before");
     team(in_turn);
     puts("after");
     team(in_pieces);
+    team(in_two_lines);
     printf("no newline");
     return 0;
 }

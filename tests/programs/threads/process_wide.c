@@ -34,6 +34,8 @@ static void *write_to_nobody(void *unused) {
 static void say_first(int signal) { _exit(dprintf(1, "first handler of %d\n", signal) < 0); }
 static void say_second(int signal) { _exit(dprintf(1, "second handler of %d\n", signal) < 0); }
 
+static void *next_word(void *unused) { return strtok(unused, " "); }
+
 int main(int argc, char **argv) {
     char told;
     CHECK(argc == 2 && pipe(ends) == 0 && pthread_barrier_init(&barrier, NULL, 2) == 0);
@@ -44,6 +46,10 @@ int main(int argc, char **argv) {
         start(move_and_tell, NULL);
         CHECK(read(ends[0], &told, 1) == 1);
         look();
+    } else if (!strcmp(argv[1], "words")) {
+        puts(strtok(strdup("one two three"), " "));
+        puts(finish(start(next_word, NULL)));
+        puts(next_word(NULL));
     } else if (!strcmp(argv[1], "ignored-late")) {
         pthread_t writer = start(write_to_nobody, NULL);
         signal(SIGPIPE, SIG_IGN);

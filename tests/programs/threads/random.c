@@ -13,6 +13,16 @@ static void *draw_many(void *unused) {
     return unused;
 }
 
+static pthread_barrier_t barrier;
+
+static void *draw_in_turn(void *number) {
+    for (long turn = 0; turn < 2 * TEAM; turn++) {
+        for (int i = 0; i < 1000 && turn % TEAM == (long)number; i++) sums[(long)number] += rand();
+        pthread_barrier_wait(&barrier);
+    }
+    return NULL;
+}
+
 int main(void) {
     printf("%d %ld %f\n", rand(), lrand48(), drand48());
     srand(7);
@@ -22,6 +32,10 @@ int main(void) {
     for (int i = 1; i < TEAM; i++) sums[0] += sums[i];
     printf("%ld %d\n", sums[0], rand());
     finish(start(draw_many, NULL));
-    printf("%ld\n", sums[0]);
+    printf("%ld %ld\n", sums[0], lrand48());
+    pthread_barrier_init(&barrier, NULL, TEAM);
+    memset(sums, 0, sizeof sums);
+    team(draw_in_turn);
+    for (int i = 0; i < TEAM; i++) printf("%ld\n", sums[i]);
     return 0;
 }

@@ -40,11 +40,11 @@ mod stalled;
 mod stop;
 pub(crate) mod streams;
 mod surroundings;
+mod tokens;
 mod trap;
 
 pub(crate) use hooks::{after, before};
 pub(crate) use libraries::reach;
-pub(crate) use output::keeping_whole;
 pub(crate) use process::creation::spawn;
 pub(crate) use stack::{is_still_private, thread_local_pages};
 pub(crate) use stalled::{is_stalled, revive};

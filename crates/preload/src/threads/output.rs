@@ -1,16 +1,16 @@
-//! Standard output and error: whole lines, in the order that the program's synchronisation gives them.
+//! Standard output and error, in the order that the program's synchronisation gives them.
 //!
-//! `main`'s process writes them for all threads. Each holds back its unfinished line, unless the program is
-//! about to let another thread go on from it: threads that take turns may well be printing one line together.
-//!
-//! Once a thread has written a zero byte with `fwrite`, its output is not text. It is then cut only between such calls.
+//! `main`'s process writes them for all threads. libc empties its buffer whenever that is full, so what it writes in the
+//! middle of a call on `stdout` is held back: no other thread's output may come between the parts of one `printf`.
+//! An unfinished line is held back too, unless the program is about to let another thread go on from it. Threads that take
+//! turns may well be printing one line together.
 //!
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
 use super::base::context::{MAIN, in_program, is_alone, is_rank, me};
 use super::base::system_call::{Emulated, SystemCall, vectors};
 use super::remote::{self, Errand};
-use super::{iostreams, signals};
+use super::{iostreams, signals, stop};
 use libc::{FILE, c_int, c_void};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -18,14 +18,12 @@ use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 
 /// An unfinished line is held back only up to this length.
 const MAX_LINE: usize = 1 << 20;
-/// A write of this much is never split by another's, so longer ones are cut between lines.
-const ATOMIC_BYTES: usize = 16 << 10;
 
 unsafe extern "C" {
     static mut stdout: *mut FILE;
@@ -52,17 +50,53 @@ struct Line {
     text: Vec<u8>,
     /// Whether some of it was written since the last lock was taken.
     is_recent: bool,
+    /// Whether it has a zero byte, and so is no text whose lines could be kept whole.
+    is_binary: bool,
+}
+
+impl Line {
+    const EMPTY: Self = Self { is_redirected: false, text: Vec::new(), is_recent: false, is_binary: false };
+
+    fn add(&mut self, bytes: &[u8]) {
+        self.is_binary = self.is_binary && !self.text.is_empty() || bytes.contains(&0);
+        self.text.extend_from_slice(bytes);
+        self.is_recent = true;
+    }
+
+    /// Whether it is to be sent at the end of a call whose last byte was this.
+    fn is_due(&self, last: Option<&u8>) -> bool {
+        last == Some(&b'\n') || self.is_binary || self.is_redirected || self.text.len() > MAX_LINE
+    }
+
+    /// The length of its whole lines, or of all of it if it is too long to hold.
+    fn whole_lines(&self, added: usize) -> usize {
+        match self.text.iter().rev().take(added).position(|&byte| byte == b'\n') {
+            _ if self.text.len() > MAX_LINE => self.text.len(),
+            Some(unfinished) => self.text.len() - unfinished,
+            None => 0,
+        }
+    }
+
+    /// How much of it must be out before a call by which the program synchronises.
+    fn owed_before(&mut self, call: &Call) -> usize {
+        match call {
+            Call::Lock(_) | Call::TryLock(_) => {
+                self.is_recent = false;
+                0
+            }
+            Call::Unlock(_) | Call::UnlockOwn(_) if !self.is_recent && !self.text.contains(&b'\n') => 0,
+            _ => self.text.len(),
+        }
+    }
 }
 
 static STREAMS: OnceLock<Streams> = OnceLock::new();
-static LINES: Mutex<[Line; 2]> =
-    Mutex::new([const { Line { is_redirected: false, text: Vec::new(), is_recent: false } }; 2]);
+static LINES: Mutex<[Line; 2]> = Mutex::new([Line::EMPTY; 2]);
 /// Whether some of what libc still has in its buffers may be on its way to `main`.
 static IS_SENDING: AtomicBool = AtomicBool::new(false);
-
-/// Whether this thread writes records to the standard output, and whether it is in the middle of one.
-static IS_BINARY: AtomicBool = AtomicBool::new(false);
-static IS_IN_RECORD: AtomicBool = AtomicBool::new(false);
+/// How many calls on `stdout` this thread is in, and how many of those are `flockfile`s.
+static CALLS: AtomicUsize = AtomicUsize::new(0);
+static LOCKINGS: AtomicUsize = AtomicUsize::new(0);
 
 fn streams() -> &'static Streams {
     STREAMS.get().expect("they are found before the program runs")
@@ -112,15 +146,15 @@ pub fn before(call: &Call) {
     if !runtime::in_handler() {
         flush_streams();
     }
+    let is_cut = |line: &mut Line| line.owed_before(call) > 0;
+    if LOCKINGS.load(Relaxed) > 0 && !runtime::in_handler() && with_lines(|lines| is_cut(&mut lines[0])) {
+        stop(format_args!(
+            "synchronised while it had stdout locked with flockfile, so another thread's output could come between the \
+             parts of its own; print under a mutex instead"
+        ));
+    }
     for index in 0..2 {
-        _ = send(index, |line| match call {
-            Call::Lock(_) | Call::TryLock(_) => {
-                line.is_recent = false;
-                0
-            }
-            Call::Unlock(_) | Call::UnlockOwn(_) if !line.is_recent => 0,
-            _ => line.text.len(),
-        });
+        _ = send(index, |line| line.owed_before(call));
     }
 }
 
@@ -137,28 +171,52 @@ pub fn flush_streams() {
     }
 }
 
-/// Runs an `fwrite`. libc empties its buffer whenever that is full, and another thread's record could come between.
-pub fn keeping_whole<'a, R>(
-    stream: *mut FILE,
-    bytes: impl FnOnce() -> &'a [u8],
-    work: impl FnOnce() -> R,
-) -> R {
-    let is_output = in_program() && !is_alone() && stream.addr() == streams().files[0];
-    if !(is_output && (IS_BINARY.load(Relaxed) || bytes().contains(&0))) {
+/// Whether a stream is `stdout`, and other threads may be writing to theirs.
+fn is_shared_output(stream: *mut FILE) -> bool {
+    in_program() && !is_alone() && stream.addr() == streams().files[0]
+}
+
+/// Runs a call on one of this thread's streams. If that is `stdout`, no other thread's output comes between its parts.
+pub fn keeping_whole<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
+    if !is_shared_output(stream) {
         return work();
     }
-    IS_BINARY.store(true, Relaxed);
-    IS_IN_RECORD.store(true, Relaxed);
+    CALLS.fetch_add(1, Relaxed);
     let result = work();
-    if with_lines(|lines| !lines[0].text.is_empty()) {
-        // SAFETY: the standard streams last as long as the process.
-        unsafe { libc::fflush(stream) };
-    }
-    IS_IN_RECORD.store(false, Relaxed);
-    if send(0, |line| line.text.len()).is_err() {
-        super::streams::note_failure(stream);
-    }
+    end_call(stream);
     result
+}
+
+/// To be told of each `flockfile`. All up to its `funlockfile` counts as one call.
+pub fn note_locked(stream: *mut FILE) {
+    if is_shared_output(stream) {
+        CALLS.fetch_add(1, Relaxed);
+        LOCKINGS.fetch_add(1, Relaxed);
+    }
+}
+
+pub fn note_unlocked(stream: *mut FILE) {
+    if is_shared_output(stream) && LOCKINGS.load(Relaxed) > 0 {
+        LOCKINGS.fetch_sub(1, Relaxed);
+        end_call(stream);
+    }
+}
+
+/// If the first part of some call is held back, the rest is in libc's buffer. They go together.
+fn end_call(stream: *mut FILE) {
+    // SAFETY: the standard streams last as long as the process, and libc is not using this one.
+    let buffered = unsafe { super::streams::buffered(stream) };
+    let is_due = |[line, _]: &mut [Line; 2]| {
+        !line.text.is_empty() && (sends_lines() || line.is_due(buffered.last().or(line.text.last())))
+    };
+    if CALLS.load(Relaxed) == 1 && with_lines(is_due) {
+        // SAFETY: as above.
+        unsafe { libc::fflush(stream) };
+        if send(0, |line| line.text.len()).is_err() {
+            super::streams::note_failure(stream);
+        }
+    }
+    CALLS.fetch_sub(1, Relaxed);
 }
 
 /// Sends on the unfinished lines.
@@ -170,7 +228,7 @@ pub fn flush_own() {
 pub fn flush_all() {
     with_lines(|lines| {
         for (index, line) in lines.iter_mut().enumerate() {
-            _ = Print { index, text: std::mem::take(&mut line.text).into(), is_whole: false }.run();
+            _ = Print { index, text: std::mem::take(&mut line.text).into() }.write();
         }
     });
     if IS_SENDING.load(Relaxed) {
@@ -182,7 +240,9 @@ pub fn flush_all() {
 
 /// Notes that `main` is about to close or replace a descriptor.
 pub fn before_redirect(descriptor: c_int) {
-    if let Some(index) = index_of(descriptor).filter(|_| is_printer()) {
+    if let Some(index) = index_of(descriptor)
+        && is_printer()
+    {
         flush_own();
         with_lines(|lines| lines[index].is_redirected = true);
     }
@@ -207,28 +267,28 @@ pub fn before_spawn() {
     }
 }
 
-fn is_binary(index: usize) -> bool {
-    index == 0 && IS_BINARY.load(Relaxed)
-}
-
 fn index_of(descriptor: c_int) -> Option<usize> {
     [libc::STDOUT_FILENO, libc::STDERR_FILENO].iter().position(|&standard| standard == descriptor)
 }
 
 /// Does the program's `write`, if it is to the job's output and other threads may be writing too.
 pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> Option<Result<usize, Errno>> {
-    let is_held = |index| is_binary(index) || with_lines(|lines| !lines[index].is_redirected);
-    let index = index_of(descriptor).filter(|&index| (is_rank() || !is_alone()) && is_held(index))?;
+    let index = index_of(descriptor)?;
+    let is_in_call = index == 0 && CALLS.load(Relaxed) > 0;
+    let goes_to_file = || with_lines(|lines| lines[index].is_redirected && lines[index].text.is_empty());
+    if is_alone() && !is_rank() || !is_in_call && goes_to_file() {
+        return None;
+    }
     // Reading the pieces may fault, which must not happen under the lock that the job's end needs.
     let bytes = pieces.collect::<Vec<_>>().concat();
     let sent = send(index, |line| {
-        line.text.extend_from_slice(&bytes);
-        line.is_recent = true;
-        match bytes.iter().rev().position(|&byte| byte == b'\n') {
-            _ if is_binary(index) && IS_IN_RECORD.load(Relaxed) => 0,
-            _ if is_binary(index) || line.text.len() > MAX_LINE => line.text.len(),
-            Some(unfinished) => line.text.len() - unfinished,
-            None => 0,
+        line.add(&bytes);
+        if index != 0 || is_rank() {
+            line.whole_lines(bytes.len())
+        } else if !is_in_call && line.is_due(bytes.last()) {
+            line.text.len()
+        } else {
+            0
         }
     });
     Some(sent.map(|()| bytes.len()))
@@ -241,15 +301,20 @@ fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Err
             let length = choose(&mut lines[index]);
             lines[index].text.drain(..length).collect::<Vec<_>>()
         });
-        let print = Print { index, is_whole: is_binary(index) && !text.is_empty(), text: text.into() };
+        let print = Print { index, text: text.into() };
         let is_tagged = || streams().is_tagged && remote::try_ask(MAIN, &IsRedirected) != Some(true);
-        let outcome = if print.text.is_empty() || is_printer() || is_tagged() {
+        let outcome = if print.text.is_empty() || is_rank() {
+            print.write()
+        } else if is_printer() || is_tagged() {
             print.run()
         } else {
             IS_SENDING.store(index == 0, Relaxed);
             let outcome = remote::try_ask(MAIN, &print).unwrap_or(Ok(()));
             IS_SENDING.store(false, Relaxed);
-            outcome.inspect_err(|&error| _ = (error == libc::EPIPE).then(|| signals::raise(libc::SIGPIPE)))
+            if outcome == Err(libc::EPIPE) {
+                signals::raise(libc::SIGPIPE);
+            }
+            outcome
         };
         outcome.map_err(Errno::from_raw_os_error)
     })
@@ -260,21 +325,17 @@ fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Err
 struct Print {
     index: usize,
     text: ByteBuf,
-    /// Whether no other such text may come between its parts.
-    is_whole: bool,
 }
 
 impl Errand for Print {
     type Outcome = Result<(), c_int>;
 
     fn run(self) -> Self::Outcome {
-        static TURN: Mutex<()> = Mutex::new(());
-        if !self.is_whole {
-            return self.write();
-        }
+        /// The kernel splits a long write, and another could come between its parts.
+        static TURNS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
         // Deputies could not finish their errands while a thread stood still with the turn.
         runtime::pause::forbidden(|| {
-            let _turn = TURN.lock().expect("never poisoned");
+            let _turn = TURNS[self.index].lock().expect("never poisoned");
             self.write()
         })
     }
@@ -286,10 +347,8 @@ impl Print {
         let stream = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO + self.index as c_int) };
         let mut rest = &self.text[..];
         while !rest.is_empty() {
-            let most = rest.get(..ATOMIC_BYTES).filter(|_| !self.is_whole);
-            let last_end = most.and_then(|most| most.iter().rposition(|&byte| byte == b'\n'));
             super::restart::files::before_write(libc::STDOUT_FILENO + self.index as c_int, None, rest.len());
-            match rustix::io::write(stream, last_end.map_or(rest, |end| &rest[..=end])) {
+            match rustix::io::write(stream, rest) {
                 Ok(count) => rest = &rest[count..],
                 Err(Errno::INTR) => {}
                 Err(error) => return Err(error.raw_os_error()),

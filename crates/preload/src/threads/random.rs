@@ -1,21 +1,28 @@
 //! `rand`, `drand48` and their kin: one sequence for the whole program, not the same one in every worker.
 //!
-//! Each number is handed out once. A worker's first draws take them one by one; as it goes on it takes them
-//! in growing batches, since a lock for each would make a simulation thousands of times slower.
+//! Each number is handed out once. A lock for each would make a simulation thousands of times slower, so a thread that
+//! has drawn many takes them in batches. It gives back what it has left before it synchronises. So draws that the program
+//! has put in order get the numbers that they would get on one machine.
 
-use super::base::commons::{Place, Record};
+use super::base::commons::{List, Place, Record};
 use super::base::context::{Solo, is_alone, program_or_libc};
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// Draws that a worker makes for each number in its batch.
-const DRAWS_PER_GROWTH: usize = 64;
+/// So many of a thread's draws take one number each.
+const SINGLE_DRAWS: usize = 128;
 const MAX_BATCH: usize = 1 << 16;
+/// Room for the rest of every thread's batch.
+const MAX_SPARE: usize = MAX_BATCH << 14;
 /// POSIX's linear congruential generator.
 const MULTIPLIER: u64 = 0x5_DEEC_E66D;
 const INCREMENT: u64 = 0xB;
 const STATE_BITS: u32 = 48;
 const SEED_SUFFIX: u64 = 0x330E;
+/// Park and Miller's generator.
+const FORTRANS_MULTIPLIER: u64 = 16807;
+pub const FORTRANS_MODULUS: u64 = (1 << 31) - 1;
 
 /// glibc's `struct random_data`, and the state that it starts with.
 #[repr(C)]
@@ -42,68 +49,97 @@ impl Additive {
 
 /// A generator of the job, and the numbers that this worker has taken from it.
 pub struct Sequence<T> {
-    /// Which of the [`SEEDINGS`] are its own.
-    index: usize,
-    state: Record<T>,
+    generator: Record<Generator<T>>,
     step: fn(&mut T) -> u64,
     taken: Solo<Taken>,
+    has_taken: AtomicBool,
+}
+
+#[repr(C)]
+pub struct Generator<T> {
+    state: T,
+    /// Numbers that have been given back. The last is the next.
+    spare: List<u64, MAX_SPARE>,
 }
 
 struct Taken {
     numbers: VecDeque<u64>,
     draws: usize,
-    /// How many seedings had come before they were taken.
-    seedings: u64,
+    /// The size of the next batch. It doubles until the thread synchronises.
+    batch: usize,
 }
-
-impl Taken {
-    const fn after(seedings: u64) -> Self {
-        Self { numbers: VecDeque::new(), draws: 0, seedings }
-    }
-}
-
-/// How often each generator has been seeded. It is apart from their states, which change far more often.
-// SAFETY: zeroes are counts.
-static SEEDINGS: Record<[u64; 3]> = unsafe { Record::at(Place::Seedings) };
 
 impl<T> Sequence<T> {
-    pub const fn new(index: usize, state: Record<T>, step: fn(&mut T) -> u64) -> Self {
-        Self { index, state, step, taken: Solo::new(Taken::after(0)) }
+    pub const fn new(generator: Record<Generator<T>>, step: fn(&mut T) -> u64) -> Self {
+        let taken = Solo::new(Taken { numbers: VecDeque::new(), draws: 0, batch: 1 });
+        Self { generator, step, taken, has_taken: AtomicBool::new(false) }
     }
 
     pub fn draw(&self) -> u64 {
+        let next =
+            |Generator { state, spare }: &mut Generator<T>| spare.pop().unwrap_or_else(|| (self.step)(state));
         if is_alone() {
-            return self.state.with(self.step);
+            return self.generator.with(next);
         }
-        let seedings = SEEDINGS.glance_at(|counts| &counts[self.index]);
         self.taken.with(|taken| {
-            if taken.seedings != seedings {
-                *taken = Taken::after(seedings);
-            }
             taken.draws += 1;
             if taken.numbers.is_empty() {
-                let batch = (taken.draws / DRAWS_PER_GROWTH).pow(2).clamp(1, MAX_BATCH);
-                self.state.with(|state| taken.numbers.extend((0..batch).map(|_| (self.step)(state))));
+                self.generator
+                    .with(|generator| taken.numbers.extend((0..taken.batch).map(|_| next(generator))));
+                if taken.draws > SINGLE_DRAWS {
+                    taken.batch = MAX_BATCH.min(2 * taken.batch);
+                    self.has_taken.store(true, Relaxed);
+                }
             }
             taken.numbers.pop_front().expect("a batch is never empty")
         })
     }
 
     pub fn seed<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
-        SEEDINGS.with(|counts| counts[self.index] += 1);
-        self.state.with(change)
+        self.taken.with(|taken| taken.numbers.clear());
+        self.generator.with(|Generator { state, spare }| {
+            spare.clear();
+            change(state)
+        })
+    }
+
+    fn give_back(&self) {
+        if !self.has_taken.load(Relaxed) {
+            return;
+        }
+        self.taken.with(|taken| {
+            self.has_taken.store(false, Relaxed);
+            taken.batch = 1;
+            if !taken.numbers.is_empty() {
+                let numbers = taken.numbers.drain(..).rev();
+                self.generator.with(|generator| numbers.for_each(|number| _ = generator.spare.push(number)));
+            }
+        });
     }
 }
 
+/// Gives back the numbers that this thread has taken and not drawn.
+pub fn give_back() {
+    ADDITIVE.give_back();
+    CONGRUENTIAL.give_back();
+    FORTRANS.give_back();
+}
+
+/// GNU Fortran's `RAND`.
+// SAFETY: zero stands for the first state, which is 1.
+pub static FORTRANS: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::FortransRandom) }, |state| {
+    *state = (*state).max(1).wrapping_mul(FORTRANS_MULTIPLIER) % FORTRANS_MODULUS;
+    *state
+});
 // SAFETY: both are plain numbers, and the additive one is set up on first use.
-static ADDITIVE: Sequence<Additive> = Sequence::new(0, unsafe { Record::at(Place::Random) }, |state| {
+static ADDITIVE: Sequence<Additive> = Sequence::new(unsafe { Record::at(Place::Random) }, |state| {
     let mut result = 0;
     // SAFETY: both pointers are good.
     unsafe { random_r(state.ready(), &mut result) };
     result as u64
 });
 // SAFETY: as above.
-static CONGRUENTIAL: Sequence<u64> = Sequence::new(1, unsafe { Record::at(Place::Rand48) }, |state| {
+static CONGRUENTIAL: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::Rand48) }, |state| {
     *state = state.wrapping_mul(MULTIPLIER).wrapping_add(INCREMENT) % (1 << STATE_BITS);
     *state
 });

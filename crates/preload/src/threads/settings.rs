@@ -67,6 +67,7 @@ static BOARD: Record<Board> = unsafe { Record::at(Place::Settings) };
 static KNOWN: Solo<Option<Settings>> = Solo::new(None);
 /// Whether a system call may have changed a setting that only another can read.
 static IS_KERNELS_CHANGED: AtomicBool = AtomicBool::new(false);
+static IS_SUSPENDED: AtomicBool = AtomicBool::new(false);
 static IS_PUT_OFF: AtomicBool = AtomicBool::new(false);
 
 fn locale() -> &'static CStr {
@@ -210,7 +211,7 @@ impl Settings {
 
 /// A handler may have interrupted a function that is using a setting.
 fn is_time() -> bool {
-    in_program() && !is_alone() && !runtime::in_handler()
+    in_program() && !is_alone() && !runtime::in_handler() && !IS_SUSPENDED.load(Relaxed)
 }
 
 /// To be told of each system call of the program's.
@@ -236,6 +237,14 @@ pub fn follow() {
             _ => {}
         });
     }
+}
+
+/// Runs `work`, which changes a setting for itself and puts it back, without posting or following.
+pub fn suspended<R>(work: impl FnOnce() -> R) -> R {
+    IS_SUSPENDED.store(true, Relaxed);
+    let result = work();
+    IS_SUSPENDED.store(false, Relaxed);
+    result
 }
 
 /// Runs `work` without following, which takes a lock.

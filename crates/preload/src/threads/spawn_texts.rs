@@ -3,6 +3,7 @@
 use super::base::context::in_program;
 use super::base::program::{environ, strings};
 use super::restart::files;
+use super::{mappings, settings};
 use libc::c_char;
 use lockclock::runtime;
 use std::ffi::{CStr, CString};
@@ -14,14 +15,15 @@ pub fn running_shell<R>(run: impl FnOnce() -> R) -> R {
         return run();
     }
     files::before(lockclock_sys::warden::Change::Spawn);
+    mappings::transfers::before_spawn();
     // SAFETY: the environment is a list of strings, and it is put back before the program goes on.
-    unsafe {
+    settings::suspended(|| unsafe {
         let (shared, private) = (environ, PrivateTexts::of(environ.cast()));
         environ = private.pointers.as_ptr() as _;
         let result = runtime::on_private_stack(run);
         environ = shared;
         result
-    }
+    })
 }
 
 pub type Texts = *const *const c_char;

@@ -42,7 +42,7 @@ pub enum Place {
     FileWriters,
     Settings,
     FortransRandom,
-    Seedings,
+    Tokens,
 }
 
 impl Place {
@@ -189,6 +189,10 @@ impl<T: Copy, const LIMIT: usize> List<T, LIMIT> {
         *self.items.get_mut(self.length)? = item;
         self.length += 1;
         Some(self.length - 1)
+    }
+
+    pub fn clear(&mut self) {
+        self.length = 0;
     }
 
     pub fn pop(&mut self) -> Option<T> {

@@ -18,7 +18,7 @@ pub use options::Options;
 use super::base::commons::{Place, Record};
 use super::base::context::{MAIN, in_program, me};
 use super::remote::{self, Errand};
-use super::stop;
+use super::{mappings, stop};
 use libc::c_int;
 use library::Function;
 use parameters::{Block, Common, Form, Parameters, Results};
@@ -65,6 +65,14 @@ fn ask<E: Errand<Outcome = Option<T>>, T>(errand: &E) -> T {
     })
 }
 
+/// To be called before a statement on this unit is made in `main`.
+fn refuse_if_mapped(unit: c_int, may_write: bool) {
+    if mappings::transfers::are_any() {
+        let errand = Intrinsic { function: "_gfortran_fnum_i4".into(), arguments: vec![Some(unit as u64)] };
+        mappings::transfers::refuse_deputy(ask(&errand).0 as c_int, may_write, "main's Fortran unit");
+    }
+}
+
 unsafe fn execute(function: &Function, form: Form, block: *mut Common) {
     // SAFETY: the program has made such a block.
     unsafe {
@@ -81,6 +89,9 @@ unsafe fn execute(function: &Function, form: Form, block: *mut Common) {
         }
         if !is_thread() || form == Form::Position && !is_remote((*block).unit) {
             return function.call_on(block);
+        }
+        if matches!(form, Form::Position | Form::Close) {
+            refuse_if_mapped((*block).unit, true);
         }
         ask(&Statement { function: function.name.into(), parameters: Parameters::of(block, form) })
             .store(block, form);

@@ -5,17 +5,14 @@
 
 use super::is_thread;
 use super::library::{self, Function};
-use crate::threads::base::commons::{Place, Record};
 use crate::threads::base::context::{MAIN, in_program};
-use crate::threads::random::Sequence;
+use crate::threads::random::{FORTRANS as RAND, FORTRANS_MODULUS};
 use crate::threads::remote::{self, Errand};
 use libc::c_int;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// Park and Miller's generator, and the seed that GNU Fortran puts in the place of 0.
-const MULTIPLIER: u64 = 16807;
-const MODULUS: u64 = (1 << 31) - 1;
+/// The seed that GNU Fortran puts in the place of 0.
 const DEFAULT_SEED: u64 = 123_459_876;
 /// The bits of an `IRAND` that a `RAND` keeps.
 const FRACTION_MASK: u32 = !0 << 9;
@@ -25,12 +22,6 @@ type Seed = [u64; 32];
 
 static RANDOM_SEED: Function = Function::named("_gfortran_random_seed_i8");
 static HAS_STREAM: AtomicBool = AtomicBool::new(false);
-
-// SAFETY: zero stands for the first state, which is 1.
-static RAND: Sequence<u64> = Sequence::new(2, unsafe { Record::at(Place::FortransRandom) }, |state| {
-    *state = (*state).max(1).wrapping_mul(MULTIPLIER) % MODULUS;
-    *state
-});
 
 /// gfortran's descriptor of a seed: its address, offset, element's size, rank and type, span, stride and bounds.
 fn describe(seed: &mut Seed) -> [usize; 8] {
@@ -114,5 +105,5 @@ unsafe extern "C" fn _gfortran_irand(flag: Option<&c_int>) -> c_int {
 unsafe extern "C" fn _gfortran_rand(flag: Option<&c_int>) -> f32 {
     // SAFETY: it asks the same of its caller.
     let number = unsafe { _gfortran_irand(flag) };
-    (number.wrapping_sub(1) as u32 & FRACTION_MASK) as f32 / (MODULUS - 1) as f32
+    (number.wrapping_sub(1) as u32 & FRACTION_MASK) as f32 / (FORTRANS_MODULUS - 1) as f32
 }

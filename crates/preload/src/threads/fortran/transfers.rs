@@ -5,7 +5,7 @@
 use super::items::{Item, Place, Shape};
 use super::library::{self, Function};
 use super::parameters::{Block, Common, Form, Parameters, Results};
-use super::{ask, is_remote, is_thread};
+use super::{ask, is_remote, is_thread, refuse_if_mapped};
 use crate::threads::base::context::Solo;
 use crate::threads::remote::Errand;
 use crate::threads::stop;
@@ -131,6 +131,7 @@ unsafe fn begin(function: &Function, reads: bool, block: *mut Common) {
         } else if flags & IS_NAMELIST != 0 {
             refuse("a namelist");
         }
+        refuse_if_mapped(unit, !reads);
         let begins = Some(Parameters::of(block, Form::Transfer));
         let next = Part { statement: block.addr(), reads, begins, ..Part::default() };
         STATEMENTS.with(|all| all.insert(block.addr(), Remote { next, gathered_bytes: 0, is_over: false }));

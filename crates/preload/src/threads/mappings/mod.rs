@@ -16,7 +16,7 @@ pub use file::before_leaving;
 pub use identity::Identity;
 
 use super::trap::descriptors;
-use super::{commons, heap, in_program, layout, stop};
+use super::{commons, heap, in_program, is_alone, layout, stop};
 use file::Occasion;
 use header::{Header, Kind};
 use libc::{MAP_FAILED, c_int, c_void, off_t};
@@ -98,6 +98,12 @@ fn kind_of(source: Option<Source>, access: c_int, flags: c_int) -> Result<Kind, 
 
 fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno> {
     let shared = source.filter(|_| matches!(kind, Kind::SharedFile { .. }));
+    if shared.is_some() && !is_alone() && !commons::may_publish() {
+        stop(format_args!(
+            "mapped a file with MAP_SHARED while it held a lock. With --on-failure continue, other threads could not be \
+             told of that in time; map it outside the critical section"
+        ));
+    }
     if let Some(start) = shared.and_then(|source| transfers::join_earlier(source, length, None)) {
         publish_contents();
         return Ok(start);

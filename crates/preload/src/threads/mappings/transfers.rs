@@ -7,15 +7,17 @@ use super::identity::Identity;
 use super::opened::{Opened, Reopened};
 use super::{Source, status, writers};
 use crate::threads::commons::{self, List, Place, Record};
-use crate::threads::stop;
 use crate::threads::trap::{SystemCall, descriptors, pointers};
+use crate::threads::{Solo, is_alone, stop};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use rustix::fs::{FileType, Mode, OFlags, Stat, tell};
 use rustix::io::Errno;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// More than Linux lets one process have.
 const MAX_MAPPINGS: usize = 1 << 16;
@@ -25,6 +27,7 @@ const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 struct Mapped {
     file: Identity,
     start: usize,
+    is_writable: bool,
     /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
     is_joinable: bool,
 }
@@ -32,9 +35,14 @@ struct Mapped {
 // SAFETY: zeroes are an empty list.
 static MAPPED: Record<List<Mapped, MAX_MAPPINGS>> = unsafe { Record::at(Place::MappedFiles) };
 
+/// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
+static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new(BTreeSet::new());
+static HAS_HANDLERS_FILES: AtomicBool = AtomicBool::new(false);
+
 /// Adds a shared mapping of this file to the job's list.
 pub fn list(header: &Header) -> Result<(), Errno> {
-    let mapped = Mapped { file: header.file.identity, start: header.range().start, is_joinable: false };
+    let (start, is_writable) = (header.range().start, header.twin_of(0..0).is_some());
+    let mapped = Mapped { file: header.file.identity, start, is_writable, is_joinable: false };
     MAPPED.with(|list| list.push(mapped)).map(drop).ok_or(Errno::NOMEM)
 }
 
@@ -82,13 +90,12 @@ pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>)
     })
 }
 
-/// Whether stores to one of two mappings would be missing from the other. Slices that only share a page at their ends
-/// do not count. Nor does a mapping that is still being made, since it may yet join this one.
+/// Whether stores to one of two mappings would be missing from the other. A mapping that is still being made does not
+/// count, since it may yet join this one.
 fn is_rival(other: &Mapped, offsets: &Range<u64>, is_writable: bool) -> bool {
     Header::around(other.start).is_some_and(|header| {
         let is_at_odds = other.is_joinable || is_writable && header.twin_of(0..0).is_none();
-        is_at_odds
-            && header.showing(offsets).step_by(PAGE_SIZE).filter(|&page| header.is_mapped(page)).count() > 1
+        is_at_odds && header.showing(offsets).step_by(PAGE_SIZE).any(|page| header.is_mapped(page))
     })
 }
 
@@ -117,6 +124,18 @@ pub fn before_exit() {
     }
 }
 
+/// Writes them back for another program that is about to be started, and may read their files.
+pub fn before_spawn() {
+    if !MAPPED.seems_empty() && !runtime::in_handler() {
+        for_each(|mapped| mapped.is_writable, |header| header.write_back(header.range(), Occasion::Reading));
+    }
+}
+
+/// Whether the program has a shared mapping of any file.
+pub fn are_any() -> bool {
+    !MAPPED.seems_empty()
+}
+
 /// An open file that has shared mappings.
 pub struct MappedFile {
     file: BorrowedFd<'static>,
@@ -143,9 +162,18 @@ fn foreign(descriptor: c_int) -> Option<Opened> {
     may_be.then(|| Opened::of(descriptor))?.filter(|opened| seems_mapped(opened.identity.inode))
 }
 
-/// Whether another thread's descriptor is of a file that has shared mappings.
-pub fn is_mapped(descriptor: c_int) -> bool {
-    foreign(descriptor).is_some()
+/// Stops the job if a mapping and another thread's descriptor could disagree, once a deputy has used that for `what`.
+/// A deputy cannot look at the mapping.
+pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) {
+    let is_at_odds = |opened: Opened| {
+        let is_its = |mapped: &Mapped| mapped.file.inode == opened.identity.inode;
+        MAPPED.seems_to_have(|mapped| is_its(mapped) && (may_write || mapped.is_writable)).is_some()
+    };
+    if foreign(descriptor).is_some_and(is_at_odds) {
+        stop(format_args!(
+            "used {what} of a file that is also mapped. That works only in the thread that has it open"
+        ));
+    }
 }
 
 impl MappedFile {
@@ -210,10 +238,45 @@ pub struct Target(Option<MappedFile>);
 pub unsafe fn before(call: SystemCall) -> Option<Target> {
     let may_be_file = |descriptor| !descriptors::is_own(descriptor) || regular(descriptor).is_some();
     let is_watched = target_of(call).is_some_and(|target| writers::may_enrol() && may_be_file(target));
-    is_watched.then(writers::enrol);
+    if is_watched {
+        writers::enrol();
+    }
     // SAFETY: the caller's promise.
     let mapped = unsafe { write_back_for(call) };
-    (is_watched || mapped.is_some()).then_some(Target(mapped))
+    if let Some(target) = target_of(call)
+        && mapped.is_none()
+        && runtime::in_handler()
+        && !is_alone()
+    {
+        note_handlers_write(target);
+    }
+    if is_watched || mapped.is_some() { Some(Target(mapped)) } else { None }
+}
+
+/// A handler cannot take the lock that would tell it of a new mapping.
+fn note_handlers_write(descriptor: c_int) {
+    let inode = if descriptors::is_own(descriptor) {
+        regular(descriptor).map(|(_, status)| status.st_ino)
+    } else {
+        Opened::of(descriptor).map(|opened| opened.identity.inode)
+    };
+    if let Some(inode) = inode {
+        HANDLERS_FILES.with(|files| files.insert(inode));
+        HAS_HANDLERS_FILES.store(true, Relaxed);
+    }
+}
+
+/// Stops the job if a mapping may have missed what one of this thread's signal handlers wrote to its file.
+pub fn refuse_handlers_writes() {
+    if !HAS_HANDLERS_FILES.load(Relaxed) || runtime::in_handler() {
+        return;
+    }
+    HAS_HANDLERS_FILES.store(false, Relaxed);
+    if with_list_locked(|| HANDLERS_FILES.with(std::mem::take).into_iter().any(seems_mapped)) {
+        stop(format_args!(
+            "wrote to a mapped file in a signal handler, and the mapping may not show that; write outside the handler"
+        ));
+    }
 }
 
 /// Gives the mapped file that the call writes to.

@@ -7,9 +7,9 @@ use super::child;
 use crate::threads::base::commons::{List, Place, Record};
 use crate::threads::base::context::{ACTIVE, in_program, is_alone, me, program_or_libc};
 use crate::threads::base::system_call::{Emulated, SystemCall};
-use crate::threads::output;
 use crate::threads::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::threads::trap::{self, forward, pointers};
+use crate::threads::{mappings, output};
 use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
@@ -54,6 +54,7 @@ pub fn start() {
 #[unsafe(no_mangle)]
 extern "C" fn fork() -> pid_t {
     program_or_libc!(fork() -> pid_t);
+    mappings::transfers::before_spawn();
     output::flush_streams();
     output::before_spawn();
     // On a private stack, so that the program's stays as it is for the child to fetch.
@@ -112,6 +113,9 @@ macro_rules! spawns {
             environment: Texts,
         ) -> c_int {
             let real = next!(fn $name(*mut pid_t, *const c_char, Actions, Attributes, Texts, Texts) -> c_int);
+            if in_program() {
+                mappings::transfers::before_spawn();
+            }
             // SAFETY: our caller has promised what libc's function asks.
             unsafe {
                 let (path, actions, attributes) =

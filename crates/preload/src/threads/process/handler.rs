@@ -182,7 +182,11 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
         libc::SYS_write | libc::SYS_writev => unsafe { write_output(call) },
         // SAFETY: as above.
         libc::SYS_futex => unsafe { atomics::futex::emulate(call) },
-        libc::SYS_read if first == 0 => streams::read_input(second),
+        libc::SYS_read if first == 0 => {
+            // The unfinished line may be a prompt.
+            output::flush_own();
+            streams::read_input(second)
+        }
         libc::SYS_lseek => {
             streams::before_seek(first as c_int, second as i64, third as c_int);
             None

@@ -7,8 +7,8 @@ use crate::threads::base::context::{IS_PROGRAMS, MAIN, me};
 use crate::threads::base::program::Routine;
 use crate::threads::base::signal_set::Signals;
 use crate::threads::{
-    atomics, handles, heap, join, mappings, output, plots, restart, settings, signals, stack, stalled, stop,
-    streams, trap,
+    atomics, handles, heap, join, mappings, output, plots, random, restart, settings, signals, stack,
+    stalled, stop, streams, trap,
 };
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
@@ -117,6 +117,8 @@ fn leave(value: u64) -> ! {
     // What is left in the streams is written as the program would write it, since some of it must go to `main`.
     adopt_thread();
     settings::post_changes();
+    random::give_back();
+    mappings::transfers::refuse_handlers_writes();
     streams::discard_all();
     output::flush_streams();
     output::flush_own();

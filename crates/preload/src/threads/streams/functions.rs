@@ -1,13 +1,14 @@
 //! The functions of libc that a proxy alone would not serve: those that open, lock, flush or close a stream, and
-//! those that must read under one hold of its lock.
+//! those that must read or write under one hold of its lock.
 
 use super::proxy::{self, is_foreign};
 use super::visit::{FlushAll, Open, Operation};
 use super::{AT_END, FAILED, fields, pages, standard_input};
+use crate::stdio::standard_output;
 use crate::threads::base::context::{in_program, is_deputy, me};
 use crate::threads::base::variadic::variadic;
 use crate::threads::trap::descriptors;
-use crate::threads::{remote, spawn_texts, stop};
+use crate::threads::{output, remote, spawn_texts, stop};
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
@@ -73,10 +74,10 @@ extern "C" fn tmpfile64() -> *mut FILE {
     tmpfile()
 }
 
-/// Runs `work` as one step against other threads' use of a foreign stream.
+/// Runs `work` as one step against other threads' use of a stream.
 pub fn while_locked<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
     if !is_foreign(stream) {
-        return work();
+        return output::keeping_whole(stream, work);
     }
     lock(stream);
     let result = work();
@@ -165,8 +166,8 @@ macro_rules! on_stream {
 }
 
 on_stream! {
-    fn [flockfile, ftrylockfile] lock, else drop;
-    fn [funlockfile] unlock, else drop;
+    fn [flockfile, ftrylockfile] lock, else output::note_locked;
+    fn [funlockfile] unlock, else output::note_unlocked;
     fn [fflush, fflush_unlocked] flush, else flush_others;
     fn [fclose] |stream| close(stream, Operation::Close), else |stream| pages::unlist(stream.addr());
     fn [pclose] |stream| close(stream, Operation::ClosePipe), else |stream| pages::unlist(stream.addr());
@@ -202,9 +203,19 @@ locked! {
     fn [__fgets_chk, __fgets_unlocked_chk](line: Text, size: usize, room: c_int, stream: *mut FILE) -> Text, on stream;
     fn [vfscanf, __isoc99_vfscanf, __isoc23_vfscanf](stream: *mut FILE, format: Text, places: *mut c_void) -> c_int, on stream;
     fn [vscanf, __isoc99_vscanf, __isoc23_vscanf](format: Text, places: *mut c_void) -> c_int, on standard_input() as _;
+    fn [vfprintf](stream: *mut FILE, format: Text, values: *mut c_void) -> c_int, on stream;
+    fn [__vfprintf_chk](stream: *mut FILE, level: c_int, format: Text, values: *mut c_void) -> c_int, on stream;
+    fn [vprintf](format: Text, values: *mut c_void) -> c_int, on standard_output();
+    fn [__vprintf_chk](level: c_int, format: Text, values: *mut c_void) -> c_int, on standard_output();
+    fn [fputc, putc](byte: c_int, stream: *mut FILE) -> c_int, on stream;
+    fn [putchar](byte: c_int) -> c_int, on standard_output();
 }
 
 variadic! {
+    fn fprintf = vfprintf, 2, "rdx";
+    fn __fprintf_chk = __vfprintf_chk, 3, "rcx";
+    fn printf = vprintf, 1, "rsi";
+    fn __printf_chk = __vprintf_chk, 2, "rdx";
     fn fscanf = vfscanf, 2, "rdx";
     fn __isoc99_fscanf = __isoc99_vfscanf, 2, "rdx";
     fn __isoc23_fscanf = __isoc23_vfscanf, 2, "rdx";

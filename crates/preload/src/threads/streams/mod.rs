@@ -35,7 +35,9 @@ struct Fields {
     flags: c_int,
     next_unread: *const u8,
     end_of_unread: *const u8,
-    _pointers: [usize; 11],
+    _start_of_read: usize,
+    start_of_unwritten: *const u8,
+    _pointers: [usize; 9],
     descriptor: c_int,
     _positions: [usize; 5],
     wide_data: usize,
@@ -66,6 +68,21 @@ unsafe extern "C" {
 /// Every process has its standard input's stream at this address. Only `main`'s is real.
 fn standard_input() -> usize {
     (&raw const _IO_2_1_stdin_).addr()
+}
+
+/// The output that libc has yet to write.
+///
+/// # Safety
+/// It must be an open stream, and libc must not use it while the result is in use.
+pub unsafe fn buffered<'a>(stream: *mut FILE) -> &'a [u8] {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let Fields { start_of_unwritten, orientation, .. } = *fields(stream.addr());
+        match __fpending(stream) {
+            count @ 1.. if orientation < 0 => std::slice::from_raw_parts(start_of_unwritten, count),
+            _ => &[],
+        }
+    }
 }
 
 /// Marks one of this thread's streams as `ferror` would find it after a failed write.

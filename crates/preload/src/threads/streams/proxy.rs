@@ -89,10 +89,10 @@ fn build(stream: usize) {
     let Some(real) = remote::ask(owner, &Describe(stream)).unwrap_or(Some(lost)) else {
         stop(format_args!("used a FILE at {stream:#x}, which has been closed"));
     };
-    if real.orientation > 0 || real.flags & NO_WRITES == 0 && transfers::is_mapped(real.descriptor) {
+    transfers::refuse_deputy(real.descriptor, real.flags & NO_WRITES == 0, "another thread's FILE");
+    if real.orientation > 0 {
         stop(format_args!(
-            "used another thread's FILE that is of wide characters, or writes to a file that is mapped. That works \
-             only in the thread that opened it"
+            "used another thread's FILE that is of wide characters. That works only in the thread that opened it"
         ));
     }
     if real.is_read_ahead_by_cin {

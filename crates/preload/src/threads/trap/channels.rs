@@ -4,7 +4,7 @@
 use crate::threads::base::commons;
 use crate::threads::base::context::{in_program, is_alone, me};
 use crate::threads::base::system_call::SystemCall;
-use crate::threads::{heap, output, settings, solitude};
+use crate::threads::{heap, output, random, settings, solitude};
 use libc::*;
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -90,6 +90,7 @@ pub fn publish() {
         if in_program() {
             output::before(&Call::Publish);
             settings::post_changes();
+            random::give_back();
             heap::before(&Call::Publish);
         }
         runtime::call(Call::Publish).expect("a publication is never refused");
