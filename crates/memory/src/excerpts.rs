@@ -37,11 +37,6 @@ impl Excerpts {
         self.add_span(page, changed_span(base, now), now);
     }
 
-    /// The same for all of a page.
-    pub fn add_whole(&mut self, page: Page, now: &PageBytes) {
-        self.add_span(page, 0..PAGE_SIZE, now);
-    }
-
     fn add_span(&mut self, page: Page, span: Range<usize>, now: &PageBytes) {
         let start = ((page.0 % BLOCK_PAGES) as usize * PAGE_SIZE + span.start) as u32;
         match self.runs.last_mut() {

@@ -140,14 +140,6 @@ pub enum Bug {
     BarrierOvertakesUpdates,
     /// A node of a mesh lets its members go before it has had the updates that were sent to it.
     MeshOvertakesUpdates,
-    /// A keeper stores a halo in its image alone.
-    SparesNotKept,
-    /// A page's keeper may be on its owner's machine.
-    KeeperOnSameMachine,
-    /// Pages that had a keeper stay away from their home until they are needed.
-    KeptPagesLeftWithOneCopy,
-    /// A publication ends with its epoch, though its keeper has not had the update.
-    VoidUpdateCountsAsKept,
     /// A mesh does not wait for the updates to nodes outside it.
     MeshForgetsOtherBorrowers,
     /// A mesh passes in one exchange, though a node that lacks its updates has outsiders that are awake.

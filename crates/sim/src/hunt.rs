@@ -15,7 +15,7 @@ use std::time::Instant;
 const VARIATIONS: u64 = 300;
 
 /// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
-const NEED_FAULTS: [Bug; 6] = [
+const NEED_FAULTS: &[Bug] = &[
     Bug::DebtDiesWithItsWorker,
     Bug::GoesOnWithoutReleases,
     Bug::LeaseIgnored,
@@ -25,7 +25,7 @@ const NEED_FAULTS: [Bug; 6] = [
 ];
 
 /// Bugs in checkpoints, which only a job that takes them can show.
-const NEED_RESTARTS: [Bug; 8] = [
+const NEED_RESTARTS: &[Bug] = &[
     Bug::ChangedBeforeLogged,
     Bug::CommitForgetsLaterChanges,
     Bug::CountedBeforeWhole,
@@ -36,11 +36,8 @@ const NEED_RESTARTS: [Bug; 8] = [
     Bug::PutOffForgetsWrites,
 ];
 
-/// Bugs in keepers, which do harm only if a machine fails while its workers step.
-const NEED_HALOS: [Bug; 3] = [Bug::KeeperOnSameMachine, Bug::KeptPagesLeftWithOneCopy, Bug::SparesNotKept];
-
 /// Bugs in deferred rounds, which do harm only to teams that seldom have any.
-const NEED_TEAMS: [Bug; 11] = [
+const NEED_TEAMS: &[Bug] = &[
     Bug::DeferredRoundLostWithItsEpoch,
     Bug::HeardPagesKept,
     Bug::HeardRangesNotPassedOn,
@@ -55,7 +52,7 @@ const NEED_TEAMS: [Bug; 11] = [
 ];
 
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
-const LEFT_TO_STORIES: [Bug; 25] = [
+const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
     Bug::CondRequestOvertakesRelease,
@@ -76,7 +73,6 @@ const LEFT_TO_STORIES: [Bug; 25] = [
     Bug::SealIgnored,
     Bug::TiedReleaseTakesNoClock,
     Bug::TiedThoughUnlocksRunAhead,
-    Bug::VoidUpdateCountsAsKept,
     Bug::WaitHeardOnlyUntilWoken,
     Bug::WithheldPageGlimpsed,
     Bug::WitnessSubmitsOnce,
@@ -138,7 +134,6 @@ fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
 fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
     let trials: &[Trial] = match bug {
         _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
-        _ if NEED_HALOS.contains(&bug) => &[Trial::Halos],
         _ if NEED_TEAMS.contains(&bug) => &[Trial::Teams],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],

@@ -56,7 +56,7 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
         RandomProgram::draw(setup.job.mode, workers, &mut dice)
     };
     if trial == Trial::Halos {
-        (setup.job.copies, setup.job.cache, setup.job.limits.kept_change_bytes) = (2, None, 1);
+        (setup.job.copies, setup.job.cache) = (2, None);
         program.begin_with_steps(&mut dice);
     }
     let program = Rc::new(program);

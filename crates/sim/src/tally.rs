@@ -48,8 +48,6 @@ tally! {
     zeroes_freed,
     /// Pages that were sent home for lack of it.
     pages_spilled,
-    /// Changed pages that were sent to their keepers.
-    pages_kept,
     /// Bytes loaded for which just one value was right.
     bytes_checked,
     /// Owned pages that went back to their homes.

@@ -23,7 +23,7 @@ pub enum Trial {
     Disks,
     /// The same faults, in a job that takes checkpoints and goes back to them.
     Restarts,
-    /// The same faults, in a job that does little but step, and whose halos may have keepers.
+    /// The same faults, in a job that does little but step.
     Halos,
     /// The same faults or none, in a job whose teams each keep to a node and defer their rounds.
     Teams,

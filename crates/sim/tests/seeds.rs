@@ -39,7 +39,7 @@ fn programs_are_right_under_faults() {
 #[test]
 fn halos_outlive_their_machines() {
     let tally = run_all(100, Trial::Halos);
-    assert!(tally.finished > 0 && tally.pages_kept > 0 && tally.views > 0, "{tally:?}");
+    assert!(tally.finished > 0 && tally.barriers > 0 && tally.views > 0, "{tally:?}");
 }
 
 #[test]

@@ -104,8 +104,6 @@ pub struct Counters {
     pub pages_yielded: u64,
     /// Pages that it sent to their readers, as their owner or as another reader.
     pub pages_lent: u64,
-    /// Changed pages that it sent to their keepers.
-    pub pages_kept: u64,
     /// Lent pages that it compared with their twins.
     pub pages_compared: u64,
     /// Blocks that it evicted to stay within `--cache`.
@@ -143,7 +141,7 @@ pub(crate) struct Context {
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
     pub piggybacks: Piggybacks,
-    /// From the start of an epoch until the job is settled, if it has keepers.
+    /// From the start of an epoch until the job is settled, if it has witnesses.
     pub unreported_fills: Option<Vec<ShardId>>,
     pub pending: PendingRequests,
     /// A worker keeps its bias word for life, since it may look there at any time.
@@ -278,17 +276,12 @@ impl Context {
         self.job.on_failure == OnFailure::Continue || self.log_writer.is_some()
     }
 
-    /// Whether such a job lets a halo's reader stand for its second copy. A spare is not on disk, nor within `--cache`.
-    pub fn has_keepers(&self) -> bool {
+    /// Whether a witness may stand for a lock's home. What it keeps is not on disk, nor within `--cache`.
+    pub fn has_witnesses(&self) -> bool {
         self.outlives_workers()
             && self.log_writer.is_none()
-            && self.job.copies <= 2
+            && self.job.copies == 2
             && self.job.cache.is_none()
-    }
-
-    /// Whether it lets a witness stand for a lock's home, on the same terms.
-    pub fn has_witnesses(&self) -> bool {
-        self.has_keepers() && self.job.copies == 2
     }
 
     /// Whether unlocks can return before their lock's home has the release, so that a round must begin with a flush.
@@ -296,7 +289,7 @@ impl Context {
         self.job.run_ahead || self.has_witnesses()
     }
 
-    /// Tells the driver that a new copy is whole. Pages that had keepers and witnessed releases must be home first, or the job would count as
+    /// Tells the driver that a new copy is whole. Witnessed releases must be home first, or the job would count as
     /// repaired while they have one copy.
     pub fn report_filled(&mut self, shard: ShardId) {
         match &mut self.unreported_fills {

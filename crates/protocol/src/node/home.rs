@@ -111,15 +111,14 @@ impl Home {
         self.stage = Stage::Gathering(unreported - 1);
         if unreported == 1 {
             let shards: Vec<ShardId> = cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect();
-            self.confirming(shards.len(), cx);
+            self.confirming(shards.len());
             shards.into_iter().for_each(|shard| self.chains.append(shard, Op::Mark, Some(Then::Recover), cx));
         }
     }
 
-    fn confirming(&mut self, shards: usize, cx: &mut Context) {
+    fn confirming(&mut self, shards: usize) {
         self.stage = if shards > 0 { Stage::Confirming(shards) } else { Stage::Serving };
         if shards == 0 {
-            self.pages.recall_kept(&self.chains, cx);
             self.write_backs.ask(Occasion::Recovery);
         }
     }
@@ -253,8 +252,7 @@ impl Home {
 
     /// True once in each epoch, when the coordinator may be told that this home has recovered.
     pub fn take_recovery(&mut self) -> bool {
-        let recovered = matches!(self.stage, Stage::Noticing(notice_batch) if self.pages.notice_batches.have_ended(notice_batch))
-            && self.pages.are_kept_pages_back();
+        let recovered = matches!(self.stage, Stage::Noticing(notice_batch) if self.pages.notice_batches.have_ended(notice_batch));
         if recovered {
             self.stage = Stage::Serving;
         }
@@ -284,13 +282,13 @@ impl Home {
         if let (Op::Write(write), Effect::Changed(pages)) = (&op, &effect) {
             return self.pages.handle_written(write, *pages, then, &mut self.chains, cx);
         }
-        if let Op::Own(block, pages, owner, keeper) = op {
-            return self.pages.handle_owned((block, pages, owner, keeper), then, &mut self.chains, cx);
+        if let Op::Own(block, pages, owner) = op {
+            return self.pages.handle_owned((block, pages, owner), then, &mut self.chains, cx);
         }
         match (then, self.stage) {
             (Some(Then::Send(node, message)), _) => cx.send(node, message),
             (Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(&[]),
-            (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1, cx),
+            (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1),
             _ => {}
         }
         match (op, effect) {

@@ -24,8 +24,6 @@ pub struct HomeBlock {
     /// Each page's last change of owner. While a page is owned, its bytes here are its twin.
     owners: BTreeMap<Page, (Seq, Option<NodeId>)>,
     owned: PageSet,
-    /// The owned pages that have a second copy, and the node that keeps it.
-    keepers: BTreeMap<Page, NodeId>,
     /// Each page's last change of delegate. A delegated page lacks writes below the low watermark.
     delegates: BTreeMap<Page, (Seq, Option<LockId>)>,
 }
@@ -61,23 +59,6 @@ impl HomeBlock {
 
     pub(crate) fn owned_by(&self, node: NodeId) -> PageSet {
         self.owners.iter().filter(|(_, (_, owner))| *owner == Some(node)).map(|(&page, _)| page).collect()
-    }
-
-    pub(crate) fn keeper(&self, page: Page) -> Option<NodeId> {
-        self.keepers.get(&page).copied()
-    }
-
-    pub(crate) fn kept(&self) -> PageSet {
-        self.keepers.keys().copied().collect()
-    }
-
-    pub(crate) fn kept_by(&self, node: NodeId) -> PageSet {
-        self.keepers.iter().filter(|&(_, &keeper)| keeper == node).map(|(&page, _)| page).collect()
-    }
-
-    /// The stamp of a page's latest byte.
-    pub(crate) fn latest(&self, page: Page) -> Stamp {
-        self.pages.get(&page).map_or(Stamp::ZERO, PageDiff::latest)
     }
 
     /// The pages that have never had a byte or an owner.
@@ -149,20 +130,13 @@ impl HomeBlock {
                 let delegated = write.delegates.iter().map(|&(page, _)| page);
                 self.saved |= write.changes.pages().chain(delegated).collect();
             }
-            Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None, None),
+            Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None),
         }
         changed
     }
 
-    pub(super) fn set_owner(
-        &mut self,
-        seq: Seq,
-        block: Block,
-        pages: PageSet,
-        owner: Option<NodeId>,
-        keeper: Option<NodeId>,
-    ) {
-        block.pages(pages).for_each(|page| self.note_owner(page, seq, owner, keeper));
+    pub(super) fn set_owner(&mut self, seq: Seq, block: Block, pages: PageSet, owner: Option<NodeId>) {
+        block.pages(pages).for_each(|page| self.note_owner(page, seq, owner));
     }
 
     fn note_delegate(&mut self, page: Page, seq: Seq, delegate: Option<LockId>) {
@@ -171,11 +145,9 @@ impl HomeBlock {
         }
     }
 
-    fn note_owner(&mut self, page: Page, seq: Seq, owner: Option<NodeId>, keeper: Option<NodeId>) {
+    fn note_owner(&mut self, page: Page, seq: Seq, owner: Option<NodeId>) {
         if self.owners.get(&page).is_none_or(|&(known, _)| known < seq) {
             self.owners.insert(page, (seq, owner));
-            self.keepers.remove(&page);
-            self.keepers.extend(keeper.map(|keeper| (page, keeper)));
             self.owned &= !PageSet::of(page);
             self.owned |= if owner.is_some() { PageSet::of(page) } else { PageSet::NONE };
         }
@@ -210,7 +182,7 @@ impl HomeBlock {
             self.note_delegate(page, seq, delegate);
         }
         for (&page, &(seq, owner)) in &other.owners {
-            self.note_owner(page, seq, owner, other.keeper(page));
+            self.note_owner(page, seq, owner);
         }
     }
 }

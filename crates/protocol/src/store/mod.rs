@@ -20,7 +20,7 @@ use crate::{LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Address, Block, Clock, Page, PageSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::LazyLock;
 
@@ -68,15 +68,6 @@ impl Store {
         self.blocks.get(&block).unwrap_or_else(|| &UNUSED)
     }
 
-    /// The blocks that have pages with a keeper, in order.
-    pub fn kept_blocks(&self) -> BTreeMap<Block, &HomeBlock> {
-        self.blocks
-            .iter()
-            .filter(|(_, stored)| !stored.kept().is_empty())
-            .map(|(&block, it)| (block, it))
-            .collect()
-    }
-
     /// The pages that are in one node's image alone, each with that node.
     pub fn owned_pages(&self) -> impl Iterator<Item = (Page, NodeId)> {
         self.blocks.iter().flat_map(|(block, stored)| {
@@ -98,8 +89,8 @@ impl Store {
                 let home_block = self.blocks.entry(write.block).or_default();
                 return Effect::Changed(home_block.write(seq, write, whole, &job.limits));
             }
-            Op::Own(block, pages, owner, keeper) => {
-                self.blocks.entry(*block).or_default().set_owner(seq, *block, *pages, Some(*owner), *keeper);
+            Op::Own(block, pages, owner) => {
+                self.blocks.entry(*block).or_default().set_owner(seq, *block, *pages, Some(*owner));
             }
             Op::Register(asks) => return Effect::Answered(self.registry.apply(asks, job)),
             Op::Mark => {}

@@ -20,8 +20,8 @@ pub enum Op {
     Forget(Vec<(LockId, Clock)>),
     /// Bytes for pages.
     Write(PageWrite),
-    /// A node owns these pages from now on, perhaps with another as their keeper.
-    Own(Block, PageSet, NodeId, Option<NodeId>),
+    /// A node owns these pages from now on.
+    Own(Block, PageSet, NodeId),
     /// Changes to the registry.
     Register(Arc<Vec<Ask>>),
     /// Changes nothing. Once it is confirmed, so is all that came before.

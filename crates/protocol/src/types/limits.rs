@@ -81,8 +81,6 @@ limits! {
     trusted_changes: u16 = 256, 2;
     /// Pages that a node may have on their way to their homes. Beyond it, publications wait.
     publishing_pages: usize = 2048, 3;
-    /// A keeper is sent whole pages. That pays if so many bytes of each change, which would otherwise cross three times.
-    kept_change_bytes: usize = 1024, 1;
     /// Publications for which a page may be written without a change. By then, comparing has cost as much as a fault.
     idle_publications: u8 = 16, 2;
     /// So many publications that skip a block count as one of those.

@@ -82,7 +82,6 @@ impl ToPageHome {
             }
             Self::Written { page, .. } => page.block() == block,
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
-            Self::Spares(spares) => spares.contents.is_sound(),
             Self::Yielded { transfer, given, .. } => (*given & !transfer.pages).is_empty(),
             _ => true,
         }

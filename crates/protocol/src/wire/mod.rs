@@ -24,8 +24,7 @@ pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Vi
 pub use mail::{Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use page::{
-    Borrowing, Claim, Claimed, Fetched, Lent, Origin, Spares, Surrender, ToPageHome, ToPageUser, Transfer,
-    Update,
+    Borrowing, Claim, Claimed, Fetched, Lent, Origin, Surrender, ToPageHome, ToPageUser, Transfer, Update,
 };
 pub use purpose::Purpose;
 

@@ -48,8 +48,6 @@ pub enum ToPageHome {
     },
     /// Take these pages back.
     Surrender(RequestId, Arc<Surrender>),
-    /// The answer to [`ToPageUser::RecallSpares`].
-    Spares(Box<Spares>),
     /// These are all the pages that my workers may still read or write without asking you, or have unsent
     /// bytes on. It answers [`ToPageUser::Inquiry`], and goes unasked to a new primary.
     Using(PageSet),
@@ -100,8 +98,6 @@ pub enum ToPageUser {
     Claimed(Claimed),
     /// Surrender these pages.
     Recall(PageSet),
-    /// This owner has been dropped, so send what you keep of these pages of its.
-    RecallSpares(NodeId, PageSet),
     /// Give pages up to a node that has borrowed them.
     Yield(Transfer),
     /// Lend pages to this node.
@@ -175,23 +171,6 @@ pub struct Update {
     pub contents: Excerpts,
     /// The others that have changed, whose loan ends.
     pub stale: PageSet,
-    /// The changed pages whose keeper the borrower is. They come whole.
-    pub kept: PageSet,
-    /// The owner's time.
-    pub time: Stamp,
-}
-
-/// What a keeper has of a dropped owner's pages.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Spares {
-    /// The owner.
-    pub owner: NodeId,
-    /// The pages asked for.
-    pub pages: PageSet,
-    /// Those that it has a spare of, each with the time of its last [`Update`].
-    pub times: Vec<(Page, Stamp)>,
-    /// Their bytes.
-    pub contents: Excerpts,
 }
 
 /// A wish to own pages.
@@ -215,8 +194,6 @@ pub struct Claimed {
     pub pages: PageSet,
     /// Those that no other node has ever had.
     pub private: PageSet,
-    /// The node that must be sent every change to them.
-    pub keeper: Option<NodeId>,
     /// As in [`Lent`].
     pub time: Stamp,
 }

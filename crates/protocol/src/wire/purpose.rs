@@ -64,16 +64,12 @@ impl Message {
             | Self::LockUser(_, ToLockUser::Saved(_) | ToLockUser::Witnessed(_)) => Purpose::Releases,
             Self::LockHome(_, ToLockHome::Read { .. } | ToLockHome::Check { .. })
             | Self::LockUser(_, ToLockUser::Bytes { .. } | ToLockUser::Checked(..))
-            | Self::PageHome(
-                _,
-                ToPageHome::Fetch { .. } | ToPageHome::Surrender(..) | ToPageHome::Spares(_),
-            )
+            | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
             | Self::PageUser(
                 _,
                 ToPageUser::Fetched(_)
                 | ToPageUser::Lost { .. }
                 | ToPageUser::Recall(_)
-                | ToPageUser::RecallSpares(..)
                 | ToPageUser::Lend(..)
                 | ToPageUser::Relay(..)
                 | ToPageUser::Lent(_),

@@ -186,7 +186,6 @@ impl World {
         let counters = engine.map(|engine| engine.counters().clone()).unwrap_or_default();
         self.tally.recalls += counters.pages_surrendered;
         self.tally.pages_yielded += counters.pages_yielded;
-        self.tally.pages_kept += counters.pages_kept;
         self.tally.mesh_meetings += counters.mesh_meetings;
         self.tally.pages_lent += counters.pages_lent;
         self.tally.zeroes_freed += counters.zeroes_freed;

@@ -1,4 +1,4 @@
-//! Halos in a job that outlives its workers. These change too little to have keepers, and so go by way of their homes.
+//! Halos in a job that outlives its workers. They go by way of their homes.
 
 use crate::story::{Story, after, barrier_of};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
@@ -20,7 +20,11 @@ struct Stencil {
 
 impl Stencil {
     fn steady() -> Self {
-        let story = Story::new(4, 4);
+        Self::steady_on(4)
+    }
+
+    fn steady_on(machines: u16) -> Self {
+        let story = Story::new(machines, 4);
         let halo = story.page_at(&[3, 0]);
         let mut stencil = Self { story, halo };
         for step in 1..=STEADY {
@@ -85,6 +89,19 @@ fn a_publication_waits_for_its_halo_though_its_home_dies() {
     stencil.story.crash(3);
     stencil.story.finishes(publication);
     stencil.meet_and_read(STEADY + 1);
+}
+
+#[test]
+fn a_halo_outlives_its_writer_and_its_reader() {
+    for machines in [[1, 2], [2, 1]] {
+        let Stencil { story, halo } = &mut Stencil::steady_on(6);
+        for machine in machines {
+            let epoch = story.world.epoch();
+            story.crash(machine);
+            story.until("it is repaired", |world| world.epoch() > epoch && world.is_healthy());
+        }
+        assert_eq!(story.gets(0, *halo), STEADY);
+    }
 }
 
 #[test]

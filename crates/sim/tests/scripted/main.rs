@@ -10,7 +10,6 @@ mod found;
 mod golden;
 mod halos;
 mod interleaving;
-mod keepers;
 mod loans;
 mod meshes;
 mod neighbours;

@@ -14,7 +14,6 @@ macro_rules! catches {
 use crate::ahead::*;
 use crate::conditions::*;
 use crate::deferred::*;
-use crate::keepers::*;
 use crate::loans::*;
 use crate::meshes::*;
 use crate::neighbours::*;
@@ -76,10 +75,6 @@ catches! {
     premature_fork: InterludeEndsAsTwoMeetings by members_that_stay_still_wait_for_the_leader_if_their_mesh_is_closed,
     ignored_stranger: MeshIgnoresStrangers by a_stranger_fills_the_barrier_for_a_member_that_waits_on_its_mesh,
     lost_signal: LeavesBeforeItsSignals by a_member_does_not_leave_while_another_node_still_needs_its_signal,
-    no_spares: SparesNotKept by a_halo_outlives_its_owner_and_then_its_keeper,
-    unrepaired_halo: KeptPagesLeftWithOneCopy by a_halo_outlives_its_owner_and_then_its_keeper,
-    near_keeper: KeeperOnSameMachine by a_reader_on_the_writer_s_machine_is_no_keeper,
-    void_update: VoidUpdateCountsAsKept by a_publication_that_its_keeper_has_missed_waits_for_the_home,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
     untold_borrower: BorrowersNotTold by a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told,
     given_up_pages: GivenUpPagesForgotten by a_job_goes_on_with_fewer_copies_where_memory_is_short,

@@ -182,7 +182,7 @@ impl Engine {
         self.cx.view = view;
         self.cx.piggybacks = Default::default();
         self.cx.rounds.enter(self.cx.view.epoch);
-        self.cx.unreported_fills = self.cx.has_keepers().then(Vec::new);
+        self.cx.unreported_fills = self.cx.has_witnesses().then(Vec::new);
         self.parked.clear();
         self.cx.greet_joiners();
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));

@@ -1,7 +1,7 @@
 //! Which nodes have a block's homed pages, and so which pages one of them may claim.
 //!
 //! A node may claim a page that it has published three times with no other node writing it. In a job that outlives its
-//! workers the page could then be lost, so either no other node is using it at all, or one that reads it becomes its keeper.
+//! workers the page could then be lost, so no other node may be using it at all.
 //! In other jobs once is enough for pages that were published whole, as reused memory is: they are as good as new, and may not change for a long time.
 
 use crate::context::Context;
@@ -63,15 +63,13 @@ pub(super) struct Copyset {
     /// that: a worker keeps its old copy until it synchronises, and may write it.
     users: SmallVec<[(NodeId, PageSet); 1]>,
     streaks: Streaks,
-    /// The same, but only of large publications that another node had to be told of.
-    halos: Streaks,
 }
 
 impl Copyset {
     pub fn enter(&mut self, cx: &Context) {
         self.cachers.retain(|(node, _)| cx.view.has(*node));
         self.users.retain(|(node, _)| cx.view.has(*node));
-        (self.streaks, self.halos) = Default::default();
+        self.streaks = Streaks::default();
     }
 
     pub fn list(&mut self, node: NodeId, pages: PageSet) {
@@ -94,7 +92,6 @@ impl Copyset {
     pub fn unlist(&mut self, pages: PageSet) {
         self.cachers.iter_mut().for_each(|(_, cached)| *cached &= !pages);
         self.streaks.interrupt(pages, None);
-        self.halos.interrupt(pages, None);
     }
 
     pub fn note_read(&mut self, reader: NodeId, pages: PageSet, cx: &Context) {
@@ -142,13 +139,6 @@ impl Copyset {
         cx: &mut Context,
     ) -> PageSet {
         let shared = if cx.outlives_workers() { shared } else { PageSet::NONE };
-        self.halos.interrupt(changed, Some(writer));
-        let is_dense = diff.len() >= diff.page_count() * cx.job.limits.kept_change_bytes;
-        let halos = if cx.has_keepers() && is_dense {
-            self.halos.of(writer, None).count(changed & shared)
-        } else {
-            PageSet::NONE
-        };
         self.streaks.interrupt(changed, Some(writer));
         self.streaks.interrupt(shared, None);
         let (streak, changed) = (self.streaks.of(writer, stepper), changed & !shared);
@@ -158,7 +148,7 @@ impl Copyset {
         planted::bug!(OwnedTooSoon => (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed));
         let thrice = streak.count(changed);
         let twice = streak.twice & changed;
-        halos | (thrice & self.inquire(block, twice, writer, cx))
+        thrice & self.inquire(block, twice, writer, cx)
     }
 
     /// Lets a node that counts the rewrites itself claim these pages, for as long as no other uses them. Gives those that none does.
@@ -213,17 +203,6 @@ impl Copyset {
     pub fn claimable(&self, node: NodeId, cx: &Context) -> PageSet {
         let used = if cx.outlives_workers() { self.used_by_others(node) } else { PageSet::NONE };
         self.streaks.twice(node) & !used
-    }
-
-    /// A reader on another machine that could keep some of these pages for their writer, with those pages.
-    pub fn find_keeper(&self, writer: NodeId, pages: PageSet, cx: &Context) -> Option<(NodeId, PageSet)> {
-        let (halos, machine) = (pages & self.halos.twice(writer), cx.job.machine_of_node(writer));
-        let is_apart = |&&(node, _): &&(NodeId, PageSet)| {
-            planted::bug!(KeeperOnSameMachine => return node != writer);
-            cx.job.machine_of_node(node) != machine
-        };
-        let readers = self.cachers.iter().filter(is_apart).map(|&(node, cached)| (node, cached & halos));
-        readers.filter(|(_, pages)| !pages.is_empty()).max_by_key(|(_, pages)| pages.len())
     }
 }
 

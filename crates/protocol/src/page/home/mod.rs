@@ -7,7 +7,6 @@
 //! has been surrendered. A change of owner counts as a write.
 
 mod copyset;
-mod keepers;
 mod notice_batches;
 mod owners;
 
@@ -53,8 +52,6 @@ pub(crate) struct Pages {
     directory: FxHashMap<Block, DirectoryEntry>,
     pub notice_batches: NoticeBatches,
     writers: Writers,
-    /// The pages that had keepers when the epoch began, and are not back yet.
-    returning: FxHashMap<Block, PageSet>,
 }
 
 fn acknowledgement(block: Block, id: RequestId, offer: PageSet) -> Message {
@@ -69,7 +66,6 @@ impl Pages {
             cx.is_primary(cx.view.shard_of_block(block))
         });
         self.notice_batches.enter(cx);
-        self.returning.clear();
     }
 
     fn entry(&mut self, block: Block) -> &mut DirectoryEntry {
@@ -102,14 +98,13 @@ impl Pages {
                 let unused = self.entry(block).copyset.watch(block, pages, from, cx);
                 cx.send(from, acknowledgement(block, id, unused))
             }
-            ToPageHome::Spares(spares) => self.handle_spares(from, block, *spares, chains, cx),
             ToPageHome::Claim(id, claim) => self.handle_claim(from, block, id, claim, chains, cx),
             ToPageHome::Yielded { transfer, given, borrowers } => {
                 let entry = self.entry(block);
                 entry.handle_yielded(from, transfer.pages, given);
                 entry.copyset.list_borrowers(&borrowers, given, cx);
                 let then = Then::Claimed { id: transfer.id, private: PageSet::NONE };
-                chains.append(shard, Op::Own(block, given, transfer.heir, None), Some(then), cx);
+                chains.append(shard, Op::Own(block, given, transfer.heir), Some(then), cx);
             }
             ToPageHome::Fetch { need, ahead, .. }
                 if let Some(coming) = self.last_coming(block, need | ahead) =>
@@ -153,7 +148,7 @@ impl Pages {
         if claim.is_reclaim {
             entry.moves.forget(claim.pages);
         }
-        let (pages, private, keeper) = match claim.from {
+        let (pages, private) = match claim.from {
             Some(owner)
                 if entry.begin_transfer(
                     block,
@@ -174,7 +169,7 @@ impl Pages {
                 entry.reserve(heir, Claim { pages: claim.pages & !changing, ..claim }, stored, cx)
             }
         };
-        chains.append(shard, Op::Own(block, pages, heir, keeper), Some(Then::Claimed { id, private }), cx);
+        chains.append(shard, Op::Own(block, pages, heir), Some(Then::Claimed { id, private }), cx);
     }
 
     /// Answers a request or logs it, unless it must wait for owned pages.
@@ -273,7 +268,6 @@ impl Pages {
         fetches.into_iter().flatten().for_each(|(from, fetch)| self.handle(from, block, fetch, chains, cx));
         if !returned.is_empty() {
             self.entry(block).handovers.handle_returned(returned);
-            self.note_returned(block, returned);
             self.retry(block, chains, cx);
         }
         self.notice_batches.advance(shard, cx);
@@ -298,7 +292,7 @@ impl Pages {
     /// It is confirmed that a node owns these pages. It hears so before any reader is sent to it.
     pub fn handle_owned(
         &mut self,
-        (block, pages, owner, keeper): (Block, PageSet, NodeId, Option<NodeId>),
+        (block, pages, owner): (Block, PageSet, NodeId),
         then: Option<Then>,
         chains: &mut Chains,
         cx: &mut Context,
@@ -307,11 +301,7 @@ impl Pages {
         self.begin_notice_batch(block, pages, Some(owner), &[], cx);
         if let Some(Then::Claimed { id, private }) = then {
             let time = chains.store(shard).home_block(block).time();
-            cx.tell_page_user(
-                owner,
-                block,
-                ToPageUser::Claimed(Claimed { id, pages, private, keeper, time }),
-            );
+            cx.tell_page_user(owner, block, ToPageUser::Claimed(Claimed { id, pages, private, time }));
             self.notice_batches.then_send(shard, Some((owner, acknowledgement(block, id, PageSet::NONE))));
         }
         let entry = self.entry(block);

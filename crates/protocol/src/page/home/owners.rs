@@ -56,10 +56,6 @@ impl Handovers {
                 let pages = wanted & stored.owned_by(owner);
                 self.recalled |= pages;
                 cx.tell_page_user(owner, block, ToPageUser::Recall(pages));
-            } else if let Some(keeper) = stored.keeper(page) {
-                let pages = wanted & stored.owned_by(owner) & stored.kept_by(keeper);
-                self.recalled |= pages;
-                cx.tell_page_user(keeper, block, ToPageUser::RecallSpares(owner, pages));
             } else {
                 self.refuse(page, owner, stored, cx);
             }
@@ -108,8 +104,7 @@ impl DirectoryEntry {
         stored.owned() | self.handovers.reserved
     }
 
-    /// Passes a fetch on to the owners of the pages that can be borrowed, and gives those pages. What another node reads
-    /// must have a second copy, if the job outlives its workers.
+    /// Passes a fetch on to the owners of the pages that can be borrowed, and gives those pages.
     pub(super) fn forward(
         &mut self,
         block: Block,
@@ -118,10 +113,9 @@ impl DirectoryEntry {
         stored: &HomeBlock,
         cx: &mut Context,
     ) -> PageSet {
-        let (mut forwarded, lendable) =
-            (PageSet::NONE, if cx.outlives_workers() { stored.kept() } else { PageSet::ALL });
+        let mut forwarded = PageSet::NONE;
         for (owner, owned) in stored.owners() {
-            let pages = borrowing.pages & owned & lendable & !self.handovers.in_transit();
+            let pages = borrowing.pages & owned & !self.handovers.in_transit();
             if !pages.is_empty() && owner != reader && cx.view.has(owner) {
                 cx.tell_page_user(owner, block, ToPageUser::Lend(reader, Borrowing { pages, ..borrowing }));
                 forwarded |= pages;
@@ -131,24 +125,21 @@ impl DirectoryEntry {
         forwarded
     }
 
-    /// Reserves what it can of a claim on homed pages. Gives those pages, the ones that nobody else has ever had,
-    /// and their keeper if they need one.
+    /// Reserves what it can of a claim on homed pages. Gives those pages, and the ones that nobody else has ever had.
     pub(super) fn reserve(
         &mut self,
         heir: NodeId,
         claim: Claim,
         stored: &HomeBlock,
         cx: &Context,
-    ) -> (PageSet, PageSet, Option<NodeId>) {
+    ) -> (PageSet, PageSet) {
         let unwritten = if cx.outlives_workers() { PageSet::NONE } else { stored.unwritten() };
         let up_to_date = self.copyset.cached_by(|node| node == heir);
         let free = claim.pages & up_to_date & !stored.saved() & !self.away(stored);
         let is_earned = claim.is_reclaim && !cx.outlives_workers();
-        let alone = if is_earned { free } else { free & (unwritten | self.copyset.claimable(heir, cx)) };
-        let (keeper, kept) = self.copyset.find_keeper(heir, free, cx).filter(|_| alone.is_empty()).unzip();
-        let pages = kept.unwrap_or(alone);
+        let pages = if is_earned { free } else { free & (unwritten | self.copyset.claimable(heir, cx)) };
         self.handovers.reserved |= pages;
-        (pages, pages & unwritten & !self.copyset.used_by_others(heir), keeper)
+        (pages, pages & unwritten & !self.copyset.used_by_others(heir))
     }
 
     /// Reserves what it can of a claim on another node's pages, and asks that node for them. False if there is none.

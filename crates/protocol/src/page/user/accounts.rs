@@ -74,10 +74,6 @@ impl Accounts {
         self.accounts.entry(worker).or_default()
     }
 
-    pub fn publications(&mut self) -> impl Iterator<Item = &mut Publication> {
-        self.accounts.values_mut().filter_map(|account| account.publication.as_mut())
-    }
-
     pub fn is_asleep(&self, worker: WorkerId) -> bool {
         self.accounts.get(&worker).is_some_and(|account| account.is_asleep)
     }

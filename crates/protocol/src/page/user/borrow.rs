@@ -17,7 +17,7 @@ pub(super) struct Borrowed {
     owners: SmallVec<[(NodeId, PageSet); 1]>,
     /// Pages on their way, of which the home has since given notice, and those of which their owner has.
     spoiled: PageSet,
-    pub overtaken: PageSet,
+    overtaken: PageSet,
     /// Another borrower has failed to pass pages on.
     wants_direct: bool,
     /// Pages to pass on once they have come, each with their owner and their reader.
@@ -123,7 +123,6 @@ impl PageUser {
 
     /// Takes an owner's changes. Pages that this node has asked that owner for must have them too, wanted or not.
     pub(super) fn handle_update(&mut self, owner: NodeId, block: Block, update: &Update, cx: &mut Context) {
-        self.keep_spares(owner, block, update);
         let cached = self.blocks.entry(block).or_default();
         let (sent, borrowed) = (update.contents.pages(block), cached.borrowed.from(owner));
         cached.borrowed.overtaken |= (sent | update.stale) & cached.fetching;

@@ -124,13 +124,6 @@ impl PageUser {
         ownership.owned |= taken;
         ownership.private |= taken & claimed.private;
         ownership.settle(taken);
-        if let Some(keeper) = claimed.keeper {
-            let twins: Vec<_> = block
-                .pages(taken & cached.writers())
-                .map(|page| (page, Box::new(cached.twin(page))))
-                .collect();
-            cached.loans.add_keeper(keeper, taken, twins);
-        }
         cached.drop_frames(taken);
         cached.borrowed.remove(taken);
         cached.subscription.end(taken);

@@ -18,8 +18,6 @@ struct Borrower {
     pages: PageSet,
     /// Those of them whose new bytes it wants, in place of a notice.
     subscribed: PageSet,
-    /// The pages whose keeper it is, whether or not it has borrowed them.
-    kept: PageSet,
 }
 
 /// What a node has lent of one block.
@@ -35,17 +33,7 @@ pub(super) struct Loans {
 
 impl Loans {
     pub fn lent(&self) -> PageSet {
-        self.borrowers.iter().fold(PageSet::NONE, |all, borrower| all | borrower.pages | borrower.kept)
-    }
-
-    pub fn kept(&self) -> PageSet {
-        self.borrowers.iter().fold(PageSet::NONE, |all, borrower| all | borrower.kept)
-    }
-
-    /// These pages have just been claimed. The `twins` are what their home has of those that a worker may be writing.
-    pub fn add_keeper(&mut self, node: NodeId, pages: PageSet, twins: Vec<(Page, Box<PageBytes>)>) {
-        self.add(node, PageSet::NONE, PageSet::NONE).kept |= pages;
-        self.twins.extend(twins);
+        self.borrowers.iter().fold(PageSet::NONE, |all, borrower| all | borrower.pages)
     }
 
     pub fn lent_to(&self, node: NodeId) -> PageSet {
@@ -93,30 +81,26 @@ impl Loans {
         twins.filter(|&(&page, twin)| !cx.image.has(page, twin)).map(|(&page, _)| page).collect()
     }
 
-    fn add(&mut self, node: NodeId, pages: PageSet, subscribed: PageSet) -> &mut Borrower {
+    fn add(&mut self, node: NodeId, pages: PageSet, subscribed: PageSet) {
         let earlier = self
             .borrowers
             .iter()
             .position(|borrower| borrower.node == node)
             .map(|at| self.borrowers.remove(at));
-        let (had, wanted, kept) = earlier
-            .map_or_else(Default::default, |earlier| (earlier.pages, earlier.subscribed, earlier.kept));
+        let (had, wanted) =
+            earlier.map_or_else(Default::default, |earlier| (earlier.pages, earlier.subscribed));
         self.borrowers.push(Borrower {
-            kept,
             node,
             pages: had | pages,
             subscribed: (wanted & !pages) | (subscribed & pages),
         });
-        self.borrowers.last_mut().expect("it has just been added")
     }
 
-    /// A node no longer reads these pages. Gives those that it keeps.
-    pub fn unsubscribe(&mut self, node: NodeId, pages: PageSet) -> PageSet {
-        let Some(borrower) = self.borrowers.iter_mut().find(|it| it.node == node) else {
-            return PageSet::NONE;
-        };
-        borrower.subscribed &= !pages;
-        borrower.kept & pages
+    /// A node no longer reads these pages.
+    pub fn unsubscribe(&mut self, node: NodeId, pages: PageSet) {
+        if let Some(borrower) = self.borrowers.iter_mut().find(|it| it.node == node) {
+            borrower.subscribed &= !pages;
+        }
     }
 
     /// Ends every loan of these pages, and gives who had which.
@@ -125,7 +109,6 @@ impl Loans {
         let had = had.filter(|(_, pages)| !pages.is_empty()).collect();
         for borrower in &mut self.borrowers {
             (borrower.pages, borrower.subscribed) = (borrower.pages & !pages, borrower.subscribed & !pages);
-            borrower.kept &= !pages;
         }
         self.keep_twins(PageSet::ALL);
         had
@@ -133,7 +116,7 @@ impl Loans {
 
     /// Drops the borrowers that have nothing, and the twins of pages that are not lent or not among `pages`.
     fn keep_twins(&mut self, pages: PageSet) {
-        self.borrowers.retain(|borrower| !(borrower.pages | borrower.kept).is_empty());
+        self.borrowers.retain(|borrower| !borrower.pages.is_empty());
         let kept = pages & self.lent();
         self.twins.retain(|&page, _| kept.contains(page));
     }
@@ -216,36 +199,27 @@ impl PageUser {
         loans.reopened &= !pages;
         let mut updates = Vec::new();
         for borrower in &mut loans.borrowers {
-            let (wanted, kept) = (borrower.subscribed | borrower.kept, changed & borrower.kept);
+            let wanted = borrower.subscribed;
             let (sent, stale) = (changed & wanted, written & borrower.pages & !wanted);
             if (sent | stale).is_empty() {
                 continue;
             }
             let mut contents = Excerpts::with_room(sent.len());
             for (page, now) in compared().filter(|&(page, _)| sent.contains(page)) {
-                if kept.contains(page) {
-                    contents.add_whole(page, now);
-                } else {
-                    contents.add(page, &loans.twins[&page], now);
-                }
+                contents.add(page, &loans.twins[&page], now);
             }
             borrower.pages &= !stale;
-            updates.push((borrower.node, contents, stale, kept));
+            updates.push((borrower.node, contents, stale));
         }
         for (page, now) in compared() {
             loans.twins.entry(page).and_modify(|twin| twin.copy_from_slice(now));
         }
         cached.readers.iter_mut().for_each(|reader| reader.note_changed(changed));
         cached.loans.keep_twins(!pages | cached.writers());
-        for (node, contents, stale, kept) in updates {
+        for (node, contents, stale) in updates {
             cx.counters.published_bytes += contents.len() as u64;
-            cx.counters.pages_kept += kept.len() as u64;
             let id = self.send(block, Sent::Update(node), cx);
-            cx.tell_page_user(
-                node,
-                block,
-                ToPageUser::Update(Update { id, contents, stale, kept, time: cx.time }),
-            );
+            cx.tell_page_user(node, block, ToPageUser::Update(Update { id, contents, stale }));
         }
     }
 }

@@ -161,7 +161,7 @@ impl PageUser {
             let versions =
                 block.pages(asked).filter_map(|page| Some((page, cached.frames.get(&page)?.version)));
             let have = versions.filter(|&(_, version)| version > Clock::ZERO).collect();
-            let pages = if may_borrow && (cx.has_keepers() || !cx.outlives_workers()) {
+            let pages = if may_borrow && !cx.outlives_workers() {
                 asked & self.can_borrow(block)
             } else {
                 PageSet::NONE
@@ -218,8 +218,6 @@ impl PageUser {
         cached.ownership.settle(given);
         cached.delegations.handle_fetched(given, &fetched.delegates);
         cx.counters.pages_fetched += given.len() as u64;
-        let homed = given & !cached.borrowed.overtaken;
-        self.drop_spares(block, homed);
         self.end_fetch(block, fetched.asked, cx);
     }
 

@@ -23,7 +23,6 @@ mod merge;
 mod publish;
 mod read_ahead;
 mod samples;
-mod spares;
 mod spill;
 mod streaks;
 mod strides;
@@ -74,7 +73,6 @@ pub(crate) struct PageUser {
     rechecking: BTreeSet<Page>,
     /// The last few pages of which workers were given glimpses.
     glimpsed: VecDeque<Page>,
-    spares: FxHashMap<Page, spares::Spare>,
     /// For pages that are copied out of the image.
     buffer: Vec<PageBytes>,
 }
@@ -116,7 +114,6 @@ impl PageUser {
             ToPageUser::Inquiry => cx.tell_page_home(block, ToPageHome::Using(self.in_use(block))),
             ToPageUser::Claimed(claimed) => self.handle_claimed(block, &claimed, cx),
             ToPageUser::Recall(pages) => self.surrender(block, pages, cx),
-            ToPageUser::RecallSpares(owner, pages) => self.send_spares(block, owner, pages, cx),
             ToPageUser::Yield(transfer) => self.handle_yield(block, transfer, cx),
             ToPageUser::Lend(reader, borrowing) => self.handle_lend(block, reader, borrowing, cx),
             ToPageUser::Relay(reader, pages) => self.handle_relay(block, from, reader, pages, cx),
@@ -149,10 +146,7 @@ impl PageUser {
             }
             Sent::Surrender(surrender) => cached.ownership.surrendering &= !surrender.pages,
             Sent::Watch(asked) => self.restart_samples(block, asked & pages, true),
-            Sent::Update(_) => {
-                let unread = cached.loans.unsubscribe(from, pages);
-                self.surrender(block, unread, cx);
-            }
+            Sent::Update(_) => cached.loans.unsubscribe(from, pages),
             Sent::Claim(_) => {}
         }
         self.tidy(block, cx);
@@ -190,7 +184,6 @@ impl PageUser {
         std::mem::take(&mut self.rechecking).into_iter().for_each(|page| self.outdate_unless_ready(page));
         let mut blocks: Vec<Block> = self.blocks.keys().copied().collect();
         blocks.sort_unstable();
-        let kept: Vec<_> = blocks.iter().map(|block| (*block, self.blocks[block].loans.kept())).collect();
         for block in blocks {
             let has_moved = cx.view.has_new_primary(cx.view.shard_of_block(block), previous);
             let cached = self.block(block);
@@ -208,11 +201,6 @@ impl PageUser {
         for block in self.in_flight.enter(cx) {
             self.block(block).requests -= 1;
         }
-        // Their keepers may have missed the last updates, so those publications now wait for the homes.
-        kept.into_iter().for_each(|(block, pages)| self.surrender(block, pages, cx));
-        planted::bug!(VoidUpdateCountsAsKept => return);
-        let last = self.in_flight.last();
-        self.accounts.publications().for_each(|publication| publication.prolong(last));
     }
 
     /// The pages that this node's workers could write, or may have written, without their home hearing first.

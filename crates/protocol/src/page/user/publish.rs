@@ -57,15 +57,6 @@ enum Stage {
     AwaitingAcknowledgements(RequestId),
 }
 
-impl Publication {
-    /// Has it wait for the requests through `last` too, if it has made all its own.
-    pub fn prolong(&mut self, last: RequestId) {
-        if let Stage::AwaitingAcknowledgements(awaited) = &mut self.stage {
-            *awaited = last;
-        }
-    }
-}
-
 impl PageUser {
     pub fn begin_publication(
         &mut self,
@@ -101,11 +92,9 @@ impl PageUser {
                     }
                 }
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
-                // The barrier itself waits for the borrowers, so that their bytes and the arrivals travel together. But an
-                // arrival that can outlive its node must not overtake the second copy.
+                // The barrier itself waits for the borrowers, so that their bytes and the arrivals travel together.
                 Stage::AwaitingAcknowledgements(last)
                     if matches!(occasion, Occasion::Barrier { .. })
-                        && !cx.outlives_workers()
                         && self.in_flight.homes_are_done(*last) =>
                 {
                     return true;
