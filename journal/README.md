@@ -110,6 +110,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Read-write locks from plain ones](42-read-write-locks.md)
 - [Workers' own counters beside each other](43-counters-in-the-heap.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [One thread's `dlopen`, in every thread](107-libraries-in-every-thread.md)
+- [Every library's globals](230-every-librarys-globals.md)
 - [A signal handler's lost writes](72-a-handlers-lost-writes.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Where else a handler can run, and other hangs of the fault path](73-where-a-handler-can-run.md)
 - [System calls are made once, on private copies](74-system-calls-made-once.md)

@@ -43,8 +43,21 @@ pub fn repository() -> &'static Path {
 /// Whether these programs are installed. A test that lacks one does nothing, except in CI, where it fails.
 pub fn installed(programs: &[&str]) -> bool {
     let has =
-        |program: &&str| std::env::split_paths(&search_path()).any(|place| place.join(program).is_file());
-    let missing: Vec<_> = programs.iter().filter(|program| !has(program)).collect();
+        |program: &str| std::env::split_paths(&search_path()).any(|place| place.join(program).is_file());
+    has_all(programs, has)
+}
+
+/// Likewise for libraries, by the names that follow `-l`.
+pub fn has_libraries(libraries: &[&str]) -> bool {
+    has_all(libraries, |library| {
+        // The compiler gives the name back, with no folder, if it cannot find the file.
+        let found = Command::new("cc").arg(format!("-print-file-name=lib{library}.so")).output();
+        found.is_ok_and(|found| found.stdout.starts_with(b"/"))
+    })
+}
+
+fn has_all(names: &[&str], has: impl Fn(&str) -> bool) -> bool {
+    let missing: Vec<_> = names.iter().filter(|name| !has(name)).collect();
     if !missing.is_empty() {
         assert!(std::env::var_os("CI").is_none(), "{missing:?} must be installed: see .ci/run");
         // Not with `eprintln`, whose output is hidden for a test that passes.

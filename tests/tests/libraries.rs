@@ -1,6 +1,6 @@
-//! Programs with shared libraries of their own, on four nodes, each compared with a native run.
+//! Programs with shared libraries, on four nodes, each compared with a native run.
 
-use lockclock_tests::{Running, Sandbox, installed};
+use lockclock_tests::{Running, Sandbox, has_libraries, installed};
 use std::fs;
 use std::process::Command;
 
@@ -41,4 +41,18 @@ fn a_loaded_library_reaches_threads_that_cannot_see_its_file() {
 fn so_does_one_from_an_older_linker() {
     let flags = ["-Wl,-z,norelro,-z,max-page-size=0x200000,-z,noseparate-code,--hash-style=sysv"];
     compare("loaded.c", &flags, &["-ldl", "-Wl,-rpath,$ORIGIN/brief"]);
+}
+
+#[test]
+fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
+    if !has_libraries(&["fftw3", "gsl", "openblas"]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    let flags = ["-lfftw3_threads", "-lfftw3", "-lgsl", "-lopenblas"];
+    let path = sandbox.compile("tests/programs/libraries/installed.c", &flags);
+    let native = Running::start(&mut sandbox.command(path)).finish().success();
+    assert_eq!(sandbox.run("run --nodes 4 -- ./installed").success(), native);
+    let complaint = sandbox.run("run --nodes 4 -- ./installed 2").failure();
+    assert!(complaint.contains("do not call openblas_set_num_threads"), "{complaint}");
 }

@@ -15,7 +15,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 const LIBRARY: &str = "liblockclock.so";
-/// OpenBLAS would start a thread for each core as soon as it is loaded, and those spin on plain loads.
+/// OpenBLAS would start a thread for each core as soon as it is loaded, and those could not reach shared memory.
 const BLAS_THREADS_VARIABLE: &str = "OPENBLAS_NUM_THREADS";
 /// How far workers stand back for their node, whose silence would look like a failure.
 pub const NICENESS: i32 = 10;
@@ -93,7 +93,7 @@ impl Program {
                 if preloads {
                     prepend("LD_PRELOAD", &library);
                     variables.extend(threads.then(|| (THREADS_VARIABLE.into(), "1".into())));
-                    variables.entry(BLAS_THREADS_VARIABLE.into()).or_insert("1".into());
+                    variables.insert(BLAS_THREADS_VARIABLE.into(), "1".into());
                 }
             }
             // A Rust program of ranks carries the runtime inside it.

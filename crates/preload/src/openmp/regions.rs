@@ -9,7 +9,7 @@ use super::team::Team;
 use super::thread_locals::{self};
 use super::{Body, Function, Task, pool, with_task};
 use crate::threads::base::context::MAIN;
-use crate::threads::{restart, settings, solitude};
+use crate::threads::{refuse_private_routine, restart, settings, solitude};
 use libc::c_void;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
@@ -52,6 +52,7 @@ impl Region {
         if self.team.is_alone() {
             return self.take_part(0, false);
         }
+        refuse_private_routine(self.body.0 as usize);
         further_down(|| {
             solitude::in_company(|| {
                 pool::fork(self, self.lineage.active_level);

@@ -1,4 +1,4 @@
-//! C++'s standard streams, and its [`Hook`]s. They are a system library's globals, so each process has its own.
+//! C++'s standard streams, and its [`Hook`]s. They are a private library's globals, so each process has its own.
 
 use super::base::layout;
 use libc::c_void;

@@ -44,7 +44,7 @@ mod tokens;
 mod trap;
 
 pub(crate) use hooks::{after, before};
-pub(crate) use libraries::reach;
+pub(crate) use libraries::{reach, refuse_private_routine};
 pub(crate) use process::creation::spawn;
 pub(crate) use stack::{is_still_private, thread_local_pages};
 pub(crate) use stalled::{is_stalled, revive};

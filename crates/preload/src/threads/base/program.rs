@@ -32,7 +32,7 @@ pub struct Program {
 }
 
 impl Program {
-    /// Notes what has been loaded. `constructors` are those of the program's own libraries, and `construct`
+    /// Notes what has been loaded. `constructors` are those of the libraries whose globals are shared, and `construct`
     /// is how an older C library has all the constructors run.
     pub fn record(
         main: Main,

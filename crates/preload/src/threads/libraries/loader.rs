@@ -1,10 +1,10 @@
 //! Steers the system's loader, through its system calls, while it serves one `dlopen`.
 //!
 //! It does the searching, the relocating and the thread-local data as ever. But a file of the catalogue is read from
-//! there, every file is mapped at its own place, and the constructors of the program's own libraries are withheld.
+//! there, every file is mapped at its own place, and the constructors of all but private libraries are withheld.
 
 use super::catalogue::{self, File, Stored};
-use super::{SYSTEM_FOLDERS, calls, is_in, is_own};
+use super::{calls, is_private};
 use crate::threads::base::context::Solo;
 use crate::threads::base::image::{self, Object, Withheld};
 use crate::threads::base::system_call::{Emulated, SystemCall};
@@ -37,7 +37,7 @@ pub struct Request {
 /// A library that the loader has mapped.
 pub struct Arrival {
     pub object: Object,
-    /// Only the program's own libraries have theirs withheld.
+    /// `None` for a private library, whose constructors the loader runs.
     pub constructors: Option<Withheld>,
     /// If the catalogue does not have it yet.
     pub new_file: Option<File>,
@@ -162,7 +162,8 @@ impl Progress {
     /// If a folder was missing when this process started, the loader skips it, and goes on to the system's.
     fn last_resort(&self, path: &[u8]) -> Option<File> {
         let has_its_name = |file: &&File| image::file_name(file.path.to_bytes()) == image::file_name(path);
-        self.expected.iter().find(has_its_name).filter(|_| is_in(&SYSTEM_FOLDERS, path)).cloned()
+        let is_systems = path.starts_with(b"/lib") || path.starts_with(b"/usr/lib");
+        self.expected.iter().find(|file| is_systems && has_its_name(file)).cloned()
     }
 }
 
@@ -227,7 +228,7 @@ impl Opened {
         });
         let path = self.listed.as_ref().map_or(&self.path, |file| &file.path);
         // SAFETY: nothing is sealed until the library has been relocated.
-        let constructors = is_own(path.to_bytes()).then(|| unsafe { object.withhold_constructors() });
+        let constructors = (!is_private(path.to_bytes())).then(|| unsafe { object.withhold_constructors() });
         Some(Arrival { object, constructors, new_file })
     }
 }

@@ -1,7 +1,7 @@
 //! Shared libraries: whose globals the threads share, and how one that a thread has loaded reaches the others.
 //!
-//! The globals of the program's *own* libraries are shared as the executable's are, and their constructors run once.
-//! The system's libraries keep the state of one process, so each worker has its own copy of theirs.
+//! A library's globals are shared as the executable's are, and its constructors run once. The few *private* libraries
+//! keep the state of one process, so each worker has its own copy of theirs.
 //!
 //! A `dlopen` ([`calls`]) puts each new file at an address that no worker uses for anything else, and enters it in the
 //! job's [`catalogue`], contents and all. Another worker learns of it by faulting there. It then repeats the call,
@@ -24,33 +24,45 @@ use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::ops::Range;
 
-/// The folders of the system's libraries, by how their names begin.
-const SYSTEM_FOLDERS: [&str; 2] = ["/lib", "/usr/lib"];
-/// Python's modules lie there too, but belong with the interpreter's objects.
-const PYTHON_FOLDERS: [&str; 2] = ["/usr/lib/python", "/usr/lib64/python"];
-/// The compiler's libraries, which count as the system's wherever they are installed.
-const TOOLCHAIN: &str =
-    "ld libc libm libdl libpthread libgcc_s libstdc++ libgfortran libgomp libatomic liblockclock";
+/// The runtimes of C, C++ and Fortran, by the stems of their names. Their globals describe one process.
+const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libatomic liblockclock";
 
 /// This process's handle for each load of the catalogue that it has made or begun.
 static HANDLES: Solo<BTreeMap<usize, *mut c_void>> = Solo::new(BTreeMap::new());
 /// The extents of the files whose globals this worker shares.
 static SHARED_FILES: Solo<Vec<Range<usize>>> = Solo::new(Vec::new());
 
-/// Whether the library at this path is the program's own.
-fn is_own(path: &[u8]) -> bool {
+fn is_runtime(path: &[u8]) -> bool {
     let stem = image::file_name(path).split(|byte| b".-".contains(byte)).next().unwrap_or_default();
-    let is_toolchains = TOOLCHAIN.split(' ').any(|name| name.as_bytes() == stem);
-    !is_toolchains && (!is_in(&SYSTEM_FOLDERS, path) || is_in(&PYTHON_FOLDERS, path))
+    RUNTIMES.split(' ').any(|name| name.as_bytes() == stem)
 }
 
-fn is_in(folders: &[&str], path: &[u8]) -> bool {
-    folders.iter().any(|folder| path.starts_with(folder.as_bytes()))
+/// Whether each worker has its own globals of the library at this path. OpenBLAS keeps only a pool of work buffers
+/// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine.
+fn is_private(path: &[u8]) -> bool {
+    is_runtime(path) || String::from_utf8_lossy(image::file_name(path)).contains("openblas")
 }
 
-/// Whether `address` lies in the executable, or in one of the program's own libraries.
+/// Whether `address` lies in the executable, or in a library whose globals are shared.
 pub fn is_programs(address: usize) -> bool {
     SHARED_FILES.with(|files| files.iter().any(|file| file.contains(&address)))
+}
+
+/// Stops the job if `routine`, which other threads are about to run, would look for its work in private globals.
+/// A runtime's routine, such as that of a `std::thread`, only calls the program's.
+pub fn refuse_private_routine(routine: usize) {
+    if is_programs(routine) {
+        return;
+    }
+    let library = image::objects().into_iter().find(|object| object.extent().contains(&routine));
+    if let Some(library) = library.filter(|library| !is_runtime(library.file_name())) {
+        stop(format_args!(
+            "had {} start threads, which cannot work, since each thread has its own globals of that library. Call it \
+             from your own threads instead, and leave it with one: for OpenBLAS, link its pthread or serial build, \
+             and do not call openblas_set_num_threads",
+            library.path().display()
+        ));
+    }
 }
 
 /// Shares a file's globals. Shared memory starts as zeroes, so the first worker to do so writes their values back.

@@ -1,18 +1,22 @@
-//! The executable, and those of the program's own libraries that are loaded with it.
+//! The executable, and the libraries that are loaded with it.
 //!
 //! This library asks to be initialised before all others, so that it can withhold their constructors. `main` runs them
 //! once there is shared memory for them to use.
 
-use super::{is_own, share_globals};
+use super::{is_private, share_globals};
 use crate::threads::base::context::{MAIN, me};
 use crate::threads::base::image::{self, Constructor, Object, Withheld};
 use crate::threads::base::program::{Strings, environ, program, strings};
+use crate::threads::stop;
 use libc::c_int;
 use lockclock_sys::process::THREADS_VARIABLE;
 use std::ffi::CStr;
 use std::sync::OnceLock;
 
-static OWN: OnceLock<Vec<(Withheld, Object)>> = OnceLock::new();
+/// The libraries whose globals are shared, each with the constructors that `main` is to run.
+static SHARED: OnceLock<Vec<(Withheld, Object)>> = OnceLock::new();
+/// One that should have been among them, but whose constructors the loader has run in every worker.
+static CONSTRUCTED_EARLY: OnceLock<&CStr> = OnceLock::new();
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -26,23 +30,34 @@ unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
     let value = |name: &str| {
         variables.iter().find_map(|it| it.to_bytes().strip_prefix(name.as_bytes())?.strip_prefix(b"="))
     };
-    if is_late || value(THREADS_VARIABLE).is_none() {
+    if value(THREADS_VARIABLE).is_none() {
         return;
     }
-    // What is preloaded stands in for parts of libc, and the runtime itself may call it.
-    let preloaded = value("LD_PRELOAD").unwrap_or_default().split(|byte| b": ".contains(byte));
-    let preloaded: Vec<_> = preloaded.map(image::file_name).collect();
-    let libraries = image::objects().into_iter().skip(1).filter(|object| object.identity().is_some());
-    let own = libraries.filter(|object| {
-        is_own(object.path().as_os_str().as_encoded_bytes()) && !preloaded.contains(&object.file_name())
-    });
-    // SAFETY: the seal has been lifted.
-    let withhold = |object: Object| (object.unsealed(|| unsafe { object.withhold_constructors() }), object);
-    OWN.get_or_init(|| own.map(withhold).collect());
+    let libraries = shareable(value("LD_PRELOAD").unwrap_or_default());
+    if !is_late {
+        // SAFETY: the seal has been lifted.
+        let withhold = |it: Object| (it.unsealed(|| unsafe { it.withhold_constructors() }), it);
+        SHARED.get_or_init(|| libraries.into_iter().map(withhold).collect());
+    } else if let Some(library) = libraries.first() {
+        CONSTRUCTED_EARLY.get_or_init(|| library.name());
+    }
 }
 
-fn own() -> impl Iterator<Item = (&'static Object, &'static Withheld)> {
-    OWN.get().into_iter().flatten().map(|(withheld, library)| (library, withheld))
+/// All but the private libraries. What is preloaded is private too, since it stands in for parts of libc, and the
+/// runtime itself may call it. So is all that a private library needs, since its constructors may call that.
+fn shareable(preloaded: &[u8]) -> Vec<Object> {
+    let preloaded: Vec<_> = preloaded.split(|byte| b": ".contains(byte)).map(image::file_name).collect();
+    let libraries = image::objects().into_iter().skip(1).filter(|object| object.identity().is_some());
+    let (mut private, mut others): (Vec<_>, Vec<_>) =
+        libraries.partition(|it| is_private(it.file_name()) || preloaded.contains(&it.file_name()));
+    while let Some(library) = private.pop() {
+        private.extend(others.extract_if(.., |other| library.needed().any(|name| name == other.link_name())));
+    }
+    others
+}
+
+fn shared() -> impl Iterator<Item = (&'static Object, &'static Withheld)> {
+    SHARED.get().into_iter().flatten().map(|(withheld, library)| (library, withheld))
 }
 
 /// Shares the globals of all these files.
@@ -50,9 +65,15 @@ fn own() -> impl Iterator<Item = (&'static Object, &'static Withheld)> {
 /// # Safety
 /// The program must not have run yet.
 pub unsafe fn share() {
+    if let Some(library) = CONSTRUCTED_EARLY.get() {
+        stop(format_args!(
+            "cannot share the globals of {library:?}, since another library had itself initialised before \
+             lockclock's, as libpthread does before glibc 2.34; use a newer glibc, or link that library statically"
+        ));
+    }
     // The executable has room for each variable of a library's that it uses, and the library uses that too.
-    let is_shared_variable = |name: &CStr| own().any(|(library, _)| library.symbol(name).is_some());
-    for object in own().map(|(library, _)| library).chain([&program().executable]) {
+    let is_shared_variable = |name: &CStr| shared().any(|(library, _)| library.symbol(name).is_some());
+    for object in shared().map(|(library, _)| library).chain([&program().executable]) {
         // SAFETY: the caller's promise.
         unsafe { share_globals(object, is_shared_variable, me() == MAIN) };
     }
@@ -60,5 +81,5 @@ pub unsafe fn share() {
 
 /// What was withheld.
 pub fn constructors() -> Vec<Constructor> {
-    image::constructors_in_order(own().collect())
+    image::constructors_in_order(shared().collect())
 }

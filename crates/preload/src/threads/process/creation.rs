@@ -8,7 +8,7 @@ use crate::threads::base::layout;
 use crate::threads::base::program::{Routine, program};
 use crate::threads::base::signal_set::Signals;
 use crate::threads::surroundings::Surroundings;
-use crate::threads::{atomics, handles, join, solitude, stack, stop};
+use crate::threads::{atomics, handles, join, libraries, solitude, stack, stop};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
@@ -104,6 +104,7 @@ pub unsafe extern "C" fn pthread_create(
     ) -> c_int);
     // SAFETY: the caller's pointer is null or good.
     let (stack_bytes, detached) = unsafe { read_attributes(attributes) };
+    libraries::refuse_private_routine(routine as usize);
     solitude::end();
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.

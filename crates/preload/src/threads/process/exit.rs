@@ -105,7 +105,7 @@ fn add(handler: Handler) -> c_int {
     HANDLERS.with(|handlers| handlers.push(handler)).map_or(-1, |_| 0)
 }
 
-/// `atexit` comes here too. The handlers of the system's libraries stay with their globals, in each worker.
+/// `atexit` comes here too. The handlers of private libraries stay with their globals, in each worker.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn __cxa_atexit(
     destructor: Destructor,

@@ -32,7 +32,7 @@ pub struct Globals {
     pub pages: Range<usize>,
     /// Beyond this they start as zeroes.
     pub initialised_end: usize,
-    /// What lies among them, yet belongs to the loader or the system's libraries: the table of functions, which may
+    /// What lies among them, yet belongs to the loader or a private library: the table of functions, which may
     /// be chosen to suit the processor, and variables such as `stdout` and `optarg`.
     pub private_parts: Vec<Range<usize>>,
 }

@@ -1,0 +1,34 @@
+# Every library's globals
+
+## The problem
+
+Whether a library's globals were shared depended on its folder: those in `/usr/lib` were "the system's", and each thread had its own.
+But that is where FFTW, GSL, HDF5 and x264 are installed. Compared with native runs, GSL's threads ignored the seed that `main` had set, FFTW's
+threads never got their work, and threads that wrote shots to one HDF5 dataset left most of them out. That last job printed a wrong sum and ended with 0.
+
+## The rule
+
+A library is shared unless it is one of the runtimes, which we know by name and stand in for. The list of folders is gone, and so is the exception
+to it for Python's modules. Nothing else had to change: withheld constructors, holes for the loader's tables and `dlopen` already worked for any library.
+`x264 --version`, with 137 libraries, took 0.6 s as a job where it had taken 0.3 (single runs on a crowded machine, the first a `quick` build and the second a `release` one).
+
+Two cases follow from the rule. What a private library needs must be private too, or its constructor would call a library that has not been constructed.
+And if some other library is initialised before ours, as `libpthread` is before glibc 2.34, every worker has already run every constructor. That
+used to make all libraries private without a word. It now stops the job, and has not been tried on such a glibc.
+
+## OpenBLAS is the one exception
+
+It was run both ways. Four OpenMP threads on two nodes each multiplied 300 matrices of 200 by 200, with the default options. Single runs, on a crowded machine:
+
+| | Seconds | With `openblas_set_num_threads(4)` |
+|---|---|---|
+| Natively | 0.24 | right |
+| Shared | 7.35 | all four threads spin, and the job had not ended after 15 s |
+| Private | 1.07 | stops, with the reason |
+
+Its globals are a pool of work buffers under one mutex. Shared, each call takes that lock twice, and gets a buffer that another machine wrote last.
+Its own threads hand work over with plain loads and stores, so sharing would not make those work either. So it stays private, wherever it is
+installed. That includes the copy in NumPy's wheel, which used to be shared.
+
+A private library cannot have threads, since they would look for their work in their own globals. So `pthread_create` and OpenMP's regions stop the job
+when their routine lies in a private library that is no runtime. `OPENBLAS_NUM_THREADS` is now 1 whatever the user has set, as job scripts often set it.
