@@ -1,6 +1,6 @@
 //! The functions of `include/lockclock.h`, which documents them.
 
-use crate::{errno, status};
+use crate::base::errors::{errno, status};
 use libc::{c_char, c_int, c_void};
 use lockclock::Error;
 use lockclock::interpose::fail;

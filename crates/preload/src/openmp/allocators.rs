@@ -3,7 +3,7 @@
 
 use super::exports::{Export, exports};
 use super::with_task;
-use crate::threads::base::context::Solo;
+use crate::base::context::Solo;
 use std::mem::transmute;
 
 static SET_DEFAULT: Export = Export::new("omp_set_default_allocator\0");

@@ -1,6 +1,6 @@
 //! How libgomp's names come to us. Outside a threads program, such as in ranks, they go on to libgomp itself.
 
-use crate::threads::base::context::in_program;
+use crate::base::context::in_program;
 use libc::c_void;
 use lockclock::runtime;
 use std::arch::naked_asm;

@@ -6,9 +6,9 @@
 
 use super::exports::{call_site, exports};
 use super::{call, with_task};
-use crate::synchronise;
-use crate::threads::base::context::Solo;
-use crate::threads::stop;
+use crate::base::context::Solo;
+use crate::base::stop;
+use crate::synchronisation::synchronise;
 use libc::{c_int, c_void};
 use lockclock::runtime;
 use lockclock_memory::Address;

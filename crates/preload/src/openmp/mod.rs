@@ -27,9 +27,10 @@ mod worksharing;
 pub use pool::dismiss_all;
 pub use thread_locals::borrow_leaders;
 
-use crate::synchronise;
-use crate::threads::base::context::Solo;
-use crate::threads::{self, stop};
+use crate::base::context::Solo;
+use crate::base::stop;
+use crate::heap;
+use crate::synchronisation::synchronise;
 use libc::c_void;
 use lineage::Lineage;
 use lockclock_protocol::call::Call;
@@ -123,10 +124,10 @@ fn call(call: Call) {
 
 /// Zeroed memory in the shared heap.
 fn allocate(bytes: usize, alignment: usize) -> *mut c_void {
-    let block = threads::heap::allocate(bytes.max(1), alignment, true);
+    let block = heap::allocate(bytes.max(1), alignment, true);
     block.unwrap_or_else(|| stop(format_args!("has run out of shared memory; raise --memory"))) as _
 }
 
 fn free(block: *mut c_void) {
-    threads::heap::free(block.addr());
+    heap::free(block.addr());
 }

@@ -6,8 +6,10 @@
 use super::regions::Region;
 use super::settings::Settings;
 use super::team::Team;
-use crate::threads::base::context::{MAIN, Solo};
-use crate::threads::{self, stop};
+use crate::base::context::{MAIN, Solo};
+use crate::base::stop;
+use crate::heap;
+use crate::threads::creation;
 use libc::c_void;
 use lockclock::runtime;
 use lockclock_protocol::job::{OnFailure, Place, Welcome};
@@ -92,9 +94,9 @@ fn recruit(whole: Team, depth: usize, settings: &Settings) {
              --on-failure continue"
         ));
     }
-    threads::atomics::runs::choose_one_lock();
+    crate::atomics::runs::choose_one_lock();
     let place = place_for(whole, depth, settings);
-    threads::spawn(serve, threads::heap::copy_of(&[(whole, place)]).cast(), settings.stack_bytes, place);
+    creation::spawn(serve, heap::copy_of(&[(whole, place)]).cast(), settings.stack_bytes, place);
 }
 
 /// The life of a pool's thread.

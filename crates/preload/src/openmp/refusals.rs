@@ -1,7 +1,7 @@
 //! What is not served. The command refuses a program that uses it, but cannot see into the program's libraries.
 
 use super::exports::exports;
-use crate::threads::stop;
+use crate::base::stop;
 
 extern "C" fn target() {
     stop(format_args!(

@@ -2,8 +2,7 @@
 
 use super::lineage::{Lineage, MAX_ACTIVE_LEVELS};
 use super::schedule::{Kind, Schedule};
-use crate::threads;
-use crate::threads::base::cores::cores;
+use crate::base::cores::cores;
 use lockclock::runtime;
 use std::env;
 
@@ -90,7 +89,7 @@ impl Settings {
 
 /// Those of all its machines.
 pub fn processors() -> u32 {
-    cores() * u32::from(threads::machines())
+    cores() * u32::from(crate::threads::surroundings::machines())
 }
 
 /// A variable's value. libgomp has complained of one that makes no sense.

@@ -4,7 +4,7 @@
 use super::exports::exports;
 use super::team::Team;
 use super::{allocate, free, team, with_task};
-use crate::threads::stop;
+use crate::base::stop;
 
 /// The compiler's description of one construct's reductions. Its variables follow it.
 #[repr(C)]

@@ -5,7 +5,7 @@ use super::schedule::{Iterations, share};
 use super::task_reductions::Reductions;
 use super::team::Team;
 use super::{Body, Function, Task, allocate, free, team, with_task};
-use crate::threads::stop;
+use crate::base::stop;
 use libc::c_void;
 
 // The bits of a task's flags.

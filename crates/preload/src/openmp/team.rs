@@ -5,7 +5,7 @@
 //! mailbox is therefore never written again until all have read it.
 
 use super::{allocate, call, dealer, ordered, thread_locals};
-use crate::threads::base::context::Solo;
+use crate::base::context::Solo;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
 use lockclock_protocol::{CondId, LockId};

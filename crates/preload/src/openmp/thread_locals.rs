@@ -7,8 +7,7 @@
 
 use super::team::Team;
 use super::{allocate, with_task};
-use crate::threads;
-use crate::threads::base::context::Solo;
+use crate::base::context::Solo;
 use libc::c_void;
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 use std::ptr::null_mut;
@@ -25,7 +24,7 @@ static COPY: Solo<*mut c_void> = Solo::new(null_mut());
 static BORROWED: Solo<Option<ThreadLocals>> = Solo::new(None);
 
 pub fn own() -> ThreadLocals {
-    let pages = threads::thread_local_pages();
+    let pages = crate::base::stack::thread_local_pages();
     ThreadLocals { start: pages.start, bytes: pages.len() }
 }
 

@@ -3,8 +3,8 @@
 //! A new thread may look for its own handle where `pthread_create` put it, so that must be stored before the
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
-use super::base::context::{MAIN, in_program, me, program_or_libc};
-use super::signals::{self, Sent};
+use crate::base::context::{MAIN, in_program, me, program_or_libc};
+use crate::trap::signals::{self, Sent};
 use libc::{c_char, c_int, c_void, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;

@@ -1,10 +1,12 @@
 //! What one thread can do about another's end: wait for it, or give up the right to.
 
-use super::base::commons::{Place, Record};
-use super::base::context::{MAIN, Solo, me, program_or_libc};
-use super::{handles, stop};
-use crate::patience::Patience;
-use crate::{errno, synchronise};
+use super::handles;
+use crate::base::commons::{Place, Record};
+use crate::base::context::{MAIN, Solo, me, program_or_libc};
+use crate::base::errors::errno;
+use crate::base::patience::Patience;
+use crate::base::stop;
+use crate::synchronisation::synchronise;
 use libc::{c_int, c_void, clockid_t, pthread_t, timespec};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::WorkerId;
@@ -52,7 +54,7 @@ fn is_running(worker: WorkerId) -> bool {
 
 /// The thread may be waiting for what was just written. A publication would save open sections early.
 fn publish_before_waiting() {
-    super::atomics::kept::give_up();
+    crate::atomics::kept::give_up();
     if runtime::inspect(|worker| worker.held().next().is_none()) {
         synchronise(Call::Publish).expect("a publication is never refused");
     }

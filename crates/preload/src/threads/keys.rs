@@ -1,7 +1,7 @@
 //! Keys for thread-specific data. A key and its destructor are the job's; the values are each worker's own.
 
-use super::base::commons::{List, Place, Record};
-use super::base::context::{Solo, in_program};
+use crate::base::commons::{List, Place, Record};
+use crate::base::context::{Solo, in_program};
 use libc::{c_int, c_void, pthread_key_t};
 use lockclock::{next, runtime};
 use std::collections::BTreeMap;

@@ -1,10 +1,12 @@
 //! What threads of one process have in common without saying so. A new worker is given its creator's.
-//! The part whose later changes it follows too is in [`super::settings`].
+//! The part whose later changes it follows too is in [`crate::services::settings`].
 
-use super::base::context::in_program;
-use super::base::program::program;
-use super::settings::Settings;
-use super::{fortran, output, signals};
+use crate::base::context::in_program;
+use crate::base::program::program;
+use crate::fortran;
+use crate::services::output;
+use crate::services::settings::Settings;
+use crate::trap::signals;
 use libc::{c_int, c_long};
 use lockclock::next;
 use serde::{Deserialize, Serialize};

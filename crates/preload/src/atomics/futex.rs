@@ -1,0 +1,81 @@
+//! The `futex` system call on a shared word: a condition variable beside the word's lock.
+//!
+//! A wait compares the word and joins the queue under that lock, and a wake takes it too, so no wake-up is lost.
+//! Every caller of `futex` must expect to be woken for nothing, which two things here rely on: a wake that picks among
+//! the waiters wakes them all, and no wait lasts longer than [`LONGEST_WAIT`].
+
+use super::with_word;
+use crate::base::patience::deadline;
+use crate::base::stop;
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::synchronisation::{synchronise, synchronise_until};
+use libc::{c_int, timespec};
+use lockclock::runtime::{self, Deadline};
+use lockclock_memory::Address;
+use lockclock_protocol::CondId;
+use lockclock_protocol::call::Call;
+use rustix::io::Errno;
+use std::time::Duration;
+
+/// Libraries skip the wake if a plain load shows no waiters, and here such a load can be out of date.
+const LONGEST_WAIT: Duration = Duration::from_millis(250);
+
+/// Makes the call, if its word is shared.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn emulate(call: SystemCall) -> Emulated {
+    let [word, operation, value, time, ..] = call.arguments;
+    let (operation, value, time) = (operation as c_int, value as u32, time as *const timespec);
+    runtime::is_shared(word).then(|| match operation & libc::FUTEX_CMD_MASK {
+        _ if !word.is_multiple_of(size_of::<u32>()) => Err(Errno::INVAL),
+        libc::FUTEX_WAIT | libc::FUTEX_WAIT_BITSET => {
+            // SAFETY: the caller's promise.
+            let deadline = unsafe { time.as_ref() }.map(|&time| deadline_of(operation, time));
+            wait(word, value, deadline.transpose()?)
+        }
+        libc::FUTEX_WAKE => wake(word, value > 1),
+        libc::FUTEX_WAKE_BITSET | libc::FUTEX_REQUEUE | libc::FUTEX_CMP_REQUEUE => wake(word, true),
+        other => stop(format_args!(
+            "asked for futex operation {other} on shared memory, where only waits, wakes and requeues work; use a \
+             mutex or a condition variable"
+        )),
+    })
+}
+
+/// A plain wait's time is a span, and the other's is a moment.
+fn deadline_of(operation: c_int, time: timespec) -> Result<Deadline, Errno> {
+    let is_span = operation & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT;
+    let is_realtime = operation & libc::FUTEX_CLOCK_REALTIME != 0;
+    match deadline(if is_realtime { libc::CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC }, time) {
+        Some(Deadline::Monotonic(span) | Deadline::Realtime(span)) if is_span => Ok(Deadline::after(span)),
+        moment => moment.ok_or(Errno::INVAL),
+    }
+}
+
+fn queue_of(word: usize) -> CondId {
+    CondId(Address(word as u64))
+}
+
+fn wait(word: usize, expected: u32, deadline: Option<Deadline>) -> Result<usize, Errno> {
+    with_word(word, |lock| {
+        // SAFETY: the word is the caller's.
+        if unsafe { (word as *const u32).read_volatile() } != expected {
+            return Err(Errno::AGAIN);
+        }
+        let until = deadline.filter(|it| it.left() < LONGEST_WAIT).unwrap_or(Deadline::after(LONGEST_WAIT));
+        let wait = Call::Wait { cond: queue_of(word), lock, publishes: false };
+        match synchronise_until(wait, Some(until)) {
+            Err(_) if deadline.is_some_and(Deadline::has_passed) => Err(Errno::TIMEDOUT),
+            Err(_) if runtime::deferred().next().is_some() => Err(Errno::INTR),
+            _ => Ok(0),
+        }
+    })
+}
+
+/// It does not learn how many woke, and says that none did. Callers that ask, as Rust's `RwLock` does, then wake more.
+fn wake(word: usize, all: bool) -> Result<usize, Errno> {
+    with_word(word, |_| synchronise(Call::Signal { cond: queue_of(word), all, publishes: false }))
+        .expect("a signal is never refused");
+    Ok(0)
+}

@@ -1,0 +1,110 @@
+//! Keeps a lock for a little while after an instruction, in two cases, and for a [run](super::runs).
+//!
+//! After a compare-and-swap has failed, another nearly always follows. Without the lock, each success would make all
+//! the other threads fail again, and a reduction would take a time that grows with the square of their number.
+//!
+//! A spin lock that has been taken is often given back by a plain store, and a slot of a queue that has been claimed is
+//! marked as full by one. The next thread could be shown that store ahead of the writes that it stands for. Under a lock
+//! that the next thread takes too, they all arrive together, as a section.
+//!
+//! Nobody waits long for a thread that does neither. The lock goes at its next atomic instruction, call or system call,
+//! or else after a tick or two of its timer.
+
+use super::execute::Effect;
+use super::{is_worker, may_save, publish, runs, spinning};
+use crate::base::context::Solo;
+use crate::heap;
+use crate::synchronisation::synchronise;
+use lockclock::runtime;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::{Call, Question};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The first tick may come at once, so it takes two to be sure of a whole period.
+const TICKS: u32 = 2;
+
+struct Kept {
+    lock: LockId,
+    effect: Effect,
+    ticks: u32,
+}
+
+static KEPT: Solo<Option<Kept>> = Solo::new(None);
+/// False only if nothing is kept. Every call and system call asks.
+static MAY_HAVE_ONE: AtomicBool = AtomicBool::new(false);
+
+/// Keeps a lock that is held, if that is of use and is allowed. False if it is still the caller's to give up.
+/// It had been kept for the instruction at `site` if there is a `previous` effect.
+pub fn keep(lock: LockId, site: u64, effect: Effect, previous: Option<Effect>) -> bool {
+    match effect {
+        // A handler may return into a wait. And giving the lock up will save all that is written meanwhile.
+        _ if !spinning::is_watched() || runtime::in_handler() || !may_save() => return false,
+        // A thread that keeps failing is waiting for another to change the word.
+        Effect::Failed if previous != Some(Effect::Failed) => {}
+        Effect::Seized if runs::have_one_lock() => {}
+        Effect::Other if runs::have_one_lock() && runs::goes_on_after(site) => {}
+        Effect::Seized => publish(),
+        Effect::Failed | Effect::Other => return false,
+    }
+    KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0 }));
+    MAY_HAVE_ONE.store(true, Relaxed);
+    true
+}
+
+/// What this lock was kept after, if it was and `is_wanted`. If so, it is now the caller's.
+pub fn take(lock: LockId, is_wanted: impl FnOnce(Effect) -> bool) -> Option<Effect> {
+    take_if(|kept| kept.lock == lock && is_wanted(kept.effect)).map(|kept| kept.effect)
+}
+
+/// Gives up the lock that is kept, if there is one, as the program's own unlock would.
+pub fn give_up() {
+    runs::end_gap();
+    give_up_if(|_| true, |call| _ = synchronise(call));
+}
+
+/// The same before a call. A barrier will pass on what was written under the lock, for all its members at once.
+pub fn give_up_for(call: &Call) {
+    if !matches!(call, Call::Ask(Question::Barrier(_))) {
+        return give_up();
+    }
+    runs::end_gap();
+    give_up_if(|_| true, |call| _ = (call != Call::Publish).then(|| synchronise(call)));
+}
+
+/// The same for a thread that may be in the middle of using a stream, which must then not be flushed.
+pub fn give_up_quietly() {
+    runs::end_gap();
+    give_up_if(|_| true, call_quietly);
+}
+
+/// To be told of each tick of the thread's timer.
+pub fn tick() {
+    let is_due = |kept: &mut Kept| {
+        kept.ticks += 1;
+        kept.ticks >= TICKS
+    };
+    give_up_if(is_due, call_quietly);
+}
+
+fn call_quietly(call: Call) {
+    heap::before(&call);
+    runtime::call(call).expect("a kept lock is held, and a publication is never refused");
+}
+
+fn give_up_if(is_due: impl FnOnce(&mut Kept) -> bool, make: fn(Call)) {
+    if MAY_HAVE_ONE.load(Relaxed) && is_worker() {
+        runtime::holding_handlers(|| {
+            if let Some(Kept { lock, .. }) = take_if(is_due) {
+                make(Call::UnlockOwn(lock));
+                make(Call::Publish);
+            }
+        });
+    }
+}
+
+fn take_if(is_wanted: impl FnOnce(&mut Kept) -> bool) -> Option<Kept> {
+    let kept = KEPT.with(|kept| kept.take_if(is_wanted))?;
+    MAY_HAVE_ONE.store(false, Relaxed);
+    Some(kept)
+}

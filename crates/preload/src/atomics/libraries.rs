@@ -1,0 +1,103 @@
+//! The atomics that libatomic and libstdc++ make from a table of mutexes, for objects too large for any instruction.
+//!
+//! Each worker has its own copy of such a table, which would keep nobody out. These stand-ins take a lock of the job's
+//! instead. They cannot hand private objects on, since a library that came with `dlopen` cannot be found from here.
+
+use super::{enter, is_jobs, is_worker, leave, lock_of, publish, with_word};
+use crate::base::layout;
+use std::slice::{from_raw_parts, from_raw_parts_mut};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+/// The lock of all such objects that stay within this process. It is held for a few instructions.
+static IS_HELD: AtomicBool = AtomicBool::new(false);
+/// One lock of the job's serves `std::atomic_load` and its relatives for every `shared_ptr`, and is named after this.
+const POINTERS: usize = layout::COMMONS.start;
+
+fn lock_locally() {
+    while IS_HELD.swap(true, Acquire) {
+        rustix::thread::sched_yield();
+    }
+}
+
+fn unlock_locally() {
+    IS_HELD.store(false, Release);
+}
+
+fn atomically<T>(object: *mut u8, work: impl FnOnce() -> T) -> T {
+    let result;
+    if is_jobs(object.addr()) {
+        result = with_word(object.addr(), |_| work());
+        publish();
+    } else {
+        lock_locally();
+        result = work();
+        unlock_locally();
+    }
+    result
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __atomic_load(size: usize, object: *mut u8, result: *mut u8) {
+    // SAFETY: the caller's pointers are good for that size.
+    atomically(object, || unsafe { object.copy_to(result, size) });
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __atomic_store(size: usize, object: *mut u8, value: *const u8) {
+    // SAFETY: the caller's pointers are good for that size.
+    atomically(object, || unsafe { object.copy_from(value, size) });
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __atomic_exchange(size: usize, object: *mut u8, value: *const u8, result: *mut u8) {
+    // SAFETY: the caller's pointers are good for that size. Only the last two may be the same.
+    atomically(object, || unsafe {
+        result.copy_from(value, size);
+        from_raw_parts_mut(object, size).swap_with_slice(from_raw_parts_mut(result, size));
+    });
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __atomic_compare_exchange(
+    size: usize,
+    object: *mut u8,
+    expected: *mut u8,
+    value: *const u8,
+) -> bool {
+    // SAFETY: the caller's pointers are good for that size.
+    atomically(object, || unsafe {
+        let is_equal = from_raw_parts(object, size) == from_raw_parts(expected, size);
+        if is_equal {
+            object.copy_from(value, size)
+        } else {
+            object.copy_to(expected, size)
+        }
+        is_equal
+    })
+}
+
+/// `std::_Sp_locker::_Sp_locker(const void *)`
+#[unsafe(export_name = "_ZNSt10_Sp_lockerC1EPKv")]
+extern "C" fn lock_pointer() {
+    if !is_worker() {
+        return lock_locally();
+    }
+    enter(lock_of(POINTERS));
+}
+
+/// `std::_Sp_locker::_Sp_locker(const void *, const void *)`
+#[unsafe(export_name = "_ZNSt10_Sp_lockerC1EPKvS1_")]
+extern "C" fn lock_two_pointers() {
+    lock_pointer();
+}
+
+/// `std::_Sp_locker::~_Sp_locker()`
+#[unsafe(export_name = "_ZNSt10_Sp_lockerD1Ev")]
+extern "C" fn unlock_pointers() {
+    if !is_worker() {
+        return unlock_locally();
+    }
+    leave(lock_of(POINTERS));
+    publish();
+}

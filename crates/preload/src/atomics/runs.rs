@@ -1,0 +1,140 @@
+//! Runs of atomic instructions in an OpenMP program, each of which costs one critical section in all.
+//!
+//! Such a program's atomics add to a sum, or scatter a source over a grid. They come close together, and a barrier follows.
+//! So they all take one lock. It is [kept](super::kept) after an instruction if, at that place in the program, the next
+//! one or a call has lately been quick to come. Nothing is published meanwhile, and a barrier publishes for itself.
+//!
+//! Why it is safe. Whatever the run stores goes with the lock, so the next atomic instruction of any thread sees it. That
+//! leaves fences, which take no lock and so could miss it. So the program's first fence takes the lock, and leaves word
+//! there that each word has its own from now on. Nothing is done under the lock after that, and every thread takes it
+//! and publishes before it first takes a word's, so no word is guarded by two locks at once.
+
+use super::{enter, leave};
+use crate::base::commons::{Place, Record};
+use crate::base::context::{Solo, is_alone};
+use lockclock::runtime;
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+/// Other threads wait while one keeps the lock from one atomic instruction to the next. So that gap counts as short only
+/// up to the time that ending a run has lately taken, divided by this, and clamped to [`SHORT_GAP`].
+const GAP_SHARE: u32 = 8;
+const SHORT_GAP: RangeInclusive<Duration> = Duration::from_micros(100)..=Duration::from_millis(1);
+/// A long gap must be made up for by this many short ones. One is forgiven, since a thread can always be preempted.
+const PROBATION: u8 = 16;
+/// After so many instructions, others have their turn.
+const LONGEST_RUN: u32 = 256;
+
+// SAFETY: zero is false.
+static HAS_FENCES: Record<bool> = unsafe { Record::at(Place::Fences) };
+static HAS_ONE_LOCK: AtomicBool = AtomicBool::new(false);
+/// False only if no gap is being timed. Every call and system call asks.
+static IS_IN_GAP: AtomicBool = AtomicBool::new(false);
+
+struct Pace {
+    /// By place in the program, the short gaps that must still come.
+    owed: BTreeMap<u64, u8>,
+    /// The latest instruction's place, and when it ended.
+    latest: (u64, Duration),
+    length: u32,
+    short_gap: Duration,
+}
+
+static PACE: Solo<Pace> = Solo::new(Pace {
+    owed: BTreeMap::new(),
+    latest: (0, Duration::ZERO),
+    length: 0,
+    short_gap: *SHORT_GAP.start(),
+});
+
+/// To be called before a team's thread is started. If it is the program's first, the program's atomics have one lock.
+pub fn choose_one_lock() {
+    HAS_ONE_LOCK.fetch_or(is_alone(), Relaxed);
+}
+
+/// Follows the choice that this thread's creator knew of.
+pub fn adopt(has_one_lock: bool) {
+    HAS_ONE_LOCK.store(has_one_lock, Relaxed);
+}
+
+/// Whether the program's atomics have one lock, as far as this thread knows. That is sure while it holds the lock.
+pub fn have_one_lock() -> bool {
+    HAS_ONE_LOCK.load(Relaxed)
+}
+
+/// Its name is odd, like that of a word's lock.
+pub(super) fn lock() -> LockId {
+    LockId(Address(Place::Fences.lock().0.0 + 1))
+}
+
+/// Takes the one lock. False if each word has its own instead, as the thread may only now have learnt.
+pub(super) fn begin() -> bool {
+    if have_one_lock() {
+        enter(lock());
+        PACE.with(|pace| pace.length = 0);
+        if HAS_FENCES.glance() {
+            leave_for_good();
+        }
+    }
+    have_one_lock()
+}
+
+/// To be called before each fence.
+pub(super) fn forbid() {
+    if begin() {
+        HAS_FENCES.set_under_another_lock(true);
+        leave_for_good();
+    }
+}
+
+fn leave_for_good() {
+    HAS_ONE_LOCK.store(false, Relaxed);
+    leave(lock());
+}
+
+/// Counts an instruction of the run, and tells whether the run must end before it.
+pub(super) fn is_too_long() -> bool {
+    PACE.with(|pace| {
+        pace.length += 1;
+        pace.length >= LONGEST_RUN
+    })
+}
+
+/// Whether the instruction at `site` will probably be followed soon, by another or by a call.
+pub(super) fn goes_on_after(site: u64) -> bool {
+    PACE.with(|pace| pace.owed.get(&site).is_some_and(|&owed| owed <= PROBATION))
+}
+
+/// Runs what ends a run, and notes how long that takes.
+pub(super) fn time_ending(end: impl FnOnce()) {
+    let began = Instant::now();
+    end();
+    PACE.with(|pace| {
+        pace.short_gap = (began.elapsed() / GAP_SHARE).clamp(*SHORT_GAP.start(), *SHORT_GAP.end())
+    });
+}
+
+/// The program goes on from the instruction at `site`.
+pub(super) fn begin_gap(site: u64) {
+    if have_one_lock() {
+        PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
+        IS_IN_GAP.store(true, Relaxed);
+    }
+}
+
+/// The program has come to an atomic instruction or a call.
+pub(super) fn end_gap() {
+    if IS_IN_GAP.load(Relaxed) && super::is_worker() {
+        IS_IN_GAP.store(false, Relaxed);
+        PACE.with(|Pace { owed, latest: (site, ended), short_gap, .. }| {
+            let is_short = runtime::time_without_faults().saturating_sub(*ended) < *short_gap;
+            let owed = owed.entry(*site).or_insert(PROBATION);
+            *owed = if is_short { owed.saturating_sub(1) } else { (*owed + PROBATION).min(2 * PROBATION) };
+        });
+    }
+}

@@ -1,0 +1,193 @@
+//! The places in this process's code that have been made to trap.
+//!
+//! The first byte of each instruction becomes `hlt`, which a program may not execute. That raises `SIGSEGV`, which the
+//! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
+
+use super::trampoline::{self, HLT, JUMP_BYTES, Trampoline};
+use super::{execute, scan, spinning};
+use crate::base::image::{self, Object};
+use crate::base::stop;
+use crate::heap;
+use iced_x86::{Decoder, DecoderOptions, Instruction};
+use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
+use rustix::mm::{MprotectFlags, mprotect};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
+
+const LONGEST_INSTRUCTION: usize = 15;
+/// A site gets a trampoline when it has met private memory so many times. That takes a page, and four system calls.
+const TRAPS_BEFORE_TRAMPOLINE: u32 = 8;
+
+/// Files whose atomics are left alone, by how their names begin. Each keeps the state of one process with them, and
+/// what it would do for shared objects is done by our stand-ins.
+const LOCAL_FILES: [&str; 7] = ["libc.so", "libc-", "ld-", "libpthread", "libgcc_s", "libgomp", "linux-vdso"];
+
+/// What `main` found in a file that every worker loads, so that threads need not decode it again.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Found {
+    code: Range<usize>,
+    is_local: bool,
+    /// A list of addresses in the shared heap, and its length.
+    list: (usize, usize),
+}
+
+/// An instruction that traps.
+#[derive(Clone, Copy)]
+struct Site {
+    address: usize,
+    original: [u8; LONGEST_INSTRUCTION],
+    times_private: u32,
+}
+
+struct Sites {
+    /// The files that have been dealt with.
+    files: Vec<Found>,
+    /// By where they trap: at their own address, or in a trampoline.
+    traps: BTreeMap<usize, Site>,
+}
+
+/// Threads that libraries started before `main` run the same code, so this is not the program's thread's alone.
+static SITES: Mutex<Sites> = Mutex::new(Sites { files: Vec::new(), traps: BTreeMap::new() });
+
+fn with_sites<T>(work: impl FnOnce(&mut Sites) -> T) -> T {
+    runtime::privately(|| work(&mut SITES.lock().expect("never poisoned")))
+}
+
+/// Sets the traps in all loaded files that have none yet. Gives what a new thread is to [`adopt`].
+///
+/// It must be called again when memory has become shared.
+pub fn watch() -> Vec<Found> {
+    trampoline::forget_private();
+    begin();
+    for object in runtime::privately(image::objects) {
+        let code = object.span(libc::PF_X);
+        if with_sites(|sites| sites.files.iter().all(|file| file.code != code)) {
+            let is_local = is_local(&object);
+            let found = if is_local { Vec::new() } else { scan::atomics_in(&object) };
+            let list = if found.is_empty() { 0 } else { heap::copy_of(&found).addr() };
+            set_traps(Found { code, is_local, list: (list, found.len()) }, &found);
+        }
+    }
+    with_sites(|sites| sites.files.clone())
+}
+
+/// Sets the traps of this thread's creator, in those of its files that were loaded at the start.
+pub fn adopt(files: &[Found]) {
+    if files.is_empty() {
+        return;
+    }
+    begin();
+    let loaded: Vec<_> = image::objects().iter().map(|object| object.span(libc::PF_X)).collect();
+    for file in files.iter().filter(|file| loaded.contains(&file.code)) {
+        let (list, length) = file.list;
+        // SAFETY: the list was published before this thread was created, and is never freed.
+        let found: Vec<_> = (0..length).map(|index| unsafe { *(list as *const usize).add(index) }).collect();
+        set_traps(file.clone(), &found);
+    }
+}
+
+fn begin() {
+    if with_sites(|sites| sites.files.is_empty()) {
+        spinning::start();
+    }
+}
+
+/// Whether this is the code of a file that has been given its traps.
+pub fn is_programs_code(address: usize) -> bool {
+    with_sites(|sites| sites.files.iter().any(|file| !file.is_local && file.code.contains(&address)))
+}
+
+/// The Python interpreter's atomics need no traps, since its threads take turns under one mutex.
+fn is_local(object: &Object) -> bool {
+    LOCAL_FILES.iter().any(|start| object.file_name().starts_with(start.as_bytes()))
+        || object.is_this_library()
+        || object.is_python()
+}
+
+fn set_traps(file: Found, found: &[usize]) {
+    let code = file.code.clone();
+    let traps = found.iter().map(|&site| {
+        let (mut original, length) = ([0; LONGEST_INSTRUCTION], LONGEST_INSTRUCTION.min(code.end - site));
+        // SAFETY: the bytes lie in the file's code.
+        original[..length].copy_from_slice(unsafe { scan::bytes(site..site + length) });
+        (site, Site { address: site, original, times_private: 0 })
+    });
+    with_sites(|sites| {
+        sites.traps.extend(traps);
+        sites.files.push(file);
+    });
+    if !found.is_empty() {
+        // SAFETY: each site is the first byte of an instruction that is now in the table.
+        change_code(code, || found.iter().for_each(|&site| unsafe { (site as *mut u8).write_volatile(HLT) }));
+    }
+}
+
+/// Lets an instruction run as it is from now on.
+pub fn remove_trap(instruction: &Instruction) {
+    let address = instruction.ip() as usize;
+    let first = with_sites(|sites| sites.traps[&address].original[0]);
+    // SAFETY: that byte was there before.
+    change_code(address..address + 1, || unsafe { (address as *mut u8).write_volatile(first) });
+}
+
+/// Runs `change` while this process's copy of some code allows stores.
+fn change_code(code: Range<usize>, change: impl FnOnce()) {
+    let start = code.start / PAGE_SIZE * PAGE_SIZE;
+    let allow = |more| {
+        let flags = MprotectFlags::READ | MprotectFlags::EXEC | more;
+        // SAFETY: the code can be read and run all the while.
+        if let Err(error) = unsafe { mprotect(start as _, code.end - start, flags) } {
+            stop(format_args!(
+                "cannot change its code ({error}), which it must for atomic instructions to work across threads; \
+                 allow the program writable code"
+            ));
+        }
+    };
+    allow(MprotectFlags::WRITE);
+    change();
+    allow(MprotectFlags::empty());
+}
+
+/// The instruction in whose place there is a trap at `address`.
+pub fn instruction_at(address: usize) -> Option<Instruction> {
+    with_sites(|sites| {
+        let site = sites.traps.get(&address)?;
+        Some(Decoder::with_ip(64, &site.original, site.address as u64, DecoderOptions::NONE).decode())
+    })
+}
+
+/// Counts a trap that was for nothing, and after a few puts something cheaper in its place.
+pub fn note_private(instruction: &Instruction) {
+    let address = instruction.ip() as usize;
+    let Some(start) = with_sites(|sites| sites.cheaper_start(instruction)) else { return };
+    // The first byte comes last, so that another thread meets either the trap or the whole jump.
+    let bytes = start.iter().enumerate().rev();
+    // SAFETY: the bytes lie within the instruction, and lead to the same work.
+    let store = |(index, &byte)| unsafe { (address as *mut u8).add(index).write_volatile(byte) };
+    change_code(address..address + start.len(), || bytes.for_each(store));
+}
+
+impl Sites {
+    /// What the instruction should now begin with, if that is to change.
+    fn cheaper_start(&mut self, instruction: &Instruction) -> Option<Vec<u8>> {
+        let address = instruction.ip() as usize;
+        let site = self.traps.get_mut(&address)?;
+        site.times_private = site.times_private.saturating_add(1);
+        let site = Some(*site).filter(|site| site.times_private == TRAPS_BEFORE_TRAMPOLINE)?;
+        // A global that is private stays so.
+        if instruction.is_ip_rel_memory_operand() {
+            return Some(vec![site.original[0]]);
+        }
+        // A jump may end in the next instruction only if that one never changes.
+        let is_crowded = self.traps.range(address + 1..address + JUMP_BYTES).next().is_some();
+        if is_crowded || execute::is_on_a_bit(instruction) {
+            return None;
+        }
+        let Trampoline { jump, trap } = Trampoline::build(instruction, &site.original)?;
+        self.traps.insert(trap, site);
+        Some(jump[..instruction.len().min(JUMP_BYTES)].to_vec())
+    }
+}

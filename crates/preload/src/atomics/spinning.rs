@@ -1,0 +1,184 @@
+//! Threads that poll with plain loads, as atomic loads are too.
+//!
+//! Nothing tells a worker of others' writes while it only computes, so such a loop would never end. A timer therefore
+//! looks at the thread's registers now and then. If they are just as they were before, it is getting nowhere: it is
+//! made to pass on its own writes, and is shown the news. That ends the loop if the store that it awaits has been
+//! published. If the loop goes on for long, the user is told where it is.
+
+use super::{kept, refresh, sites};
+use crate::base::context::{Solo, in_program, is_alone, me};
+use crate::base::{actions, commons, image};
+use crate::{heap, serial};
+use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
+use lockclock::runtime::{self, Deadline};
+use lockclock_protocol::call::Call;
+use lockclock_sys::source::Lines;
+use rustc_hash::FxBuildHasher;
+use std::hash::BuildHasher;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// glibc keeps this signal for `pthread_cancel`, which is refused here. No program can block, await or handle it.
+pub const TICK: c_int = 32;
+/// The timer counts the thread's processor time, so it never ends a sleep.
+const TICK_NANOSECONDS: i64 = 4_000_000;
+/// A loop has several instructions, and a tick may come at any of them.
+const STATES_KEPT: usize = 32;
+/// A thread has stopped spinning when so many ticks in a row have found it in a new state.
+const FRESH_STATES: u32 = 8;
+/// How long a thread may spin before it is named.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// And how often it must have been seen to, since on a crowded machine it may hardly have run in that time.
+const SIGHTINGS: u32 = 200;
+
+static IS_WATCHED: AtomicBool = AtomicBool::new(false);
+/// Whether the thread has not synchronised since it last yielded, or was found spinning.
+static IS_POLLING: AtomicBool = AtomicBool::new(false);
+/// Whether it has used an atomic instruction on shared memory since it last slept or yielded.
+static HAS_USED_ATOMICS: AtomicBool = AtomicBool::new(false);
+
+struct Watch {
+    /// Hashes of the registers at the latest ticks.
+    states: [u64; STATES_KEPT],
+    fresh_states: u32,
+    /// When to name the thread, if it is spinning, and how often it has been seen to.
+    deadline: Option<(Deadline, u32)>,
+    is_named: bool,
+}
+
+static WATCH: Solo<Watch> =
+    Solo::new(Watch { states: [0; STATES_KEPT], fresh_states: 0, deadline: None, is_named: false });
+
+/// Starts the calling thread's timer. If there is none to be had, the thread goes unwatched.
+pub fn start() {
+    actions::keep_signal(TICK, tick, libc::SA_RESTART);
+    let period = libc::timespec { tv_sec: 0, tv_nsec: TICK_NANOSECONDS };
+    let mut timer: c_int = 0;
+    // SAFETY: all zeroes is an event, and each pointer is to what the kernel expects.
+    runtime::privately(|| unsafe {
+        let mut event: libc::sigevent = std::mem::zeroed();
+        (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, TICK);
+        event.sigev_notify_thread_id = rustix::thread::gettid().as_raw_pid();
+        if libc::syscall(libc::SYS_timer_create, libc::CLOCK_THREAD_CPUTIME_ID, &event, &mut timer) == 0 {
+            let times = libc::itimerspec { it_interval: period, it_value: period };
+            libc::syscall(libc::SYS_timer_settime, timer, 0, &times, 0usize);
+            IS_WATCHED.store(true, Relaxed);
+        }
+    });
+}
+
+/// Starts it again in a copy of the process, if it was running.
+pub fn restart() {
+    if IS_WATCHED.swap(false, Relaxed) {
+        start();
+    }
+}
+
+/// Whether the thread's timer is running.
+pub fn is_watched() -> bool {
+    IS_WATCHED.load(Relaxed)
+}
+
+/// To be told of each call that the program's synchronisation makes.
+pub fn note_progress() {
+    if IS_POLLING.swap(false, Relaxed) {
+        WATCH.with(|watch| watch.deadline = None);
+    }
+}
+
+pub fn note_atomic() {
+    HAS_USED_ATOMICS.store(true, Relaxed);
+}
+
+/// To be told of each sleep and yield. Such a thread is often waiting for news, and its node may have some.
+///
+/// Code with atomic instructions has release stores too, which should not wait out a sleep. But a thread that only
+/// rests between critical sections should not have to publish them.
+pub fn rest() {
+    if HAS_USED_ATOMICS.swap(false, Relaxed) {
+        pass_on_stores();
+    }
+    refresh();
+}
+
+/// To be told of each `sched_yield` as well. libc's function has no frame, so its caller is on top of the stack.
+pub fn note_yield(context: &ucontext_t) {
+    let register = |name| context.uc_mcontext.gregs[name as usize] as usize;
+    let site = match register(REG_RIP) {
+        site if sites::is_programs_code(site) => site,
+        // SAFETY: that is the thread's stack.
+        _ => unsafe { *(register(REG_RSP) as *const usize) }.wrapping_sub(1),
+    };
+    if !is_alone() && IS_POLLING.swap(true, Relaxed) {
+        pass_on_stores();
+        note_spin(site);
+    }
+}
+
+/// For a thread that is about to wait for others, who may be polling for what it has written.
+fn pass_on_stores() {
+    if !is_alone() && !commons::is_in_programs_section() {
+        heap::before(&Call::Publish);
+        runtime::call(Call::Publish).expect("a publication is never refused");
+    }
+}
+
+extern "C" fn tick(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
+    if !in_program() || runtime::in_handler() || runtime::deferred().next().is_some() {
+        return;
+    }
+    let site = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
+    if !sites::is_programs_code(site) {
+        return;
+    }
+    kept::tick();
+    if WATCH.with(|watch| watch.has_seen(state_of(context))) {
+        if serial::holds_others_up() {
+            serial::resting(|| ());
+        }
+        pass_on_stores();
+        refresh();
+        IS_POLLING.store(true, Relaxed);
+        note_spin(site);
+    }
+}
+
+fn state_of(context: &ucontext_t) -> u64 {
+    // SAFETY: the kernel saves these with every signal.
+    let floating = unsafe { &*context.uc_mcontext.fpregs };
+    let numbers = (floating._xmm.map(|it| it.element), floating._st.map(|it| it.significand));
+    FxBuildHasher.hash_one((&context.uc_mcontext.gregs[..=REG_RIP as usize], numbers))
+}
+
+impl Watch {
+    fn has_seen(&mut self, state: u64) -> bool {
+        let is_seen = self.states.contains(&state);
+        self.states.rotate_right(1);
+        self.states[0] = state;
+        self.fresh_states = if is_seen { 0 } else { self.fresh_states.saturating_add(1) };
+        self.deadline.take_if(|_| self.fresh_states >= FRESH_STATES);
+        is_seen
+    }
+}
+
+fn note_spin(site: usize) {
+    WATCH.with(|watch| {
+        let (deadline, sightings) = watch.deadline.get_or_insert_with(|| (Deadline::after(PATIENCE), 0));
+        *sightings = sightings.saturating_add(1);
+        if deadline.has_passed() && *sightings >= SIGHTINGS && !watch.is_named {
+            watch.is_named = true;
+            runtime::warn(format_args!(
+                "{} has been spinning at {} for {PATIENCE:?}. If it waits for a plain or a release store, that reaches it \
+                 only when the storing thread next publishes; store with an atomic exchange, or use a condition variable",
+                runtime::welcome().job.name_of(me()),
+                source_of(site).unwrap_or_else(|| format!("{site:#x}"))
+            ));
+        }
+    });
+}
+
+fn source_of(site: usize) -> Option<String> {
+    let object = image::objects().into_iter().find(|object| object.extent().contains(&site))?;
+    Lines::of(object.path())?.at((site - object.base()) as u64)
+}

@@ -1,0 +1,81 @@
+//! Which worker this process is, and whose code the calling thread is running.
+
+use lockclock::runtime;
+use lockclock_protocol::WorkerId;
+use std::cell::{Cell, RefCell};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+pub const MAIN: WorkerId = WorkerId(0);
+/// Whether this process is a worker of a threads program.
+pub static ACTIVE: AtomicBool = AtomicBool::new(false);
+/// Whether the program has ever had a thread besides `main`.
+pub static THREADED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    pub static IS_PROGRAMS: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the caller is a threads program's own code, or a library working for it.
+pub fn in_program() -> bool {
+    ACTIVE.load(Relaxed) && IS_PROGRAMS.get() && !runtime::inside()
+}
+
+/// Hands a call on to libc's own function, unless it was made [`in_program`].
+macro_rules! program_or_libc {
+    ($name:ident($($argument:ident: $type:ty),*) $(-> $result:ty)?) => {
+        if !$crate::base::context::in_program() {
+            #[allow(unused_unsafe)]
+            // SAFETY: our caller has promised what libc's function asks.
+            return unsafe { lockclock::next!(fn $name($($type),*) $(-> $result)?)($($argument),*) };
+        }
+    };
+}
+pub(crate) use program_or_libc;
+
+pub fn me() -> WorkerId {
+    runtime::welcome().worker
+}
+
+pub fn is_alone() -> bool {
+    !THREADED.load(Relaxed)
+}
+
+/// State of the program's thread. Its signal handlers wait while it is in use.
+pub struct Solo<T>(RefCell<T>);
+
+// SAFETY: only the program's thread uses it, and the process's first thread once that one has ended.
+unsafe impl<T> Sync for Solo<T> {}
+
+impl<T> Solo<T> {
+    pub const fn new(state: T) -> Self {
+        Self(RefCell::new(state))
+    }
+
+    pub fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
+        runtime::privately(|| work(&mut self.0.borrow_mut()))
+    }
+}
+
+thread_local! {
+    pub static IS_DEPUTY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the calling thread is a deputy, which does other workers' errands.
+pub fn is_deputy() -> bool {
+    IS_DEPUTY.get()
+}
+
+pub static IS_RANK: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process is a rank in a job that restarts.
+pub fn is_rank() -> bool {
+    IS_RANK.load(SeqCst)
+}
+
+pub static IS_CHILD: AtomicBool = AtomicBool::new(false);
+
+/// Whether this process is a worker's child, between `fork` and `exec`.
+pub fn is_child() -> bool {
+    IS_CHILD.load(Relaxed)
+}

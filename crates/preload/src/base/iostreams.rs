@@ -1,0 +1,174 @@
+//! C++'s standard streams, and its [`Hook`]s. They are a private library's globals, so each process has its own.
+
+use super::layout;
+use libc::c_void;
+use lockclock::runtime;
+use serde::{Deserialize, Serialize};
+use std::ffi::CStr;
+use std::mem::transmute;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+const NAMES: [&CStr; 4] = [c"_ZSt4cout", c"_ZSt4cerr", c"_ZSt4clog", c"_ZSt3cin"];
+pub const COUNT: usize = NAMES.len();
+const COUT: usize = 0;
+const CIN: usize = 3;
+
+type Method = unsafe extern "C" fn(*mut c_void);
+type Get = unsafe extern "C" fn() -> usize;
+type Set = unsafe extern "C" fn(usize);
+
+/// A function or an object that the program can put in the place of the library's own.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Hook {
+    Terminate,
+    NewHandler,
+    MemoryResource,
+}
+
+impl Hook {
+    pub const ALL: [Self; 3] = [Self::Terminate, Self::NewHandler, Self::MemoryResource];
+
+    /// The names of the functions that get and set it.
+    fn names(self) -> [&'static CStr; 2] {
+        match self {
+            Self::Terminate => [c"_ZSt13get_terminatev", c"_ZSt13set_terminatePFvvE"],
+            Self::NewHandler => [c"_ZSt15get_new_handlerv", c"_ZSt15set_new_handlerPFvvE"],
+            Self::MemoryResource => [
+                c"_ZNSt3pmr20get_default_resourceEv",
+                c"_ZNSt3pmr20set_default_resourceEPNS_15memory_resourceE",
+            ],
+        }
+    }
+
+    fn functions(self) -> Option<(Get, Set)> {
+        LIBRARY.get()?.hooks[self as usize]
+    }
+
+    /// Its address, or 0 unless the program is in C++.
+    pub fn get(self) -> usize {
+        // SAFETY: it takes no argument.
+        self.functions().map_or(0, |(get, _)| unsafe { get() })
+    }
+
+    /// # Safety
+    /// Another thread of the program must have had it in force.
+    pub unsafe fn set(self, address: usize) {
+        if let Some((_, set)) = self.functions() {
+            // SAFETY: the caller's promise.
+            unsafe { set(address) };
+        }
+    }
+}
+
+/// A `std::ios`, as libstdc++'s ABI fixes it.
+#[repr(C)]
+struct Ios {
+    _methods: usize,
+    precision: isize,
+    _width: isize,
+    flags: u32,
+    _exceptions: u32,
+    state: u32,
+    _rest_of_base: [u8; 180],
+    _tie: usize,
+    fill: u8,
+    has_fill: bool,
+    buffer: usize,
+}
+
+struct Library {
+    cout: usize,
+    flush: Method,
+    /// The address of each stream's [`Ios`], and that of the buffer which it had at first.
+    streams: [(usize, usize); COUNT],
+    hooks: [Option<(Get, Set)>; Hook::ALL.len()],
+}
+
+static LIBRARY: OnceLock<Library> = OnceLock::new();
+/// As of when `std::cin` was last looked at. The stream itself may lie in a shared page.
+static IS_INPUT_PRIVATE: AtomicBool = AtomicBool::new(false);
+
+/// What a program may have set in one of the streams.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Format {
+    precision: isize,
+    flags: u32,
+    state: u32,
+    fill: u8,
+    /// One of those that the streams had at first, or one of the program's. `None` for one that only this process has.
+    buffer: Option<usize>,
+}
+
+/// The streams are set up by the executable's constructors, which run only in `main`; so it is done here.
+pub fn start() {
+    // SAFETY: the names are those of C++'s library, where these are their types.
+    unsafe {
+        let find = |name: &CStr| libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        let method = |name| transmute::<*mut c_void, Option<Method>>(find(name));
+        if let Some((set_up, flush)) = method(c"_ZNSt8ios_base4InitC1Ev").zip(method(c"_ZNSo5flushEv")) {
+            set_up(std::ptr::dangling_mut());
+            let streams = NAMES.map(find).map(|stream| {
+                // The offset of a virtual base lies three words before the table of methods.
+                let ios = stream.byte_offset(stream.cast::<*const isize>().read().sub(3).read());
+                (ios.addr(), (*ios.cast::<Ios>()).buffer)
+            });
+            let hooks = Hook::ALL.map(|hook| {
+                let [get, set] = hook.names().map(find);
+                transmute::<*mut c_void, Option<Get>>(get).zip(transmute::<*mut c_void, Option<Set>>(set))
+            });
+            LIBRARY.get_or_init(|| Library { cout: find(NAMES[COUT]).addr(), flush, streams, hooks });
+        }
+    }
+}
+
+fn is_programs(buffer: usize) -> bool {
+    runtime::is_shared(buffer) || layout::plot_use(buffer).is_some()
+}
+
+/// Empties `std::cout`, unless the program has given it a buffer that other threads may be using.
+pub fn flush() {
+    if let Some(library) = LIBRARY.get() {
+        // SAFETY: the stream is set up.
+        unsafe {
+            if !is_programs((*(library.streams[COUT].0 as *const Ios)).buffer) {
+                (library.flush)(library.cout as _);
+            }
+        }
+    }
+}
+
+/// Whether `std::cin` reads ahead into a buffer that no other process has. A deputy may ask.
+pub fn is_input_private() -> bool {
+    IS_INPUT_PRIVATE.load(Relaxed)
+}
+
+impl Format {
+    /// `None` unless the program is in C++.
+    pub fn of(index: usize) -> Option<Self> {
+        let streams = LIBRARY.get()?.streams;
+        // SAFETY: the stream is set up.
+        let &Ios { precision, flags, state, fill, has_fill, buffer, .. } =
+            unsafe { &*(streams[index].0 as *const Ios) };
+        let is_first = streams.iter().any(|&(_, first)| first == buffer);
+        let buffer = (is_first || buffer == 0 || is_programs(buffer)).then_some(buffer);
+        if index == CIN {
+            IS_INPUT_PRIVATE.store(buffer.is_none(), Relaxed);
+        }
+        Some(Self { precision, flags, state, fill: if has_fill { fill } else { b' ' }, buffer })
+    }
+
+    pub fn apply_to(&self, index: usize) {
+        let Some(library) = LIBRARY.get() else { return };
+        // A process that has a buffer of its own has destroyed the first.
+        let has_own = Self::of(index).is_some_and(|own| own.buffer.is_none());
+        // SAFETY: the stream is set up, and the program is not in the middle of using it.
+        let ios = unsafe { &mut *(library.streams[index].0 as *mut Ios) };
+        (ios.precision, ios.flags, ios.state) = (self.precision, self.flags, self.state);
+        (ios.fill, ios.has_fill) = (self.fill, true);
+        let buffer = self.buffer.unwrap_or(library.streams[index].1);
+        if !has_own || is_programs(buffer) {
+            ios.buffer = buffer;
+        }
+    }
+}

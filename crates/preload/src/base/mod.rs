@@ -1,0 +1,26 @@
+//! What every other part stands on: the address space, the loaded files, the runtime's own shared records, and the
+//! kernel's and libc's interfaces.
+
+pub mod actions;
+pub mod commons;
+pub mod context;
+pub mod cores;
+pub mod dispositions;
+pub mod errors;
+pub mod image;
+pub mod iostreams;
+pub mod layout;
+pub mod patience;
+pub mod plots;
+pub mod program;
+pub mod signal_set;
+pub mod signature;
+pub mod solitude;
+pub mod stack;
+mod stop;
+pub mod stores;
+pub mod system_call;
+pub mod trampolines;
+pub mod variadic;
+
+pub use stop::stop;

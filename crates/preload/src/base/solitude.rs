@@ -1,0 +1,79 @@
+//! Synchronisation that costs nothing while only `main` can run: before a program's first thread, and between the
+//! regions of an OpenMP program. An interpreter takes its locks many thousands of times just to start.
+//!
+//! Why it is safe. The barrier that ended the last region showed `main` every write, so taking a lock has nothing to
+//! add. What it writes counts as written outside any lock, and whatever lets another thread run publishes that first.
+//! The locks that it then holds are taken in earnest beforehand, and nobody else can be holding them. If `main` dies
+//! the job ends, so no section of its need be saved or discarded.
+
+use super::commons::{Place, Record};
+use super::context::{MAIN, Solo, in_program, me};
+use crate::synchronisation::before;
+use lockclock::runtime;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::{Answer, Call, Outcome};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+// SAFETY: zero is false.
+static HAS_OWN_THREADS: Record<bool> = unsafe { Record::at(Place::OwnThreads) };
+/// Whether this worker is leading a region, or has learnt that the program has threads of its own.
+static IN_COMPANY: AtomicBool = AtomicBool::new(false);
+/// The locks that `main` holds without the job's knowledge.
+static ELIDED: Solo<Vec<LockId>> = Solo::new(Vec::new());
+
+/// Whether the caller is `main`, and no other thread can be running the program's code.
+pub fn is_solitary() -> bool {
+    if IN_COMPANY.load(Relaxed) || !in_program() {
+        return false;
+    }
+    let is_solitary = me() == MAIN && !HAS_OWN_THREADS.glance();
+    IN_COMPANY.store(!is_solitary, Relaxed);
+    is_solitary
+}
+
+/// To be called before any `pthread_create`, which passes the news on.
+pub fn end() {
+    if !HAS_OWN_THREADS.glance() {
+        HAS_OWN_THREADS.with(|has| *has = true);
+    }
+}
+
+/// Runs `region`, which has other threads work for this one and leaves them idle again.
+pub fn in_company(region: impl FnOnce()) {
+    let was = IN_COMPANY.swap(true, Relaxed);
+    region();
+    IN_COMPANY.store(was, Relaxed);
+}
+
+/// Whether this worker holds the lock, in earnest or not.
+pub fn holds(lock: LockId) -> bool {
+    let is_elided = in_program() && ELIDED.with(|elided| elided.contains(&lock));
+    is_elided || runtime::inspect(move |worker| worker.holds(lock))
+}
+
+/// The outcome of a call that need not be made. Before any other, the locks that are held are taken in earnest.
+pub fn elide(call: &Call) -> Option<Outcome> {
+    let outcome = is_solitary().then(|| outcome_alone(call)).flatten();
+    if outcome.is_none() && in_program() {
+        runtime::holding_handlers(|| {
+            for lock in ELIDED.with(std::mem::take) {
+                before(&Call::Lock(lock));
+                runtime::call(Call::Lock(lock)).expect("no other thread can have taken it");
+            }
+        });
+    }
+    outcome
+}
+
+fn outcome_alone(call: &Call) -> Option<Outcome> {
+    match *call {
+        Call::Lock(lock) | Call::TryLock(lock) if !holds(lock) => ELIDED.with(|elided| elided.push(lock)),
+        Call::Unlock(lock) | Call::UnlockOwn(lock) => ELIDED.with(|elided| {
+            elided.iter().rposition(|&held| held == lock).map(|index| _ = elided.remove(index))
+        })?,
+        Call::Signal { .. } | Call::Publish => {}
+        _ => return None,
+    }
+    Some(Ok(Answer::Done))
+}

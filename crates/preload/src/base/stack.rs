@@ -1,0 +1,104 @@
+//! The stack of the program's thread.
+//!
+//! Threads are commonly handed pointers into their creator's stack, so a stack is shared from its thread's
+//! first `pthread_create`. Until then it costs nothing. Locks on it are the job's from the start, since one
+//! may be held at that moment.
+
+use super::context::Solo;
+use super::{layout, plots, stop};
+use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
+use std::ops::Range;
+
+/// Stacks of others that a thread can reach: `main`'s, and those of its nearest ancestors.
+const MAX_LENDERS: usize = 20;
+/// More than the frames between a look at the stack pointer and the switch to a private stack.
+const FRAME_SLACK: usize = 2 * PAGE_SIZE;
+
+struct Stacks {
+    /// The part of this thread's that holds the program's frames. libc keeps thread-local data above it.
+    own: Range<usize>,
+    is_shared: bool,
+    lenders: Vec<Range<usize>>,
+}
+
+static STACKS: Solo<Stacks> = Solo::new(Stacks { own: 0..0, is_shared: false, lenders: Vec::new() });
+
+/// Maps this worker's stack. Nothing is mapped below it, so that an overflow faults.
+pub fn make(bytes: usize) -> Range<usize> {
+    let top = plots::own().stack_area().end;
+    let stack = top.saturating_sub(bytes.next_multiple_of(PAGE_SIZE))..top;
+    if let Err(error) = layout::map_private(&stack) {
+        stop(format_args!("cannot have a stack of {bytes} bytes ({error}); ask for a smaller one"));
+    }
+    STACKS.with(|stacks| stacks.own = stack.start.max(plots::own().stack_area().start)..top);
+    stack
+}
+
+/// Gives the address from which the program's frames are to grow: a page boundary below the caller's frame.
+pub fn begin_frames() -> usize {
+    let top = (lockclock_sys::stack::pointer() - FRAME_SLACK) / PAGE_SIZE * PAGE_SIZE;
+    runtime::claim(STACKS.with(|stacks| {
+        stacks.own.end = top;
+        stacks.own.clone()
+    }));
+    top
+}
+
+/// The part of this thread's stack that is in use.
+#[inline(always)]
+fn in_use() -> Range<usize> {
+    let own = STACKS.with(|stacks| stacks.own.clone());
+    (lockclock_sys::stack::pointer() - FRAME_SLACK).clamp(own.start, own.end)..own.end
+}
+
+/// The pages above this thread's frames, where libc keeps its thread-local data.
+pub fn thread_local_pages() -> Range<usize> {
+    STACKS.with(|stacks| stacks.own.end)..plots::own().stack_area().end
+}
+
+/// Whether `address` is on this thread's stack, and no other thread can reach it yet.
+pub fn is_still_private(address: usize) -> bool {
+    layout::plot_use(address).is_some()
+        && STACKS.with(|stacks| !stacks.is_shared && stacks.own.contains(&address))
+}
+
+/// Shares this thread's stack, and gives all the stacks that a thread which it creates can reach.
+pub fn lend() -> Vec<Range<usize>> {
+    let (own, was_shared, mut lenders) = STACKS.with(|stacks| {
+        (stacks.own.clone(), std::mem::replace(&mut stacks.is_shared, true), stacks.lenders.clone())
+    });
+    if !was_shared {
+        let (whole, used) = (own.clone(), in_use());
+        // SAFETY: the part in use is kept, and this runs on another stack.
+        runtime::on_private_stack(move || runtime::privately(move || unsafe { share_keeping(whole, used) }));
+    }
+    if lenders.len() == MAX_LENDERS {
+        lenders.remove(1);
+    }
+    lenders.push(own);
+    lenders
+}
+
+/// Lets this worker reach its ancestors' stacks.
+pub fn share_lenders(lenders: &[Range<usize>]) {
+    for stack in lenders {
+        // SAFETY: they lie in other workers' plots, where this one has nothing.
+        unsafe { runtime::share(stack.clone()) };
+    }
+    STACKS.with(|stacks| stacks.lenders = lenders.to_vec());
+}
+
+/// Shares `pages`, and writes back what `kept`, a part of them, held.
+///
+/// # Safety
+/// As for [`runtime::share`], for the rest of the pages.
+pub unsafe fn share_keeping(pages: Range<usize>, kept: Range<usize>) {
+    let mut contents = vec![0; kept.len()];
+    // SAFETY: the bytes are mapped before and after; the rest is the caller's promise.
+    unsafe {
+        contents.as_mut_ptr().copy_from(kept.start as *const u8, kept.len());
+        runtime::share(pages);
+        contents.as_ptr().copy_to(kept.start as *mut u8, kept.len());
+    }
+}

@@ -1,0 +1,286 @@
+//! A descriptor is open in one worker only, and its number says in which.
+//!
+//! No two workers ever have the same number. `main` has the low ones. Any other is leased from a shared record,
+//! and each new descriptor is moved to a number that its worker has leased. So a call through another thread's
+//! descriptor can never reach some file of the caller's own, and can be [forwarded](crate::trap::forward). Leases take the
+//! lowest free number, since `select` and programs that index tables by descriptor need them small.
+//!
+//! A worker whose thread has ended stays until the last of its descriptors is closed.
+
+use crate::base::commons::{Place, Record};
+use crate::base::context::{MAIN, Solo, is_alone, me};
+use crate::base::stop;
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::remote::{self, Errand};
+use crate::services::output;
+use libc::c_int;
+use lockclock::runtime;
+use lockclock_protocol::WorkerId;
+use rustix::io::{Errno, FdFlags, fcntl_getfd};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::BorrowedFd;
+use std::sync::{Condvar, Mutex};
+
+/// The numbers below this are `main`'s.
+const FIRST_LEASED: c_int = 256;
+/// Linux's own limit on a process's descriptors.
+const NUMBERS: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq)]
+#[repr(u32)]
+enum Lease {
+    Free = 0,
+    Held(WorkerId),
+}
+
+#[repr(C)]
+struct Leases {
+    /// No number from here on has ever been leased.
+    end: usize,
+    numbers: [Lease; NUMBERS],
+}
+
+struct Leased {
+    /// They are kept until the thread ends, so that opening again costs no message.
+    numbers: BTreeSet<c_int>,
+    has_thread_ended: bool,
+}
+
+// SAFETY: zeroes are numbers that are all free.
+static LEASES: Record<Leases> = unsafe { Record::at(Place::Descriptors) };
+static LEASED: Mutex<Leased> = Mutex::new(Leased { numbers: BTreeSet::new(), has_thread_ended: false });
+static ALL_CLOSED: Condvar = Condvar::new();
+/// Others' leases, as this worker last saw them. One is out of date only if that worker's thread has ended.
+static OWNERS: Solo<BTreeMap<c_int, WorkerId>> = Solo::new(BTreeMap::new());
+
+fn with_leased<R>(work: impl FnOnce(&mut Leased) -> R) -> R {
+    runtime::privately(|| work(&mut LEASED.lock().expect("never poisoned")))
+}
+
+/// Whether the number is this worker's, or no number at all.
+pub fn is_own(number: c_int) -> bool {
+    match number {
+        ..0 => true,
+        0..FIRST_LEASED => me() == MAIN,
+        _ => with_leased(|leased| leased.numbers.contains(&number)),
+    }
+}
+
+fn flags_of(number: c_int) -> Result<FdFlags, Errno> {
+    // SAFETY: asking about a descriptor that is closed only fails.
+    fcntl_getfd(unsafe { BorrowedFd::borrow_raw(number) })
+}
+
+pub fn is_open(number: c_int) -> bool {
+    number >= 0 && flags_of(number).is_ok()
+}
+
+/// The worker that has this number, if that is another.
+pub fn owner_of(number: c_int) -> Option<WorkerId> {
+    if is_own(number) {
+        return None;
+    } else if number < FIRST_LEASED {
+        return Some(MAIN);
+    } else if let known @ Some(_) = OWNERS.with(|owners| owners.get(&number).copied()) {
+        return known;
+    }
+    let Lease::Held(owner) = LEASES.with(|leases| leases.numbers.get(number as usize).copied())? else {
+        return None;
+    };
+    if is_open(number) {
+        stop(format_args!(
+            "used descriptor {number}, which it inherited or was sent, and which cannot be told from that of {}; use \
+             it in main",
+            runtime::welcome().job.name_of(owner)
+        ));
+    }
+    OWNERS.with(|owners| owners.insert(number, owner));
+    Some(owner)
+}
+
+/// Makes an attempt that gives `None` if a number was not its supposed owner's, and then another, with fresh leases.
+pub fn with_owners<R>(mut attempt: impl FnMut() -> Option<R>) -> Option<R> {
+    attempt().or_else(|| {
+        OWNERS.with(BTreeMap::clear);
+        attempt()
+    })
+}
+
+/// Stops the job if this is another thread's descriptor, which was to be used in a way that needs it here.
+pub fn refuse_others(number: c_int, usage: &str) {
+    if let Some(owner) = owner_of(number) {
+        stop(format_args!(
+            "{usage} descriptor {number}, which belongs to {}. That works only in the thread that opened it",
+            runtime::welcome().job.name_of(owner)
+        ));
+    }
+}
+
+/// Leases the first of these numbers that is free and that `will_do`.
+fn lease(
+    owner: WorkerId,
+    mut numbers: impl Iterator<Item = c_int>,
+    will_do: impl Fn(c_int) -> bool,
+) -> Option<c_int> {
+    LEASES.with(|Leases { end, numbers: leases }| {
+        let is_free = |&number: &c_int| leases.get(number as usize) == Some(&Lease::Free) && will_do(number);
+        let number = numbers.find(is_free)?;
+        leases[number as usize] = Lease::Held(owner);
+        *end = (number as usize + 1).max(*end);
+        Some(number)
+    })
+}
+
+/// The workers that may have files open.
+pub fn owners() -> BTreeSet<WorkerId> {
+    let holder = |lease: &Lease| if let &Lease::Held(owner) = lease { Some(owner) } else { None };
+    LEASES.with(|leases| leases.numbers[..leases.end].iter().filter_map(holder).chain([MAIN]).collect())
+}
+
+/// Ends the leases that a worker has given up.
+pub fn release(numbers: &[c_int]) {
+    if !numbers.is_empty() {
+        LEASES
+            .with(|leases| numbers.iter().for_each(|&number| leases.numbers[number as usize] = Lease::Free));
+    }
+}
+
+/// Gives up the numbers that are closed, if this worker's thread has ended. The caller must [`release`] them.
+pub fn take_released() -> Vec<c_int> {
+    with_leased(|Leased { numbers, has_thread_ended }| {
+        has_thread_ended
+            .then(|| numbers.extract_if(.., |&number| !is_open(number)).collect())
+            .unwrap_or_default()
+    })
+}
+
+/// Notes that this worker's thread has ended. True if it leaves descriptors open.
+pub fn give_back() -> bool {
+    with_leased(|leased| leased.has_thread_ended = true);
+    release(&take_released());
+    with_leased(|leased| !leased.numbers.is_empty())
+}
+
+/// Sleeps until other threads have closed them all.
+pub fn await_all_closed() {
+    let leased = LEASED.lock().expect("never poisoned");
+    drop(ALL_CLOSED.wait_while(leased, |leased| !leased.numbers.is_empty()));
+}
+
+/// For a deputy that has answered.
+pub fn end_if_all_closed() {
+    if with_leased(|leased| leased.has_thread_ended && leased.numbers.is_empty()) {
+        ALL_CLOSED.notify_all();
+    }
+}
+
+/// Does the calls on this worker's descriptors that must spare the runtime's, and sees those that choose a number.
+pub fn guard(call: SystemCall) -> Emulated {
+    let [first, second, third, ..] = call.arguments.map(|argument| argument as c_int);
+    match call.number {
+        libc::SYS_close if !is_own(first) => return Some(Err(Errno::BADF)),
+        libc::SYS_close => output::before_redirect(first),
+        libc::SYS_close_range if third == 0 => return Some(close_own(first as u32..=second as u32)),
+        libc::SYS_dup2 | libc::SYS_dup3 if first != second => claim(second),
+        _ => {}
+    }
+    None
+}
+
+fn close_own(numbers: std::ops::RangeInclusive<u32>) -> Result<usize, Errno> {
+    if numbers.is_empty() {
+        return Err(Errno::INVAL);
+    } else if !is_alone() {
+        stop(format_args!(
+            "closed a whole range of descriptors, which other threads may have opened; close them one by one"
+        ));
+    }
+    let own = (0..FIRST_LEASED).chain(with_leased(|leased| leased.numbers.clone()));
+    for number in own.filter(|&number| numbers.contains(&(number as u32))) {
+        output::before_redirect(number);
+        _ = plain_call(libc::SYS_close, [number, 0, 0]);
+    }
+    Ok(0)
+}
+
+/// Makes a number that the program has chosen for itself this worker's.
+fn claim(number: c_int) {
+    output::before_redirect(number);
+    if is_own(number) {
+        return;
+    } else if number >= FIRST_LEASED && lease(me(), number..=number, |number| !is_open(number)).is_some() {
+        return with_leased(|leased| _ = leased.numbers.insert(number));
+    }
+    refuse_others(number, "put a file of its own in the place of");
+    if is_open(number) {
+        stop(format_args!("replaced descriptor {number}, which lockclock uses; choose a lower number"));
+    }
+}
+
+/// Moves a descriptor that has just been opened to a number that its worker has leased.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Renumber {
+    opened: c_int,
+    least: c_int,
+    /// A number that has just been leased for this, or -1 if there is none left.
+    leased: Option<c_int>,
+}
+
+impl Errand for Renumber {
+    /// The new number, or -1. `None` if another must be leased first.
+    type Outcome = Option<c_int>;
+
+    fn run(self) -> Self::Outcome {
+        let Self { opened, least, leased } = self;
+        if leased.is_none() && is_own(opened) {
+            return Some(opened);
+        }
+        let is_closed_at_exec = flags_of(opened).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC));
+        let duplicate = if is_closed_at_exec { libc::F_DUPFD_CLOEXEC } else { libc::F_DUPFD };
+        let moved = with_leased(|Leased { numbers, .. }| {
+            // The runtime's own descriptors are open, and must not become the program's.
+            numbers.extend(leased.filter(|&number| number == opened || number >= 0 && !is_open(number)));
+            let spare = numbers.range(least..).copied().find(|&number| !is_open(number));
+            match spare {
+                _ if numbers.contains(&opened) => Some(opened),
+                Some(spare) => Some(copy_to(spare, opened, duplicate)),
+                None => leased.filter(|&number| number < 0),
+            }
+        })?;
+        if moved != opened {
+            _ = plain_call(libc::SYS_close, [opened, 0, 0]);
+        }
+        Some(moved)
+    }
+}
+
+/// Unlike `dup2`, this cannot replace what another thread of the process has opened meanwhile. It gives -1 instead.
+fn copy_to(number: c_int, opened: c_int, duplicate: c_int) -> c_int {
+    match plain_call(libc::SYS_fcntl, [opened, duplicate, number]) {
+        Ok(copy) if copy as c_int == number => number,
+        Ok(copy) => plain_call(libc::SYS_close, [copy as c_int, 0, 0]).map_or(-1, |_| -1),
+        Err(_) => -1,
+    }
+}
+
+/// Gives a descriptor that has just been opened in `owner`'s process a number of that worker's.
+pub fn renumber(owner: WorkerId, opened: c_int, least: c_int) -> Result<c_int, Errno> {
+    let mut errand = Renumber { opened, least, leased: None };
+    loop {
+        match if owner == me() { errand.run() } else { remote::ask(owner, &errand).ok_or(Errno::BADF)? } {
+            Some(number) => return if number < 0 { Err(Errno::MFILE) } else { Ok(number) },
+            None => {
+                let will_do = |number| owner != me() || number == opened || !is_open(number);
+                errand.leased = lease(owner, least.max(FIRST_LEASED)..NUMBERS as c_int, will_do).or(Some(-1));
+            }
+        }
+    }
+}
+
+/// Makes a call that takes no pointer.
+fn plain_call(number: i64, arguments: [c_int; 3]) -> Result<usize, Errno> {
+    let [first, second, third] = arguments.map(|argument| argument as usize);
+    // SAFETY: the callers close and copy only the program's descriptors, on its behalf.
+    unsafe { SystemCall { number, arguments: [first, second, third, 0, 0, 0] }.make() }
+}

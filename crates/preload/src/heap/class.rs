@@ -1,0 +1,54 @@
+//! Size classes: steps of 16 bytes up to 128, then four steps to each doubling.
+
+use crate::base::layout::{CLASS_BYTES, CLASSES};
+
+const GRAIN: usize = 16;
+const LINEAR: usize = 8;
+const STEPS: usize = 4;
+/// The largest block of any class.
+pub const LARGEST: usize = 256 << 20;
+pub const COUNT: usize = LINEAR + STEPS * (LARGEST / (LINEAR * GRAIN)).ilog2() as usize;
+
+const _: () =
+    assert!(CLASSES.start + COUNT * CLASS_BYTES <= CLASSES.end && Class(COUNT - 1).size() == LARGEST);
+
+/// Blocks of one size. They lie end to end from the start of the class's area.
+#[derive(Clone, Copy)]
+pub struct Class(pub usize);
+
+impl Class {
+    /// The smallest class for `size` bytes at that alignment, which is a power of two.
+    pub fn fitting(size: usize, alignment: usize) -> Option<Self> {
+        let size = size.max(1).checked_next_multiple_of(alignment).filter(|&size| size <= LARGEST)?;
+        let last = size - 1;
+        let first_large_enough = if size <= LINEAR * GRAIN {
+            last / GRAIN
+        } else {
+            let doublings = (last / (LINEAR * GRAIN)).ilog2() as usize;
+            LINEAR + STEPS * doublings + (last >> (last.ilog2() - STEPS.ilog2())) % STEPS
+        };
+        (first_large_enough..COUNT).map(Self).find(|class| class.size() & (alignment - 1) == 0)
+    }
+
+    /// The class whose area holds `address`.
+    pub fn at(address: usize) -> Option<Self> {
+        CLASSES.contains(&address).then(|| Self((address - CLASSES.start) / CLASS_BYTES))
+    }
+
+    pub const fn size(self) -> usize {
+        match self.0.checked_sub(LINEAR) {
+            None => (self.0 + 1) * GRAIN,
+            Some(step) => ((LINEAR * GRAIN / STEPS) << (step / STEPS)) * (STEPS + 1 + step % STEPS),
+        }
+    }
+
+    /// The address of its first block.
+    pub fn start(self) -> usize {
+        CLASSES.start + self.0 * CLASS_BYTES
+    }
+
+    /// The block that holds `address`.
+    pub fn block_around(self, address: usize) -> usize {
+        address - (address - self.start()) % self.size()
+    }
+}

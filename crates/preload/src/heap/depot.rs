@@ -1,0 +1,111 @@
+//! The heap's one shared record. Workers take blocks from it in batches, and give back those they have spare.
+//!
+//! Passing through its lock also moves the taker's time past the giver's, so that what is written in a block's
+//! new life is stamped later than all of its old one.
+
+use super::class::{self, Class};
+use crate::base::commons::{List, Place, Record};
+use crate::base::layout::{CLASS_BYTES, VAST};
+use lockclock::runtime;
+use std::ops::Range;
+
+/// Separate runs of spare blocks that a class keeps. Any more are never used again.
+const MAX_RUNS: usize = 1 << 22;
+/// Vast blocks start at multiples of this.
+const GRANULE: usize = class::LARGEST;
+const GRANULES: usize = (VAST.end - VAST.start) / GRANULE;
+
+#[repr(C)]
+struct Depot {
+    /// Bytes that workers hold. `--memory` is its limit.
+    held: usize,
+    /// Bytes of each class's area that have ever been dealt.
+    dealt: [usize; class::COUNT],
+    /// The start and the size of each vast block ever made, in order. The size of a freed one is 0.
+    vast: List<[usize; 2], GRANULES>,
+    granules_dealt: usize,
+    spare: [List<[usize; 2], MAX_RUNS>; class::COUNT],
+}
+
+// SAFETY: zeroes are a depot that has dealt nothing.
+static DEPOT: Record<Depot> = unsafe { Record::at(Place::Depot) };
+
+/// Blocks that lie end to end.
+pub enum Batch {
+    /// Never used, and so all zeroes everywhere.
+    Fresh(Range<usize>),
+    Used(Range<usize>),
+}
+
+impl Depot {
+    fn room(&self) -> usize {
+        (runtime::welcome().job.memory as usize).saturating_sub(self.held)
+    }
+
+    fn vast_around(&mut self, address: usize) -> Option<&mut [usize; 2]> {
+        let blocks = self.vast.items();
+        let later = blocks.partition_point(|&[start, _]| start <= address);
+        blocks[..later].last_mut().filter(|[start, size]| address < start + size)
+    }
+}
+
+/// At least one block and at most `count`, used ones first. Nothing if memory is exhausted. The taker has given
+/// up `written_off` bytes of blocks for good.
+pub fn take(class: Class, count: usize, written_off: usize) -> Vec<Batch> {
+    DEPOT.with(|depot| {
+        depot.held = depot.held.saturating_sub(written_off);
+        let wanted = count.min(depot.room() / class.size()) * class.size();
+        let (mut batches, mut taken) = (Vec::new(), 0);
+        while let Some([start, end]) = (taken < wanted).then(|| depot.spare[class.0].pop()).flatten() {
+            let cut = end.min(start + wanted - taken);
+            if cut < end {
+                depot.spare[class.0].push([cut, end]);
+            }
+            taken += cut - start;
+            batches.push(Batch::Used(start..cut));
+        }
+        let dealt = &mut depot.dealt[class.0];
+        if taken == 0 && wanted > 0 && *dealt + wanted <= CLASS_BYTES {
+            batches.push(Batch::Fresh(class.start() + *dealt..class.start() + *dealt + wanted));
+            *dealt += wanted;
+            taken = wanted;
+        }
+        depot.held += taken;
+        batches
+    })
+}
+
+/// Takes back runs of blocks, of any classes.
+pub fn give_back(runs: &[Range<usize>]) {
+    DEPOT.with(|depot| {
+        for run in runs {
+            let class = Class::at(run.start).expect("it came from a class");
+            depot.spare[class.0].push([run.start, run.end]);
+            depot.held = depot.held.saturating_sub(run.len());
+        }
+    });
+}
+
+/// A vast block is always fresh: using one again would cost as much as writing all of it.
+pub fn take_vast(size: usize) -> Option<usize> {
+    DEPOT.with(|depot| {
+        let (first, granules) = (depot.granules_dealt, size.div_ceil(GRANULE));
+        if size > depot.room() || first + granules > GRANULES {
+            return None;
+        }
+        let start = VAST.start + first * GRANULE;
+        depot.vast.push([start, size])?;
+        depot.granules_dealt += granules;
+        depot.held += size;
+        Some(start)
+    })
+}
+
+/// The vast block that holds `address`.
+pub fn vast_around(address: usize) -> Option<Range<usize>> {
+    DEPOT.with(|depot| depot.vast_around(address).map(|&mut [start, size]| start..start + size))
+}
+
+pub fn free_vast(block: usize) {
+    DEPOT.with(|depot| depot.held -= depot.vast_around(block).map_or(0, |[_, size]| std::mem::take(size)));
+}

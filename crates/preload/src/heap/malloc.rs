@@ -1,0 +1,216 @@
+//! `malloc` and its relatives. Who calls them decides which heap serves, and an address tells which heap it is of.
+
+use super::{ALIGNMENT, handed, libcs};
+use crate::base::context::{in_program, is_deputy};
+use crate::base::image;
+use crate::base::layout::{self, Plot};
+use crate::fortran;
+use libc::{c_int, c_void};
+use lockclock::interpose::fail;
+use lockclock::next;
+use lockclock_memory::PAGE_SIZE;
+use std::arch::naked_asm;
+use std::ops::Range;
+use std::ptr::null_mut;
+use std::sync::OnceLock;
+
+unsafe extern "C" {
+    safe fn __libc_malloc(size: usize) -> *mut c_void;
+    safe fn __libc_calloc(count: usize, size: usize) -> *mut c_void;
+    safe fn __libc_memalign(alignment: usize, size: usize) -> *mut c_void;
+    fn __libc_realloc(block: *mut c_void, size: usize) -> *mut c_void;
+    fn __libc_free(block: *mut c_void);
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Heap {
+    Shared,
+    /// Ours for libc's use.
+    Libcs,
+    /// The one that the process would have without us.
+    Native,
+}
+
+/// Whose allocations are not the program's.
+struct Callers {
+    libc: Range<usize>,
+    loader: Range<usize>,
+}
+
+static CALLERS: OnceLock<Callers> = OnceLock::new();
+
+pub fn start() {
+    libcs::start();
+    CALLERS.get_or_init(|| Callers {
+        libc: image::code_around(next!(fn malloc(usize) -> *mut c_void) as usize),
+        loader: image::loaders_code(),
+    });
+}
+
+impl Heap {
+    fn for_caller(caller: usize) -> Self {
+        match CALLERS.get() {
+            // The loader comes first: it may be making room for the thread-local data that the rest looks at.
+            Some(callers) if !callers.loader.contains(&caller) && in_program() && !fortran::is_running() => {
+                if callers.libc.contains(&caller) && !handed::is_handing() {
+                    Self::Libcs
+                } else {
+                    Self::Shared
+                }
+            }
+            Some(callers) if callers.libc.contains(&caller) && is_deputy() => Self::Libcs,
+            _ => Self::Native,
+        }
+    }
+
+    fn of(block: *mut c_void) -> Self {
+        match layout::plot_use(block.addr()) {
+            _ if CALLERS.get().is_none() => Self::Native,
+            _ if layout::is_heap(block.addr()) => Self::Shared,
+            Some(Plot::Libc) => Self::Libcs,
+            _ => Self::Native,
+        }
+    }
+
+    fn allocate(self, size: usize, alignment: usize, zeroed: bool) -> *mut c_void {
+        let ours = match self {
+            Self::Shared => {
+                return super::allocate(size, alignment, zeroed).map_or_else(exhausted, |block| block as _);
+            }
+            Self::Libcs => libcs::allocate(size.max(alignment)),
+            Self::Native => None,
+        };
+        match ours {
+            Some(block) if zeroed => {
+                // SAFETY: the block is ours, and at least that long.
+                unsafe { libc::memset(block as _, 0, size) }
+            }
+            Some(block) => block as _,
+            None if zeroed => __libc_calloc(1, size),
+            None if alignment > ALIGNMENT => __libc_memalign(alignment, size),
+            None => __libc_malloc(size),
+        }
+    }
+}
+
+fn exhausted() -> *mut c_void {
+    fail(libc::ENOMEM);
+    null_mut()
+}
+
+/// Defines a function that passes its return address to another, in the register after its own arguments.
+macro_rules! with_caller {
+    ($(fn $name:ident($($type:ty),*) -> $result:ty = $inner:ident, $register:literal;)*) => {$(
+        #[unsafe(naked)]
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($(_: $type),*) -> $result {
+            naked_asm!(concat!("mov ", $register, ", [rsp]"), "jmp {inner}", inner = sym $inner)
+        }
+    )*};
+}
+
+with_caller! {
+    fn malloc(usize) -> *mut c_void = allocate, "rsi";
+    fn calloc(usize, usize) -> *mut c_void = allocate_zeroed, "rdx";
+    fn realloc(*mut c_void, usize) -> *mut c_void = resize, "rdx";
+    fn reallocarray(*mut c_void, usize, usize) -> *mut c_void = resize_array, "rcx";
+    fn memalign(usize, usize) -> *mut c_void = allocate_aligned, "rdx";
+    fn aligned_alloc(usize, usize) -> *mut c_void = allocate_aligned, "rdx";
+    fn posix_memalign(*mut *mut c_void, usize, usize) -> c_int = allocate_into, "rcx";
+    fn valloc(usize) -> *mut c_void = allocate_pages, "rsi";
+    fn pvalloc(usize) -> *mut c_void = allocate_pages, "rsi";
+}
+
+extern "C" fn allocate(size: usize, caller: usize) -> *mut c_void {
+    Heap::for_caller(caller).allocate(size, ALIGNMENT, false)
+}
+
+extern "C" fn allocate_zeroed(count: usize, size: usize, caller: usize) -> *mut c_void {
+    Heap::for_caller(caller).allocate(count.saturating_mul(size), ALIGNMENT, true)
+}
+
+extern "C" fn allocate_aligned(alignment: usize, size: usize, caller: usize) -> *mut c_void {
+    let alignment = alignment.max(ALIGNMENT).checked_next_power_of_two();
+    alignment.map_or_else(exhausted, |alignment| Heap::for_caller(caller).allocate(size, alignment, false))
+}
+
+extern "C" fn allocate_pages(size: usize, caller: usize) -> *mut c_void {
+    allocate_aligned(PAGE_SIZE, size.checked_next_multiple_of(PAGE_SIZE).unwrap_or(size), caller)
+}
+
+unsafe extern "C" fn allocate_into(
+    place: *mut *mut c_void,
+    alignment: usize,
+    size: usize,
+    caller: usize,
+) -> c_int {
+    if !alignment.is_power_of_two() || alignment < size_of::<usize>() {
+        return libc::EINVAL;
+    }
+    let block = allocate_aligned(alignment, size, caller);
+    if block.is_null() {
+        return libc::ENOMEM;
+    }
+    // SAFETY: the caller's pointer is good.
+    unsafe { place.write(block) };
+    0
+}
+
+unsafe extern "C" fn resize_array(
+    block: *mut c_void,
+    count: usize,
+    size: usize,
+    caller: usize,
+) -> *mut c_void {
+    // SAFETY: it asks the same of its caller.
+    unsafe { resize(block, count.saturating_mul(size), caller) }
+}
+
+/// A shared block stays shared, and one that the program resizes becomes so.
+unsafe extern "C" fn resize(block: *mut c_void, size: usize, caller: usize) -> *mut c_void {
+    let (from, wanted) = (Heap::of(block), Heap::for_caller(caller));
+    let to = if from == Heap::Shared && wanted == Heap::Libcs { from } else { wanted };
+    // SAFETY: the caller's block is null or good, and the new one is at least `size` long.
+    unsafe {
+        if block.is_null() {
+            return to.allocate(size, ALIGNMENT, false);
+        } else if from == Heap::Native && to != Heap::Shared {
+            return __libc_realloc(block, size);
+        } else if size == 0 {
+            free(block);
+            return null_mut();
+        }
+        let room = malloc_usable_size(block);
+        if from == to && (room / 2..=room).contains(&size) {
+            return block;
+        }
+        let moved = to.allocate(size, ALIGNMENT, false);
+        if !moved.is_null() {
+            moved.copy_from_nonoverlapping(block, room.min(size));
+            free(block);
+        }
+        moved
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn free(block: *mut c_void) {
+    match Heap::of(block) {
+        // SAFETY: the caller's block is null or good.
+        Heap::Native => unsafe { __libc_free(block) },
+        Heap::Shared if in_program() => super::free(block.addr()),
+        Heap::Libcs if in_program() || is_deputy() => libcs::free(block.addr()),
+        // The caller is a child on its way to `exec`, or a worker on its way out.
+        _ => {}
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn malloc_usable_size(block: *mut c_void) -> usize {
+    match Heap::of(block) {
+        Heap::Shared => super::block_around(block.addr()).map_or(0, |block| block.len()),
+        Heap::Libcs => libcs::size_of(block.addr()),
+        // SAFETY: the caller's block is null or good.
+        Heap::Native => unsafe { next!(fn malloc_usable_size(*mut c_void) -> usize)(block) },
+    }
+}

@@ -1,0 +1,140 @@
+//! The job's list of what has been loaded with `dlopen`. It only grows, so each worker keeps what it has read.
+
+use super::loader::Request;
+use crate::base::commons::{List, Place, Record};
+use crate::base::context::Solo;
+use crate::base::{layout, stop};
+use crate::heap;
+use crate::synchronisation::synchronise;
+use lockclock_protocol::call::Call;
+use serde::{Deserialize, Serialize};
+use std::ffi::{CStr, CString};
+use std::ops::Range;
+
+const MAX_LOADS: usize = 1 << 20;
+/// Each file's addresses start at a multiple of this, which is the most that linkers ask for.
+const PLACE_ALIGNMENT: usize = 2 << 20;
+
+/// One call of `dlopen` that changed something.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Load {
+    pub request: Request,
+    /// The files that it brought in.
+    pub files: Vec<File>,
+    /// The earlier loads without which it would mean something else.
+    pub needs: Vec<usize>,
+}
+
+/// A library that was not loaded at the start.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct File {
+    /// As the loader found it.
+    pub path: CString,
+    /// With every link followed, on the machine where it was found.
+    pub real_path: Option<CString>,
+    /// What other libraries call it.
+    pub link_name: Vec<u8>,
+    pub place: Range<usize>,
+    pub contents: Stored,
+}
+
+/// Bytes in the shared heap that never change, and are never freed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Stored {
+    start: usize,
+    length: usize,
+}
+
+impl Stored {
+    pub fn copy_of(bytes: &[u8]) -> Self {
+        Self { start: heap::copy_of(bytes).addr(), length: bytes.len() }
+    }
+
+    pub fn bytes(self) -> &'static [u8] {
+        // SAFETY: they were published before they were listed.
+        unsafe { std::slice::from_raw_parts(self.start as *const u8, self.length) }
+    }
+}
+
+// SAFETY: zeroes are an empty list.
+static LOADS: Record<List<Stored, MAX_LOADS>> = unsafe { Record::at(Place::Loads) };
+// SAFETY: zero means that none of the addresses for libraries has been given out.
+static BYTES_PLACED: Record<usize> = unsafe { Record::at(Place::LibraryPlaces) };
+static KNOWN: Solo<Vec<Load>> = Solo::new(Vec::new());
+
+/// Addresses that no other file will ever have.
+pub fn new_place(bytes: usize) -> Range<usize> {
+    let room = bytes.next_multiple_of(PLACE_ALIGNMENT);
+    let start =
+        layout::LIBRARIES.start + BYTES_PLACED.with(|placed| std::mem::replace(placed, *placed + room));
+    if start + room > layout::LIBRARIES.end {
+        stop(format_args!("has loaded more libraries than there are addresses for"));
+    }
+    start..start + room
+}
+
+/// Lists a load, and gives its index.
+pub fn add(load: &Load) -> usize {
+    let stored = Stored::copy_of(&postcard::to_stdvec(load).expect("a load can be encoded"));
+    synchronise(Call::Publish).expect("a publication is never refused");
+    let Some(index) = LOADS.with(|loads| loads.push(stored)) else {
+        stop(format_args!("has loaded more than {MAX_LOADS} libraries"));
+    };
+    refresh();
+    index
+}
+
+/// Reads what has been listed since the last time.
+fn refresh() {
+    KNOWN.with(|known| {
+        let news = LOADS.with(|loads| loads.items()[known.len()..].to_vec());
+        let decode = |stored: Stored| postcard::from_bytes::<Load>(stored.bytes());
+        known.extend(news.into_iter().map(|stored| decode(stored).expect("the same library wrote it")));
+    });
+}
+
+/// Takes no lock unless a load has been published that this worker has not read.
+pub fn refresh_if_outgrown() {
+    if LOADS.seeming_length() > KNOWN.with(|known| known.len()) {
+        refresh();
+    }
+}
+
+pub fn get(index: usize) -> Load {
+    if KNOWN.with(|known| known.len()) <= index {
+        refresh();
+    }
+    KNOWN.with(|known| known[index].clone())
+}
+
+/// The indices of some of the loads that this worker knows of.
+pub fn find_all(is_wanted: impl Fn(&Load) -> bool) -> Vec<usize> {
+    KNOWN.with(|known| (0..known.len()).filter(|&index| is_wanted(&known[index])).collect())
+}
+
+/// The load that put a file at `address`.
+pub fn load_around(address: usize) -> Option<usize> {
+    let find = || KNOWN.with(|known| known.iter().position(|load| load.covers(address)));
+    find().or_else(|| {
+        refresh();
+        find()
+    })
+}
+
+/// The file that was found at `path`, or that lies at `real_path`, and its load.
+pub fn file_at(path: &CStr, real_path: Option<&CStr>) -> Option<(usize, File)> {
+    let is_it =
+        |file: &&File| *file.path == *path || real_path.is_some() && file.real_path.as_deref() == real_path;
+    KNOWN.with(|known| {
+        known
+            .iter()
+            .enumerate()
+            .find_map(|(index, load)| Some((index, load.files.iter().find(is_it)?.clone())))
+    })
+}
+
+impl Load {
+    pub fn covers(&self, address: usize) -> bool {
+        self.files.iter().any(|file| file.place.contains(&address))
+    }
+}

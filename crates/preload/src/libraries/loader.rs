@@ -1,0 +1,234 @@
+//! Steers the system's loader, through its system calls, while it serves one `dlopen`.
+//!
+//! It does the searching, the relocating and the thread-local data as ever. But a file of the catalogue is read from
+//! there, every file is mapped at its own place, and the constructors of all but private libraries are withheld.
+
+use super::catalogue::{self, File, Stored};
+use super::{calls, is_private};
+use crate::base::context::Solo;
+use crate::base::image::{self, Object, Withheld};
+use crate::base::stop;
+use crate::base::system_call::{Emulated, SystemCall};
+use libc::{c_char, c_int, c_void};
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
+use std::arch::naked_asm;
+use std::ffi::{CStr, CString, OsStr};
+use std::io::{self, Seek, Write};
+use std::ops::Range;
+use std::os::fd::{FromRawFd, IntoRawFd};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::FileExt;
+use std::sync::OnceLock;
+
+const RET: u8 = 0xC3;
+/// How much of a file passes through private memory at a time.
+const PIECE_BYTES: usize = 1 << 20;
+
+/// The arguments of a `dlopen`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Request {
+    pub name: Option<CString>,
+    pub mode: c_int,
+    /// Where it was called from, which decides the folders that are searched.
+    pub caller: usize,
+}
+
+/// A library that the loader has mapped.
+pub struct Arrival {
+    pub object: Object,
+    /// `None` for a private library, whose constructors the loader runs.
+    pub constructors: Option<Withheld>,
+    /// If the catalogue does not have it yet.
+    pub new_file: Option<File>,
+}
+
+/// The file that the loader has open. It deals with one at a time.
+struct Opened {
+    path: CString,
+    real_path: Option<CString>,
+    listed: Option<File>,
+    /// Whether the loader reads the catalogue's copy.
+    is_copy: bool,
+    place: Option<Range<usize>>,
+    /// Where its first segment has been mapped.
+    start: Option<usize>,
+}
+
+#[derive(Default)]
+struct Progress {
+    /// The files that the same request brought in for another worker.
+    expected: Vec<File>,
+    opened: Option<Opened>,
+    arrivals: Vec<Arrival>,
+}
+
+static PROGRESS: Solo<Option<Progress>> = Solo::new(None);
+static LOADERS_CODE: OnceLock<Range<usize>> = OnceLock::new();
+
+/// Has the loader serve the request. If it fails, `dlerror` says why.
+pub fn open(request: &Request, expected: Vec<File>) -> Option<(*mut c_void, Vec<Arrival>)> {
+    LOADERS_CODE.get_or_init(image::loaders_code);
+    let (name, way_back) =
+        (request.name.as_deref().map_or(std::ptr::null(), CStr::as_ptr), ret_near(request.caller));
+    let outer = PROGRESS.with(|progress| progress.replace(Progress { expected, ..Progress::default() }));
+    // SAFETY: these are `dlopen` and its arguments.
+    let handle = unsafe { call_from(name, request.mode, calls::DLOPEN.address(), way_back) };
+    let progress = PROGRESS.with(|progress| std::mem::replace(progress, outer))?;
+    (!handle.is_null()).then_some((handle, progress.arrivals))
+}
+
+/// Why the last [`open`] failed.
+pub fn complaint() -> String {
+    // SAFETY: after a failure there is a message.
+    unsafe { CStr::from_ptr(libc::dlerror()) }.to_string_lossy().into_owned()
+}
+
+/// A `ret` instruction in the file that holds `caller`, or else in the executable.
+fn ret_near(caller: usize) -> usize {
+    let objects = image::objects();
+    let object = objects.iter().find(|object| object.extent().contains(&caller)).unwrap_or(&objects[0]);
+    // SAFETY: code can be read.
+    let is_ret = |&address: &usize| unsafe { *(address as *const u8) } == RET;
+    object.span(libc::PF_X).find(is_ret).expect("all code returns somewhere")
+}
+
+/// Calls `function` so that it returns by way of the `ret` at `way_back`, and takes that file for its caller.
+#[unsafe(naked)]
+unsafe extern "C" fn call_from(
+    name: *const c_char,
+    mode: c_int,
+    function: usize,
+    way_back: usize,
+) -> *mut c_void {
+    naked_asm!("lea rax, [rip + 2f]", "push rax", "push rcx", "jmp rdx", "2:", "ret")
+}
+
+/// Makes a system call whose instruction is at `site`, if it is the loader's during an [`open`].
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn steer(call: SystemCall, site: usize) -> Emulated {
+    if !LOADERS_CODE.get()?.contains(&site) {
+        return None;
+    }
+    // SAFETY: the caller's promise.
+    PROGRESS.with(|progress| progress.as_mut().map(|progress| unsafe { progress.make(call) }))
+}
+
+impl Progress {
+    #[allow(non_upper_case_globals)]
+    unsafe fn make(&mut self, mut call: SystemCall) -> rustix::io::Result<usize> {
+        use libc::{SYS_close, SYS_fstat, SYS_mmap, SYS_newfstatat, SYS_openat, SYS_stat};
+        let [first, second, third, ..] = call.arguments;
+        // SAFETY: the caller's promise.
+        unsafe {
+            match (call.number, &mut self.opened) {
+                (SYS_openat, _) => return self.open_file(call, CStr::from_ptr(second as _).into()),
+                (SYS_mmap, Some(opened)) => return opened.map(call),
+                (SYS_fstat, Some(opened)) => return opened.describe(call, second as _),
+                (SYS_newfstatat, Some(opened)) => return opened.describe(call, third as _),
+                // The loader never again searches a folder that it has found missing, and here one may well be.
+                (SYS_stat, None) => call.arguments[0] = c"/".as_ptr().addr(),
+                (SYS_newfstatat, None) => call.arguments[1] = c"/".as_ptr().addr(),
+                (SYS_close, _) => {
+                    self.arrivals.extend(self.opened.take().and_then(|it| it.arrive(first as _)))
+                }
+                _ => {}
+            }
+            call.make_staged()
+        }
+    }
+
+    unsafe fn open_file(&mut self, call: SystemCall, path: CString) -> rustix::io::Result<usize> {
+        let real_path = std::fs::canonicalize(OsStr::from_bytes(path.to_bytes())).ok();
+        let real_path = real_path.and_then(|path| CString::new(path.into_os_string().into_vec()).ok());
+        let (listed, is_copy) = match catalogue::file_at(&path, real_path.as_deref()) {
+            Some((load, file)) => (Some(file), !calls::was_made_here(load)),
+            None => (self.last_resort(path.to_bytes()), true),
+        };
+        let copy = listed.as_ref().filter(|_| is_copy).map(|file| {
+            in_memory(file.contents)
+                .unwrap_or_else(|error| stop(format_args!("cannot copy {path:?}: {error}")))
+        });
+        let is_copy = copy.is_some();
+        // SAFETY: the caller's promise.
+        let descriptor =
+            copy.map_or_else(|| unsafe { call.make_staged() }, |copy| Ok(copy.into_raw_fd() as _))?;
+        self.opened = Some(Opened { path, real_path, listed, is_copy, place: None, start: None });
+        Ok(descriptor)
+    }
+
+    /// If a folder was missing when this process started, the loader skips it, and goes on to the system's.
+    fn last_resort(&self, path: &[u8]) -> Option<File> {
+        let has_its_name = |file: &&File| image::file_name(file.path.to_bytes()) == image::file_name(path);
+        let is_systems = path.starts_with(b"/lib") || path.starts_with(b"/usr/lib");
+        self.expected.iter().find(|file| is_systems && has_its_name(file)).cloned()
+    }
+}
+
+/// A file with these contents, in no folder.
+fn in_memory(contents: Stored) -> io::Result<std::fs::File> {
+    let mut file = std::fs::File::from(memfd_create("library", MemfdFlags::CLOEXEC)?);
+    for piece in contents.bytes().chunks(PIECE_BYTES).map(<[u8]>::to_vec) {
+        file.write_all(&piece)?;
+    }
+    file.rewind()?;
+    Ok(file)
+}
+
+impl Opened {
+    /// The loader knows a file that it has already by its device and inode, so every copy of one must have the same.
+    unsafe fn describe(&self, call: SystemCall, status: *mut libc::stat) -> rustix::io::Result<usize> {
+        // SAFETY: the caller's promise.
+        unsafe {
+            call.make_staged()?;
+            if let Some(file) = self.listed.as_ref().filter(|_| self.is_copy) {
+                ((*status).st_dev, (*status).st_ino) = (libc::dev_t::MAX, file.place.start as _);
+            }
+        }
+        Ok(0)
+    }
+
+    /// A library's first mapping reserves all of its addresses, and the others replace parts of that.
+    unsafe fn map(&mut self, mut call: SystemCall) -> rustix::io::Result<usize> {
+        let [_, bytes, access, flags, ..] = call.arguments;
+        let is_of_library = flags as c_int & libc::MAP_DENYWRITE != 0;
+        if self.place.is_none() && (is_of_library || access as c_int == libc::PROT_NONE) {
+            let place =
+                self.listed.as_ref().map_or_else(|| catalogue::new_place(bytes), |it| it.place.clone());
+            call.arguments[0] = self.place.insert(place).start;
+            call.arguments[3] |= libc::MAP_FIXED_NOREPLACE as usize;
+        }
+        // SAFETY: the caller's promise. With that flag the kernel replaces nothing.
+        let start = unsafe { call.make_staged() }?;
+        self.start = self.start.or(is_of_library.then_some(start));
+        Ok(start)
+    }
+
+    /// Gives `None` if the loader has not mapped the file, but only looked at it.
+    unsafe fn arrive(self, descriptor: c_int) -> Option<Arrival> {
+        let (place, start) = self.place.zip(self.start)?;
+        // SAFETY: the loader has it open, and will close it.
+        let file = std::mem::ManuallyDrop::new(unsafe { std::fs::File::from_raw_fd(descriptor) });
+        let read = |range: Range<usize>| {
+            let mut bytes = vec![0; range.len()];
+            let outcome = file.read_exact_at(&mut bytes, range.start as u64);
+            outcome.unwrap_or_else(|error| stop(format_args!("cannot read {:?}: {error}", self.path)));
+            bytes
+        };
+        // SAFETY: the loader has checked the file's headers, and mapped its segments.
+        let object = unsafe { Object::mapped_at(start, &self.path, read) };
+        let new_file = self.listed.is_none().then(|| File {
+            link_name: object.link_name().into(),
+            contents: Stored::copy_of(&read(0..object.loaded_file_bytes())),
+            path: self.path.clone(),
+            real_path: self.real_path,
+            place,
+        });
+        let path = self.listed.as_ref().map_or(&self.path, |file| &file.path);
+        // SAFETY: nothing is sealed until the library has been relocated.
+        let constructors = (!is_private(path.to_bytes())).then(|| unsafe { object.withhold_constructors() });
+        Some(Arrival { object, constructors, new_file })
+    }
+}

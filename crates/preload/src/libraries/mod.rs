@@ -1,0 +1,148 @@
+//! Shared libraries: whose globals the threads share, and how one that a thread has loaded reaches the others.
+//!
+//! A library's globals are shared as the executable's are, and its constructors run once. The few *private* libraries
+//! keep the state of one process, so each worker has its own copy of theirs.
+//!
+//! A `dlopen` ([`calls`]) puts each new file at an address that no worker uses for anything else, and enters it in the
+//! job's [`catalogue`], contents and all. Another worker learns of it by faulting there. It then repeats the call,
+//! and its [`loader`] is given those contents and that address. So a worker loads only what it uses, which for the
+//! threads of a Python program is one kernel among a hundred modules.
+
+mod calls;
+mod catalogue;
+pub mod loader;
+pub mod startup;
+
+use crate::atomics;
+use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
+use crate::base::image::{self, Object};
+use crate::base::{cores, layout, stack, stop};
+use catalogue::Load;
+use libc::c_void;
+use lockclock::runtime;
+use std::collections::BTreeMap;
+use std::ffi::CStr;
+use std::ops::Range;
+
+/// The runtimes of C, C++ and Fortran, by the stems of their names. Their globals describe one process.
+const RUNTIMES: &str = "ld libc libm libmvec libdl libpthread libgcc_s libstdc++ libgfortran libquadmath libgomp libatomic liblockclock";
+
+/// This process's handle for each load of the catalogue that it has made or begun.
+static HANDLES: Solo<BTreeMap<usize, *mut c_void>> = Solo::new(BTreeMap::new());
+/// The extents of the files whose globals this worker shares.
+static SHARED_FILES: Solo<Vec<Range<usize>>> = Solo::new(Vec::new());
+
+fn is_runtime(path: &[u8]) -> bool {
+    let stem = image::file_name(path).split(|byte| b".-".contains(byte)).next().unwrap_or_default();
+    RUNTIMES.split(' ').any(|name| name.as_bytes() == stem)
+}
+
+/// Whether each worker has its own globals of the library at this path. OpenBLAS keeps only a pool of work buffers
+/// there. Were that shared, every call would take a lock of the job's, and fetch a buffer from another machine.
+fn is_private(path: &[u8]) -> bool {
+    is_runtime(path) || String::from_utf8_lossy(image::file_name(path)).contains("openblas")
+}
+
+/// Whether `address` lies in the executable, or in a library whose globals are shared.
+pub fn is_programs(address: usize) -> bool {
+    SHARED_FILES.with(|files| files.iter().any(|file| file.contains(&address)))
+}
+
+/// Stops the job if `routine`, which other threads are about to run, would look for its work in private globals.
+/// A runtime's routine, such as that of a `std::thread`, only calls the program's.
+pub fn refuse_private_routine(routine: usize) {
+    if is_programs(routine) {
+        return;
+    }
+    let library = image::objects().into_iter().find(|object| object.extent().contains(&routine));
+    if let Some(library) = library.filter(|library| !is_runtime(library.file_name())) {
+        stop(format_args!(
+            "had {} start threads, which cannot work, since each thread has its own globals of that library. Call it \
+             from your own threads instead, and leave it with one: for OpenBLAS, link its pthread or serial build, \
+             and do not call openblas_set_num_threads",
+            library.path().display()
+        ));
+    }
+}
+
+/// Shares a file's globals. Shared memory starts as zeroes, so the first worker to do so writes their values back.
+///
+/// # Safety
+/// Nothing in this process may have used them yet.
+unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> bool, is_first: bool) {
+    for globals in object.globals(is_shared_variable) {
+        let start = globals.pages.start;
+        let kept = start..if is_first { globals.initialised_end.max(start) } else { start };
+        // SAFETY: the holes are parts of the file, and the rest is the caller's promise.
+        unsafe {
+            runtime::keep_private(globals.private_parts);
+            stack::share_keeping(globals.pages, kept);
+        }
+    }
+    SHARED_FILES.with(|files| files.push(object.extent()));
+}
+
+/// Makes the libraries that a call of the loader has brought in ready for use, but for their constructors.
+fn take_in(arrivals: &[loader::Arrival], is_first: bool) {
+    for arrival in arrivals.iter().filter(|arrival| arrival.constructors.is_some()) {
+        // SAFETY: it has just been loaded, and its constructors were withheld.
+        unsafe { share_globals(&arrival.object, |_| false, is_first) };
+    }
+    cores::undo_binding();
+    if !is_alone() {
+        atomics::watch();
+    }
+}
+
+/// Loads the library at `address`, if another worker has put one there. False if there is nothing new.
+#[inline]
+pub fn reach(address: usize) -> bool {
+    layout::LIBRARIES.contains(&address) && load_around(address)
+}
+
+#[cold]
+fn load_around(address: usize) -> bool {
+    let may_load = IS_PROGRAMS.get() && runtime::may_fault() && !is_child();
+    let is_new = |index: &usize| HANDLES.with(|handles| !handles.contains_key(index));
+    let index = may_load.then(|| catalogue::load_around(address)).flatten();
+    index.filter(is_new).map(handle_of).is_some()
+}
+
+/// Makes this process's loader know all that the program has loaded.
+pub fn load_all() {
+    load_each(|_| true);
+}
+
+fn load_each(is_wanted: impl Fn(&Load) -> bool) {
+    catalogue::refresh_if_outgrown();
+    catalogue::find_all(is_wanted).into_iter().for_each(|index| _ = handle_of(index));
+}
+
+/// This process's handle for a load of the catalogue, which it repeats if it has not yet.
+fn handle_of(index: usize) -> *mut c_void {
+    if let Some(handle) = HANDLES.with(|handles| handles.get(&index).copied()) {
+        return handle;
+    }
+    runtime::holding_handlers(|| {
+        HANDLES.with(|handles| handles.insert(index, std::ptr::null_mut()));
+        let handle = repeat(catalogue::get(index));
+        HANDLES.with(|handles| handles.insert(index, handle));
+        handle
+    })
+}
+
+fn repeat(load: Load) -> *mut c_void {
+    load.needs.iter().for_each(|&earlier| _ = handle_of(earlier));
+    let Some((handle, arrivals)) = loader::open(&load.request, load.files) else {
+        stop(format_args!("cannot load a library that another thread has loaded: {}", loader::complaint()));
+    };
+    if let Some(stray) = arrivals.iter().find(|arrival| arrival.new_file.is_some()) {
+        stop(format_args!(
+            "needs {:?} for a library that another thread loaded without it; install the same libraries on every \
+             machine",
+            stray.object.path()
+        ));
+    }
+    take_in(&arrivals, false);
+    handle
+}

@@ -1,0 +1,85 @@
+//! The executable, and the libraries that are loaded with it.
+//!
+//! This library asks to be initialised before all others, so that it can withhold their constructors. `main` runs them
+//! once there is shared memory for them to use.
+
+use super::{is_private, share_globals};
+use crate::base::context::{MAIN, me};
+use crate::base::image::{self, Constructor, Object, Withheld};
+use crate::base::program::{Strings, environ, program, strings};
+use crate::base::stop;
+use libc::c_int;
+use lockclock_sys::process::THREADS_VARIABLE;
+use std::ffi::CStr;
+use std::sync::OnceLock;
+
+/// The libraries whose globals are shared, each with the constructors that `main` is to run.
+static SHARED: OnceLock<Vec<(Withheld, Object)>> = OnceLock::new();
+/// One that should have been among them, but whose constructors the loader has run in every worker.
+static CONSTRUCTED_EARLY: OnceLock<&CStr> = OnceLock::new();
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static FIRST: Constructor = withhold;
+
+/// Not even libc has been initialised, unless another library has taken our turn. Then it is too late.
+unsafe extern "C" fn withhold(_: c_int, _: Strings, environment: Strings) {
+    // SAFETY: the loader passes the environment, and the process has only this thread.
+    let (variables, is_late) =
+        unsafe { (strings(environment.cast()).collect::<Vec<_>>(), !environ.is_null()) };
+    let value = |name: &str| {
+        variables.iter().find_map(|it| it.to_bytes().strip_prefix(name.as_bytes())?.strip_prefix(b"="))
+    };
+    if value(THREADS_VARIABLE).is_none() {
+        return;
+    }
+    let libraries = shareable(value("LD_PRELOAD").unwrap_or_default());
+    if !is_late {
+        // SAFETY: the seal has been lifted.
+        let withhold = |it: Object| (it.unsealed(|| unsafe { it.withhold_constructors() }), it);
+        SHARED.get_or_init(|| libraries.into_iter().map(withhold).collect());
+    } else if let Some(library) = libraries.first() {
+        CONSTRUCTED_EARLY.get_or_init(|| library.name());
+    }
+}
+
+/// All but the private libraries. What is preloaded is private too, since it stands in for parts of libc, and the
+/// runtime itself may call it. So is all that a private library needs, since its constructors may call that.
+fn shareable(preloaded: &[u8]) -> Vec<Object> {
+    let preloaded: Vec<_> = preloaded.split(|byte| b": ".contains(byte)).map(image::file_name).collect();
+    let libraries = image::objects().into_iter().skip(1).filter(|object| object.identity().is_some());
+    let (mut private, mut others): (Vec<_>, Vec<_>) =
+        libraries.partition(|it| is_private(it.file_name()) || preloaded.contains(&it.file_name()));
+    while let Some(library) = private.pop() {
+        private.extend(others.extract_if(.., |other| library.needed().any(|name| name == other.link_name())));
+    }
+    others
+}
+
+fn shared() -> impl Iterator<Item = (&'static Object, &'static Withheld)> {
+    SHARED.get().into_iter().flatten().map(|(withheld, library)| (library, withheld))
+}
+
+/// Shares the globals of all these files.
+///
+/// # Safety
+/// The program must not have run yet.
+pub unsafe fn share() {
+    if let Some(library) = CONSTRUCTED_EARLY.get() {
+        stop(format_args!(
+            "cannot share the globals of {library:?}, since another library had itself initialised before \
+             lockclock's, as libpthread does before glibc 2.34; use a newer glibc, or link that library statically"
+        ));
+    }
+    // The executable has room for each variable of a library's that it uses, and the library uses that too.
+    let is_shared_variable = |name: &CStr| shared().any(|(library, _)| library.symbol(name).is_some());
+    for object in shared().map(|(library, _)| library).chain([&program().executable]) {
+        // SAFETY: the caller's promise.
+        unsafe { share_globals(object, is_shared_variable, me() == MAIN) };
+    }
+}
+
+/// What was withheld.
+pub fn constructors() -> Vec<Constructor> {
+    image::constructors_in_order(shared().collect())
+}

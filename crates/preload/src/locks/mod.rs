@@ -1,0 +1,45 @@
+//! Mutexes, condition variables and their kin, where they lie in shared memory. Ranks use them as threads do.
+
+mod any_lock;
+mod barrier;
+mod cond;
+mod mutex;
+mod once;
+mod private_guard;
+mod rwlock;
+mod semaphore;
+mod spin;
+pub mod stalled;
+
+use crate::libraries::reach;
+use lockclock::runtime;
+use lockclock_memory::Address;
+
+/// The object's name in the job, if it lies in shared memory.
+pub fn shared<T>(object: *const T) -> Option<Address> {
+    reach(object.addr());
+    runtime::is_shared(object.addr()).then_some(Address(object.addr() as u64))
+}
+
+/// Hands a call on to libc's own function, unless `$object` is shared. Else gives its [`Address`].
+/// One that locks or unlocks names the function of [`owners`](crate::restart::owners) that is to count it.
+macro_rules! shared_or_libc {
+    ($object:ident, $name:ident($($argument:ident: $type:ty),*), $around:ident) => {
+        match $crate::locks::shared($object) {
+            Some(address) => address,
+            None => {
+                let real = lockclock::next!(fn $name($($type),*) -> libc::c_int);
+                // SAFETY: our caller has promised what libc's function asks.
+                return unsafe { $crate::restart::owners::$around($object, || real($($argument),*)) };
+            }
+        }
+    };
+    ($object:ident, $name:ident($($argument:ident: $type:ty),*)) => {
+        match $crate::locks::shared($object) {
+            Some(address) => address,
+            // SAFETY: our caller has promised what libc's function asks.
+            None => return unsafe { lockclock::next!(fn $name($($type),*) -> libc::c_int)($($argument),*) },
+        }
+    };
+}
+pub(crate) use shared_or_libc;

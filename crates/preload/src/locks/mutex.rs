@@ -1,0 +1,157 @@
+//! `pthread_mutex_t` in shared memory.
+//!
+//! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
+//! when it matters: when its holder locks it again.
+
+use super::{any_lock, shared_or_libc};
+use crate::base::errors::status;
+use crate::base::patience::{Patience, waits};
+use crate::base::solitude::holds;
+use crate::base::stores::settle;
+use crate::restart::owners::kind_of;
+use crate::serial;
+use crate::synchronisation::{synchronise, synchronise_until};
+use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
+use lockclock::next;
+use lockclock::runtime::{self, Deadline};
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+/// The bits of a mutex's kind that give its type.
+const TYPE_MASK: c_int = 3;
+/// The bit that glibc sets there when `PTHREAD_MUTEX_NORMAL` was asked for, and is not just the default.
+const EXPLICITLY_NORMAL: c_int = 512;
+
+/// How many more times than once this worker holds each recursive mutex.
+static DEPTHS: Mutex<BTreeMap<LockId, u32>> = Mutex::new(BTreeMap::new());
+
+/// Takes a lock that this worker does not hold. A free one is taken whatever the time.
+pub(crate) fn acquire(lock: LockId, patience: Patience) -> c_int {
+    let try_or = |error| synchronise(Call::TryLock(lock)).map_or(error, |_| 0);
+    match patience {
+        Patience::Endless => status(synchronise(Call::Lock(lock))),
+        Patience::None => try_or(libc::EBUSY),
+        Patience::Invalid => try_or(libc::EINVAL),
+        Patience::Until(deadline) => status(synchronise_until(Call::Lock(lock), Some(deadline))),
+    }
+}
+
+fn lock(address: Address, patience: Patience) -> c_int {
+    let lock = LockId(address);
+    match patience {
+        _ if holds(lock) => lock_again(lock, patience),
+        Patience::None if super::stalled::is_stalled(lock) => libc::EBUSY,
+        _ => {
+            let error = acquire(lock, patience);
+            if error == 0 {
+                any_lock::note_lock(lock);
+                serial::enter(lock);
+            }
+            error
+        }
+    }
+}
+
+#[cold]
+fn lock_again(lock: LockId, patience: Patience) -> c_int {
+    // SAFETY: the lock's name is the address of the caller's mutex.
+    let kind = unsafe { kind_of(lock.0.0 as *mut pthread_mutex_t).read() };
+    match (kind & TYPE_MASK, patience) {
+        (libc::PTHREAD_MUTEX_RECURSIVE, _) => with_depths(move |depths| {
+            let depth = depths.entry(lock).or_default();
+            depth.checked_add(1).map_or(libc::EAGAIN, |deeper| {
+                *depth = deeper;
+                0
+            })
+        }),
+        (_, Patience::None) => libc::EBUSY,
+        (libc::PTHREAD_MUTEX_ERRORCHECK, _) => libc::EDEADLK,
+        (_, Patience::Invalid) => libc::EINVAL,
+        (_, Patience::Until(deadline)) => {
+            deadline.sleep();
+            libc::ETIMEDOUT
+        }
+        (_, Patience::Endless) => {
+            runtime::warn(format_args!(
+                "a worker locked the mutex at {:#x}, which it holds already",
+                lock.0.0
+            ));
+            // POSIX wants a deadlock of a normal mutex, and leaves a default one to us.
+            if kind & EXPLICITLY_NORMAL != 0 {
+                Deadline::Monotonic(std::time::Duration::MAX).sleep();
+            }
+            libc::EDEADLK
+        }
+    }
+}
+
+fn unlock(lock: LockId) -> c_int {
+    let still_held = with_depths(move |depths| match depths.remove(&lock) {
+        None => false,
+        Some(1) => true,
+        Some(depth) => depths.insert(lock, depth - 1).is_none(),
+    });
+    if still_held {
+        return 0;
+    }
+    any_lock::note_unlock(lock);
+    status(
+        synchronise(Call::Unlock(lock))
+            .map(|_| serial::leave())
+            .or_else(|refusal| super::stalled::revive(lock).then_some(()).ok_or(refusal)),
+    )
+}
+
+fn with_depths<T>(work: impl FnOnce(&mut BTreeMap<LockId, u32>) -> T) -> T {
+    runtime::privately(move || work(&mut DEPTHS.lock().expect("never poisoned")))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_mutex_init(
+    mutex: *mut pthread_mutex_t,
+    attributes: *const pthread_mutexattr_t,
+) -> c_int {
+    let address = shared_or_libc!(mutex, pthread_mutex_init(mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t));
+    super::stalled::revive(LockId(address));
+    let mut model = libc::PTHREAD_MUTEX_INITIALIZER;
+    let real = next!(fn pthread_mutex_init(*mut pthread_mutex_t, *const pthread_mutexattr_t) -> c_int);
+    // SAFETY: the caller's pointers are good, and so is the model's.
+    unsafe {
+        let error = real(&mut model, attributes);
+        if error == 0 {
+            settle(kind_of(mutex), kind_of(&mut model).read());
+        }
+        error
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_mutex_destroy(mutex: *mut pthread_mutex_t) -> c_int {
+    let address = shared_or_libc!(mutex, pthread_mutex_destroy(mutex: *mut pthread_mutex_t));
+    if holds(LockId(address)) { libc::EBUSY } else { 0 }
+}
+
+/// Passes its own return address on as a second argument, which only assembly can.
+#[unsafe(no_mangle)]
+#[unsafe(naked)]
+pub(crate) unsafe extern "C" fn pthread_mutex_lock(mutex: *mut pthread_mutex_t) -> c_int {
+    std::arch::naked_asm!("mov rsi, [rsp]", "jmp {}", sym lock_from);
+}
+
+unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_int {
+    let address = shared_or_libc!(mutex, pthread_mutex_lock(mutex: *mut pthread_mutex_t), taking);
+    runtime::called_from(caller);
+    lock(address, Patience::Endless)
+}
+
+waits! {
+    pthread_mutex_t => lock, [], pthread_mutex_trylock, pthread_mutex_timedlock, pthread_mutex_clocklock;
+}
+
+#[unsafe(no_mangle)]
+pub(crate) unsafe extern "C" fn pthread_mutex_unlock(mutex: *mut pthread_mutex_t) -> c_int {
+    unlock(LockId(shared_or_libc!(mutex, pthread_mutex_unlock(mutex: *mut pthread_mutex_t), leaving)))
+}

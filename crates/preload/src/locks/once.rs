@@ -1,0 +1,208 @@
+//! Things done once: `pthread_once`, and the guards of C++'s local statics.
+//!
+//! Each is a word under a lock at its own address. The initialiser runs in that lock's section, so if its
+//! worker dies, its writes are discarded and the next caller runs it. A worker may read a fresh word beside
+//! stale data, so it trusts only a word that it has itself read under the lock.
+
+use super::private_guard::PrivateGuard;
+use crate::base::commons::{Place, Record};
+use crate::base::context::{Solo, in_program, is_alone, me};
+use crate::base::stop;
+use crate::synchronisation::synchronise;
+use libc::{c_int, c_void};
+use lockclock::{next, runtime};
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use std::arch::naked_asm;
+
+/// The bit of the unwinder's actions which says that frames are now being left.
+const CLEANUP_PHASE: c_int = 2;
+const CONTINUE_UNWIND: c_int = 8;
+/// The bits of a worker's own mark that count its marks. The rest name the worker.
+const SERIAL_BITS: u32 = 16;
+/// Marks from here on come from [`COMMON_MARKS`], for workers that have run out of their own, or have none.
+const FIRST_COMMON_MARK: u32 = 1 << 31;
+
+// SAFETY: zero means that none has been used.
+static COMMON_MARKS: Record<u32> = unsafe { Record::at(Place::OnceMarks) };
+
+struct State {
+    /// What each finished word held. It differs if the memory has since been used for another.
+    seen: FxHashMap<usize, u32>,
+    /// The words of `pthread_once` whose initialisers are running, innermost last.
+    running: Vec<*mut u32>,
+    marks: u16,
+}
+
+static STATE: Solo<State> =
+    Solo::new(State { seen: FxHashMap::with_hasher(FxBuildHasher), running: Vec::new(), marks: 0 });
+
+fn lock_of(word: *mut u32) -> LockId {
+    LockId(Address(word.addr() as u64))
+}
+
+fn is_ours<T>(object: *mut T) -> bool {
+    super::shared(object).is_some() && in_program()
+}
+
+/// Whether the caller is to run the initialiser. If so it holds the lock, until [`finish`] or [`abandon`].
+unsafe fn begin(word: *mut u32) -> bool {
+    // SAFETY: the caller's pointer is good.
+    let read = || unsafe { word.read_volatile() };
+    if STATE.with(|state| state.seen.get(&word.addr()).copied()) == Some(read()) {
+        return false;
+    }
+    if synchronise(Call::Lock(lock_of(word))).is_err() {
+        stop(format_args!("began an initialisation from within itself, at {word:p}"));
+    }
+    let mark = read();
+    if mark != 0 {
+        STATE.with(|state| state.seen.insert(word.addr(), mark));
+        abandon(word);
+    }
+    mark == 0
+}
+
+/// A number that no finished word has ever held, so that nobody takes a new word for one that it has seen.
+fn new_mark() -> u32 {
+    let own = STATE.with(|state| {
+        state.marks = state.marks.checked_add(1)?;
+        (me().0 < FIRST_COMMON_MARK >> SERIAL_BITS).then(|| me().0 << SERIAL_BITS | u32::from(state.marks))
+    });
+    let common = |used: &mut u32| FIRST_COMMON_MARK.checked_add(std::mem::replace(used, *used + 1));
+    own.or_else(|| COMMON_MARKS.with(common)).unwrap_or_else(|| {
+        stop(format_args!("ran more initialisations than a job can count, which is {FIRST_COMMON_MARK}"))
+    })
+}
+
+unsafe fn finish(word: *mut u32, publish: bool) {
+    let mark = new_mark();
+    STATE.with(|state| state.seen.insert(word.addr(), mark));
+    // SAFETY: the caller's pointer is good.
+    unsafe { word.write_volatile(mark) };
+    if publish && !is_alone() {
+        synchronise(Call::Publish).expect("a publication is never refused");
+    }
+    abandon(word);
+}
+
+fn abandon(word: *mut u32) {
+    synchronise(Call::UnlockOwn(lock_of(word))).expect("`begin` took the lock");
+}
+
+/// In assembly, since the initialiser may throw or call `pthread_exit`: the unwinder then calls [`unwound`].
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_once(once: *mut u32, initialiser: extern "C" fn()) -> c_int {
+    naked_asm!(
+        ".cfi_startproc",
+        "push rsi",
+        ".cfi_adjust_cfa_offset 8",
+        "push rdi",
+        ".cfi_adjust_cfa_offset 8",
+        "push rax",
+        ".cfi_adjust_cfa_offset 8",
+        "call {choose}",
+        "add rsp, 8",
+        ".cfi_adjust_cfa_offset -8",
+        "pop rdi",
+        ".cfi_adjust_cfa_offset -8",
+        "pop rsi",
+        ".cfi_adjust_cfa_offset -8",
+        "jmp rax",
+        ".cfi_endproc",
+        choose = sym choose,
+    )
+}
+
+type Once = unsafe extern "C" fn(*mut u32, extern "C" fn()) -> c_int;
+
+/// The function that is to do the rest of a `pthread_once`.
+unsafe extern "C" fn choose(once: *mut u32) -> Once {
+    unsafe extern "C" fn done(_: *mut u32, _: extern "C" fn()) -> c_int {
+        0
+    }
+    if !is_ours(once) {
+        return next!(fn pthread_once(*mut u32, extern "C" fn()) -> c_int);
+    }
+    // SAFETY: the caller's pointer is good.
+    if !unsafe { begin(once) } {
+        return done;
+    }
+    STATE.with(|state| state.running.push(once));
+    initialise
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn initialise(once: *mut u32, initialiser: extern "C" fn()) -> c_int {
+    naked_asm!(
+        ".cfi_startproc",
+        ".cfi_personality 0x1b, {unwound}",
+        "push rax",
+        ".cfi_adjust_cfa_offset 8",
+        "call rsi",
+        "pop rax",
+        ".cfi_adjust_cfa_offset -8",
+        "jmp {returned}",
+        ".cfi_endproc",
+        unwound = sym unwound,
+        returned = sym returned,
+    )
+}
+
+fn innermost() -> *mut u32 {
+    STATE.with(|state| state.running.pop()).expect("an initialiser is running")
+}
+
+extern "C" fn returned() -> c_int {
+    // SAFETY: the pointer is the one that `pthread_once` was given.
+    unsafe { finish(innermost(), true) };
+    0
+}
+
+extern "C" fn unwound(_: c_int, actions: c_int, _: u64, _: *mut c_void, _: *mut c_void) -> c_int {
+    if actions & CLEANUP_PHASE != 0 {
+        abandon(innermost());
+    }
+    CONTINUE_UNWIND
+}
+
+/// Compiled code skips these functions once a guard's first byte is set, so its second half is used instead.
+fn word_of(guard: *mut u64) -> *mut u32 {
+    guard.cast::<u32>().wrapping_add(1)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __cxa_guard_acquire(guard: *mut u64) -> c_int {
+    // SAFETY: the caller's pointer is good.
+    unsafe {
+        if is_ours(guard) { begin(word_of(guard)).into() } else { PrivateGuard::at(guard).acquire().into() }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __cxa_guard_release(guard: *mut u64) {
+    // SAFETY: the caller's pointer is good.
+    unsafe {
+        if !is_ours(guard) {
+            return PrivateGuard::at(guard).release();
+        }
+        // Publishing would save the program's own open sections early, at a point that its author cannot see.
+        finish(word_of(guard), runtime::inspect(|worker| worker.held().count()) == 1);
+        if is_alone() {
+            guard.cast::<u8>().write(1);
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __cxa_guard_abort(guard: *mut u64) {
+    if is_ours(guard) {
+        abandon(word_of(guard))
+    } else {
+        // SAFETY: the caller's pointer is good.
+        unsafe { PrivateGuard::at(guard).abort() }
+    }
+}

@@ -1,0 +1,177 @@
+//! `pthread_rwlock_t` in shared memory, made of mutexes: a *gate*, and a *seat* for each reader.
+//!
+//! Why it is safe. A reader takes a seat while it holds the gate, and so has seen what writers wrote. A writer
+//! holds the gate for its whole section, and begins by taking and leaving each seat: so no reader is left,
+//! and it has seen what readers wrote. Since all of these are ordinary locks, a dead worker's are re-granted,
+//! and its writes discarded. The lock's own bytes hold only the number of seats.
+
+use super::mutex::acquire;
+use super::{any_lock, shared_or_libc};
+use crate::base::errors::status;
+use crate::base::patience::{Patience, waits};
+use crate::base::solitude;
+use crate::base::stores::settle;
+use crate::synchronisation::synchronise;
+use libc::{c_int, pthread_rwlock_t, pthread_rwlockattr_t};
+use lockclock::runtime::{self, Deadline};
+use lockclock_memory::Address;
+use lockclock_protocol::LockId;
+use lockclock_protocol::call::Call;
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+/// A seat is named by its lock's address, with its number in the bits that no address uses.
+const ADDRESS_BITS: u32 = 47;
+const MAX_SEATS: u32 = (1 << (u64::BITS - ADDRESS_BITS)) - 1;
+/// Seats that a reader tries before it adds one.
+const SEATS_TRIED: u32 = 3;
+/// How long a writer keeps new readers out while it waits for an old one, who may be waiting for them.
+const WRITERS_TURN: Duration = Duration::from_millis(100);
+/// How long a reader that is not to block waits at the gate, where other readers pass.
+const READERS_PASSING: Duration = Duration::from_millis(50);
+
+struct Reading {
+    /// The seat and the depth for each lock that this worker is reading under.
+    held: BTreeMap<Address, (u32, usize)>,
+    /// The seat that it last had, whose token its node may still have.
+    last_seat: Option<u32>,
+}
+
+static READING: Mutex<Reading> = Mutex::new(Reading { held: BTreeMap::new(), last_seat: None });
+
+fn with_reading<T>(work: impl FnOnce(&mut Reading) -> T) -> T {
+    runtime::privately(move || work(&mut READING.lock().expect("never poisoned")))
+}
+
+fn seat(lock: Address, number: u32) -> LockId {
+    LockId(Address(lock.0 | u64::from(number + 1) << ADDRESS_BITS))
+}
+
+fn seats(lock: Address) -> *mut u32 {
+    lock.0 as *mut u32
+}
+
+fn take(lock: LockId, patience: Patience) -> Result<(), c_int> {
+    match acquire(lock, patience) {
+        0 => Ok(()),
+        error => Err(error),
+    }
+}
+
+fn leave(lock: LockId) {
+    synchronise(Call::Unlock(lock)).expect("it was taken");
+}
+
+/// A refusal for one who may not wait, or the error for one who would wait for ever.
+fn own_way(patience: Patience) -> c_int {
+    if matches!(patience, Patience::None) { libc::EBUSY } else { libc::EDEADLK }
+}
+
+fn is_writing(lock: Address) -> bool {
+    solitude::holds(LockId(lock))
+}
+
+fn read(lock: Address, patience: Patience) -> c_int {
+    if with_reading(|reading| reading.held.get_mut(&lock).map(|(_, depth)| *depth += 1)).is_some() {
+        return 0;
+    } else if is_writing(lock) {
+        return own_way(patience);
+    }
+    let passed = take(LockId(lock), patience).or_else(|error| match patience {
+        Patience::None => {
+            take(LockId(lock), Patience::Until(Deadline::after(READERS_PASSING))).map_err(|_| error)
+        }
+        _ => Err(error),
+    });
+    let seated = passed.and_then(|()| {
+        let number = find_seat(lock);
+        leave(LockId(lock));
+        let number = number.ok_or(libc::EAGAIN)?;
+        with_reading(|reading| {
+            reading.held.insert(lock, (number, 1));
+            reading.last_seat = Some(number);
+        });
+        Ok(())
+    });
+    seated.err().unwrap_or(0)
+}
+
+/// Takes a seat. The gate is held.
+fn find_seat(lock: Address) -> Option<u32> {
+    // SAFETY: the count is in the caller's lock.
+    let count = unsafe { seats(lock).read_volatile() };
+    let first = with_reading(|reading| reading.last_seat).unwrap_or(runtime::welcome().worker.0);
+    let tried = (0..SEATS_TRIED.min(count)).map(|step| first.wrapping_add(step) % count);
+    let number =
+        tried.chain(count..MAX_SEATS).find(|&number| take(seat(lock, number), Patience::None).is_ok())?;
+    if number >= count {
+        // SAFETY: as above.
+        unsafe { seats(lock).write_volatile(number + 1) };
+    }
+    Some(number)
+}
+
+fn write(lock: Address, patience: Patience) -> c_int {
+    if is_writing(lock) || with_reading(|reading| reading.held.contains_key(&lock)) {
+        return own_way(patience);
+    }
+    loop {
+        if let Err(error) = take(LockId(lock), patience) {
+            return error;
+        }
+        let Some(occupied) = first_occupied(lock, patience) else { return 0 };
+        leave(LockId(lock));
+        match take(occupied, patience) {
+            Ok(()) => leave(occupied),
+            Err(error) => return error,
+        }
+    }
+}
+
+/// Visits the seats, until one is not given up in time. The gate is held.
+fn first_occupied(lock: Address, patience: Patience) -> Option<LockId> {
+    let turn = || match patience {
+        Patience::None | Patience::Invalid => Patience::None,
+        Patience::Until(_) | Patience::Endless => Patience::Until(Deadline::after(WRITERS_TURN)),
+    };
+    // SAFETY: the count is in the caller's lock.
+    let count = unsafe { seats(lock).read_volatile() }.min(MAX_SEATS);
+    (0..count)
+        .map(|number| seat(lock, number))
+        .find(|&seat| take(seat, turn()).map(|()| leave(seat)).is_err())
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_rwlock_init(
+    lock: *mut pthread_rwlock_t,
+    attributes: *const pthread_rwlockattr_t,
+) -> c_int {
+    let address = shared_or_libc!(lock, pthread_rwlock_init(lock: *mut pthread_rwlock_t, attributes: *const pthread_rwlockattr_t));
+    // SAFETY: the caller's pointer is good.
+    unsafe { settle(seats(address), 0) };
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_rwlock_destroy(lock: *mut pthread_rwlock_t) -> c_int {
+    shared_or_libc!(lock, pthread_rwlock_destroy(lock: *mut pthread_rwlock_t));
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_rwlock_unlock(lock: *mut pthread_rwlock_t) -> c_int {
+    let lock = shared_or_libc!(lock, pthread_rwlock_unlock(lock: *mut pthread_rwlock_t), leaving);
+    let given_up = with_reading(|reading| match reading.held.remove(&lock) {
+        None => Some(LockId(lock)),
+        Some((number, 1)) => Some(seat(lock, number)),
+        Some((number, depth)) => reading.held.insert(lock, (number, depth - 1)).and(None),
+    });
+    any_lock::note_unlock(LockId(lock));
+    given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))))
+}
+
+waits! {
+    pthread_rwlock_t => read, [pthread_rwlock_rdlock], pthread_rwlock_tryrdlock, pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock;
+    pthread_rwlock_t => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrlock, pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock;
+}

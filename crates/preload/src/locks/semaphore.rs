@@ -1,0 +1,115 @@
+//! Unnamed semaphores in shared memory: a count, under a lock and a condition variable at its own address.
+
+use super::shared_or_libc;
+use crate::base::patience::{Patience, waits};
+use crate::base::stores::rewrite;
+use crate::synchronisation::{synchronise, synchronise_until};
+use libc::{c_int, c_uint, sem_t};
+use lockclock::interpose::fail;
+use lockclock::runtime::{self, Deadline};
+use lockclock_memory::Address;
+use lockclock_protocol::call::{Call, Refusal};
+use lockclock_protocol::{CondId, LockId};
+
+const SEM_VALUE_MAX: c_uint = c_int::MAX as c_uint;
+
+/// Runs `work` on the count under its lock. A signal handler may post, so none runs meanwhile.
+fn with_count<T>(address: Address, work: impl FnOnce(*mut c_uint) -> T) -> T {
+    runtime::holding_handlers(|| {
+        synchronise(Call::Lock(LockId(address))).expect("no handler can find it held by its own worker");
+        let result = work(address.0 as *mut c_uint);
+        synchronise(Call::UnlockOwn(LockId(address))).expect("the lock was taken above");
+        result
+    })
+}
+
+fn wait(address: Address, patience: Patience) -> c_int {
+    loop {
+        // SAFETY: the count is in the caller's semaphore.
+        match with_count(address, |count| unsafe { take(address, count, patience) }) {
+            Ok(()) => return 0,
+            Err(libc::ERESTART) => {}
+            Err(error) => return fail(error),
+        }
+    }
+}
+
+/// Waits for a unit. `ERESTART` asks to be called again, once a signal's handler has run.
+///
+/// # Safety
+/// `count` must be that of the semaphore at `address`, whose lock is held.
+unsafe fn take(address: Address, count: *mut c_uint, patience: Patience) -> Result<(), c_int> {
+    let deadline = match patience {
+        Patience::Invalid => return Err(libc::EINVAL),
+        Patience::Until(deadline) => Some(deadline),
+        Patience::Endless | Patience::None => None,
+    };
+    let mut refusal = matches!(patience, Patience::None).then_some(libc::EAGAIN);
+    // SAFETY: the caller's promise.
+    unsafe {
+        while count.read_volatile() == 0 {
+            refusal.map_or(Ok(()), Err)?;
+            let wait = Call::Wait { cond: CondId(address), lock: LockId(address), publishes: false };
+            refusal =
+                (synchronise_until(wait, deadline) == Err(Refusal::TimedOut)).then(|| why_given_up(deadline));
+        }
+        count.write_volatile(count.read_volatile() - 1);
+    }
+    Ok(())
+}
+
+/// As in Linux, a wait outlasts a handler only if it has no deadline and the handler has `SA_RESTART`.
+fn why_given_up(deadline: Option<Deadline>) -> c_int {
+    let restarts = |signal| runtime::action_of(signal).sa_flags & libc::SA_RESTART != 0;
+    match deadline {
+        Some(deadline) if deadline.has_passed() => libc::ETIMEDOUT,
+        None if runtime::deferred().all(restarts) => libc::ERESTART,
+        _ => libc::EINTR,
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sem_init(semaphore: *mut sem_t, across_processes: c_int, value: c_uint) -> c_int {
+    shared_or_libc!(semaphore, sem_init(semaphore: *mut sem_t, across_processes: c_int, value: c_uint));
+    if value > SEM_VALUE_MAX {
+        return fail(libc::EINVAL);
+    }
+    // If the page is lost, the store below stops the job.
+    _ = rewrite(semaphore.addr()..semaphore.addr() + size_of::<c_uint>());
+    // SAFETY: the caller's pointer is good.
+    unsafe { semaphore.cast::<c_uint>().write(value) };
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sem_destroy(semaphore: *mut sem_t) -> c_int {
+    shared_or_libc!(semaphore, sem_destroy(semaphore: *mut sem_t));
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sem_post(semaphore: *mut sem_t) -> c_int {
+    let address = shared_or_libc!(semaphore, sem_post(semaphore: *mut sem_t));
+    synchronise(Call::Publish).expect("a publication is never refused");
+    // SAFETY: the count is in the caller's semaphore.
+    with_count(address, |count| unsafe {
+        let more = Some(count.read_volatile() + 1).filter(|&more| more <= SEM_VALUE_MAX);
+        count.write_volatile(more.ok_or(libc::EOVERFLOW)?);
+        synchronise(Call::Signal { cond: CondId(address), all: false, publishes: false })
+            .map(drop)
+            .map_err(crate::base::errors::errno)
+    })
+    .map_or_else(fail, |()| 0)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sem_getvalue(semaphore: *mut sem_t, value: *mut c_int) -> c_int {
+    let address = shared_or_libc!(semaphore, sem_getvalue(semaphore: *mut sem_t, value: *mut c_int));
+    // SAFETY: the count is in the caller's semaphore, and the caller's pointer is good.
+    unsafe { value.write(with_count(address, |count| count.read_volatile()) as c_int) };
+    0
+}
+
+waits! {
+    sem_t => wait, [sem_wait], sem_trywait, sem_timedwait, sem_clockwait;
+}

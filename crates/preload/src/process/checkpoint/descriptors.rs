@@ -1,0 +1,181 @@
+//! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
+
+use crate::base::context::is_rank;
+use crate::files::descriptors;
+use crate::files::identity::Identity;
+use crate::restart::borrow;
+use crate::restart::inherited::{self, identity, open_files};
+use lockclock_sys::descriptor::FIRST_PRIVATE;
+use lockclock_sys::warden::NODES_FILES;
+use rustc_hash::FxBuildHasher;
+use rustix::fs::{Dir, FileType, Mode, OFlags, SeekFrom, Stat, fcntl_getfl, fstat, seek, tell};
+use rustix::io::{DupFlags, FdFlags, dup3, fcntl_dupfd_cloexec, fcntl_getfd};
+use std::ffi::{CStr, CString};
+use std::hash::BuildHasher;
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsFd, FromRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::{fs, io};
+
+/// Devices that are the same whenever they are opened.
+const STATELESS: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+
+enum Source {
+    Inherited(RawFd),
+    /// Another of the program's descriptors, with which it has one offset.
+    SameAs(RawFd),
+    Path {
+        path: CString,
+        flags: OFlags,
+        offset: u64,
+        proof: Proof,
+    },
+}
+
+/// What must be as it was, for the program to go on with a file that has been opened again.
+enum Proof {
+    Nothing,
+    Length(i64),
+    /// A mapping knows its file by this, and keeps a descriptor of it.
+    Identity(Identity),
+    /// A hash of the names that a directory has yet to give. Those that were put back may have other places.
+    Entries(u64),
+}
+
+pub struct Descriptors(Vec<(RawFd, FdFlags, Source)>);
+
+/// Whether moving one descriptor's offset moves the other's.
+fn share_offset(one: RawFd, other: RawFd) -> bool {
+    let Some(offset) = tell(borrow(one)).ok().filter(|&offset| tell(borrow(other)) == Ok(offset)) else {
+        return false;
+    };
+    let is_shared =
+        seek(borrow(one), SeekFrom::Start(offset + 1)).is_ok() && tell(borrow(other)) == Ok(offset + 1);
+    seek(borrow(one), SeekFrom::Start(offset)).is_ok() && is_shared
+}
+
+impl Descriptors {
+    /// All but the runtime's `own`. An error says what the worker has that cannot be opened again.
+    pub fn capture(own: &[RawFd]) -> Result<Self, String> {
+        let (files, inherited, mut kept) = (open_files(), inherited::streams(), Vec::new());
+        for (index, &(number, status)) in files.iter().enumerate().filter(|(_, file)| !own.contains(&file.0))
+        {
+            let path =
+                rustix::fs::readlink(format!("/proc/self/fd/{number}"), Vec::new()).unwrap_or_default();
+            let (name, kind) = (path.to_string_lossy().into_owned(), FileType::from_raw_mode(status.st_mode));
+            let is_twin = |(other, its): &&(RawFd, Stat)| {
+                identity(its) == identity(&status) && !is_mappings(number) && share_offset(*other, number)
+            };
+            let is_locked = || {
+                fs::read_to_string(format!("/proc/self/fdinfo/{number}")).is_ok_and(|it| it.contains("lock:"))
+            };
+            let source = match (kind, inherited.iter().find(|it| it.1 == identity(&status))) {
+                _ if name.starts_with(NODES_FILES) || name == "anon_inode:[userfaultfd]" => continue,
+                (_, Some(&(original, _))) if original == number && number > libc::STDERR_FILENO => continue,
+                (_, Some(&(original @ 0..=2, _))) if !STATELESS.contains(&&*name) => {
+                    Source::Inherited(original)
+                }
+                _ if status.st_nlink == 0 && kind.is_file() || name.ends_with(" (deleted)") => {
+                    return Err(format!("has {name} open"));
+                }
+                (FileType::RegularFile, _) if is_locked() => return Err(format!("has locked {name}")),
+                _ if !matches!(kind, FileType::RegularFile | FileType::Directory)
+                    && !STATELESS.contains(&&*name) =>
+                {
+                    return Err(format!(
+                        "has a {} open, as descriptor {number}",
+                        name.split(':').next().unwrap_or_default()
+                    ));
+                }
+                _ => files[..index].iter().find(is_twin).map(|twin| Source::SameAs(twin.0)).unwrap_or(
+                    Source::Path {
+                        proof: Proof::of(number, &status, &path),
+                        path,
+                        flags: fcntl_getfl(borrow(number)).unwrap_or(OFlags::RDONLY),
+                        offset: tell(borrow(number)).unwrap_or(0),
+                    },
+                ),
+            };
+            kept.push((number, fcntl_getfd(borrow(number)).unwrap_or(FdFlags::empty()), source));
+        }
+        Ok(Self(kept))
+    }
+
+    /// Opens them all. The runtime's `own` descriptors are moved out of their way.
+    pub fn restore(&self, own: &mut [RawFd]) -> io::Result<()> {
+        inherited::note();
+        let above = self.0.iter().map(|it| it.0).max().unwrap_or(0).max(FIRST_PRIVATE) + 1;
+        // SAFETY: these were left for this process, and nothing else owns them.
+        let lift = |number| fcntl_dupfd_cloexec(unsafe { OwnedFd::from_raw_fd(number) }, above);
+        for number in own {
+            *number = lift(*number)?.into_raw_fd();
+        }
+        let streams = [lift(0)?, lift(1)?, lift(2)?];
+        for (number, flags, source) in &self.0 {
+            let file = match source {
+                Source::Inherited(original) => fcntl_dupfd_cloexec(&streams[*original as usize], above)?,
+                Source::SameAs(other) => fcntl_dupfd_cloexec(borrow(*other), above)?,
+                Source::Path { path, flags, offset, proof } => {
+                    let explain = |error| io::Error::other(format!("{}: {error}", path.to_string_lossy()));
+                    let reopened = reopen(path, *flags, *offset, proof).map_err(explain);
+                    fcntl_dupfd_cloexec(
+                        reopened.inspect_err(|_| _ = rustix::stdio::dup2_stderr(&streams[2]))?,
+                        above,
+                    )?
+                }
+            };
+            let flags = if flags.contains(FdFlags::CLOEXEC) { DupFlags::CLOEXEC } else { DupFlags::empty() };
+            // SAFETY: the number is the program's, and it is not closed here.
+            dup3(file, &mut ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(*number) }), flags)?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether it is the descriptor that a mapping keeps of its file, which uses no offset.
+fn is_mappings(number: RawFd) -> bool {
+    !is_rank() && number >= FIRST_PRIVATE && !descriptors::is_own(number)
+}
+
+impl Proof {
+    fn of(number: RawFd, status: &Stat, path: &CStr) -> Self {
+        match (FileType::from_raw_mode(status.st_mode), tell(borrow(number))) {
+            (FileType::RegularFile, _) if is_mappings(number) => {
+                Identity::of(borrow(number)).map_or(Self::Length(status.st_size), Self::Identity)
+            }
+            (FileType::RegularFile, _) => Self::Length(status.st_size),
+            (FileType::Directory, Ok(offset @ 1..)) => {
+                entries_from(path, offset).map_or(Self::Nothing, Self::Entries)
+            }
+            _ => Self::Nothing,
+        }
+    }
+}
+
+fn entries_from(path: &CStr, offset: u64) -> rustix::io::Result<u64> {
+    let directory = rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    seek(&directory, SeekFrom::Start(offset))?;
+    Dir::new(directory)?.try_fold(0, |hash, entry| Ok(FxBuildHasher.hash_one((hash, entry?.file_name()))))
+}
+
+fn reopen(path: &CStr, flags: OFlags, offset: u64, proof: &Proof) -> io::Result<OwnedFd> {
+    let file = rustix::fs::open(path, flags, Mode::empty())?;
+    let refusal = |why| Err(io::Error::other(why));
+    match *proof {
+        Proof::Length(length) if fstat(&file)?.st_size != length => {
+            return refusal("it is not as long as it was; every machine needs the same file");
+        }
+        Proof::Identity(identity) if Identity::of(file.as_fd())? != identity => {
+            return refusal(
+                "it is mapped, and is not the same file: it has been removed or replaced since, or is on each machine's own disk",
+            );
+        }
+        Proof::Entries(hash) if entries_from(path, offset)? != hash => {
+            return refusal("it was being read, and its entries are not in the order that they had");
+        }
+        _ => {}
+    }
+    if offset > 0 {
+        seek(&file, SeekFrom::Start(offset))?;
+    }
+    Ok(file)
+}

@@ -1,0 +1,178 @@
+//! A worker's part in `--on-failure restart`: standing still for its warden, and coming back as a copy of itself.
+//!
+//! The warden reads the private memory of a process that stands still. So the worker first puts there all that only
+//! the kernel knows: its `threads`' registers, its `descriptors`, and the rest of its `surroundings`. A new process,
+//! which has loaded the same files at the same addresses, overwrites itself with that memory by a `script`, and carries
+//! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to [`files`] before it is made.
+//! All this holds for a `rank` too.
+
+use super::handler;
+use crate::base::actions;
+use crate::base::context::{in_program, is_rank};
+use crate::base::signal_set::Signals;
+use crate::restart::{
+    CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, borrow, connect, files, is_active,
+};
+use crate::trap::signals;
+use crate::{atomics, remote};
+use descriptors::Descriptors;
+use libc::{c_int, siginfo_t, ucontext_t};
+use lockclock::runtime;
+use lockclock::runtime::pause;
+use lockclock_sys::channel::LINE_VARIABLE;
+use lockclock_sys::warden;
+use lockclock_sys::warden::{FromWorker, PAUSE_SIGNAL, ToWorker, encode};
+use rustix::{net, process};
+use std::env;
+use std::ops::Range;
+use std::os::fd::RawFd;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use surroundings::Surroundings;
+
+static ADJOURNS: AtomicBool = AtomicBool::new(false);
+
+/// To be called before the process joins the job. It does not return if it is to be a worker of a checkpoint.
+pub fn greet() {
+    let Ok(door) = env::var(warden::VARIABLE) else { return };
+    *DOOR.lock().expect("never poisoned") = door.clone();
+    CONTROL.store(connect(), Relaxed);
+    if let ToWorker::Become(blueprint) = ask_control(&FromWorker::Hello) {
+        let handover = (CONTROL.load(Relaxed), door, env::var(LINE_VARIABLE).unwrap_or_default());
+        let Err(error) = script::run(&blueprint, handover.0, &encode(&handover));
+        runtime::fatal(format_args!("cannot become a worker of the checkpoint: {error}"));
+    }
+    crate::restart::inherited::note();
+    threads::find_id_word();
+    threads::find_loaders_data();
+    crate::restart::owners::start_counting();
+    ADJOURNS.store(env::var_os(warden::ADJOURNS_VARIABLE).is_some(), Relaxed);
+    IS_ACTIVE.store(true, Relaxed);
+}
+
+/// To be called by the program's thread, before it runs.
+pub fn start() {
+    if is_active() {
+        pause::on_pause(if is_rank() { || rank::take_pause(stand_still) } else { stand_still });
+        actions::keep_signal(PAUSE_SIGNAL, handle, libc::SA_RESTART);
+        if ADJOURNS.load(Relaxed) && runtime::action_of(libc::SIGTERM).sa_sigaction == libc::SIG_DFL {
+            actions::keep_signal(libc::SIGTERM, handle_termination, libc::SA_RESTART);
+            actions::hold_off(PAUSE_SIGNAL, libc::SIGTERM);
+        }
+        Signals::blocked().without(PAUSE_SIGNAL).block();
+        runtime::privately(|| ask_control(&FromWorker::Running(signals::own_thread())));
+    }
+}
+
+/// To be called when the worker will write no more shared memory. It never pauses after that.
+pub fn leave() {
+    if is_active() {
+        let tally = pause::tally();
+        runtime::privately(|| ask_control(&FromWorker::Leaving(tally)));
+    }
+}
+
+extern "C" fn handle(_: c_int, _: &siginfo_t, _: &mut ucontext_t) {
+    REQUESTS.fetch_add(1, Relaxed);
+    match signals::is_programs_thread() {
+        // A rank's other threads go on last in a copy, so they must hold nothing of the runtime's.
+        false if is_rank() && pause::is_busy() => {}
+        false => threads::halt(),
+        true if is_rank() || in_program() || runtime::inside() => pause::request(),
+        // Once its routine has returned, libc is taking the thread apart.
+        true => {}
+    }
+}
+
+/// Only the program's own SIGTERM ends it. Any other asks for a last checkpoint.
+extern "C" fn handle_termination(signal: c_int, info: &siginfo_t, _: &mut ucontext_t) {
+    // SAFETY: this signal always has a sender.
+    if unsafe { info.si_pid() } == process::getpid().as_raw_pid() || !runtime::joined() {
+        actions::restore_default(signal);
+        return signals::raise(signal);
+    }
+    REQUESTS.fetch_add(1, Relaxed);
+    let warden = net::sockopt::socket_peercred(borrow(CONTROL.load(Relaxed)));
+    let _ = warden.and_then(|warden| process::kill_process(warden.pid, process::Signal::TERM));
+}
+
+/// Whether a SIGTERM that comes during a pause will only ask for a last checkpoint, given what the program had `blocked`.
+fn is_adjourned_by_termination(blocked: Signals) -> bool {
+    let is_ours = surroundings::action(libc::SIGTERM)[0] == handle_termination as *const () as usize;
+    is_ours && blocked.without(libc::SIGTERM).0 == blocked.0
+}
+
+/// Does what the warden says, until it says go.
+fn stand_still() {
+    runtime::privately(|| {
+        let blocked = surroundings::block(surroundings::ALL_BUT_TRAPS);
+        let mut order = ToWorker::LookAgain;
+        while let ToWorker::LookAgain = order {
+            order = ask_control(&FromWorker::Paused(pause::settle()));
+        }
+        if let ToWorker::Prepare = order {
+            prepare(Signals(blocked));
+        }
+        surroundings::block(blocked);
+    });
+}
+
+/// Halts the other threads, and gives what the kernel knows of the process.
+fn capture(bell: RawFd, blocked: Signals) -> Result<(Surroundings, Descriptors), String> {
+    let capture = || {
+        let own = [CONTROL.load(Relaxed), files::socket(), bell];
+        Ok((Surroundings::capture(is_adjourned_by_termination(blocked))?, Descriptors::capture(&own)?))
+    };
+    // A rank's threads change all that until they are halted. The runtime's do not, but may be halted while they allocate.
+    if is_rank() {
+        threads::halt_others().and_then(|()| capture().inspect_err(|_| threads::release()))
+    } else {
+        capture().and_then(|kept| threads::halt_others().map(|()| kept))
+    }
+}
+
+/// Returns when the warden says go: in this process, or in a copy of it.
+fn prepare(blocked: Signals) {
+    let bell = pause::bell();
+    let wait = |ranges: Vec<Range<usize>>| {
+        let message = encode(&FromWorker::Prepared(Ok(ranges)));
+        let refuse = |obstacle| drop(ask_control(&FromWorker::Prepared(Err(obstacle))));
+        let (surroundings, descriptors) = capture(bell, blocked).map_err(refuse).ok()?;
+        let is_copy = threads::suspend(&mut || {
+            script::forget();
+            drop(ask(CONTROL.load(Relaxed), &message));
+        });
+        (!is_copy).then(threads::release);
+        is_copy.then(|| come_back(&surroundings, &descriptors))
+    };
+    runtime::freeze(wait, || {
+        signals::note_moved();
+        remote::forget_nodes();
+        atomics::spinning::restart();
+        drop(ask_control(&FromWorker::Running(signals::own_thread())));
+        is_rank().then(threads::release);
+    });
+}
+
+/// In the copy: tells the kernel all that it knew of the original. Gives the description of the new line.
+fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
+    surroundings.restore_signals();
+    (!is_rank()).then(threads::release);
+    let (control, door, line): (RawFd, String, String) = script::take_handover();
+    let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
+    // The first number in a line's description is no descriptor.
+    let restored = descriptors.restore(&mut numbers[1..]).and_then(|()| surroundings.restore());
+    if let Err(error) = restored {
+        runtime::fatal(format_args!("a worker of the checkpoint cannot go on: {error}"));
+    }
+    *DOOR.lock().expect("never poisoned") = door;
+    CONTROL.store(numbers.pop().expect("it was added"), Relaxed);
+    files::forget_socket();
+    handler::start().expect("it could be started before");
+    numbers.iter().map(RawFd::to_string).collect::<Vec<_>>().join(",")
+}
+pub mod descriptors;
+pub mod rank;
+pub mod script;
+pub mod surroundings;
+pub mod threads;

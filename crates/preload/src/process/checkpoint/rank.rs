@@ -1,0 +1,165 @@
+//! A rank in a job that restarts. It is saved as a thread's process is, and so needs a little of threads mode.
+//!
+//! It joins the job before the program runs, so that it can be paused from the start, and the system calls of all its
+//! threads are trapped. Only its first thread may use shared memory. The others stand still wherever they are.
+
+use crate::base::context::IS_RANK;
+use crate::base::program::{Routine, Strings, environ, hide_from_children, program};
+use crate::base::signal_set::Signals;
+use crate::base::stop;
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::process::handler;
+use crate::restart::{borrow, files};
+use crate::services::output;
+use crate::trap::signals;
+use libc::*;
+use lockclock::runtime::{self, Deadline, pause};
+use lockclock_sys::descendants::numbered;
+use lockclock_sys::warden::{Change, PAUSE_SIGNAL};
+use rustix::fs::{OFlags, fcntl_getfl};
+use std::cell::Cell;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+/// How often a thread that ends the rank looks whether a pause is over.
+const POLL: Duration = Duration::from_millis(1);
+
+/// Taken for each pause, and for good by the thread that ends the rank.
+static IS_ENGAGED: AtomicBool = AtomicBool::new(false);
+static HAS_ENDED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    static IS_CREATING: Cell<bool> = const { Cell::new(false) };
+    static IS_ENDING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Stands in for `main`, and for the executable's constructors.
+pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c_int {
+    if runtime::joined() || numbered(c"/proc/self/task").len() > 1 {
+        stop(format_args!(
+            "has a library that starts a thread, or uses lockclock, as soon as it is loaded; no checkpoint can keep that"
+        ));
+    }
+    super::greet();
+    runtime::welcome();
+    hide_from_children();
+    signals::start();
+    runtime::at_exit(end);
+    IS_RANK.store(true, SeqCst);
+    if let Err(error) = handler::start() {
+        stop(format_args!("cannot watch its system calls ({error}); checkpoints need Linux 5.11 or later"));
+    }
+    super::start();
+    // SAFETY: these are the functions that the program would start with.
+    unsafe {
+        program().constructors.iter().for_each(|construct| construct(count, arguments, environ));
+        (program().main)(count, arguments, environ)
+    }
+}
+
+/// Runs `stand_still`, unless the rank is ending.
+pub(super) fn take_pause(stand_still: fn()) {
+    if !signals::is_programs_thread() && !IS_ENDING.replace(true) {
+        stop(format_args!(
+            "used shared memory in a second thread; with --on-failure restart only a rank's first thread may"
+        ));
+    }
+    if !IS_ENDING.get() && !IS_ENGAGED.swap(true, SeqCst) {
+        stand_still();
+        IS_ENGAGED.store(false, SeqCst);
+    }
+}
+
+fn end(status: c_int) {
+    IS_ENDING.set(true);
+    output::flush_own();
+    if status == 0 && !HAS_ENDED.swap(true, SeqCst) {
+        while IS_ENGAGED.swap(true, SeqCst) {
+            Deadline::after(POLL).sleep();
+        }
+        super::leave();
+        runtime::leave(0);
+    }
+}
+
+/// Has `create` start a thread whose system calls are trapped too.
+pub fn create_thread(
+    routine: Routine,
+    argument: *mut c_void,
+    create: impl FnOnce(Routine, *mut c_void) -> c_int,
+) -> c_int {
+    /// It has no value with a destructor while the routine runs, since it may be unwound.
+    unsafe extern "C" fn enter(work: *mut c_void) -> *mut c_void {
+        // SAFETY: the box was made for this thread.
+        let (routine, argument) = *unsafe { Box::from_raw(work.cast::<(Routine, *mut c_void)>()) };
+        handler::watch_thread();
+        Signals::blocked().without(PAUSE_SIGNAL).block();
+        // The request stays, so that any call or fault of this thread's comes to `take_pause`.
+        pause::forbidden(pause::request);
+        // SAFETY: the program gave the routine with this argument.
+        unsafe { routine(argument) }
+    }
+    let work = Box::into_raw(Box::new((routine, argument)));
+    IS_CREATING.set(true);
+    let error = create(enter, work.cast());
+    IS_CREATING.set(false);
+    // SAFETY: no thread has been given it.
+    (error != 0).then(|| unsafe { Box::from_raw(work) });
+    error
+}
+
+/// Sees a system call of any of the rank's threads.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+#[allow(non_upper_case_globals)]
+pub unsafe fn consider(mut call: SystemCall) -> Emulated {
+    let ([first, second, _, fourth, fifth, _], output) = (call.arguments, STDOUT_FILENO as usize);
+    // SAFETY: the caller's promise.
+    unsafe {
+        match call.number {
+            _ if runtime::inside() => {}
+            SYS_write | SYS_writev if first == output && lockclock::ranks() > 1 => {
+                return output::write_output(call).or_else(|| Some(call.make_staged()));
+            }
+            SYS_close if first == output => output::before_redirect(STDOUT_FILENO),
+            SYS_dup2 | SYS_dup3 if second == output => output::before_redirect(STDOUT_FILENO),
+            SYS_fork | SYS_vfork => before_clone(0),
+            SYS_clone => before_clone(first),
+            SYS_clone3 => before_clone(*(first as *const usize)),
+            SYS_execve | SYS_execveat => stop(format_args!(
+                "called exec without fork, which would take it out of the job; with --on-failure restart, give \
+                 `lockclock run` the program itself, not one that starts it"
+            )),
+            SYS_mmap if fourth as c_int & MAP_SHARED != 0 && may_write(fifth as c_int) => {
+                files::before(Change::Irreversible("mapped a file that it may write".into()))
+            }
+            // The small stack that Rust gives a thread for its handlers would not hold ours.
+            SYS_sigaltstack => {
+                call.arguments[0] = 0;
+                return Some(call.make());
+            }
+            // A program with a copy of the runtime of its own has that one's `_exit`.
+            SYS_exit_group if !HAS_ENDED.load(SeqCst) && first as u8 == 0 => runtime::part(0),
+            _ => {}
+        }
+        files::concerns(call).then(|| call.make_staged())
+    }
+}
+
+fn may_write(file: c_int) -> bool {
+    file >= 0 && fcntl_getfl(borrow(file)).is_ok_and(|flags| flags.contains(OFlags::RDWR))
+}
+
+fn before_clone(flags: usize) {
+    if flags as c_int & CLONE_THREAD == 0 {
+        output::flush_own();
+        files::before(Change::Spawn);
+    } else if !IS_CREATING.get() {
+        stop(format_args!(
+            "started a thread without pthread_create, as aio, SIGEV_THREAD timers and <threads.h> do; no checkpoint can \
+             keep that"
+        ));
+    }
+}

@@ -1,0 +1,147 @@
+//! How a process overwrites all of its own memory.
+//!
+//! No compiled code can run meanwhile. So the work is first written down as a list of system calls, in a place where
+//! no worker has anything, and a loop of a few instructions makes them. That loop's own page is mapped again too, but
+//! from the same file at the same address.
+
+use super::{surroundings, threads};
+use crate::base::layout;
+use libc::*;
+use lockclock_sys::warden::{Backing, Blueprint};
+use rustix::fs::{Mode, OFlags};
+use serde::de::DeserializeOwned;
+use std::arch::naked_asm;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::os::fd::{IntoRawFd, RawFd};
+
+/// The script's place begins with the handover, and then has a stack.
+const STACK_TOP: usize = layout::SCRIPT.start + (1 << 20);
+/// The most that one call is asked to receive.
+const MAX_RECEIVE: usize = 1 << 30;
+
+/// A call's number, its arguments, and the result that it must have.
+type Step = [usize; 8];
+
+fn step(number: i64, arguments: [usize; 6], result: usize) -> Step {
+    let [a, b, c, d, e, f] = arguments;
+    [number as usize, a, b, c, d, e, f, result]
+}
+
+/// Becomes the blueprint's process, whose bytes come from `socket`. `handover` is a message for that process.
+pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<Infallible> {
+    // SAFETY: it takes no pointer.
+    let vdso = unsafe { getauxval(AT_SYSINFO_EHDR) } as usize;
+    if vdso != 0
+        && !blueprint.mappings.iter().any(|it| it.backing == Backing::Kernel && it.range.start == vdso)
+    {
+        return Err(io::Error::other(
+            "this machine lays processes out differently; use the same kernel and `ulimit -s`",
+        ));
+    }
+    let steps = write(blueprint, socket as usize)?;
+    layout::map_private(&layout::SCRIPT)?;
+    surroundings::block(!0);
+    // SAFETY: the place is large enough for the most mappings that a process can have. Nothing returns from the script.
+    unsafe {
+        (layout::SCRIPT.start as *mut u8).copy_from_nonoverlapping(handover.as_ptr(), handover.len());
+        (STACK_TOP as *mut Step).copy_from_nonoverlapping(steps.as_ptr(), steps.len());
+        perform(STACK_TOP, steps.len())
+    }
+}
+
+/// In the new process: the message that the old one left.
+pub fn take_handover<M: DeserializeOwned>() -> M {
+    // SAFETY: `run` mapped it, and wrote the message.
+    unsafe {
+        let start = layout::SCRIPT.start as *mut u8;
+        let bytes = std::slice::from_raw_parts(start.add(4), start.cast::<u32>().read() as usize);
+        postcard::from_bytes(bytes).expect("the same library wrote it")
+    }
+}
+
+/// Frees the script by which this process came to be, if any, or a copy would overwrite its own with it. Every other
+/// thread must stand still, since the first begins on the stack there.
+pub fn forget() {
+    // SAFETY: nothing else is ever mapped there.
+    let _ = unsafe { rustix::mm::munmap(layout::SCRIPT.start as _, layout::SCRIPT.len()) };
+}
+
+fn write(blueprint: &Blueprint, socket: usize) -> io::Result<Vec<Step>> {
+    let (mut steps, mut files) = (Vec::new(), BTreeMap::new());
+    for mapping in &blueprint.mappings {
+        let (start, length, protection) =
+            (mapping.range.start, mapping.range.len(), mapping.protection as usize);
+        let filling = if mapping.runs.is_empty() { protection } else { (PROT_READ | PROT_WRITE) as usize };
+        let map = |flags: c_int, file, offset| {
+            step(
+                SYS_mmap,
+                [
+                    start,
+                    length,
+                    filling,
+                    (MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE | flags) as usize,
+                    file,
+                    offset,
+                ],
+                start,
+            )
+        };
+        match &mapping.backing {
+            Backing::Kernel => continue,
+            Backing::Stack => {}
+            Backing::Nothing => steps.push(map(MAP_ANONYMOUS, 0, 0)),
+            Backing::Break => {
+                steps.extend([
+                    step(SYS_brk, [start + length, 0, 0, 0, 0, 0], start + length),
+                    map(MAP_ANONYMOUS, 0, 0),
+                ]);
+            }
+            Backing::File(path, offset, _) => {
+                if !files.contains_key(path) {
+                    files.insert(
+                        path,
+                        rustix::fs::open(path, OFlags::RDONLY, Mode::empty())?.into_raw_fd() as usize,
+                    );
+                }
+                steps.push(map(0, files[path], *offset as usize));
+            }
+        }
+        for (at, end) in
+            mapping.runs.iter().flat_map(|run| run.clone().step_by(MAX_RECEIVE).map(|at| (at, run.end)))
+        {
+            let count = MAX_RECEIVE.min(end - at);
+            steps.push(step(SYS_recvfrom, [socket, at, count, MSG_WAITALL as usize, 0, 0], count));
+        }
+        if filling != protection && mapping.backing != Backing::Stack {
+            steps.push(step(SYS_mprotect, [start, length, protection, 0, 0, 0], 0));
+        }
+    }
+    steps.extend(files.into_values().map(|file| step(SYS_close, [file, 0, 0, 0, 0, 0], 0)));
+    Ok(steps)
+}
+
+/// Makes the calls, on the stack below them, and goes to [`threads::revive`]. A receive that has been cut short, as by
+/// a stop, is made again for the rest. Any other surprise is a crash.
+#[unsafe(naked)]
+unsafe extern "C" fn perform(steps: usize, count: usize) -> ! {
+    naked_asm!(
+        "mov rsp, rdi", "mov rbx, rdi", "mov rbp, rsi",
+        "2:",
+        "mov rax, [rbx]", "mov rdi, [rbx + 8]", "mov rsi, [rbx + 16]", "mov rdx, [rbx + 24]",
+        "mov r10, [rbx + 32]", "mov r8, [rbx + 40]", "mov r9, [rbx + 48]",
+        "syscall",
+        "cmp rax, [rbx + 56]", "jne 3f",
+        "add rbx, 64", "dec rbp", "jnz 2b",
+        "call {revive}",
+        "3:",
+        "cmp qword ptr [rbx], {receive}", "jne 4f",
+        "test rax, rax", "jle 4f",
+        "add [rbx + 16], rax", "sub [rbx + 24], rax", "sub [rbx + 56], rax",
+        "jmp 2b",
+        "4:", "ud2",
+        revive = sym threads::revive,
+        receive = const SYS_recvfrom,
+    )
+}

@@ -1,0 +1,94 @@
+//! What the kernel knows of a worker besides its memory, threads and descriptors.
+
+use crate::atomics::spinning;
+use crate::base::signal_set::Signals;
+use crate::base::system_call::SystemCall;
+use libc::*;
+use lockclock_sys::warden::PAUSE_SIGNAL;
+use rustix::fs::Mode;
+use std::ffi::CString;
+use std::{fs, io};
+
+/// Every signal but those by which the runtime sees faults and system calls.
+pub const ALL_BUT_TRAPS: u64 = !(1 << (SIGSYS - 1) | 1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1));
+const SET_BYTES: usize = size_of::<u64>();
+
+/// A signal's action, a stack for handlers, or a timer, in the kernel's form.
+type Words = [usize; 4];
+
+pub struct Surroundings {
+    actions: [Words; 64],
+    handlers_stack: Words,
+    timers: [Words; 3],
+    directory: CString,
+    creation_mask: Mode,
+}
+
+fn call(number: i64, [a, b, c, d]: [usize; 4]) {
+    // SAFETY: the callers' pointers are null, or lead to as many words as the kernel uses.
+    let _ = unsafe { SystemCall { number, arguments: [a, b, c, d, 0, 0] }.make_raw() };
+}
+
+fn read(get: impl FnOnce(usize)) -> Words {
+    let mut words = [0; 4];
+    get(words.as_mut_ptr() as usize);
+    words
+}
+
+/// What the kernel does with a signal. The handler comes first.
+pub fn action(signal: c_int) -> Words {
+    read(|old| call(SYS_rt_sigaction, [signal as usize, 0, old, SET_BYTES]))
+}
+
+/// Sets the calling thread's mask of signals, and gives the old one.
+pub fn block(signals: u64) -> u64 {
+    read(|old| call(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw const signals as usize, old, SET_BYTES]))
+        [0] as u64
+}
+
+impl Surroundings {
+    /// For the program's thread. An error says what the worker has that cannot be kept.
+    pub fn capture(may_ignore_termination: bool) -> Result<Self, String> {
+        let timers = fs::read_to_string("/proc/self/timers").unwrap_or_default().matches("ID:").count();
+        // These come first, so that one which runs out meanwhile is seen to have left its signal.
+        let intervals = std::array::from_fn(|kind| read(|old| call(SYS_getitimer, [kind, old, 0, 0])));
+        let pending = Signals(read(|set| call(SYS_rt_sigpending, [set, SET_BYTES, 0, 0]))[0] as u64);
+        let pending = if may_ignore_termination { pending.without(SIGTERM) } else { pending };
+        if !lockclock_sys::descendants::children().is_empty() {
+            return Err("has a child process".into());
+        } else if timers > 2 * usize::from(spinning::is_watched()) {
+            return Err("has a timer that it made with timer_create".into());
+        } else if pending.without(PAUSE_SIGNAL).without(spinning::TICK).0 != 0 {
+            return Err("has a signal pending".into());
+        }
+        let creation_mask = rustix::process::umask(Mode::empty());
+        rustix::process::umask(creation_mask);
+        Ok(Self {
+            actions: std::array::from_fn(|index| action(index as c_int + 1)),
+            handlers_stack: read(|old| call(SYS_sigaltstack, [0, old, 0, 0])),
+            timers: intervals,
+            directory: rustix::process::getcwd(Vec::new())
+                .map_err(|_| "is in a directory that has been removed")?,
+            creation_mask,
+        })
+    }
+
+    /// This much allocates nothing, and must be done before any other thread runs.
+    pub fn restore_signals(&self) {
+        for (signal, action) in (1..).zip(&self.actions) {
+            call(SYS_rt_sigaction, [signal, action.as_ptr() as usize, 0, SET_BYTES]);
+        }
+        let [start, _, length, _] = self.handlers_stack;
+        call(SYS_sigaltstack, [[start, 0, length].as_ptr() as usize, 0, 0, 0]);
+        block(ALL_BUT_TRAPS);
+    }
+
+    pub fn restore(&self) -> io::Result<()> {
+        (0..)
+            .zip(&self.timers)
+            .for_each(|(kind, timer)| call(SYS_setitimer, [kind, timer.as_ptr() as usize, 0, 0]));
+        rustix::process::umask(self.creation_mask);
+        rustix::process::chdir(&self.directory)
+            .map_err(|error| io::Error::other(format!("{:?}: {error}", self.directory)))
+    }
+}

@@ -1,0 +1,247 @@
+//! Stopping a process's threads so that their registers lie in its memory, and starting them again in a copy.
+//!
+//! The program's thread signals each of the others, whose handler then waits. The kernel has put that thread's
+//! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
+
+use crate::base::image;
+use crate::process::handler;
+use crate::trap::signals;
+use lockclock::next;
+use lockclock::runtime::Deadline;
+use lockclock_sys::warden::PAUSE_SIGNAL;
+use rustix::fs::{Mode, OFlags, RawDir};
+use rustix::thread::futex;
+use std::arch::{asm, naked_asm};
+use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicUsize};
+use std::time::Duration;
+
+/// The most threads in a process that is saved: it has a deputy for each worker that uses its files.
+const MAX_THREADS: usize = 1 << 14;
+/// How long the other threads get to stop, and how often they are counted.
+const PATIENCE: Duration = Duration::from_millis(500);
+const PACE: Duration = Duration::from_micros(20);
+/// How far into its record of a thread libc may keep the thread's id.
+const RECORD_WORDS: usize = 512;
+
+/// A thread that stands still.
+#[repr(C)]
+struct Thread {
+    stack: AtomicUsize,
+    /// Where libc keeps its record and its thread-local data, and its id within that.
+    record: AtomicUsize,
+    id_word: AtomicUsize,
+    /// Set last.
+    id: AtomicI32,
+}
+
+// SAFETY: all its fields are integers.
+static THREADS: [Thread; MAX_THREADS] = unsafe { std::mem::zeroed() };
+static COUNT: AtomicUsize = AtomicUsize::new(0);
+/// Odd while threads are to stand still.
+static ROUND: AtomicU32 = AtomicU32::new(0);
+/// Where in its record of a thread libc keeps the thread's id.
+static ID_OFFSET: AtomicUsize = AtomicUsize::new(0);
+static LOADERS_DATA: OnceLock<Range<usize>> = OnceLock::new();
+
+/// Learns where libc keeps a thread's id, by asking for the clock of a record whose words are numbered. To search a real
+/// record for the id will not do: half of a pointer can be the same number.
+pub fn find_id_word() {
+    /// A thread's clock is the complement of its id, followed by so many bits.
+    const KIND_BITS: u32 = 3;
+    #[repr(C, align(64))]
+    struct Record([i32; RECORD_WORDS]);
+    let (record, mut clock) = (Record(std::array::from_fn(|index| index as i32)), 0);
+    let get_clock = next!(fn pthread_getcpuclockid(*const Record, *mut libc::clockid_t) -> libc::c_int);
+    // SAFETY: it reads nothing of the record but the id.
+    unsafe { get_clock(&record, &mut clock) };
+    let offset = !(clock >> KIND_BITS) as usize * size_of::<i32>();
+    // SAFETY: the record is longer than that.
+    let is_id = || unsafe { *((own_record() + offset) as *const i32) } == signals::own_thread();
+    assert!(offset < size_of::<Record>() && is_id(), "libc keeps each thread's id in its record");
+    ID_OFFSET.store(offset, SeqCst);
+}
+
+/// Notes where the system's loader keeps its locks.
+pub fn find_loaders_data() {
+    let code = image::loaders_code();
+    let loader = image::objects().into_iter().find(|object| object.extent().contains(&code.start));
+    LOADERS_DATA.get_or_init(|| loader.map_or(0..0, |it| it.span(libc::PF_W)));
+}
+
+/// Whether a thread that stands still, or the caller, holds a lock that knows it by its id, as the loader's do.
+fn is_any_owner() -> bool {
+    let data = LOADERS_DATA.get().expect("it is found before any pause");
+    // SAFETY: the loader's data can be read, and every other thread stands still.
+    let words = unsafe { std::slice::from_raw_parts((data.start / 8 * 8) as *const i32, data.len() / 4) };
+    let is_ours = |id| id == signals::own_thread() || listed().iter().any(|it| it.id.load(SeqCst) == id);
+    let is_held = |mutex: &[i32]| matches!(*mutex, [1..=2, _, owner, _, libc::PTHREAD_MUTEX_RECURSIVE] if is_ours(owner));
+    crate::restart::owners::is_any_held() || words.windows(5).step_by(2).any(is_held)
+}
+
+fn listed() -> &'static [Thread] {
+    &THREADS[..COUNT.load(SeqCst).min(MAX_THREADS)]
+}
+
+fn own_record() -> usize {
+    let record;
+    // SAFETY: the first word of a thread's record is its address.
+    unsafe { asm!("mov {}, fs:0", out(reg) record, options(nostack, readonly)) };
+    record
+}
+
+/// Lists the calling thread, and runs `wait`. True if it has returned in a copy of the process.
+pub fn suspend(wait: &mut dyn FnMut()) -> bool {
+    extern "C" fn run(work: &mut &mut dyn FnMut()) {
+        work();
+    }
+    let (Some(thread), record, id) =
+        (THREADS.get(COUNT.fetch_add(1, SeqCst)), own_record(), signals::own_thread())
+    else {
+        return false;
+    };
+    thread.record.store(record, SeqCst);
+    thread.id_word.store(record + ID_OFFSET.load(SeqCst), SeqCst);
+    let mut work = || {
+        thread.id.store(id, SeqCst);
+        wait();
+    };
+    // SAFETY: it calls `run` with the last argument.
+    unsafe { switch(thread, run, &mut (&mut work as &mut dyn FnMut())) }
+}
+
+/// Pushes the registers that a call must keep, stores the stack pointer, and calls `run`. Gives false, unless it
+/// returns by [`resume`].
+#[unsafe(naked)]
+#[allow(improper_ctypes_definitions)]
+unsafe extern "C" fn switch(
+    thread: &Thread,
+    run: extern "C" fn(&mut &mut dyn FnMut()),
+    work: &mut &mut dyn FnMut(),
+) -> bool {
+    naked_asm!(
+        "push rbp",
+        "push rbx",
+        "push r12",
+        "push r13",
+        "push r14",
+        "push r15",
+        "sub rsp, 8",
+        "stmxcsr [rsp]",
+        "fnstcw [rsp + 4]",
+        "mov [rdi], rsp",
+        "mov rdi, rdx",
+        "call rsi",
+        "add rsp, 56",
+        "xor eax, eax",
+        "ret",
+    )
+}
+
+/// Returns from the [`switch`] that left this stack.
+#[unsafe(naked)]
+unsafe extern "C" fn resume(stack: usize) -> ! {
+    naked_asm!(
+        "mov rsp, rdi",
+        "ldmxcsr [rsp]",
+        "fldcw [rsp + 4]",
+        "add rsp, 8",
+        "pop r15",
+        "pop r14",
+        "pop r13",
+        "pop r12",
+        "pop rbx",
+        "pop rbp",
+        "mov eax, 1",
+        "ret",
+    )
+}
+
+/// For the signal's handler in any thread but the program's: waits until [`release`].
+pub fn halt() {
+    let round = ROUND.load(SeqCst);
+    let mut wait = || {
+        while ROUND.load(SeqCst) == round {
+            let _ = futex::wait(&ROUND, futex::Flags::PRIVATE, round, None);
+        }
+    };
+    if round % 2 == 1 && suspend(&mut wait) {
+        wait();
+        handler::watch_again();
+    }
+}
+
+/// Lets the other threads go on.
+pub fn release() {
+    ROUND.fetch_add(1, SeqCst);
+    let _ = futex::wake(&ROUND, futex::Flags::PRIVATE, i32::MAX as u32);
+}
+
+/// Has every other thread stand still until [`release`]. One of the runtime's may be in the middle of allocating.
+pub fn halt_others() -> Result<(), String> {
+    listed().iter().for_each(|thread| thread.id.store(0, SeqCst));
+    COUNT.store(0, SeqCst);
+    ROUND.fetch_add(1, SeqCst);
+    let deadline = Deadline::after(PATIENCE);
+    while signal_others() != Ok(0) || listed().len() == MAX_THREADS {
+        if deadline.has_passed() {
+            release();
+            return Err("has a thread that does not stand still".into());
+        }
+        let _ = rustix::thread::nanosleep(&PACE.try_into().expect("it is short"));
+    }
+    if is_any_owner() {
+        release();
+        return Err("is loading a library, or holds a private read-write lock or recursive mutex".into());
+    }
+    Ok(())
+}
+
+/// Signals the threads that do not yet stand still, and counts them.
+fn signal_others() -> rustix::io::Result<usize> {
+    let tasks = rustix::fs::open(c"/proc/self/task", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+    let (mut buffer, mut count) = ([MaybeUninit::uninit(); 4096], 0);
+    let (mut entries, own) = (RawDir::new(tasks, &mut buffer), signals::own_thread());
+    while let Some(entry) = entries.next().transpose()? {
+        let id = entry.file_name().to_str().ok().and_then(|name| name.parse().ok());
+        if let Some(id) = id.filter(|&id| id != own && listed().iter().all(|it| it.id.load(SeqCst) != id)) {
+            signals::send_here(id, PAUSE_SIGNAL);
+            count += 1;
+        }
+    }
+    Ok(count)
+}
+
+/// Where a copy begins, as the first thread, with all signals blocked. It starts every other thread, and then becomes
+/// the one whose record it has.
+pub extern "C" fn revive() -> ! {
+    use libc::*;
+    const FLAGS: c_int = CLONE_VM
+        | CLONE_FS
+        | CLONE_FILES
+        | CLONE_SIGHAND
+        | CLONE_THREAD
+        | CLONE_SYSVSEM
+        | CLONE_SETTLS
+        | CLONE_PARENT_SETTID
+        | CLONE_CHILD_CLEARTID;
+    let is_first = |thread: &&Thread| thread.record.load(SeqCst) == own_record();
+    let first = listed().iter().find(is_first).expect("the first thread's record lies where it did");
+    // SAFETY: each thread goes on where it stood, with its own stack and record, and libc's note of its id is renewed.
+    unsafe {
+        *(first.id_word.load(SeqCst) as *mut i32) = signals::own_thread();
+        for thread in listed().iter().filter(|thread| !is_first(thread)) {
+            let (id_word, mut result) = (thread.id_word.load(SeqCst), SYS_clone);
+            asm!(
+                "syscall", "test rax, rax", "jnz 2f", "mov rdi, rsp", "jmp {resume}", "2:",
+                resume = sym resume, inout("rax") result, in("rdi") FLAGS as usize, in("rsi") thread.stack.load(SeqCst),
+                in("rdx") id_word, in("r10") id_word, in("r8") thread.record.load(SeqCst), out("rcx") _, out("r11") _,
+            );
+            assert!(result > 0, "cannot start a thread; raise `ulimit -u`");
+        }
+        resume(first.stack.load(SeqCst))
+    }
+}

@@ -1,0 +1,204 @@
+//! A child of `fork` on its way to `exec`.
+//!
+//! It is no worker, and cannot fetch pages. So it closes all shared memory, and asks its parent for each page
+//! that it touches. The parent does nothing else until the child has gone, and so gives it memory as of the `fork`.
+
+use super::handler::start;
+use crate::base::actions::change_action;
+use crate::base::context::IS_CHILD;
+use crate::base::program::strings;
+use crate::base::signature::Argument;
+use crate::base::stop;
+use crate::base::system_call::{Emulated, SystemCall, vectors};
+use crate::files::descriptors;
+use libc::{c_char, c_int, c_void};
+use lockclock::interpose::Use;
+use lockclock::runtime;
+use lockclock_memory::{PAGE_SIZE, PageBytes};
+use rustix::io::retry_on_intr;
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use rustix::net::{SendFlags, send};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// More than any encoded [`Request`].
+const REQUEST_BYTES: usize = 16;
+
+/// What a child says to its parent, over a socket that keeps messages apart.
+#[derive(Serialize, Deserialize)]
+enum Request {
+    /// Answered by the contents of the page at this address.
+    Page(usize),
+    /// It is about to pass this descriptor on, which must be its parent's.
+    Descriptor(c_int),
+    Exec,
+    /// It has work of its own, and ends.
+    Refused,
+}
+
+struct Child {
+    parent: OwnedFd,
+    shared: Vec<Range<usize>>,
+}
+
+static CHILD: OnceLock<Child> = OnceLock::new();
+
+/// Makes this process a worker's child. `shared` is all of that worker's shared memory.
+pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
+    let child = CHILD.get_or_init(|| Child { parent, shared });
+    IS_CHILD.store(true, Relaxed);
+    change_action(libc::SIGSEGV, |action| action.handler = (on_fault as *const ()).addr());
+    for range in &child.shared {
+        // SAFETY: the child is on a private stack, and its handler brings back what it touches.
+        let _ = unsafe {
+            let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED;
+            mmap_anonymous(range.start as *mut c_void, range.len(), ProtFlags::empty(), flags)
+        };
+    }
+    start().expect("it worked in the parent");
+}
+
+/// Answers a child until it has called `exec`, and stops the job if it goes elsewhere.
+pub fn serve(child: &OwnedFd) {
+    let (mut message, mut tried_exec) = ([0; REQUEST_BYTES], false);
+    while let Ok(length @ 1..) = retry_on_intr(|| rustix::io::read(child, &mut message)) {
+        match postcard::from_bytes(&message[..length]).expect("the same library wrote it") {
+            Request::Page(address) => {
+                // SAFETY: the child asks only for shared pages, which can always be read.
+                let page = unsafe { (address as *const PageBytes).read_volatile() };
+                _ = retry_on_intr(|| send(child, &page, SendFlags::NOSIGNAL));
+            }
+            Request::Descriptor(number) => descriptors::refuse_others(number, "gave a child"),
+            Request::Exec => tried_exec = true,
+            Request::Refused => refuse_fork(),
+        }
+    }
+    if !tried_exec {
+        refuse_fork();
+    }
+}
+
+extern "C" fn on_fault(signal: c_int, info: &libc::siginfo_t, context: &mut libc::ucontext_t) {
+    if info.si_code == libc::SI_KERNEL && crate::atomics::serve(context) {
+        return;
+    }
+    // SAFETY: the kernel passes an address with every fault.
+    let address = unsafe { info.si_addr() }.addr();
+    if !CHILD.get().is_some_and(|child| child.is_shared(address) && child.fetch(address)) {
+        change_action(signal, |action| action.handler = libc::SIG_DFL);
+    }
+}
+
+impl Child {
+    fn is_shared(&self, address: usize) -> bool {
+        self.shared.iter().any(|range| range.contains(&address))
+    }
+
+    fn tell(&self, request: Request) {
+        let mut message = [0; REQUEST_BYTES];
+        let message = postcard::to_slice(&request, &mut message).expect("there is room");
+        _ = retry_on_intr(|| send(&self.parent, message, SendFlags::NOSIGNAL));
+    }
+
+    fn fetch(&self, address: usize) -> bool {
+        let page = (address / PAGE_SIZE * PAGE_SIZE) as *mut PageBytes;
+        // SAFETY: the page is the child's own copy of a shared one, and has not been used.
+        unsafe {
+            mprotect(page.cast(), PAGE_SIZE, MprotectFlags::READ | MprotectFlags::WRITE).is_ok() && {
+                self.tell(Request::Page(page.addr()));
+                retry_on_intr(|| rustix::io::read(&self.parent, &mut *page)) == Ok(PAGE_SIZE)
+            }
+        }
+    }
+
+    fn touch(&self, start: usize, length: usize) {
+        let pages = (start / PAGE_SIZE * PAGE_SIZE..start.saturating_add(length)).step_by(PAGE_SIZE);
+        // SAFETY: shared memory can always be read.
+        let load = |page| _ = unsafe { (page as *const u8).read_volatile() };
+        pages.take_while(|&page| self.is_shared(page)).for_each(load);
+    }
+
+    /// No page is ever taken from a child, so touching what a call points to is enough.
+    unsafe fn touch_arguments(&self, call: SystemCall) {
+        // SAFETY: the program owes the kernel good pointers.
+        unsafe {
+            for (argument, value) in call.signature().into_iter().zip(call.arguments) {
+                match argument {
+                    Argument::Number | Argument::Descriptor => {}
+                    Argument::Pointer(Use::Reads(length) | Use::Fills(length) | Use::Updates(length)) => {
+                        self.touch(value, length)
+                    }
+                    Argument::Pointer(Use::Gathers(count) | Use::Scatters(count)) if value != 0 => {
+                        vectors(value, count)
+                            .for_each(|piece| self.touch(piece.iov_base.addr(), piece.iov_len))
+                    }
+                    _ => self.touch(value, libc::PATH_MAX as usize),
+                }
+            }
+        }
+    }
+
+    /// `close_range`, which must spare the socket to the parent.
+    unsafe fn close_around(&self, call: SystemCall) -> Emulated {
+        let ([first, last, flags, ..], spared) = (call.arguments, self.parent.as_raw_fd() as u32);
+        let (first, last) = (first as u32, last as u32);
+        for (first, last) in [(first, last.min(spared - 1)), (first.max(spared + 1), last)] {
+            let part = SystemCall { arguments: [first as usize, last as usize, flags, 0, 0, 0], ..call };
+            // SAFETY: the program has asked for these to be closed.
+            if let Some(Err(error)) = (first <= last).then(|| unsafe { part.make() }) {
+                return Some(Err(error));
+            }
+        }
+        Some(Ok(0))
+    }
+}
+
+/// Sees each system call of a child. One that waits, or has children itself, has work of its own.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn watch(call: SystemCall) -> Emulated {
+    use libc::*;
+    let (child, first) = (CHILD.get()?, call.arguments[0] as c_int);
+    // SAFETY: the caller's promise.
+    unsafe {
+        #[allow(non_upper_case_globals)]
+        match call.number {
+            SYS_close if first == child.parent.as_raw_fd() => return Some(Ok(0)),
+            SYS_rt_sigaction if first == SIGSEGV => return Some(Ok(0)),
+            SYS_close_range => return child.close_around(call),
+            SYS_dup2 | SYS_dup3 if !descriptors::is_open(first) => child.tell(Request::Descriptor(first)),
+            SYS_execve | SYS_execveat => {
+                let lists = if call.number == SYS_execve { 1..3 } else { 2..4 };
+                call.arguments[lists].iter().for_each(|&list| fetch_strings(list as _));
+                child.tell(Request::Exec);
+            }
+            SYS_read | SYS_clock_nanosleep | SYS_nanosleep | SYS_pause | SYS_rt_sigsuspend | SYS_wait4
+            | SYS_poll | SYS_pselect6 | SYS_accept | SYS_recvfrom | SYS_futex | SYS_sched_yield
+            | SYS_clone | SYS_clone3 | SYS_fork | SYS_vfork => {
+                child.tell(Request::Refused);
+                runtime::at_once(EXIT_FAILURE)
+            }
+            _ => {}
+        }
+        child.touch_arguments(call);
+    }
+    None
+}
+
+/// Stops the job for a `fork` that is not followed by `exec`.
+pub fn refuse_fork() -> ! {
+    stop(format_args!(
+        "called fork without exec, or its child waited for something first. A child process cannot share the \
+         program's memory; use a thread, or posix_spawn"
+    ))
+}
+
+/// Makes a list of strings present, for the kernel or a child that will read it.
+unsafe fn fetch_strings(list: *const *const c_char) {
+    // SAFETY: the caller's promise, as for `strings`.
+    unsafe { strings(list) }.for_each(|text| _ = std::hint::black_box(text));
+}

@@ -1,0 +1,201 @@
+//! Other programs, run by `fork` and `exec`, `system`, `popen` or `posix_spawn`.
+//!
+//! A child is no worker. One made by `fork` is given the pages that it asks for by its parent ([`child`]).
+//! One made by `posix_spawn` runs in its parent's memory and cannot fault, so it is given private copies.
+
+use super::child;
+use crate::base::commons::{List, Place, Record};
+use crate::base::context::{ACTIVE, in_program, is_alone, me, program_or_libc};
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::files::descriptors;
+use crate::services::{mappings, output};
+use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
+use crate::trap::{forward, pointers};
+use libc::{c_char, c_int, pid_t, posix_spawn_file_actions_t, posix_spawnattr_t};
+use lockclock::interpose::fail;
+use lockclock::{next, runtime};
+use lockclock_protocol::WorkerId;
+use lockclock_sys::descriptor::out_of_the_way;
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use rustix::process::{WaitId, WaitIdOptions, waitid};
+use std::cell::Cell;
+use std::ffi::CStr;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::ptr::{from_ref, null};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+/// How often a worker whose thread has ended looks whether others have waited for all its children.
+pub const POLL: Duration = Duration::from_secs(1);
+/// Only its own thread can wait for a later child.
+const MAX_CHILDREN: usize = 1 << 24;
+
+// SAFETY: zeroes are an empty list.
+static PARENTS: Record<List<(pid_t, WorkerId), MAX_CHILDREN>> = unsafe { Record::at(Place::Children) };
+
+thread_local! {
+    /// During a `fork`: the child's socket to its parent, and the memory that is shared.
+    static FOR_CHILD: Cell<Option<(OwnedFd, Vec<Range<usize>>)>> = const { Cell::new(None) };
+}
+
+/// To be called before the program runs, so that a child is set up before the program's own handlers run in it.
+pub fn start() {
+    extern "C" fn become_child() {
+        if let Some((parent, shared)) = FOR_CHILD.take() {
+            ACTIVE.store(false, Relaxed);
+            child::begin(parent, shared);
+        }
+    }
+    // SAFETY: the handler lasts as long as the process.
+    unsafe { libc::pthread_atfork(None, None, Some(become_child)) };
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn fork() -> pid_t {
+    program_or_libc!(fork() -> pid_t);
+    mappings::transfers::before_spawn();
+    output::flush_streams();
+    output::before_spawn();
+    // On a private stack, so that the program's stays as it is for the child to fetch.
+    runtime::on_private_stack(|| runtime::privately(fork_and_serve))
+        .inspect(|&child| list(child))
+        .unwrap_or_else(fail)
+}
+
+fn fork_and_serve() -> Result<pid_t, c_int> {
+    let (to_child, to_parent) =
+        socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
+            .map_err(|_| libc::EAGAIN)?;
+    FOR_CHILD.set(Some((out_of_the_way(to_parent), runtime::shared_ranges().collect())));
+    // SAFETY: the child has only this thread, as it would have had anyway.
+    let child = unsafe { next!(fn fork() -> pid_t)() };
+    let error = std::io::Error::last_os_error();
+    drop(FOR_CHILD.take());
+    if child > 0 {
+        child::serve(&to_child);
+    }
+    if child < 0 { Err(error.raw_os_error().unwrap_or(libc::EAGAIN)) } else { Ok(child) }
+}
+
+/// A real `vfork` returns twice on one stack, so it is reached by a jump.
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C" fn vfork() -> pid_t {
+    extern "C" fn choose() -> unsafe extern "C" fn() -> pid_t {
+        if in_program() { fork } else { next!(fn vfork() -> pid_t) }
+    }
+    std::arch::naked_asm!("push rax", "call {choose}", "pop rcx", "jmp rax", choose = sym choose)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn system(command: *const c_char) -> c_int {
+    let real = next!(fn system(*const c_char) -> c_int);
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe {
+        let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
+        running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr)))
+    }
+}
+
+type Actions = *const posix_spawn_file_actions_t;
+type Attributes = *const posix_spawnattr_t;
+
+macro_rules! spawns {
+    ($($name:ident),*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(
+            child: *mut pid_t,
+            path: *const c_char,
+            actions: Actions,
+            attributes: Attributes,
+            arguments: Texts,
+            environment: Texts,
+        ) -> c_int {
+            let real = next!(fn $name(*mut pid_t, *const c_char, Actions, Attributes, Texts, Texts) -> c_int);
+            if in_program() {
+                mappings::transfers::before_spawn();
+            }
+            // SAFETY: our caller has promised what libc's function asks.
+            unsafe {
+                let (path, actions, attributes) =
+                    (CStr::from_ptr(path).to_owned(), actions.as_ref().copied(), attributes.as_ref().copied());
+                let [arguments, environment] = [arguments, environment].map(|list| PrivateTexts::of(list));
+                let (status, started) = runtime::on_private_stack(move || {
+                    let mut started = 0;
+                    let actions = actions.as_ref().map_or(null(), from_ref);
+                    let attributes = attributes.as_ref().map_or(null(), from_ref);
+                    let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
+                    (real(&mut started, path.as_ptr(), actions, attributes, arguments, environment), started)
+                });
+                if status == 0 {
+                    child.as_mut().into_iter().for_each(|child| *child = started);
+                    list(started);
+                }
+                status
+            }
+        }
+    )*};
+}
+
+spawns!(posix_spawn, posix_spawnp);
+
+/// The trap does not see the child that will use the descriptor.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn posix_spawn_file_actions_adddup2(actions: Actions, from: c_int, to: c_int) -> c_int {
+    if in_program() {
+        // The child's standard streams are this thread's own.
+        (from > libc::STDERR_FILENO).then(|| descriptors::refuse_others(from, "gave a child"));
+    }
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { next!(fn posix_spawn_file_actions_adddup2(Actions, c_int, c_int) -> c_int)(actions, from, to) }
+}
+
+/// Whether this process has a child that nobody has waited for.
+pub fn are_left() -> bool {
+    waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
+}
+
+/// Does a `kill` of another thread's child, in that thread's process.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn signal(call: SystemCall) -> Emulated {
+    let child = call.arguments[0] as pid_t;
+    if is_alone() || runtime::in_handler() {
+        return None;
+    }
+    let (_, parent) =
+        PARENTS.seems_to_have(|&(started, _)| started == child).filter(|&(_, parent)| parent != me())?;
+    // SAFETY: the caller's promise.
+    unsafe { forward::make_in(parent, call, call.signature()) }.or(Some(Err(Errno::SRCH)))
+}
+
+/// Does a `wait4` or `waitid`. If this process has no such child, the other threads' are tried in turn.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn wait(call: SystemCall) -> Emulated {
+    if is_alone() || runtime::in_handler() {
+        return None;
+    }
+    // SAFETY: the caller's promise.
+    unsafe {
+        let (signature, mut tried) = (call.signature(), vec![me()]);
+        let mut result = pointers::make(call, signature);
+        while result == Err(Errno::CHILD)
+            && let Some((_, parent)) = PARENTS.seems_to_have(|(_, parent)| !tried.contains(parent))
+        {
+            tried.push(parent);
+            result = forward::make_in(parent, call, signature).unwrap_or(result);
+        }
+        Some(result)
+    }
+}
+
+fn list(child: pid_t) {
+    if child > 0 && in_program() {
+        PARENTS.with(|parents| parents.push((child, me())));
+    }
+}

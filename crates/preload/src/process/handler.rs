@@ -1,0 +1,238 @@
+//! Sees every system call of the program's thread, whoever makes it, before the kernel does.
+//!
+//! Nearly all of a threads program's memory is shared, even the frames of libc's own functions, and the
+//! kernel cannot take our faults. No list of stand-ins could cover that. So Linux's *syscall user dispatch*
+//! turns each system call made outside this library into a `SIGSYS`. The handler itself makes a call that uses
+//! shared memory, or whose result it must see. For any other it sends the thread to a stub within this library,
+//! which makes the call and jumps back. The stub keeps no state, so this holds for calls that return twice, or never.
+
+use super::checkpoint::rank;
+use super::{child, children, masks, stubs};
+use crate::atomics::{self, spinning};
+use crate::base::actions::{change_action, keep_signal, restorer};
+use crate::base::context::{is_child, is_rank, me};
+use crate::base::signal_set::Signals;
+use crate::base::signature::Signature;
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::base::{image, stop};
+use crate::files::descriptors;
+use crate::files::opens::Opens;
+use crate::libraries::loader;
+use crate::restart::{files, is_active};
+use crate::serial;
+use crate::services::output::{self, write_output};
+use crate::services::{mappings, settings, streams};
+use crate::trap::{attachments, channels, forward, pointers, signals};
+use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
+use lockclock::runtime;
+use std::cell::Cell;
+use std::io;
+use std::sync::OnceLock;
+
+const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
+const PR_SYS_DISPATCH_ON: usize = 1;
+const SYS_USER_DISPATCH: c_int = 2;
+
+/// Traps the calling thread's system calls from now on.
+pub fn start() -> io::Result<()> {
+    static OWN_CODE: OnceLock<std::ops::Range<usize>> = OnceLock::new();
+    let own_code = OWN_CODE.get_or_init(|| image::code_around((restorer as *const ()).addr()));
+    keep_signal(libc::SIGSYS, handle, libc::SA_NODEFER);
+    // Returning from a fault is a system call too, and need not be seen.
+    change_action(libc::SIGBUS, |_| ());
+    change_action(libc::SIGSEGV, |_| ());
+    Signals::blocked().without(libc::SIGSYS).block();
+    let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len(), 0, 0];
+    // SAFETY: the handler is in place.
+    Ok(unsafe { SystemCall { number: libc::SYS_prctl, arguments }.make() }.map(drop)?)
+}
+
+/// Lets the calling thread's system calls through again.
+pub fn stop_watching() {
+    // SAFETY: it takes no pointer.
+    _ = unsafe {
+        SystemCall { number: libc::SYS_prctl, arguments: [PR_SET_SYSCALL_USER_DISPATCH, 0, 0, 0, 0, 0] }
+            .make()
+    };
+}
+
+extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
+    if info.si_code != SYS_USER_DISPATCH {
+        return;
+    }
+    let registers = context.uc_mcontext.gregs;
+    let arguments =
+        [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|name| registers[name as usize] as usize);
+    let (number, site) = (registers[REG_RAX as usize], registers[REG_RIP as usize]);
+    let call = SystemCall { number, arguments };
+    if number == libc::SYS_sched_yield && !is_watched() && atomics::is_worker() {
+        spinning::note_yield(context);
+    }
+    // SAFETY: the program owes the kernel good pointers.
+    let emulated = unsafe {
+        match is_watched() {
+            _ if is_rank() => masks::keep_open(call, context).or_else(|| rank::consider(call)),
+            true => files::concerns(call).then(|| call.make()),
+            false => masks::keep_open(call, context)
+                .or_else(|| loader::steer(call, site as usize))
+                .or_else(|| consider(call)),
+        }
+    };
+    let registers = &mut context.uc_mcontext.gregs;
+    match emulated {
+        Some(Ok(value)) => registers[REG_RAX as usize] = value as i64,
+        Some(Err(error)) => registers[REG_RAX as usize] = -i64::from(error.raw_os_error()),
+        None => registers[REG_RIP as usize] = stubs::find(site as u64) as i64,
+    }
+}
+
+unsafe fn consider(call: SystemCall) -> Emulated {
+    // SAFETY: the caller's pointers are good.
+    unsafe {
+        if is_child() {
+            return child::watch(call);
+        } else if !runtime::may_fault() {
+            return None;
+        }
+        settings::note_system_call(call.number);
+        let signature = call.signature();
+        if runtime::inside() {
+            return needs_making(call, signature).then(|| pointers::make(call, signature));
+        }
+        // Our own handlers return through libc too, once the program has asked to handle faults, as Rust's do.
+        if call.number != libc::SYS_rt_sigreturn {
+            atomics::kept::give_up_quietly();
+        }
+        refuse_impossible(call);
+        pointers::refuse_others(call, signature);
+        if !only_allocates(call) {
+            streams::send_held_back();
+        }
+        if serial::holds_others_up() && channels::may_wait(call) {
+            let make =
+                || make_for_program(call, signature).unwrap_or_else(|| pointers::make(call, signature));
+            return Some(serial::resting(make));
+        }
+        make_for_program(call, signature)
+    }
+}
+
+unsafe fn make_for_program(call: SystemCall, signature: Signature) -> Emulated {
+    // SAFETY: the caller's pointers are good.
+    unsafe {
+        emulate(call)
+            .or_else(|| forward::if_foreign(call, signature))
+            .or_else(|| descriptors::guard(call))
+            .or_else(|| attachments::attach(call))
+            .or_else(|| make_here(call, signature))
+    }
+}
+
+/// Whether a stub will not do, whoever makes the call.
+fn needs_making(call: SystemCall, signature: Signature) -> bool {
+    files::concerns(call) || pointers::may_be_shared(call, signature)
+}
+
+/// libc makes these in the middle of a `fprintf`, which must not be cut in two.
+fn only_allocates(call: SystemCall) -> bool {
+    [libc::SYS_brk, libc::SYS_mmap, libc::SYS_munmap, libc::SYS_mprotect].contains(&call.number)
+}
+
+/// Makes the program's call, unless a stub will do.
+unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
+    // SAFETY: the caller's pointers are good.
+    unsafe {
+        let (opens, mapped) = (Opens::of(call), mappings::transfers::before(call));
+        let hears = channels::before(call);
+        (opens.is_some() || mapped.is_some() || hears || needs_making(call, signature)).then(|| {
+            let result = pointers::make(call, signature);
+            hears.then(channels::refresh);
+            let result = result?;
+            mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
+            opens.map_or(Ok(result), |opens| opens.renumber(me(), result))
+        })
+    }
+}
+
+unsafe fn refuse_impossible(call: SystemCall) {
+    let [first, ..] = call.arguments;
+    let clone_flags = match call.number {
+        libc::SYS_fork => 0,
+        libc::SYS_clone => first,
+        // SAFETY: the flags are the first word of its arguments.
+        libc::SYS_clone3 => unsafe { *(first as *const usize) },
+        libc::SYS_execve | libc::SYS_execveat => stop(format_args!(
+            "called exec without fork, which would take it out of the job; give `lockclock run` the threads \
+             program itself, not one that starts it"
+        )),
+        _ => return,
+    } as c_int;
+    if clone_flags & libc::CLONE_THREAD != 0 {
+        stop(format_args!(
+            "started a thread without pthread_create, as aio and SIGEV_THREAD timers do; use pthread_create"
+        ));
+    } else if clone_flags & libc::CLONE_VM == 0 {
+        child::refuse_fork();
+    }
+    output::before_spawn();
+}
+
+unsafe fn emulate(call: SystemCall) -> Emulated {
+    let [first, second, third, ..] = call.arguments;
+    match call.number {
+        // SAFETY: the caller's pointers are good.
+        libc::SYS_write | libc::SYS_writev => unsafe { write_output(call) },
+        // SAFETY: as above.
+        libc::SYS_futex => unsafe { atomics::futex::emulate(call) },
+        libc::SYS_read if first == 0 => {
+            // The unfinished line may be a prompt.
+            output::flush_own();
+            streams::read_input(second)
+        }
+        libc::SYS_lseek => {
+            streams::before_seek(first as c_int, second as i64, third as c_int);
+            None
+        }
+        // SAFETY: as above.
+        libc::SYS_kill | libc::SYS_rt_sigqueueinfo => unsafe {
+            signals::send_to_program(call).or_else(|| children::signal(call))
+        },
+        // SAFETY: as above.
+        libc::SYS_rt_sigtimedwait => unsafe { signals::wait_in_main(call) },
+        // SAFETY: as above.
+        libc::SYS_wait4 | libc::SYS_waitid => unsafe { children::wait(call) },
+        libc::SYS_nanosleep | libc::SYS_clock_nanosleep | libc::SYS_sched_yield => {
+            spinning::rest();
+            None
+        }
+        libc::SYS_mprotect | libc::SYS_madvise | libc::SYS_mlock | libc::SYS_munlock | libc::SYS_msync
+            if runtime::is_shared(first) =>
+        {
+            // SAFETY: the program has mapped that range.
+            unsafe { mappings::advise(call.number, first..first + second, third as c_int) };
+            Some(Ok(0))
+        }
+        _ => None,
+    }
+}
+
+thread_local! {
+    static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Traps the calls of a thread that is not the program's, if the job restarts.
+pub fn watch_thread() {
+    IS_WATCHED.set(is_active());
+    watch_again();
+}
+
+pub fn watch_again() {
+    if IS_WATCHED.get() {
+        start().expect("the program's thread could be watched");
+    }
+}
+
+/// Whether the calling thread's calls are trapped only for [`make`].
+pub fn is_watched() -> bool {
+    IS_WATCHED.get()
+}

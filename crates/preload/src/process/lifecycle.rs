@@ -1,0 +1,158 @@
+//! A thread's life: its run in a worker of its own, and its end.
+
+use super::{checkpoint, children, deputy, handler};
+use crate::base::context::{IS_PROGRAMS, MAIN, me};
+use crate::base::program::Routine;
+use crate::base::signal_set::Signals;
+use crate::base::{plots, stack, stop};
+use crate::files::descriptors;
+use crate::locks::stalled;
+use crate::services::{mappings, output, random, settings, streams};
+use crate::synchronisation::synchronise;
+use crate::threads::creation::Launch;
+use crate::threads::{handles, join};
+use crate::trap::signals;
+use crate::{atomics, heap, restart};
+use libc::{c_int, c_void, pthread_attr_t, pthread_t};
+use lockclock::{next, runtime};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Call, Refusal};
+use lockclock_sys::process::JOB_ENDED;
+use lockclock_sys::warden::PAUSE_SIGNAL;
+use std::arch::naked_asm;
+use std::mem::MaybeUninit;
+use std::ptr::null_mut;
+
+/// Runs the program's thread to its end. It is a real thread, so libc itself unwinds it for `pthread_exit`,
+/// and destroys its thread-local data.
+pub fn run(launch: Launch) -> ! {
+    let stack = stack::make(launch.whole_stack_bytes());
+    let blocked = Signals(!0).without(JOB_ENDED);
+    if restart::is_active() { blocked.without(PAUSE_SIGNAL) } else { blocked }.block();
+    let create =
+        next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Routine, *const Launch) -> c_int);
+    let (mut attributes, mut thread, mut value) = (MaybeUninit::uninit(), 0, null_mut());
+    // SAFETY: the stack is the thread's alone, and `launch` outlives it.
+    unsafe {
+        libc::pthread_attr_init(attributes.as_mut_ptr());
+        libc::pthread_attr_setstack(attributes.as_mut_ptr(), stack.start as _, stack.len());
+        if let error @ 1.. = create(&mut thread, attributes.as_ptr(), enter, &launch) {
+            stop(format_args!("cannot start: {}", std::io::Error::from_raw_os_error(error)));
+        }
+        next!(fn pthread_join(pthread_t, *mut *mut c_void) -> c_int)(thread, &mut value);
+    }
+    crate::openmp::dismiss_all();
+    if me() == MAIN { outlive_threads(value as u64) } else { leave(value as u64) }
+}
+
+/// What [`enter`] is to do.
+#[repr(C)]
+struct Entry {
+    routine: usize,
+    argument: usize,
+    stack_top: usize,
+}
+
+/// Calls the routine from a page boundary on the stack. No frame of Rust's lies in the way of an unwinding.
+#[unsafe(naked)]
+unsafe extern "C" fn enter(launch: *mut c_void) -> *mut c_void {
+    naked_asm!(
+        ".cfi_startproc",
+        "push rbp",
+        ".cfi_def_cfa_offset 16",
+        ".cfi_offset rbp, -16",
+        "mov rbp, rsp",
+        ".cfi_def_cfa_register rbp",
+        "sub rsp, 32",
+        "mov rsi, rsp",
+        "call {prepare}",
+        "mov rax, [rsp]",
+        "mov rdi, [rsp + 8]",
+        "mov rsp, [rsp + 16]",
+        "call rax",
+        "leave",
+        ".cfi_def_cfa rsp, 8",
+        "ret",
+        ".cfi_endproc",
+        prepare = sym prepare,
+    )
+}
+
+extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
+    signals::start();
+    deputy::start();
+    streams::start();
+    adopt_thread();
+    atomics::adopt(&launch.atomics);
+    atomics::runs::adopt(launch.atomics_have_one_lock);
+    handles::set_own(launch.handle);
+    if let Some(surroundings) = &launch.surroundings {
+        surroundings.restore();
+    }
+    launch.blocked.block();
+    checkpoint::start();
+    entry.write(Entry {
+        routine: launch.routine,
+        argument: launch.argument,
+        stack_top: stack::begin_frames(),
+    });
+}
+
+/// Makes the calling thread the program's.
+fn adopt_thread() {
+    IS_PROGRAMS.set(true);
+    if let Err(error) = runtime::adopt_thread().and_then(|()| handler::start()) {
+        stop(format_args!(
+            "cannot watch its system calls ({error}); threads programs need Linux 5.11 or later, but ranks do not"
+        ));
+    }
+}
+
+/// Makes the calling thread the runtime's again.
+pub fn disown_thread() {
+    IS_PROGRAMS.set(false);
+    handler::stop_watching();
+    handler::watch_thread();
+}
+
+/// The process stays for as long as other threads may use its files, or wait for its children.
+fn leave(value: u64) -> ! {
+    // What is left in the streams is written as the program would write it, since some of it must go to `main`.
+    adopt_thread();
+    settings::post_changes();
+    random::give_back();
+    mappings::transfers::refuse_handlers_writes();
+    streams::discard_all();
+    output::flush_streams();
+    output::flush_own();
+    streams::flush_own();
+    disown_thread();
+    stalled::note_held();
+    mappings::before_leaving();
+    let (has_files, has_children) = (descriptors::give_back(), children::are_left());
+    if has_files {
+        plots::keep();
+    } else {
+        output::flush_all();
+    }
+    heap::give_back();
+    checkpoint::leave();
+    runtime::leave(value);
+    descriptors::await_all_closed();
+    // A deputy that has just waited for the last child has yet to say how it ended.
+    while has_children && children::are_left() || deputy::is_any_busy() {
+        runtime::Deadline::after(children::POLL).sleep();
+    }
+    runtime::at_once(0)
+}
+
+/// After `main`'s `pthread_exit`, the program exits once its last thread has ended.
+fn outlive_threads(value: u64) -> ! {
+    adopt_thread();
+    synchronise(Call::Publish).expect("a publication is never refused");
+    join::announce_mains_end(value);
+    // Threads are numbered as they are created, so when all before a number have ended, none can take it.
+    (1..).find(|&thread| join::await_worker(WorkerId(thread)) == Err(Refusal::NoSuchWorker));
+    // SAFETY: it takes no pointer.
+    unsafe { libc::exit(0) }
+}

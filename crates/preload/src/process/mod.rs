@@ -1,0 +1,13 @@
+//! A worker's process from its start to its end: the ways in from the kernel and the loader, its threads and children, and
+//! its checkpoints. These call on the rest of threads mode, which never calls them.
+
+pub mod checkpoint;
+pub mod child;
+pub mod children;
+pub mod deputy;
+pub mod exit;
+pub mod handler;
+pub mod lifecycle;
+pub mod masks;
+pub mod start;
+pub mod stubs;

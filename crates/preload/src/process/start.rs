@@ -1,0 +1,130 @@
+//! How a process becomes `main`, or a thread.
+
+use super::checkpoint::{self, rank};
+use super::{children, exit, lifecycle};
+use crate::base::context::{ACTIVE, MAIN, THREADED, me};
+use crate::base::image::{self, Constructor, Identity, Object};
+use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
+use crate::base::{cores, layout, plots, stack, stop};
+use crate::services::{output, streams};
+use crate::threads::creation::Launch;
+use crate::{atomics, heap, libraries};
+use libc::{c_char, c_int, c_void};
+use lockclock::{next, runtime};
+use lockclock_sys::process::THREADS_VARIABLE;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{env, ptr};
+
+/// Every program starts here, once its libraries' constructors have run, and before its own.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn __libc_start_main(
+    mut main: Main,
+    count: c_int,
+    arguments: Strings,
+    mut construct: Option<Constructor>,
+    destruct: *mut c_void,
+    unload: *mut c_void,
+    stack_end: *mut c_void,
+) -> c_int {
+    unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
+    let has_threads = env::var_os(THREADS_VARIABLE).is_some();
+    if has_threads || env::var_os(lockclock_sys::warden::VARIABLE).is_some() {
+        Program::record(main, (count, arguments.addr()), libraries::startup::constructors(), construct);
+        main = if has_threads { become_worker } else { rank::main };
+        construct = Some(nothing);
+    }
+    let real = next!(fn __libc_start_main(
+        Main, c_int, Strings, Option<Constructor>, *mut c_void, *mut c_void, *mut c_void
+    ) -> c_int);
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { real(main, count, arguments, construct, destruct, unload, stack_end) }
+}
+
+unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> c_int {
+    // The usual report reads the environment, which is about to be shared, and could fault.
+    std::panic::set_hook(Box::new(|report| runtime::warn(format_args!("{report}"))));
+    image::bypass_stubs();
+    checkpoint::greet();
+    let welcome = runtime::welcome();
+    let launch = if me() == MAIN {
+        Launch::of_main(run_main, arguments.cast())
+    } else {
+        THREADED.store(true, Relaxed);
+        postcard::from_bytes(&welcome.start).expect("the same library wrote it")
+    };
+    check_files(&launch.files);
+    hide_from_children();
+    cores::undo_binding();
+    size_pythons_teams();
+    output::start();
+    streams::note_jobs_files();
+    exit::start();
+    children::start();
+    runtime::on_trap(atomics::serve);
+    share_memory();
+    plots::choose(launch.whole_stack_bytes(), &launch.lenders);
+    heap::malloc::start();
+    stack::share_lenders(&launch.lenders);
+    ACTIVE.store(true, Relaxed);
+    lifecycle::run(launch)
+}
+
+fn check_files(expected: &[Identity]) {
+    let name = |file: &Identity| if file.name.is_empty() { "the program".into() } else { file.name.clone() };
+    let pairs = || expected.iter().zip(&program().files);
+    if let Some((theirs, _)) = pairs().find(|(theirs, ours)| theirs.build != ours.build) {
+        stop(format_args!(
+            "found that {} differs between its machine and main's; install the same build on every machine",
+            name(theirs)
+        ));
+    }
+    if let Some((theirs, _)) = pairs().find(|(theirs, ours)| theirs.base != ours.base) {
+        stop(format_args!(
+            "has {} at another address than main has; give every machine the same kernel and the same \
+             stack limit (ulimit -s)",
+            name(theirs)
+        ));
+    }
+}
+
+/// Python's packages do not ask OpenMP how many threads to use. Unless this variable says, they count one machine's.
+fn size_pythons_teams() {
+    const TEAM_VARIABLE: &str = "OMP_NUM_THREADS";
+    let is_python = || image::objects().iter().any(Object::is_python);
+    if me() == MAIN && env::var_os(TEAM_VARIABLE).is_none() && is_python() {
+        let processors = cores::cores() * u32::from(program().machines);
+        // SAFETY: the process has only this thread.
+        unsafe { env::set_var(TEAM_VARIABLE, processors.to_string()) };
+    }
+}
+
+fn share_memory() {
+    for area in [layout::COMMONS.start..layout::CLASSES.end, layout::VAST] {
+        // SAFETY: neither the loader nor the kernel puts anything there.
+        unsafe { runtime::share(area) };
+    }
+    // SAFETY: the program has not run yet.
+    unsafe { libraries::startup::share() };
+}
+
+/// The routine of the thread that is `main`. It has no value with a destructor, since it may be unwound.
+unsafe extern "C" fn run_main(arguments: *mut c_void) -> *mut c_void {
+    // SAFETY: both are lists of strings, and these are the functions that the program would start with.
+    unsafe {
+        let (count, arguments) = share_strings(arguments.cast());
+        environ = share_strings(environ).1;
+        for construct in &program().constructors {
+            construct(count, arguments, environ);
+        }
+        libc::exit((program().main)(count, arguments, environ))
+    }
+}
+
+/// Copies a list of strings to the shared heap, and counts them.
+unsafe fn share_strings(list: Strings) -> (c_int, Strings) {
+    // SAFETY: the caller's promise.
+    let texts = unsafe { strings(list.cast()) };
+    let copies = texts.map(|text| heap::copy_of(text.to_bytes_with_nul()).cast::<c_char>());
+    let copies: Vec<_> = copies.chain([ptr::null_mut()]).collect();
+    (copies.len() as c_int - 1, heap::copy_of(&copies))
+}

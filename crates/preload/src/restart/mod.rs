@@ -1,0 +1,63 @@
+//! The connection to the warden of a job that restarts, which must hear of each change to [`files`] before it is made.
+//! [`checkpoint`](crate::process::checkpoint) has the rest of a worker's part in `--on-failure restart`.
+
+pub mod files;
+pub mod inherited;
+pub mod owners;
+
+use lockclock::runtime::{self};
+use lockclock_sys::descriptor::out_of_the_way;
+use lockclock_sys::warden::{self, FromWorker, ToWorker, encode};
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use std::io;
+use std::os::fd::{BorrowedFd, IntoRawFd, RawFd};
+use std::sync::Mutex;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64};
+
+pub static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
+/// The name of the warden's socket, and the connection on which the program's thread speaks to it.
+pub static DOOR: Mutex<String> = Mutex::new(String::new());
+pub static CONTROL: AtomicI32 = AtomicI32::new(-1);
+/// How often a thread has been asked to pause.
+pub static REQUESTS: AtomicU64 = AtomicU64::new(0);
+
+/// Whether the job restarts.
+pub fn is_active() -> bool {
+    IS_ACTIVE.load(Relaxed)
+}
+
+/// The warden kills its workers before it goes, so only a process that is about to die can find it gone.
+fn or_wait<T>(result: io::Result<T>) -> T {
+    result.unwrap_or_else(|_| {
+        loop {
+            rustix::event::pause();
+        }
+    })
+}
+
+pub fn connect() -> RawFd {
+    let attempt = || {
+        let address = SocketAddrUnix::new_abstract_name(DOOR.lock().expect("never poisoned").as_bytes())?;
+        let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        Ok((out_of_the_way(socket), address))
+    };
+    let (socket, address) = attempt()
+        .unwrap_or_else(|error: io::Error| runtime::fatal(format_args!("cannot reach the warden: {error}")));
+    or_wait(rustix::io::retry_on_intr(|| net::connect(&socket, &address)).map_err(Into::into));
+    socket.into_raw_fd()
+}
+
+pub fn borrow(socket: RawFd) -> BorrowedFd<'static> {
+    // SAFETY: the callers' descriptors are open, or else the call on them only fails.
+    unsafe { BorrowedFd::borrow_raw(socket) }
+}
+
+/// Sends a message that has been encoded, and waits for the answer.
+pub fn ask(socket: RawFd, message: &[u8]) -> ToWorker {
+    or_wait(warden::send(borrow(socket), message).and_then(|()| warden::receive(borrow(socket))))
+}
+
+pub fn ask_control(message: &FromWorker) -> ToWorker {
+    ask(CONTROL.load(Relaxed), &encode(message))
+}

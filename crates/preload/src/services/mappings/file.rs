@@ -1,0 +1,265 @@
+//! Keeps a shared mapping and its file in agreement.
+//!
+//! Why it is safe. Only bytes that differ from the mapping's twin are written back, so what others have written to
+//! the file stays. The twin changes under the mapping's lock. A thread publishes before it takes that lock, whatever the twin
+//! shows, so no later holder has an older byte than the one it syncs. What it may not publish yet, it lists as
+//! [`unsaved`], and later holders leave that alone.
+//!
+//! A store that its thread has not synced may reach the file early, through a neighbour on its node, and go back to the
+//! last synced value, through a worker that lacks it. So every call that uses those bytes of the file syncs them first.
+
+use super::header::Header;
+use super::unsaved::{self, Foreign};
+use super::{PIECE_BYTES, bytes, copy_changed, read_in, status};
+use crate::base::context::{Solo, is_alone, me};
+use crate::base::{commons, stop};
+use crate::files::identity::Identity;
+use crate::restart;
+use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::Call;
+use lockclock_sys::descriptor::out_of_the_way;
+use rustix::fs::OFlags;
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use std::collections::BTreeMap;
+use std::ffi::{CStr, CString};
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+
+/// How many bytes are stored to a file for each look at the clock, in a job that restarts.
+const STORES_PER_LEASE_CHECK: usize = 256;
+
+/// A descriptor of the file of each writable mapping that this worker has made, by the mapping's address.
+/// It follows the file through `rename` and `unlink`.
+static KEPT: Solo<BTreeMap<usize, OwnedFd>> = Solo::new(BTreeMap::new());
+
+/// Which file a mapping shows, and the ways to find it.
+#[repr(C)]
+pub struct SharedFile {
+    offset: u64,
+    pub identity: Identity,
+    /// The worker that made the mapping.
+    opener: WorkerId,
+    /// Whether the file had a name, when the opener last looked.
+    is_linked: bool,
+    /// The name of the opener's descriptor, for workers on its machine.
+    link: [u8; 48],
+    path: [u8; PAGE_SIZE - 128],
+}
+
+/// Why a part of a mapping is written back.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Occasion {
+    /// The file is about to be read or written, or the part to be unmapped.
+    Reading,
+    /// The program wants it on the disk.
+    Syncing,
+    /// Nobody will use the mapping again, nor the file, unless it has a name.
+    Exiting,
+}
+
+fn text(bytes: &[u8]) -> CString {
+    CStr::from_bytes_until_nul(bytes).unwrap_or_default().to_owned()
+}
+
+/// Leaves an empty string if there is no room.
+fn set_text(place: &mut [u8], text: &[u8]) {
+    let text = if text.len() < place.len() { text } else { &[] };
+    place[..text.len()].copy_from_slice(text);
+    place[text.len()] = 0;
+}
+
+impl SharedFile {
+    fn note_names(&mut self, kept: BorrowedFd) -> Result<(), Errno> {
+        let link = format!("/proc/{}/fd/{}", std::process::id(), kept.as_raw_fd());
+        set_text(&mut self.link, link.as_bytes());
+        let path = runtime::on_private_stack(move || rustix::fs::readlink(link, Vec::new()));
+        set_text(&mut self.path, path.unwrap_or_default().as_bytes());
+        self.is_linked = status(kept)?.st_nlink > 0;
+        Ok(())
+    }
+
+    fn find(&self) -> Option<OwnedFd> {
+        let open = |name| crate::files::opened::find(name, self.identity, OFlags::RDWR | OFlags::CLOEXEC);
+        [text(&self.link), text(&self.path)].into_iter().find_map(open)
+    }
+}
+
+impl Header {
+    /// Makes a new mapping, into which the file has been read, a view of that file.
+    pub fn tie_to(&mut self, file: BorrowedFd, offset: u64) -> Result<(), Errno> {
+        (self.file.offset, self.file.identity, self.file.opener) = (offset, Identity::of(file)?, me());
+        let Some(twin) = self.twin_of(self.range()) else { return Ok(()) };
+        let within_file =
+            (status(file)?.st_size as u64).saturating_sub(offset).min(twin.len() as u64) as usize;
+        // SAFETY: both are the mapping's.
+        unsafe { copy_changed(&bytes(self.range())[..within_file], bytes(twin)) };
+        KEPT.with(|kept| {
+            let copy = out_of_the_way(fcntl_dupfd_cloexec(file, 0)?);
+            self.file.note_names(copy.as_fd())?;
+            kept.insert(self.range().start, copy);
+            Ok(())
+        })
+    }
+
+    /// Lets go of the file of a mapping that is about to be released.
+    pub fn untie(&self) {
+        KEPT.with(|kept| drop(kept.remove(&self.range().start)));
+    }
+
+    /// The part of the mapping that shows these bytes of its file.
+    pub fn showing(&self, offsets: &Range<u64>) -> Range<usize> {
+        let at =
+            |offset: u64| self.range().start.saturating_add(offset.saturating_sub(self.file.offset) as usize);
+        self.clamp(at(offsets.start)..at(offsets.end))
+    }
+
+    fn offset_of(&self, address: usize) -> u64 {
+        self.file.offset + (address - self.range().start) as u64
+    }
+
+    /// The pieces of `part`, each within one page, that hold stores which the file lacks.
+    fn changed(&self, part: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        let pages = (part.start / PAGE_SIZE * PAGE_SIZE..part.end).step_by(PAGE_SIZE);
+        let pieces = pages.map(move |page| page.max(part.start)..part.end.min(page + PAGE_SIZE));
+        pieces.filter(|piece| !piece.is_empty() && self.is_mapped(piece.start)).filter(|piece| {
+            // SAFETY: both are the mapping's.
+            self.twin_of(piece.clone()).is_some_and(|twin| unsafe { bytes(twin) != bytes(piece.clone()) })
+        })
+    }
+
+    /// Writes the stores made to `part` to the file.
+    pub fn write_back(&mut self, part: Range<usize>, occasion: Occasion) {
+        let part = self.clamp(part);
+        if part.is_empty() || self.twin_of(part.clone()).is_none() {
+            return;
+        }
+        let keeps_twin = matches!(occasion, Occasion::Reading | Occasion::Syncing);
+        if !is_alone() {
+            let call = if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections };
+            crate::synchronisation::synchronise(call).expect("a publication is never refused");
+        }
+        let written = self.locked(|header| {
+            let foreign = unsaved::foreign(&part);
+            let changed: Vec<_> = header.changed(part).collect();
+            let is_needed = !changed.is_empty() && (header.file.is_linked || occasion != Occasion::Exiting);
+            if !is_needed && occasion != Occasion::Syncing {
+                return Ok(());
+            }
+            unsaved::list(&changed);
+            let write = |file: BorrowedFd| {
+                runtime::pause::forbidden(|| {
+                    for piece in &changed {
+                        restart::files::before_write(
+                            file.as_raw_fd(),
+                            Some(header.offset_of(piece.start)),
+                            piece.len(),
+                        );
+                    }
+                    header.store(&changed, &foreign, file, keeps_twin)
+                })?;
+                if occasion == Occasion::Syncing { rustix::fs::fdatasync(file) } else { Ok(()) }
+            };
+            KEPT.with(|kept| match kept.get(&header.range().start).filter(|_| header.file.opener == me()) {
+                Some(file) => write(file.as_fd()),
+                None if is_needed => write(header.file.find().ok_or(Errno::NOENT)?.as_fd()),
+                None => header.file.find().map_or(Ok(()), |file| write(file.as_fd())),
+            })
+        });
+        if let Err(error) = written {
+            stop(format_args!(
+                "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \
+                 or deleted only the thread that mapped it can reach it; call msync before that",
+                text(&self.file.path)
+            ));
+        }
+    }
+
+    /// Changed bytes often alternate with unchanged ones, so they go through a real mapping, and not by `pwrite`.
+    fn store(
+        &self,
+        changed: &[Range<usize>],
+        foreign: &Foreign,
+        file: BorrowedFd,
+        keeps_twin: bool,
+    ) -> Result<(), Errno> {
+        let (start, length) = (self.range().start, self.range().len());
+        let end_of_file = self.showing(&(0..status(file)?.st_size as u64)).end;
+        let access = ProtFlags::READ | ProtFlags::WRITE;
+        // SAFETY: the kernel picks a free address, and only bytes within the file are stored to.
+        unsafe {
+            let real = mmap(std::ptr::null_mut(), length, access, MapFlags::SHARED, file, self.file.offset)?;
+            for piece in changed.iter().map(|piece| piece.start..piece.end.min(end_of_file).max(piece.start))
+            {
+                let mut now = bytes(piece.clone()).to_vec();
+                let twin = bytes(self.twin_of(piece.clone()).expect("it has changed"));
+                foreign.within(piece.clone()).for_each(|at| now[at] = twin[at]);
+                let target = real.cast::<u8>().add(piece.start - start);
+                let differing = now.iter().zip(&*twin).enumerate().filter(|(_, (now, before))| now != before);
+                for (count, (index, (&now, _))) in differing.enumerate() {
+                    if count.is_multiple_of(STORES_PER_LEASE_CHECK) {
+                        restart::files::hold_lease();
+                    }
+                    target.add(index).write_volatile(now);
+                }
+                if keeps_twin {
+                    twin.copy_from_slice(&now);
+                }
+            }
+            munmap(real, length)
+        }
+    }
+
+    /// Makes `part` show the bytes that have changed in the file. It stores no others, since threads may be using them.
+    /// The mapping must be locked.
+    pub fn catch_up(&mut self, part: Range<usize>, file: BorrowedFd) -> Result<(), Errno> {
+        for start in part.clone().step_by(PIECE_BYTES) {
+            let piece = start..part.end.min(start + PIECE_BYTES);
+            let mut now = vec![0; piece.len()];
+            read_in(file, self.offset_of(start), &mut now)?;
+            // SAFETY: both are the mapping's.
+            let (twin, contents) =
+                unsafe { (self.twin_of(piece.clone()).map(|twin| bytes(twin)), bytes(piece)) };
+            match twin {
+                Some(twin) if now != twin => {
+                    (0..now.len()).filter(|&at| now[at] != twin[at]).for_each(|at| contents[at] = now[at]);
+                    copy_changed(&now, twin);
+                }
+                Some(_) => {}
+                None => copy_changed(&now, contents),
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes `part` show what a system call has just written to the file.
+    pub fn read_again(&mut self, part: Range<usize>, file: BorrowedFd) -> Result<(), Errno> {
+        if part.is_empty() {
+            return Ok(());
+        }
+        self.locked(|header| {
+            // SAFETY: both are the mapping's.
+            unsafe {
+                let read = read_in(file, header.offset_of(part.start), bytes(part.clone()))?;
+                super::clear(bytes(part.start + read..part.end));
+                header
+                    .twin_of(part.clone())
+                    .into_iter()
+                    .for_each(|twin| copy_changed(bytes(part.clone()), bytes(twin)));
+            }
+            Ok(())
+        })
+    }
+}
+
+/// A thread that ends takes its descriptors with it. So it writes back what it can, and leaves the files' latest names.
+pub fn before_leaving() {
+    for start in KEPT.with(|kept| kept.keys().copied().collect::<Vec<_>>()) {
+        let is_kept = |header: &&mut Header| header.twin_of(0..0).is_some() && header.file.opener == me();
+        let Some(header) = Header::around(start).filter(is_kept) else { continue };
+        header.write_back(header.range(), Occasion::Reading);
+        header.locked(|header| _ = KEPT.with(|kept| header.file.note_names(kept[&start].as_fd())));
+    }
+}

@@ -1,0 +1,124 @@
+//! How a mapping lies in its block of the shared heap: a page that describes it, its contents, a count for each
+//! page of how many times it is mapped, and last a twin, if stores are to reach a file.
+
+use super::file::SharedFile;
+use crate::base::commons;
+use crate::heap;
+use lockclock_memory::PAGE_SIZE;
+use rustix::io::Errno;
+use std::ops::Range;
+
+/// Tells a mapping's first page from that of any other block.
+const MAGIC: u64 = u64::from_le_bytes(*b"mapping\0");
+/// Takes its place when the block is freed.
+const RELEASED: u64 = u64::from_le_bytes(*b"unmapped");
+
+/// What is mapped.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Kind {
+    PrivateZeroes,
+    SharedZeroes,
+    PrivateFile,
+    /// A file that is shared, through a descriptor that could or could not write it.
+    SharedFile {
+        is_writable: bool,
+    },
+}
+
+#[repr(C)]
+pub struct Header {
+    magic: u64,
+    /// In whole pages.
+    length: usize,
+    unmapped_pages: usize,
+    pub kind: Kind,
+    pub file: SharedFile,
+}
+
+const _: () = assert!(size_of::<Header>() <= PAGE_SIZE);
+
+/// How many times a page is mapped, less one, so that a new block needs no writing.
+type Count = i32;
+
+fn counts_bytes(length: usize) -> usize {
+    (length / PAGE_SIZE * size_of::<Count>()).next_multiple_of(PAGE_SIZE)
+}
+
+/// The start of the block that holds `address`, if its first word is `mark`.
+fn marked(address: usize, mark: u64) -> Option<usize> {
+    let block = heap::block_around(address).filter(|block| block.len() > PAGE_SIZE)?;
+    // SAFETY: the block is longer than a word.
+    (unsafe { *(block.start as *const u64) } == mark).then_some(block.start)
+}
+
+impl Header {
+    /// The mapping that holds `address`.
+    pub fn around(address: usize) -> Option<&'static mut Self> {
+        // SAFETY: only a header starts with that word.
+        marked(address, MAGIC).map(|start| unsafe { &mut *(start as *mut Self) })
+    }
+
+    /// Whether `address` was in a mapping that is wholly unmapped, and whose block may be dealt again.
+    pub fn was_around(address: usize) -> bool {
+        marked(address, RELEASED).is_some()
+    }
+
+    pub fn make(length: usize, kind: Kind) -> Result<&'static mut Self, Errno> {
+        let length = length.checked_next_multiple_of(PAGE_SIZE).ok_or(Errno::NOMEM)?;
+        let copies = if kind == (Kind::SharedFile { is_writable: true }) { 2 } else { 1 };
+        let bytes = length.saturating_mul(copies).saturating_add(PAGE_SIZE + counts_bytes(length));
+        let block = heap::allocate(bytes, PAGE_SIZE, true).ok_or(Errno::NOMEM)?;
+        // SAFETY: the block is ours, and zeroed.
+        let header = unsafe { &mut *(block as *mut Self) };
+        (header.magic, header.length, header.kind) = (MAGIC, length, kind);
+        Ok(header)
+    }
+
+    pub fn range(&self) -> Range<usize> {
+        let start = std::ptr::from_ref(self).addr() + PAGE_SIZE;
+        start..start + self.length
+    }
+
+    /// As much of `range` as lies in the mapping.
+    pub fn clamp(&self, range: Range<usize>) -> Range<usize> {
+        let Range { start, end } = self.range();
+        range.start.clamp(start, end)..range.end.clamp(start, end)
+    }
+
+    /// What a part of the mapping held when it last agreed with its file, if stores are to reach that.
+    pub fn twin_of(&self, part: Range<usize>) -> Option<Range<usize>> {
+        let distance = self.length + counts_bytes(self.length);
+        (self.kind == Kind::SharedFile { is_writable: true })
+            .then(|| part.start + distance..part.end + distance)
+    }
+
+    /// Runs `work` under the mapping's own lock, which guards the header, the counts and the twin.
+    pub fn locked<R>(&mut self, work: impl FnOnce(&mut Self) -> R) -> R {
+        commons::locked(std::ptr::from_mut(self).addr(), || work(std::hint::black_box(self)))
+    }
+
+    fn count_of(&self, address: usize) -> *mut Count {
+        (self.range().end as *mut Count).wrapping_add((address - self.range().start) / PAGE_SIZE)
+    }
+
+    pub fn is_mapped(&self, address: usize) -> bool {
+        // SAFETY: the counts are in the block.
+        unsafe { *self.count_of(address) >= 0 }
+    }
+
+    /// Changes the count of each page of a part. True if that leaves none of the whole mapped.
+    pub fn recount(&mut self, part: Range<usize>, change: impl Fn(Count) -> Count) -> bool {
+        for page in self.clamp(part).step_by(PAGE_SIZE) {
+            // SAFETY: the counts are in the block.
+            let count = unsafe { &mut *self.count_of(page) };
+            let before = std::mem::replace(count, change(*count).max(-1));
+            self.unmapped_pages = self.unmapped_pages + usize::from(*count < 0) - usize::from(before < 0);
+        }
+        self.unmapped_pages == self.length / PAGE_SIZE
+    }
+
+    pub fn release(&mut self) {
+        self.magic = RELEASED;
+        heap::free(std::ptr::from_mut(self).addr());
+    }
+}

@@ -1,0 +1,357 @@
+//! The program's own mappings. Each is a block of the shared heap.
+//!
+//! A file is read in when it is mapped. If the mapping is shared, what was stored to it is written back by `msync`,
+//! by `munmap`, before a system call uses that part of the file, and at exit, by whichever thread does those.
+//! To map a part that a writable mapping already shows gives that same memory, so the two cannot disagree.
+
+mod file;
+mod header;
+pub mod transfers;
+pub mod unsaved;
+mod writers;
+
+pub use file::before_leaving;
+
+use crate::base::context::{in_program, is_alone};
+use crate::base::{commons, layout, stop};
+use crate::files::descriptors;
+use crate::files::opened::{Opened, Reopened};
+use crate::heap;
+use file::Occasion;
+use header::{Header, Kind};
+use libc::{MAP_FAILED, c_int, c_void, off_t};
+use lockclock::interpose::fail;
+use lockclock::next;
+use lockclock::runtime::on_private_stack;
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::call::Call;
+use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat};
+use rustix::io::{Errno, pread};
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use transfers::MappedFile;
+
+/// How much of a file is moved at a time.
+const PIECE_BYTES: usize = 1 << 20;
+const DEV_ZERO: libc::dev_t = libc::makedev(1, 5);
+
+/// An open file, and an offset in it.
+type Source<'a> = (BorrowedFd<'a>, u64);
+
+/// # Safety
+/// The range must be memory that the caller may use.
+unsafe fn bytes<'a>(range: Range<usize>) -> &'a mut [u8] {
+    // SAFETY: the caller's promise.
+    unsafe { std::slice::from_raw_parts_mut(range.start as *mut u8, range.len()) }
+}
+
+pub fn status(file: BorrowedFd) -> Result<Stat, Errno> {
+    on_private_stack(move || fstat(file))
+}
+
+/// Leaves pages that are zero already unwritten.
+fn clear(bytes: &mut [u8]) {
+    bytes
+        .chunks_mut(PAGE_SIZE)
+        .filter(|page| page.iter().any(|&byte| byte != 0))
+        .for_each(|page| page.fill(0));
+}
+
+/// Leaves pages that are right already unwritten.
+fn copy_changed(from: &[u8], to: &mut [u8]) {
+    for (from, to) in from.chunks(PAGE_SIZE).zip(to.chunks_mut(PAGE_SIZE)) {
+        if *from != to[..from.len()] {
+            to[..from.len()].copy_from_slice(from);
+        }
+    }
+}
+
+/// Gives how many bytes the file had for `into`.
+fn read_in(file: BorrowedFd, offset: u64, into: &mut [u8]) -> Result<usize, Errno> {
+    let (mut piece, mut done) = (vec![0; PIECE_BYTES.min(into.len())], 0);
+    while let count @ 1.. =
+        pread(file, &mut piece[..PIECE_BYTES.min(into.len() - done)], offset + done as u64)?
+    {
+        into[done..done + count].copy_from_slice(&piece[..count]);
+        done += count;
+    }
+    Ok(done)
+}
+
+fn kind_of(source: Option<Source>, access: c_int, flags: c_int) -> Result<Kind, Errno> {
+    let is_shared = flags & libc::MAP_SHARED != 0;
+    let Some((file, offset)) = source else {
+        return Ok(if is_shared { Kind::SharedZeroes } else { Kind::PrivateZeroes });
+    };
+    let mode = fcntl_getfl(file)? & OFlags::RWMODE;
+    let is_writable = mode == OFlags::RDWR;
+    if !(offset as usize).is_multiple_of(PAGE_SIZE) {
+        Err(Errno::INVAL)
+    } else if mode == OFlags::WRONLY || is_shared && access & libc::PROT_WRITE != 0 && !is_writable {
+        Err(Errno::ACCESS)
+    } else {
+        // Whatever its protection is now, since `mprotect` can change that.
+        Ok(if is_shared { Kind::SharedFile { is_writable } } else { Kind::PrivateFile })
+    }
+}
+
+fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno> {
+    let shared = source.filter(|_| matches!(kind, Kind::SharedFile { .. }));
+    if shared.is_some() && !is_alone() && !commons::may_publish() {
+        stop(format_args!(
+            "mapped a file with MAP_SHARED while it held a lock. With --on-failure continue, other threads could not be \
+             told of that in time; map it outside the critical section"
+        ));
+    }
+    if let Some(start) = shared.and_then(|source| transfers::join_earlier(source, length, None)) {
+        publish_contents();
+        return Ok(start);
+    }
+    let header = Header::make(length, kind)?;
+    if let Some(source) = source {
+        fill(header, source).inspect_err(|_| release(header))?;
+    }
+    let start = header.range().start;
+    // Another thread may have mapped the same part meanwhile.
+    let earlier = shared.and_then(|source| transfers::join_earlier(source, length, Some(header)));
+    if earlier.is_some() {
+        release(header);
+        publish_contents();
+    }
+    Ok(earlier.unwrap_or(start))
+}
+
+/// The program did not write what a new mapping holds, so it cannot know that this needs passing on. Within a section
+/// that must stay whole it goes with the locks.
+fn publish_contents() {
+    if commons::may_publish() {
+        crate::synchronisation::synchronise(Call::Publish).expect("a publication is never refused");
+    }
+}
+
+fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
+    // SAFETY: the range is new.
+    read_in(file, offset, unsafe { bytes(header.range()) })?;
+    if header.kind == Kind::PrivateFile {
+        publish_contents();
+        return Ok(());
+    }
+    header.tie_to(file, offset)?;
+    // Other threads can find the block in the list.
+    heap::before(&Call::Publish);
+    publish_contents();
+    transfers::list(header)?;
+    if writers::strike_off_all() {
+        let within_file = header.showing(&(0..status(file)?.st_size as u64));
+        header.locked(|header| header.catch_up(within_file, file))?;
+    }
+    // Whoever is handed the mapping must find it listed, and up to date.
+    publish_contents();
+    Ok(())
+}
+
+/// Maps something private over a part of an earlier mapping, or of a block of the heap.
+fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int) -> Result<usize, Errno> {
+    let header = layout::is_heap(range.start).then(|| Header::around(range.start)).flatten();
+    let has_room = match &header {
+        Some(header) => header.clamp(range.clone()) == range && header.twin_of(range.clone()).is_none(),
+        None => layout::is_heap(range.start) && !Header::was_around(range.start),
+    };
+    if !has_room || kind == (Kind::SharedFile { is_writable: true }) {
+        stop(format_args!(
+            "asked for a mapping at {:#x}, which cannot be shared; let mmap choose the address",
+            range.start
+        ));
+    }
+    let may_replace = flags & libc::MAP_FIXED_NOREPLACE == 0;
+    let take = |header: &mut Header| {
+        let is_free = may_replace || range.clone().step_by(PAGE_SIZE).all(|page| !header.is_mapped(page));
+        is_free.then(|| header.recount(range.clone(), |_| 0)).is_some()
+    };
+    if !header.map_or(may_replace, |header| header.locked(take)) {
+        return Err(Errno::EXIST);
+    }
+    // SAFETY: the program has asked for the range to be replaced.
+    let contents = unsafe { bytes(range.clone()) };
+    clear(contents);
+    source.map(|(file, offset)| read_in(file, offset, contents)).transpose()?;
+    Ok(range.start)
+}
+
+/// The block is freed once all of its pages have been unmapped, at once or piece by piece.
+fn unmap(header: &mut Header, part: Range<usize>) {
+    header.write_back(part.clone(), Occasion::Reading);
+    let is_all = header.twin_of(0..0).is_none() && header.clamp(part.clone()) == header.range();
+    if is_all || header.locked(|header| header.recount(part, |count| count - 1)) {
+        release(header);
+    }
+}
+
+fn release(header: &mut Header) {
+    if let Kind::SharedFile { .. } = header.kind {
+        transfers::unlist(header);
+        unsaved::forget(header.range());
+        header.untie();
+    }
+    header.release();
+}
+
+fn mapped(result: Result<usize, Errno>) -> *mut c_void {
+    result.map_or_else(|error| fail(error.raw_os_error()) as isize as _, |start| start as _)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mmap(
+    place: *mut c_void,
+    length: usize,
+    access: c_int,
+    flags: c_int,
+    descriptor: c_int,
+    offset: off_t,
+) -> *mut c_void {
+    let real = next!(fn mmap(*mut c_void, usize, c_int, c_int, c_int, off_t) -> *mut c_void);
+    // SAFETY: our caller has promised what libc's function asks.
+    let privately = || unsafe { real(place, length, access, flags, descriptor, offset) };
+    if !in_program() || access & libc::PROT_EXEC != 0 || flags & libc::MAP_STACK != 0 {
+        return privately();
+    }
+    let reopened =
+        (flags & libc::MAP_ANONYMOUS == 0).then(|| Opened::of(descriptor)).flatten().map(Opened::reopen);
+    let (mut file, descriptor) = (None, reopened.as_ref().map_or(descriptor, Reopened::number));
+    if flags & libc::MAP_ANONYMOUS == 0 {
+        if reopened.is_none() {
+            descriptors::refuse_others(descriptor, "mapped something that is no regular file, through");
+        }
+        if descriptor < 0 {
+            return mapped(Err(Errno::BADF));
+        }
+        // SAFETY: a descriptor that is closed only makes the calls fail.
+        let opened = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        match status(opened) {
+            Ok(status) if FileType::from_raw_mode(status.st_mode).is_file() => {
+                file = Some((opened, offset as u64))
+            }
+            Ok(status) if status.st_rdev == DEV_ZERO => {}
+            _ => return privately(),
+        }
+    }
+    let is_fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
+    if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
+        return mapped(Err(Errno::INVAL));
+    }
+    if let Some(earlier) = file.and_then(|_| MappedFile::here(descriptor)) {
+        earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));
+    }
+    mapped(kind_of(file, access, flags).and_then(|kind| {
+        if is_fixed { replace(pages(place, length), kind, file, flags) } else { map(length, kind, file) }
+    }))
+}
+
+fn pages(start: *mut c_void, length: usize) -> Range<usize> {
+    start.addr()
+        ..start.addr().saturating_add(length).checked_next_multiple_of(PAGE_SIZE).unwrap_or(usize::MAX)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mmap64(
+    place: *mut c_void,
+    length: usize,
+    access: c_int,
+    flags: c_int,
+    descriptor: c_int,
+    offset: off_t,
+) -> *mut c_void {
+    // SAFETY: it asks the same of its caller.
+    unsafe { mmap(place, length, access, flags, descriptor, offset) }
+}
+
+fn is_ours(start: *mut c_void) -> bool {
+    layout::is_heap(start.addr()) && in_program()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn munmap(start: *mut c_void, length: usize) -> c_int {
+    if !is_ours(start) {
+        // SAFETY: our caller has promised what libc's function asks.
+        return unsafe { next!(fn munmap(*mut c_void, usize) -> c_int)(start, length) };
+    } else if length == 0 || !start.addr().is_multiple_of(PAGE_SIZE) {
+        return fail(libc::EINVAL);
+    }
+    Header::around(start.addr()).into_iter().for_each(|header| unmap(header, pages(start, length)));
+    0
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn mremap(
+    start: *mut c_void,
+    old: usize,
+    new: usize,
+    flags: c_int,
+    place: *mut c_void,
+) -> *mut c_void {
+    if !is_ours(start) {
+        let real = next!(fn mremap(*mut c_void, usize, usize, c_int, *mut c_void) -> *mut c_void);
+        // SAFETY: our caller has promised what libc's function asks.
+        return unsafe { real(start, old, new, flags, place) };
+    }
+    let kind = Header::around(start.addr()).map_or(Kind::PrivateZeroes, |header| header.kind);
+    let (before, after) = (pages(start, old), pages(start, new));
+    let is_file = !matches!(kind, Kind::PrivateZeroes | Kind::SharedZeroes);
+    if flags & !libc::MREMAP_MAYMOVE != 0 || is_file && after.end > before.end {
+        stop(format_args!(
+            "called mremap to extend a file's mapping or for a fixed place, which cannot be shared; map it anew"
+        ));
+    } else if new == 0 {
+        return mapped(Err(Errno::INVAL));
+    } else if after.end <= before.end {
+        let header = Header::around(start.addr()).filter(|_| after.end < before.end);
+        header.into_iter().for_each(|header| unmap(header, after.end..before.end));
+        return start;
+    } else if flags == 0 {
+        return mapped(Err(Errno::NOMEM));
+    }
+    let moved = mapped(map(new, kind, None));
+    if moved != MAP_FAILED {
+        // SAFETY: the old mapping is the caller's, and the new one is longer.
+        unsafe {
+            moved.copy_from_nonoverlapping(start, old);
+            munmap(start, old);
+        }
+    }
+    moved
+}
+
+/// The program's break is each worker's own.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sbrk(increment: isize) -> *mut c_void {
+    if in_program() && increment > 0 {
+        stop(format_args!("called sbrk, whose memory cannot be shared; use malloc or mmap"));
+    }
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { next!(fn sbrk(isize) -> *mut c_void)(increment) }
+}
+
+/// Does what a system call asks of shared pages. Their protection and their residence are the runtime's.
+///
+/// # Safety
+/// The program must have mapped the range.
+pub unsafe fn advise(number: i64, range: Range<usize>, advice: c_int) {
+    let mapping = || layout::is_heap(range.start).then(|| Header::around(range.start)).flatten();
+    match number {
+        libc::SYS_msync => {
+            let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
+            let pages = pages(range.start as _, range.len());
+            mapping().into_iter().for_each(|header| header.write_back(pages.clone(), occasion));
+        }
+        libc::SYS_madvise
+            if advice == libc::MADV_DONTNEED
+                && mapping().is_none_or(|header| header.kind == Kind::PrivateZeroes) =>
+        {
+            for part in heap::written(range.start..range.end.next_multiple_of(PAGE_SIZE)) {
+                // SAFETY: the caller's promise.
+                clear(unsafe { bytes(part) });
+            }
+        }
+        _ => {}
+    }
+}

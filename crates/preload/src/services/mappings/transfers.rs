@@ -1,0 +1,360 @@
+//! System calls on a file that is also mapped. One that reads it must find the stores made to the mapping, and the
+//! mapping must show what one has written.
+
+use super::file::Occasion;
+use super::header::Header;
+use super::{Source, status, writers};
+use crate::base::commons::{self, List, Place, Record};
+use crate::base::context::{Solo, is_alone};
+use crate::base::stop;
+use crate::base::system_call::SystemCall;
+use crate::files::descriptors;
+use crate::files::identity::Identity;
+use crate::files::opened::{Opened, Reopened};
+use crate::trap::pointers;
+use libc::c_int;
+use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
+use rustix::fs::{FileType, Mode, OFlags, Stat, tell};
+use rustix::io::Errno;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// More than Linux lets one process have.
+const MAX_MAPPINGS: usize = 1 << 16;
+const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+
+#[derive(Clone, Copy, PartialEq)]
+struct Mapped {
+    file: Identity,
+    start: usize,
+    is_writable: bool,
+    /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
+    is_joinable: bool,
+}
+
+// SAFETY: zeroes are an empty list.
+static MAPPED: Record<List<Mapped, MAX_MAPPINGS>> = unsafe { Record::at(Place::MappedFiles) };
+
+/// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
+static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new(BTreeSet::new());
+static HAS_HANDLERS_FILES: AtomicBool = AtomicBool::new(false);
+
+/// Adds a shared mapping of this file to the job's list.
+pub fn list(header: &Header) -> Result<(), Errno> {
+    let (start, is_writable) = (header.range().start, header.twin_of(0..0).is_some());
+    let mapped = Mapped { file: header.file.identity, start, is_writable, is_joinable: false };
+    MAPPED.with(|list| list.push(mapped)).map(drop).ok_or(Errno::NOMEM)
+}
+
+/// Runs `work` where no mapping can be listed meanwhile. Afterwards a glance shows all that had been.
+pub fn with_list_locked<R>(work: impl FnOnce() -> R) -> R {
+    MAPPED.with(|_| work())
+}
+
+pub fn unlist(header: &Header) {
+    MAPPED.with(|list| {
+        let mapped = list.items().iter().copied().find(|mapped| mapped.start == header.range().start);
+        mapped.inspect(|mapped| _ = list.remove(mapped));
+    });
+}
+
+/// Maps a part of a file once more, in an earlier mapping that has all of it, and gives its address there. If there is
+/// none, `own` becomes such a mapping.
+pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>) -> Option<usize> {
+    let (identity, length) = (Identity::of(file).ok()?, length.checked_next_multiple_of(PAGE_SIZE)?);
+    let (offsets, may_offer) =
+        (offset..offset.checked_add(length as u64)?, !commons::is_in_programs_section());
+    let join = |header: &mut Header| {
+        let part = header.showing(&offsets);
+        let is_whole =
+            part.len() == length && part.clone().step_by(PAGE_SIZE).all(|page| header.is_mapped(page));
+        (is_whole && header.catch_up(part.clone(), file).is_ok()).then(|| {
+            header.recount(part.clone(), |count| count + 1);
+            part.start
+        })
+    };
+    MAPPED.with(|list| {
+        let mut joinable = list.items().iter().filter(|mapped| mapped.file == identity && mapped.is_joinable);
+        let earlier = joinable.find_map(|mapped| Header::around(mapped.start)?.locked(join));
+        if let Some(own) = own.filter(|_| earlier.is_none()) {
+            let (start, is_writable) = (own.range().start, own.twin_of(0..0).is_some());
+            let mut others =
+                list.items().iter().filter(|mapped| mapped.file == identity && mapped.start != start);
+            if others.any(|other| is_rival(other, &offsets, is_writable)) {
+                warn_of_rivals();
+            }
+            let listed = list.items().iter_mut().filter(|mapped| mapped.start == start);
+            listed.for_each(|mapped| mapped.is_joinable = is_writable && may_offer);
+        }
+        earlier
+    })
+}
+
+/// Whether stores to one of two mappings would be missing from the other. A mapping that is still being made does not
+/// count, since it may yet join this one.
+fn is_rival(other: &Mapped, offsets: &Range<u64>, is_writable: bool) -> bool {
+    Header::around(other.start).is_some_and(|header| {
+        let is_at_odds = other.is_joinable || is_writable && header.twin_of(0..0).is_none();
+        is_at_odds && header.showing(offsets).step_by(PAGE_SIZE).any(|page| header.is_mapped(page))
+    })
+}
+
+fn warn_of_rivals() {
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    ONCE.call_once(|| {
+        runtime::warn(format_args!(
+            "two mappings of one file overlap, and neither will show what is stored to the other; first map all that \
+             is needed, for writing"
+        ))
+    });
+}
+
+/// Runs `work` on each listed mapping that is `wanted`. Holding the list's lock keeps it from being released meanwhile.
+fn for_each(wanted: impl Fn(&Mapped) -> bool, work: impl Fn(&mut Header)) {
+    MAPPED.with(|list| {
+        let starts = list.items().iter().filter(|mapped| wanted(mapped)).map(|mapped| mapped.start);
+        starts.filter_map(Header::around).for_each(&work);
+    });
+}
+
+/// Writes back all mappings, as the program exits.
+pub fn before_exit() {
+    if !MAPPED.seems_empty() {
+        for_each(|_| true, |header| header.write_back(header.range(), Occasion::Exiting));
+    }
+}
+
+/// Writes them back for another program that is about to be started, and may read their files.
+pub fn before_spawn() {
+    if !MAPPED.seems_empty() && !runtime::in_handler() {
+        for_each(|mapped| mapped.is_writable, |header| header.write_back(header.range(), Occasion::Reading));
+    }
+}
+
+/// Whether the program has a shared mapping of any file.
+pub fn are_any() -> bool {
+    !MAPPED.seems_empty()
+}
+
+/// An open file that has shared mappings.
+pub struct MappedFile {
+    file: BorrowedFd<'static>,
+    /// What `file` borrows, if the program's descriptor is another thread's.
+    reopened: Option<Reopened>,
+    identity: Identity,
+    size: u64,
+}
+
+/// `None` unless the descriptor is of a regular file, and open in this process.
+fn regular(descriptor: c_int) -> Option<(BorrowedFd<'static>, Stat)> {
+    // SAFETY: a descriptor that is closed only makes the calls fail.
+    let file = (descriptor >= 0).then(|| unsafe { BorrowedFd::borrow_raw(descriptor) })?;
+    Some((file, status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?))
+}
+
+fn seems_mapped(inode: u64) -> bool {
+    MAPPED.seems_to_have(|mapped| mapped.file.inode == inode).is_some()
+}
+
+/// The file of another thread's descriptor, if it has shared mappings.
+fn foreign(descriptor: c_int) -> Option<Opened> {
+    let may_be = !runtime::in_handler() && !MAPPED.seems_empty();
+    may_be.then(|| Opened::of(descriptor))?.filter(|opened| seems_mapped(opened.identity.inode))
+}
+
+/// Stops the job if a mapping and another thread's descriptor could disagree, once a deputy has used that for `what`.
+/// A deputy cannot look at the mapping.
+pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) {
+    let is_at_odds = |opened: Opened| {
+        let is_its = |mapped: &Mapped| mapped.file.inode == opened.identity.inode;
+        MAPPED.seems_to_have(|mapped| is_its(mapped) && (may_write || mapped.is_writable)).is_some()
+    };
+    if foreign(descriptor).is_some_and(is_at_odds) {
+        stop(format_args!(
+            "used {what} of a file that is also mapped. That works only in the thread that has it open"
+        ));
+    }
+}
+
+impl MappedFile {
+    /// Takes no lock. For a pipe or a socket, to which signal handlers write, it touches no shared memory either.
+    pub fn of(descriptor: c_int) -> Option<Self> {
+        let reopened =
+            if descriptors::is_own(descriptor) { None } else { Some(foreign(descriptor)?.reopen()) };
+        Self::here(reopened.as_ref().map_or(descriptor, Reopened::number))
+            .map(|file| Self { reopened, ..file })
+    }
+
+    /// The same for a descriptor that is open in this process.
+    pub fn here(descriptor: c_int) -> Option<Self> {
+        let (file, status) = regular(descriptor)?;
+        seems_mapped(status.st_ino).then_some(())?;
+        Some(Self { file, reopened: None, identity: Identity::of(file).ok()?, size: status.st_size as u64 })
+    }
+
+    /// Where the program's descriptor is in the file now.
+    fn offset(&self, descriptor: c_int) -> Option<u64> {
+        if self.reopened.is_some() { Some(Opened::of(descriptor)?.offset) } else { tell(self.file).ok() }
+    }
+
+    /// Has the file hold what was stored to its mappings at these offsets.
+    pub fn write_back(&self, offsets: Range<u64>) {
+        let is_its = |mapped: &Mapped| mapped.file == self.identity;
+        for_each(is_its, |header| header.write_back(header.showing(&offsets), Occasion::Reading));
+    }
+
+    fn read_again(&self, offsets: Range<u64>) {
+        self.refresh(offsets, Header::read_again);
+    }
+
+    fn refresh(
+        &self,
+        offsets: Range<u64>,
+        read: fn(&mut Header, Range<usize>, BorrowedFd) -> Result<(), Errno>,
+    ) {
+        let refresh = |header: &mut Header| {
+            let (part, link) = (header.showing(&offsets), format!("/proc/self/fd/{}", self.file.as_raw_fd()));
+            // The program's descriptor may be for writing only.
+            let outcome = read(header, part.clone(), self.file).or_else(|_| {
+                let open = move || rustix::fs::open(link, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty());
+                runtime::privately(|| read(header, part, runtime::on_private_stack(open)?.as_fd()))
+            });
+            if let Err(error) = outcome {
+                stop(format_args!("wrote to a file that is mapped, and cannot read it again ({error})"));
+            }
+        };
+        for_each(|mapped| mapped.file == self.identity, refresh);
+    }
+}
+
+/// The file that a call writes to, if it is known to be mapped.
+pub struct Target(Option<MappedFile>);
+
+/// Writes back what a call is about to read, or to overwrite: another thread could write those stores back just after it.
+/// If it will write to a file that is mapped, or may be by then, gives that for [`after`].
+///
+/// # Safety
+/// The call's pointers must be good.
+pub unsafe fn before(call: SystemCall) -> Option<Target> {
+    let may_be_file = |descriptor| !descriptors::is_own(descriptor) || regular(descriptor).is_some();
+    let is_watched = target_of(call).is_some_and(|target| writers::may_enrol() && may_be_file(target));
+    if is_watched {
+        writers::enrol();
+    }
+    // SAFETY: the caller's promise.
+    let mapped = unsafe { write_back_for(call) };
+    if let Some(target) = target_of(call)
+        && mapped.is_none()
+        && runtime::in_handler()
+        && !is_alone()
+    {
+        note_handlers_write(target);
+    }
+    if is_watched || mapped.is_some() { Some(Target(mapped)) } else { None }
+}
+
+/// A handler cannot take the lock that would tell it of a new mapping.
+fn note_handlers_write(descriptor: c_int) {
+    let inode = if descriptors::is_own(descriptor) {
+        regular(descriptor).map(|(_, status)| status.st_ino)
+    } else {
+        Opened::of(descriptor).map(|opened| opened.identity.inode)
+    };
+    if let Some(inode) = inode {
+        HANDLERS_FILES.with(|files| files.insert(inode));
+        HAS_HANDLERS_FILES.store(true, Relaxed);
+    }
+}
+
+/// Stops the job if a mapping may have missed what one of this thread's signal handlers wrote to its file.
+pub fn refuse_handlers_writes() {
+    if !HAS_HANDLERS_FILES.load(Relaxed) || runtime::in_handler() {
+        return;
+    }
+    HAS_HANDLERS_FILES.store(false, Relaxed);
+    if with_list_locked(|| HANDLERS_FILES.with(std::mem::take).into_iter().any(seems_mapped)) {
+        stop(format_args!(
+            "wrote to a mapped file in a signal handler, and the mapping may not show that; write outside the handler"
+        ));
+    }
+}
+
+/// Gives the mapped file that the call writes to.
+unsafe fn write_back_for(call: SystemCall) -> Option<MappedFile> {
+    use libc::*;
+    let [first, second, third, fourth, ..] = call.arguments;
+    let write_back_transferred = || {
+        let mapped = MappedFile::of(first as c_int)?;
+        let start = if is_positioned(call) { fourth as u64 } else { mapped.offset(first as c_int)? };
+        let length = if [SYS_read, SYS_pread64, SYS_write, SYS_pwrite64].contains(&call.number) {
+            third
+        } else {
+            // SAFETY: the caller's promise.
+            unsafe { pointers::vectors(second, third) }.map(|piece| piece.iov_len).sum()
+        };
+        mapped.write_back(start..start.saturating_add(length as u64));
+        Some(mapped)
+    };
+    #[allow(non_upper_case_globals)]
+    match call.number {
+        SYS_read | SYS_readv | SYS_pread64 | SYS_preadv | SYS_preadv2 => _ = write_back_transferred(),
+        SYS_write | SYS_writev | SYS_pwrite64 | SYS_pwritev | SYS_pwritev2 => {
+            return write_back_transferred();
+        }
+        SYS_fsync | SYS_fdatasync => MappedFile::of(first as c_int)?.write_back(WHOLE_FILE),
+        SYS_ftruncate => {
+            return MappedFile::of(first as c_int)
+                .inspect(|mapped| mapped.write_back(second as u64..u64::MAX));
+        }
+        SYS_splice | SYS_copy_file_range | SYS_sendfile | SYS_fallocate => {
+            let source = if call.number == SYS_sendfile { second } else { first };
+            MappedFile::of(source as c_int).inspect(|source| source.write_back(WHOLE_FILE));
+            // What the call changes is then all that differs from the twin.
+            return MappedFile::of(target_of_copy(call)?).inspect(|target| target.write_back(WHOLE_FILE));
+        }
+        _ => {}
+    }
+    None
+}
+
+/// Whether a read or a write names its own offset.
+fn is_positioned(call: SystemCall) -> bool {
+    let streams = [libc::SYS_read, libc::SYS_readv, libc::SYS_write, libc::SYS_writev];
+    !streams.contains(&call.number) && call.arguments[3] as i64 >= 0
+}
+
+/// The descriptor that a call writes to.
+fn target_of(call: SystemCall) -> Option<c_int> {
+    use libc::*;
+    let writes = [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_ftruncate];
+    writes.contains(&call.number).then_some(call.arguments[0] as c_int).or_else(|| target_of_copy(call))
+}
+
+/// The same, if the kernel itself finds the bytes.
+fn target_of_copy(call: SystemCall) -> Option<c_int> {
+    match call.number {
+        libc::SYS_sendfile | libc::SYS_fallocate => Some(call.arguments[0] as c_int),
+        libc::SYS_splice | libc::SYS_copy_file_range => Some(call.arguments[2] as c_int),
+        _ => None,
+    }
+}
+
+/// Has the mappings show what a call that gave `result` has written.
+pub fn after(call: SystemCall, Target(known): Target, result: usize) {
+    let [first, second, _, fourth, ..] = call.arguments;
+    // Its size before the call is not known then.
+    let mapped_meanwhile = || Some(MappedFile { size: u64::MAX, ..MappedFile::of(target_of(call)?)? });
+    let Some(mapped) = known.or_else(|| writers::enrol().then(mapped_meanwhile)?) else { return };
+    if target_of_copy(call).is_some() {
+        mapped.refresh(WHOLE_FILE, |header, part, file| header.locked(|header| header.catch_up(part, file)));
+    } else if call.number == libc::SYS_ftruncate {
+        mapped.read_again(second as u64..mapped.size.max(second as u64));
+    } else if is_positioned(call) {
+        mapped.read_again(fourth as u64..(fourth + result) as u64);
+    } else if let Some(end) = mapped.offset(first as c_int) {
+        mapped.read_again(end.saturating_sub(result as u64)..end);
+    }
+}

@@ -1,0 +1,149 @@
+//! Bytes of a mapping that have reached its file, but are still in a section that must stay whole.
+//!
+//! Other workers see the new twin beside the old contents, and would write those back. So the bytes are listed here, and
+//! others leave them alone. Nobody else may store to them before their section ends, so no store is passed over.
+//!
+//! A worker takes its bytes off the list after it has published them, and before it gives up their lock. Those of a dead
+//! worker do not count: its section is discarded, and the next write-back takes it out of the file too.
+
+use crate::base::commons::{List, Place, Record};
+use crate::base::context::{is_alone, me};
+use crate::base::stop;
+use lockclock::runtime;
+use lockclock_memory::{Address, PAGE_SIZE};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Answer, Call, Question};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+const MAX_PAGES: usize = 1 << 24;
+const WORDS: usize = PAGE_SIZE / 64;
+
+/// Some of the bytes of a page.
+#[derive(Clone, Copy)]
+struct Bytes([u64; WORDS]);
+
+impl Bytes {
+    const NONE: Self = Self([0; WORDS]);
+
+    /// Those that this worker had written in its open sections, at its last call.
+    fn own(page: usize) -> Self {
+        runtime::inspect(move |worker| {
+            let runs = worker.unsaved(Address(page as u64).page()).into_iter().flat_map(|diff| diff.runs());
+            let mut own = Self::NONE;
+            runs.flat_map(|(at, run)| at..at + run.len()).for_each(|at| own.0[at / 64] |= 1 << (at % 64));
+            own
+        })
+    }
+
+    fn combine(self, other: Self, words: impl Fn(u64, u64) -> u64) -> Self {
+        Self(std::array::from_fn(|index| words(self.0[index], other.0[index])))
+    }
+
+    fn has(&self, at: usize) -> bool {
+        self.0[at / 64] >> (at % 64) & 1 == 1
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0 == Self::NONE.0
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    page: usize,
+    writer: WorkerId,
+    bytes: Bytes,
+}
+
+// SAFETY: zeroes are an empty list.
+static UNSAVED: Record<List<Entry, MAX_PAGES>> = unsafe { Record::at(Place::UnsavedStores) };
+static HAS_LISTED: AtomicBool = AtomicBool::new(false);
+
+/// The bytes that a write-back must leave alone, by page.
+#[derive(Default)]
+pub struct Foreign(BTreeMap<usize, Bytes>);
+
+impl Foreign {
+    /// Their places in a piece of one page.
+    pub fn within(&self, piece: Range<usize>) -> impl Iterator<Item = usize> {
+        let (bytes, first) = (self.0.get(&page_of(piece.start)), piece.start % PAGE_SIZE);
+        bytes.into_iter().flat_map(move |bytes| (0..piece.len()).filter(move |at| bytes.has(first + at)))
+    }
+}
+
+fn page_of(address: usize) -> usize {
+    address / PAGE_SIZE * PAGE_SIZE
+}
+
+/// In other jobs a write-back saves the open sections first.
+fn applies() -> bool {
+    runtime::welcome().outlives_workers && !is_alone()
+}
+
+/// What others have listed of `part`. This must be asked under the mapping's lock, before its contents are read.
+pub fn foreign(part: &Range<usize>) -> Foreign {
+    let mut foreign = Foreign::default();
+    if applies() {
+        let pages = page_of(part.start)..part.end;
+        let entries: Vec<Entry> = UNSAVED.with(|list| {
+            list.retain(|entry| runtime::call(Call::Alive(entry.writer)) != Ok(Answer::Alive(false)));
+            let others = list.items().iter().filter(|entry| entry.writer != me());
+            others.filter(|entry| pages.contains(&entry.page)).copied().collect()
+        });
+        for Entry { page, bytes, .. } in entries {
+            // A dead worker's lock can be granted again before its death is made known.
+            let theirs = bytes.combine(Bytes::own(page), |listed, own| listed & !own);
+            let all = foreign.0.entry(page).or_insert(Bytes::NONE);
+            *all = all.combine(theirs, |all, theirs| all | theirs);
+        }
+    }
+    foreign
+}
+
+/// Lists this worker's unsaved bytes on the pages of these pieces, which it is about to write back.
+pub fn list(pieces: &[Range<usize>]) {
+    let pages = pieces.iter().filter(|_| applies()).map(|piece| page_of(piece.start));
+    let entries = pages.map(|page| Entry { page, writer: me(), bytes: Bytes::own(page) });
+    let entries: Vec<_> = entries.filter(|entry| !entry.bytes.is_empty()).collect();
+    if !entries.is_empty() {
+        HAS_LISTED.store(true, Relaxed);
+        let pages: BTreeSet<_> = entries.iter().map(|entry| entry.page).collect();
+        let fits = UNSAVED.with(|list| {
+            list.retain(|entry| entry.writer != me() || !pages.contains(&entry.page));
+            entries.iter().all(|&entry| list.push(entry).is_some())
+        });
+        if !fits {
+            stop(format_args!("has written more than {MAX_PAGES} mapped pages back within open sections"));
+        }
+    }
+}
+
+/// The mapping is about to be released.
+pub fn forget(mapping: Range<usize>) {
+    if applies() {
+        UNSAVED.with(|list| list.retain(|entry| !mapping.contains(&entry.page)));
+    }
+}
+
+/// Publishes what `call` is about to save, and takes that off the list.
+pub fn before(call: &Call) {
+    if !HAS_LISTED.load(Relaxed) {
+        return;
+    }
+    let publication = match *call {
+        Call::Unlock(lock) | Call::UnlockOwn(lock) | Call::Wait { lock, .. } => Call::PublishSection(lock),
+        Call::Publish | Call::Ask(Question::Barrier(_) | Question::Spawn { .. }) => Call::Publish,
+        _ => return,
+    };
+    if runtime::call(publication).is_ok() {
+        UNSAVED.with(|list| {
+            for entry in list.items().iter_mut().filter(|entry| entry.writer == me()) {
+                entry.bytes = entry.bytes.combine(Bytes::own(entry.page), |listed, own| listed & own);
+            }
+            list.retain(|entry| !entry.bytes.is_empty());
+            HAS_LISTED.store(list.items().iter().any(|entry| entry.writer == me()), Relaxed);
+        });
+    }
+}

@@ -1,0 +1,68 @@
+//! Tells the threads that write to files of a new shared mapping, since they only glance at the list of those.
+//!
+//! Why it is safe. A thread enrols under the list's lock, and so sees every mapping listed before. Whoever lists one
+//! later strikes all threads off, and only then looks at the file again. So a write either comes before that look, or its
+//! thread finds itself struck off when the write is done, enrols again, and sees the mapping.
+
+use super::transfers;
+use crate::base::commons::{List, Place, Record};
+use crate::base::context::{is_alone, me};
+use crate::base::stop;
+use crate::remote::{self, Errand};
+use lockclock::runtime;
+use lockclock_protocol::WorkerId;
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Threads that have ended stay until the next mapping is made.
+const MAX_WRITERS: usize = 1 << 30;
+
+#[repr(C)]
+struct Writers {
+    have_been_any: bool,
+    enrolled: List<WorkerId, MAX_WRITERS>,
+}
+
+// SAFETY: zeroes are false, and an empty list.
+static WRITERS: Record<Writers> = unsafe { Record::at(Place::FileWriters) };
+static IS_ENROLLED: AtomicBool = AtomicBool::new(false);
+
+#[derive(Serialize, Deserialize)]
+struct StrikeOff;
+
+impl Errand for StrikeOff {
+    type Outcome = ();
+
+    fn run(self) {
+        IS_ENROLLED.store(false, SeqCst);
+    }
+}
+
+/// A signal handler may not be able to take a lock.
+pub fn may_enrol() -> bool {
+    !is_alone() && !runtime::in_handler()
+}
+
+/// False if this thread was enrolled already.
+pub fn enrol() -> bool {
+    let is_new = may_enrol() && !IS_ENROLLED.swap(true, SeqCst);
+    let add = |writers: &mut Writers| {
+        writers.have_been_any = true;
+        writers.enrolled.push(me())
+    };
+    if is_new && transfers::with_list_locked(|| WRITERS.with(add)).is_none() {
+        stop(format_args!("is one of more than {MAX_WRITERS} threads that have written to files"));
+    }
+    is_new
+}
+
+/// To follow the listing of a mapping. False if no thread can have written to its file meanwhile.
+pub fn strike_off_all() -> bool {
+    let strike_off = |writers: &mut Writers| {
+        while let Some(writer) = writers.enrolled.pop() {
+            if writer == me() { StrikeOff.run() } else { _ = remote::try_ask(writer, &StrikeOff) }
+        }
+        writers.have_been_any
+    };
+    !is_alone() && transfers::with_list_locked(|| WRITERS.with(strike_off))
+}

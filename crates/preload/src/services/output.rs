@@ -1,0 +1,390 @@
+//! Standard output and error, in the order that the program's synchronisation gives them.
+//!
+//! `main`'s process writes them for all threads. libc empties its buffer whenever that is full, so what it writes in the
+//! middle of a call on `stdout` is held back: no other thread's output may come between the parts of one `printf`.
+//! An unfinished line is held back too, unless the program is about to let another thread go on from it. Threads that take
+//! turns may well be printing one line together.
+//!
+//! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
+
+use crate::base::context::{MAIN, in_program, is_alone, is_rank, me};
+use crate::base::system_call::{Emulated, SystemCall, vectors};
+use crate::base::{iostreams, stop};
+use crate::remote::{self, Errand};
+use crate::trap::signals;
+use libc::{FILE, c_int, c_void};
+use lockclock::runtime;
+use lockclock_protocol::call::Call;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Mutex, OnceLock};
+
+/// An unfinished line is held back only up to this length.
+const MAX_LINE: usize = 1 << 20;
+
+unsafe extern "C" {
+    static mut stdout: *mut FILE;
+    static mut stderr: *mut FILE;
+    fn __fpending(stream: *mut FILE) -> usize;
+    fn __fbufsize(stream: *mut FILE) -> usize;
+    fn __flbf(stream: *mut FILE) -> c_int;
+    fn __fpurge(stream: *mut FILE);
+    safe fn fcloseall() -> c_int;
+}
+
+/// The buffers in front of the two descriptors, by address.
+struct Streams {
+    files: [usize; 2],
+    /// What the descriptors led to at first.
+    inodes: [Option<u64>; 2],
+    /// With `--tag-output` a thread writes to its own stream, whose lines bear its number.
+    is_tagged: bool,
+}
+
+struct Line {
+    /// Whether `main` has put a file in the place of the job's stream.
+    is_redirected: bool,
+    text: Vec<u8>,
+    /// Whether some of it was written since the last lock was taken.
+    is_recent: bool,
+    /// Whether it has a zero byte, and so is no text whose lines could be kept whole.
+    is_binary: bool,
+}
+
+impl Line {
+    const EMPTY: Self = Self { is_redirected: false, text: Vec::new(), is_recent: false, is_binary: false };
+
+    fn add(&mut self, bytes: &[u8]) {
+        self.is_binary = self.is_binary && !self.text.is_empty() || bytes.contains(&0);
+        self.text.extend_from_slice(bytes);
+        self.is_recent = true;
+    }
+
+    /// Whether it is to be sent at the end of a call whose last byte was this.
+    fn is_due(&self, last: Option<&u8>) -> bool {
+        last == Some(&b'\n') || self.is_binary || self.is_redirected || self.text.len() > MAX_LINE
+    }
+
+    /// The length of its whole lines, or of all of it if it is too long to hold.
+    fn whole_lines(&self, added: usize) -> usize {
+        match self.text.iter().rev().take(added).position(|&byte| byte == b'\n') {
+            _ if self.text.len() > MAX_LINE => self.text.len(),
+            Some(unfinished) => self.text.len() - unfinished,
+            None => 0,
+        }
+    }
+
+    /// How much of it must be out before a call by which the program synchronises.
+    fn owed_before(&mut self, call: &Call) -> usize {
+        match call {
+            Call::Lock(_) | Call::TryLock(_) => {
+                self.is_recent = false;
+                0
+            }
+            Call::Unlock(_) | Call::UnlockOwn(_) if !self.is_recent && !self.text.contains(&b'\n') => 0,
+            _ => self.text.len(),
+        }
+    }
+}
+
+static STREAMS: OnceLock<Streams> = OnceLock::new();
+static LINES: Mutex<[Line; 2]> = Mutex::new([Line::EMPTY; 2]);
+/// Whether some of what libc still has in its buffers may be on its way to `main`.
+static IS_SENDING: AtomicBool = AtomicBool::new(false);
+/// How many calls on `stdout` this thread is in, and how many of those are `flockfile`s.
+static CALLS: AtomicUsize = AtomicUsize::new(0);
+static LOCKINGS: AtomicUsize = AtomicUsize::new(0);
+
+fn streams() -> &'static Streams {
+    STREAMS.get().expect("they are found before the program runs")
+}
+
+/// Whether this worker writes to the descriptors itself.
+fn is_printer() -> bool {
+    me() == MAIN || is_rank()
+}
+
+fn inodes() -> [Option<u64>; 2] {
+    [rustix::fs::fstat(std::io::stdout()), rustix::fs::fstat(std::io::stderr())]
+        .map(|status| Some(status.ok()?.st_ino))
+}
+
+fn with_lines<R>(work: impl FnOnce(&mut [Line; 2]) -> R) -> R {
+    runtime::privately(|| work(&mut LINES.lock().expect("never poisoned")))
+}
+
+pub fn start() {
+    iostreams::start();
+    let is_tagged = std::env::var_os("LOCKCLOCK_TAGGED").is_some();
+    // SAFETY: the process has only this thread.
+    let files = unsafe { [stdout.addr(), stderr.addr()] };
+    STREAMS.get_or_init(|| Streams { files, inodes: inodes(), is_tagged });
+}
+
+/// Whether `stdout` sends each line at once. Otherwise it waits for a full buffer or the next synchronisation.
+pub fn sends_lines() -> bool {
+    let stream = streams().files[0] as *mut FILE;
+    // SAFETY: the standard streams last as long as the process. An unbuffered one has a buffer of one byte.
+    unsafe { __flbf(stream) != 0 || __fbufsize(stream) == 1 }
+}
+
+/// Has it do so, before its first use.
+pub fn send_lines() {
+    // SAFETY: the standard streams last as long as the process.
+    unsafe { libc::setvbuf(streams().files[0] as _, std::ptr::null_mut(), libc::_IOLBF, 0) };
+}
+
+/// Sends on what must come before anything that another thread prints after `call`.
+pub fn before(call: &Call) {
+    if is_alone() {
+        return;
+    }
+    // A handler that posts a semaphore may have interrupted a function that is using those buffers.
+    if !runtime::in_handler() {
+        flush_streams();
+    }
+    let is_cut = |line: &mut Line| line.owed_before(call) > 0;
+    if LOCKINGS.load(Relaxed) > 0 && !runtime::in_handler() && with_lines(|lines| is_cut(&mut lines[0])) {
+        stop(format_args!(
+            "synchronised while it had stdout locked with flockfile, so another thread's output could come between the \
+             parts of its own; print under a mutex instead"
+        ));
+    }
+    for index in 0..2 {
+        _ = send(index, |line| line.owed_before(call));
+    }
+}
+
+/// Empties libc's and C++'s buffers for the two descriptors.
+pub fn flush_streams() {
+    iostreams::flush();
+    // SAFETY: the standard streams last as long as the process.
+    unsafe {
+        for file in streams().files.map(|file| file as *mut FILE) {
+            if __fpending(file) > 0 {
+                libc::fflush(file);
+            }
+        }
+    }
+}
+
+/// Whether a stream is `stdout`, and other threads may be writing to theirs.
+fn is_shared_output(stream: *mut FILE) -> bool {
+    in_program() && !is_alone() && stream.addr() == streams().files[0]
+}
+
+/// Runs a call on one of this thread's streams. If that is `stdout`, no other thread's output comes between its parts.
+pub fn keeping_whole<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
+    if !is_shared_output(stream) {
+        return work();
+    }
+    CALLS.fetch_add(1, Relaxed);
+    let result = work();
+    end_call(stream);
+    result
+}
+
+/// To be told of each `flockfile`. All up to its `funlockfile` counts as one call.
+pub fn note_locked(stream: *mut FILE) {
+    if is_shared_output(stream) {
+        CALLS.fetch_add(1, Relaxed);
+        LOCKINGS.fetch_add(1, Relaxed);
+    }
+}
+
+pub fn note_unlocked(stream: *mut FILE) {
+    if is_shared_output(stream) && LOCKINGS.load(Relaxed) > 0 {
+        LOCKINGS.fetch_sub(1, Relaxed);
+        end_call(stream);
+    }
+}
+
+/// If the first part of some call is held back, the rest is in libc's buffer. They go together.
+fn end_call(stream: *mut FILE) {
+    // SAFETY: the standard streams last as long as the process, and libc is not using this one.
+    let buffered = unsafe { super::streams::buffered(stream) };
+    let is_due = |[line, _]: &mut [Line; 2]| {
+        !line.text.is_empty() && (sends_lines() || line.is_due(buffered.last().or(line.text.last())))
+    };
+    if CALLS.load(Relaxed) == 1 && with_lines(is_due) {
+        // SAFETY: as above.
+        unsafe { libc::fflush(stream) };
+        if send(0, |line| line.text.len()).is_err() {
+            super::streams::note_failure(stream);
+        }
+    }
+    CALLS.fetch_sub(1, Relaxed);
+}
+
+/// Sends on the unfinished lines.
+pub fn flush_own() {
+    (0..2).for_each(|index| _ = send(index, |line| line.text.len()));
+}
+
+/// Flushes every file as `exit` does, without waiting for a lock or for `main`. For the process's first thread.
+pub fn flush_all() {
+    with_lines(|lines| {
+        for (index, line) in lines.iter_mut().enumerate() {
+            _ = Print { index, text: std::mem::take(&mut line.text).into() }.write();
+        }
+    });
+    if IS_SENDING.load(Relaxed) {
+        // SAFETY: the standard streams last as long as the process.
+        unsafe { __fpurge(streams().files[0] as _) };
+    }
+    fcloseall();
+}
+
+/// Notes that `main` is about to close or replace a descriptor.
+pub fn before_redirect(descriptor: c_int) {
+    if let Some(index) = index_of(descriptor)
+        && is_printer()
+    {
+        flush_own();
+        with_lines(|lines| lines[index].is_redirected = true);
+    }
+}
+
+/// Sends on the unfinished lines, before a call that may depend on what has been written to this descriptor.
+pub fn before_use(descriptor: c_int) {
+    if index_of(descriptor).is_some() {
+        flush_own();
+    }
+}
+
+/// Another program that a thread starts writes to that thread's own stream. Says so, if that is not where `main` writes.
+pub fn before_spawn() {
+    crate::restart::files::before(lockclock_sys::warden::Change::Spawn);
+    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+    flush_own();
+    if me() != MAIN && remote::try_ask(MAIN, &IsRedirected) == Some(true) && !HAS_WARNED.swap(true, Relaxed) {
+        runtime::warn(format_args!(
+            "the program has redirected its output, but what a thread starts still writes to the job's; start it in main"
+        ));
+    }
+}
+
+fn index_of(descriptor: c_int) -> Option<usize> {
+    [libc::STDOUT_FILENO, libc::STDERR_FILENO].iter().position(|&standard| standard == descriptor)
+}
+
+/// Does the program's `write`, if it is to the job's output and other threads may be writing too.
+pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> Option<Result<usize, Errno>> {
+    let index = index_of(descriptor)?;
+    let is_in_call = index == 0 && CALLS.load(Relaxed) > 0;
+    let goes_to_file = || with_lines(|lines| lines[index].is_redirected && lines[index].text.is_empty());
+    if is_alone() && !is_rank() || !is_in_call && goes_to_file() {
+        return None;
+    }
+    // Reading the pieces may fault, which must not happen under the lock that the job's end needs.
+    let bytes = pieces.collect::<Vec<_>>().concat();
+    let sent = send(index, |line| {
+        line.add(&bytes);
+        if index != 0 || is_rank() {
+            line.whole_lines(bytes.len())
+        } else if !is_in_call && line.is_due(bytes.last()) {
+            line.text.len()
+        } else {
+            0
+        }
+    });
+    Some(sent.map(|()| bytes.len()))
+}
+
+/// Writes as many bytes of a line as `choose` says. They are dropped if that fails, as libc drops them.
+fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Errno> {
+    runtime::privately(|| {
+        let text = with_lines(|lines| {
+            let length = choose(&mut lines[index]);
+            lines[index].text.drain(..length).collect::<Vec<_>>()
+        });
+        let print = Print { index, text: text.into() };
+        let is_tagged = || streams().is_tagged && remote::try_ask(MAIN, &IsRedirected) != Some(true);
+        let outcome = if print.text.is_empty() || is_rank() {
+            print.write()
+        } else if is_printer() || is_tagged() {
+            print.run()
+        } else {
+            IS_SENDING.store(index == 0, Relaxed);
+            let outcome = remote::try_ask(MAIN, &print).unwrap_or(Ok(()));
+            IS_SENDING.store(false, Relaxed);
+            if outcome == Err(libc::EPIPE) {
+                signals::raise(libc::SIGPIPE);
+            }
+            outcome
+        };
+        outcome.map_err(Errno::from_raw_os_error)
+    })
+}
+
+/// Writes to the standard output or error.
+#[derive(Serialize, Deserialize)]
+struct Print {
+    index: usize,
+    text: ByteBuf,
+}
+
+impl Errand for Print {
+    type Outcome = Result<(), c_int>;
+
+    fn run(self) -> Self::Outcome {
+        /// The kernel splits a long write, and another could come between its parts.
+        static TURNS: [Mutex<()>; 2] = [const { Mutex::new(()) }; 2];
+        // Deputies could not finish their errands while a thread stood still with the turn.
+        runtime::pause::forbidden(|| {
+            let _turn = TURNS[self.index].lock().expect("never poisoned");
+            self.write()
+        })
+    }
+}
+
+impl Print {
+    fn write(&self) -> Result<(), c_int> {
+        // SAFETY: a write to a descriptor that is closed only fails.
+        let stream = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO + self.index as c_int) };
+        let mut rest = &self.text[..];
+        while !rest.is_empty() {
+            crate::restart::files::before_write(libc::STDOUT_FILENO + self.index as c_int, None, rest.len());
+            match rustix::io::write(stream, rest) {
+                Ok(count) => rest = &rest[count..],
+                Err(Errno::INTR) => {}
+                Err(error) => return Err(error.raw_os_error()),
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct IsRedirected;
+
+impl Errand for IsRedirected {
+    type Outcome = bool;
+
+    fn run(self) -> bool {
+        inodes() != streams().inodes
+    }
+}
+
+/// Does a `write` or a `writev`, if it is to the job's output and must be held back.
+///
+/// # Safety
+/// The call's pointers must be good.
+pub unsafe fn write_output(call: SystemCall) -> Emulated {
+    let [first, second, third, ..] = call.arguments;
+    let bytes = |start: *mut c_void, length| match length {
+        0 => &[][..],
+        // SAFETY: the caller's pointers are good.
+        _ => unsafe { std::slice::from_raw_parts(start.cast::<u8>(), length) },
+    };
+    if call.number == libc::SYS_write {
+        return write(first as c_int, std::iter::once_with(|| bytes(second as _, third)));
+    }
+    // SAFETY: as above.
+    let pieces = unsafe { vectors(second, third) };
+    write(first as c_int, pieces.map(|piece| bytes(piece.iov_base, piece.iov_len)))
+}

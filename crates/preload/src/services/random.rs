@@ -1,0 +1,185 @@
+//! `rand`, `drand48` and their kin: one sequence for the whole program, not the same one in every worker.
+//!
+//! Each number is handed out once. A lock for each would make a simulation thousands of times slower, so a thread that
+//! has drawn many takes them in batches. It gives back what it has left before it synchronises. So draws that the program
+//! has put in order get the numbers that they would get on one machine.
+
+use crate::base::commons::{List, Place, Record};
+use crate::base::context::{Solo, is_alone, program_or_libc};
+use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// So many of a thread's draws take one number each.
+const SINGLE_DRAWS: usize = 128;
+const MAX_BATCH: usize = 1 << 16;
+/// Room for the rest of every thread's batch.
+const MAX_SPARE: usize = MAX_BATCH << 14;
+/// POSIX's linear congruential generator.
+const MULTIPLIER: u64 = 0x5_DEEC_E66D;
+const INCREMENT: u64 = 0xB;
+const STATE_BITS: u32 = 48;
+const SEED_SUFFIX: u64 = 0x330E;
+/// Park and Miller's generator.
+const FORTRANS_MULTIPLIER: u64 = 16807;
+pub const FORTRANS_MODULUS: u64 = (1 << 31) - 1;
+
+/// glibc's `struct random_data`, and the state that it starts with.
+#[repr(C)]
+struct Additive {
+    data: [usize; 6],
+    first_state: [c_char; 128],
+}
+
+unsafe extern "C" {
+    fn initstate_r(seed: c_uint, state: *mut c_char, size: usize, data: *mut Additive) -> c_int;
+    fn srandom_r(seed: c_uint, data: *mut Additive) -> c_int;
+    fn random_r(data: *mut Additive, result: *mut i32) -> c_int;
+}
+
+impl Additive {
+    fn ready(&mut self) -> *mut Self {
+        if self.data[0] == 0 {
+            // SAFETY: the state lasts as long as the job.
+            unsafe { initstate_r(1, self.first_state.as_mut_ptr(), self.first_state.len(), self) };
+        }
+        self
+    }
+}
+
+/// A generator of the job, and the numbers that this worker has taken from it.
+pub struct Sequence<T> {
+    generator: Record<Generator<T>>,
+    step: fn(&mut T) -> u64,
+    taken: Solo<Taken>,
+    has_taken: AtomicBool,
+}
+
+#[repr(C)]
+pub struct Generator<T> {
+    state: T,
+    /// Numbers that have been given back. The last is the next.
+    spare: List<u64, MAX_SPARE>,
+}
+
+struct Taken {
+    numbers: VecDeque<u64>,
+    draws: usize,
+    /// The size of the next batch. It doubles until the thread synchronises.
+    batch: usize,
+}
+
+impl<T> Sequence<T> {
+    pub const fn new(generator: Record<Generator<T>>, step: fn(&mut T) -> u64) -> Self {
+        let taken = Solo::new(Taken { numbers: VecDeque::new(), draws: 0, batch: 1 });
+        Self { generator, step, taken, has_taken: AtomicBool::new(false) }
+    }
+
+    pub fn draw(&self) -> u64 {
+        let next =
+            |Generator { state, spare }: &mut Generator<T>| spare.pop().unwrap_or_else(|| (self.step)(state));
+        if is_alone() {
+            return self.generator.with(next);
+        }
+        self.taken.with(|taken| {
+            taken.draws += 1;
+            if taken.numbers.is_empty() {
+                self.generator
+                    .with(|generator| taken.numbers.extend((0..taken.batch).map(|_| next(generator))));
+                if taken.draws > SINGLE_DRAWS {
+                    taken.batch = MAX_BATCH.min(2 * taken.batch);
+                    self.has_taken.store(true, Relaxed);
+                }
+            }
+            taken.numbers.pop_front().expect("a batch is never empty")
+        })
+    }
+
+    pub fn seed<R>(&self, change: impl FnOnce(&mut T) -> R) -> R {
+        self.taken.with(|taken| taken.numbers.clear());
+        self.generator.with(|Generator { state, spare }| {
+            spare.clear();
+            change(state)
+        })
+    }
+
+    fn give_back(&self) {
+        if !self.has_taken.load(Relaxed) {
+            return;
+        }
+        self.taken.with(|taken| {
+            self.has_taken.store(false, Relaxed);
+            taken.batch = 1;
+            if !taken.numbers.is_empty() {
+                let numbers = taken.numbers.drain(..).rev();
+                self.generator.with(|generator| numbers.for_each(|number| _ = generator.spare.push(number)));
+            }
+        });
+    }
+}
+
+/// Gives back the numbers that this thread has taken and not drawn.
+pub fn give_back() {
+    ADDITIVE.give_back();
+    CONGRUENTIAL.give_back();
+    FORTRANS.give_back();
+}
+
+/// GNU Fortran's `RAND`.
+// SAFETY: zero stands for the first state, which is 1.
+pub static FORTRANS: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::FortransRandom) }, |state| {
+    *state = (*state).max(1).wrapping_mul(FORTRANS_MULTIPLIER) % FORTRANS_MODULUS;
+    *state
+});
+// SAFETY: both are plain numbers, and the additive one is set up on first use.
+static ADDITIVE: Sequence<Additive> = Sequence::new(unsafe { Record::at(Place::Random) }, |state| {
+    let mut result = 0;
+    // SAFETY: both pointers are good.
+    unsafe { random_r(state.ready(), &mut result) };
+    result as u64
+});
+// SAFETY: as above.
+static CONGRUENTIAL: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::Rand48) }, |state| {
+    *state = state.wrapping_mul(MULTIPLIER).wrapping_add(INCREMENT) % (1 << STATE_BITS);
+    *state
+});
+
+macro_rules! generators {
+    ($(fn $name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)? = $body:expr;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($parameter: $type),*) $(-> $result)? {
+            program_or_libc!($name($($parameter: $type),*) $(-> $result)?);
+            $body
+        }
+    )*};
+}
+
+generators! {
+    fn rand() -> c_int = ADDITIVE.draw() as c_int;
+    fn random() -> c_long = ADDITIVE.draw() as c_long;
+    fn srand(seed: c_uint) = seed_additive(seed);
+    fn srandom(seed: c_uint) = seed_additive(seed);
+    fn initstate(seed: c_uint, room: *mut c_char, size: usize) -> *mut c_char = ADDITIVE.seed(|state| {
+        // SAFETY: the caller gives up that room to the generator.
+        let failed = unsafe { initstate_r(seed, room, size, state.ready()) } != 0;
+        if failed { std::ptr::null_mut() } else { state.first_state.as_mut_ptr() }
+    });
+    fn drand48() -> c_double = CONGRUENTIAL.draw() as c_double / (1u64 << STATE_BITS) as c_double;
+    fn lrand48() -> c_long = (CONGRUENTIAL.draw() >> 17) as c_long;
+    fn mrand48() -> c_long = ((CONGRUENTIAL.draw() >> 16) as i32).into();
+    fn srand48(seed: c_long) = CONGRUENTIAL.seed(|state| *state = u64::from(seed as u32) << 16 | SEED_SUFFIX);
+    fn seed48(seed: &[c_ushort; 3]) -> *mut u64 = {
+        static PREVIOUS: Solo<u64> = Solo::new(0);
+        let seed = seed.iter().rev().fold(0, |high, &part| high << 16 | u64::from(part));
+        let previous = CONGRUENTIAL.seed(|state| std::mem::replace(state, seed));
+        PREVIOUS.with(|kept| {
+            *kept = previous;
+            std::ptr::from_mut(kept)
+        })
+    };
+}
+
+fn seed_additive(seed: c_uint) {
+    // SAFETY: the state is set up.
+    ADDITIVE.seed(|state| unsafe { srandom_r(seed, state.ready()) });
+}

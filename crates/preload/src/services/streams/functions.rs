@@ -1,0 +1,229 @@
+//! The functions of libc that a proxy alone would not serve: those that open, lock, flush or close a stream, and
+//! those that must read or write under one hold of its lock.
+
+use super::proxy::{self, is_foreign};
+use super::visit::{FlushAll, Open, Operation};
+use super::{AT_END, FAILED, fields, standard_input};
+use crate::base::context::{in_program, is_deputy, me};
+use crate::base::stop;
+use crate::base::variadic::variadic;
+use crate::files::descriptors;
+use crate::heap::pages;
+use crate::remote;
+use crate::services::output;
+use crate::stdlib::spawn_texts;
+use crate::stdlib::stdio::standard_output;
+use libc::{FILE, c_char, c_int, c_void};
+use lockclock::interpose::fail;
+use lockclock::{next, runtime};
+use std::ffi::CStr;
+
+/// The most that one errand reads.
+const PIECE_BYTES: usize = 16 << 20;
+
+type Text = *const c_char;
+
+/// Runs a function that opens a stream, and gives the stream a page of its own.
+pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
+    let Some(page) = (in_program() || is_deputy()).then(pages::reserve).flatten() else {
+        return open();
+    };
+    match pages::placing(page, open) {
+        (stream, _) if stream.addr() == page => pages::list(page),
+        (stream, is_used) => return if is_used { stream } else { (pages::free(page), stream).1 },
+    }
+    page as _
+}
+
+/// The same for `popen`.
+pub fn piping(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
+    opening(|| spawn_texts::running_shell(open))
+}
+
+/// Runs `freopen`, which can replace only a stream that is here.
+pub fn reopening(stream: *mut FILE, reopen: impl FnOnce() -> *mut FILE) -> *mut FILE {
+    if is_foreign(stream) {
+        stop(format_args!(
+            "called freopen on another thread's FILE; that works only in the thread that opened it"
+        ));
+    }
+    reopen()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fdopen(descriptor: c_int, mode: Text) -> *mut FILE {
+    let real = next!(fn fdopen(c_int, Text) -> *mut FILE);
+    // SAFETY: our caller has promised what libc's function asks.
+    let open = || unsafe { real(descriptor, mode) };
+    match in_program().then(|| descriptors::owner_of(descriptor)).flatten() {
+        // A deputy could not write to a descriptor that is elsewhere, so the stream is opened where that is.
+        Some(owner) => {
+            // SAFETY: as above.
+            let errand = Open(descriptor, unsafe { CStr::from_ptr(mode) }.into());
+            remote::ask(owner, &errand).unwrap_or(Err(libc::EBADF)).map_err(fail).unwrap_or(0) as _
+        }
+        None => opening(open),
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tmpfile() -> *mut FILE {
+    let real = next!(fn tmpfile() -> *mut FILE);
+    // SAFETY: it takes no argument.
+    opening(|| unsafe { real() })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tmpfile64() -> *mut FILE {
+    tmpfile()
+}
+
+/// Runs `work` as one step against other threads' use of a stream.
+pub fn while_locked<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
+    if !is_foreign(stream) {
+        return output::keeping_whole(stream, work);
+    }
+    lock(stream);
+    let result = work();
+    unlock(stream);
+    result
+}
+
+/// The real lock is taken by the first errand that follows.
+fn lock(stream: *mut FILE) -> c_int {
+    proxy::with(stream.addr(), |proxy| proxy.depth += 1);
+    0
+}
+
+fn unlock(stream: *mut FILE) -> c_int {
+    proxy::with(stream.addr(), |proxy| {
+        proxy.depth = proxy.depth.saturating_sub(1);
+        if proxy.depth == 0 && proxy.is_locked() {
+            proxy.settle();
+        }
+    });
+    0
+}
+
+/// `fread` of a foreign stream, in bytes.
+///
+/// # Safety
+/// The buffer must hold so many.
+pub unsafe fn read_foreign(stream: *mut FILE, buffer: *mut u8, count: usize) -> usize {
+    let read_all = || {
+        let mut done = 0;
+        while done < count {
+            let wanted = PIECE_BYTES.min(count - done);
+            let (read, result) = proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.read(wanted)).1);
+            // SAFETY: the caller's promise.
+            unsafe { buffer.add(done).copy_from_nonoverlapping(read.as_ptr(), read.len()) };
+            done += read.len();
+            let flag = match result {
+                Ok(()) if read.len() < wanted => AT_END,
+                Err(Some(error)) => (fail(error), FAILED).1,
+                _ => continue,
+            };
+            // SAFETY: it is a proxy.
+            unsafe { fields(stream.addr()).flags |= flag };
+            break;
+        }
+        done
+    };
+    if count > PIECE_BYTES { while_locked(stream, read_all) } else { read_all() }
+}
+
+pub(super) fn visit(stream: *mut FILE, operation: Operation) -> Result<i64, c_int> {
+    proxy::with(stream.addr(), |proxy| (proxy.drain(), proxy.visit(operation).result).1)
+}
+
+fn apply(stream: *mut FILE, operation: Operation) -> c_int {
+    visit(stream, operation).map_or_else(fail, |result| result as c_int)
+}
+
+fn flush(stream: *mut FILE) -> c_int {
+    apply(stream, Operation::Flush)
+}
+
+fn close(stream: *mut FILE, operation: Operation) -> c_int {
+    runtime::holding_handlers(|| {
+        let result = apply(stream, operation);
+        proxy::with(stream.addr(), proxy::Proxy::note_closed);
+        proxy::discard(stream.addr());
+        result
+    })
+}
+
+/// Stands in for functions that take only a stream. For a foreign one, each does what follows it.
+macro_rules! on_stream {
+    ($(fn [$($name:ident),+] $foreign:expr, else $own:expr;)*) => {$($(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(stream: *mut FILE) -> c_int {
+            let (foreign, own): (fn(*mut FILE) -> c_int, fn(*mut FILE)) = ($foreign, $own);
+            if is_foreign(stream) {
+                return foreign(stream);
+            }
+            own(stream);
+            // SAFETY: our caller has promised what libc's function asks.
+            unsafe { next!(fn $name(*mut FILE) -> c_int)(stream) }
+        }
+    )+)*};
+}
+
+on_stream! {
+    fn [flockfile, ftrylockfile] lock, else output::note_locked;
+    fn [funlockfile] unlock, else output::note_unlocked;
+    fn [fflush, fflush_unlocked] flush, else flush_others;
+    fn [fclose] |stream| close(stream, Operation::Close), else |stream| pages::unlist(stream.addr());
+    fn [pclose] |stream| close(stream, Operation::ClosePipe), else |stream| pages::unlist(stream.addr());
+}
+
+/// `fflush(NULL)` reaches every thread's streams.
+fn flush_others(stream: *mut FILE) {
+    if stream.is_null() && in_program() {
+        let outputs = proxy::streams().into_iter().filter(|&stream| stream != standard_input());
+        outputs.for_each(|stream| _ = flush(stream as _));
+        for owner in descriptors::owners().into_iter().filter(|&owner| owner != me()) {
+            remote::try_ask(owner, &FlushAll);
+        }
+    }
+}
+
+macro_rules! locked {
+    ($(fn [$($name:ident),+] $parameters:tt -> $result:ty, on $stream:expr;)*) => {
+        $($(locked!(@one $name $parameters $result, $stream);)+)*
+    };
+    (@one $name:ident ($($parameter:ident: $type:ty),*) $result:ty, $stream:expr) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
+            let real = next!(fn $name($($type),*) -> $result);
+            // SAFETY: our caller has promised what libc's function asks.
+            while_locked($stream, || unsafe { real($($parameter),*) })
+        }
+    };
+}
+
+locked! {
+    fn [fgets, fgets_unlocked](line: Text, room: c_int, stream: *mut FILE) -> Text, on stream;
+    fn [__fgets_chk, __fgets_unlocked_chk](line: Text, size: usize, room: c_int, stream: *mut FILE) -> Text, on stream;
+    fn [vfscanf, __isoc99_vfscanf, __isoc23_vfscanf](stream: *mut FILE, format: Text, places: *mut c_void) -> c_int, on stream;
+    fn [vscanf, __isoc99_vscanf, __isoc23_vscanf](format: Text, places: *mut c_void) -> c_int, on standard_input() as _;
+    fn [vfprintf](stream: *mut FILE, format: Text, values: *mut c_void) -> c_int, on stream;
+    fn [__vfprintf_chk](stream: *mut FILE, level: c_int, format: Text, values: *mut c_void) -> c_int, on stream;
+    fn [vprintf](format: Text, values: *mut c_void) -> c_int, on standard_output();
+    fn [__vprintf_chk](level: c_int, format: Text, values: *mut c_void) -> c_int, on standard_output();
+    fn [fputc, putc](byte: c_int, stream: *mut FILE) -> c_int, on stream;
+    fn [putchar](byte: c_int) -> c_int, on standard_output();
+}
+
+variadic! {
+    fn fprintf = vfprintf, 2, "rdx";
+    fn __fprintf_chk = __vfprintf_chk, 3, "rcx";
+    fn printf = vprintf, 1, "rsi";
+    fn __printf_chk = __vprintf_chk, 2, "rdx";
+    fn fscanf = vfscanf, 2, "rdx";
+    fn __isoc99_fscanf = __isoc99_vfscanf, 2, "rdx";
+    fn __isoc23_fscanf = __isoc23_vfscanf, 2, "rdx";
+    fn scanf = vscanf, 1, "rsi";
+    fn __isoc99_scanf = __isoc99_vscanf, 1, "rsi";
+    fn __isoc23_scanf = __isoc23_vscanf, 1, "rsi";
+}

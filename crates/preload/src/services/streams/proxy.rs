@@ -1,0 +1,313 @@
+//! A stream that stands for another thread's, at the same address.
+
+use super::visit::{Describe, Description, Operation, Report, Visit};
+use super::*;
+use crate::base::context::{MAIN, Solo, in_program, me};
+use crate::base::{layout, plots, stop};
+use crate::remote;
+use crate::services::mappings::transfers;
+use crate::trap::{channels, signals};
+use libc::{c_char, c_void, off_t};
+use lockclock::interpose::fail;
+use lockclock::{next, runtime};
+use lockclock_memory::PAGE_SIZE;
+use lockclock_protocol::WorkerId;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Writes are sent at the end of a line once there are so many, and at the end of any call after the second.
+const BATCH_BYTES: usize = 64 << 10;
+const LARGEST_BATCH: usize = 1 << 20;
+const STATUS: c_int = AT_END | FAILED;
+
+pub(super) struct Proxy {
+    stream: usize,
+    owner: WorkerId,
+    /// What the real stream was like when this was built.
+    real: Description,
+    held_back: Vec<u8>,
+    /// Bytes that have been read from the real stream, and not by the program.
+    ahead: VecDeque<u8>,
+    /// How many times the program has locked it, and whether the deputy holds the real lock.
+    pub depth: usize,
+    is_locked: bool,
+}
+
+#[repr(C)]
+struct Functions {
+    read: unsafe extern "C" fn(usize, *mut u8, usize) -> isize,
+    write: unsafe extern "C" fn(usize, *const u8, usize) -> isize,
+    seek: unsafe extern "C" fn(usize, *mut off_t, c_int) -> c_int,
+    close: *const c_void,
+}
+
+unsafe extern "C" {
+    fn fopencookie(cookie: usize, mode: *const c_char, functions: Functions) -> *mut FILE;
+}
+
+static PROXIES: Solo<BTreeMap<usize, Proxy>> = Solo::new(BTreeMap::new());
+static HAS_HELD_BACK: AtomicBool = AtomicBool::new(false);
+/// Whether pushed-back bytes are being taken out of a proxy, which must then read no others.
+static IS_DRAINING: AtomicBool = AtomicBool::new(false);
+
+/// Has a thread's standard input ask for one byte at a time, as a proxy does.
+pub fn start() {
+    if me() != MAIN {
+        // SAFETY: the stream has not been used.
+        unsafe { libc::setvbuf(standard_input() as _, std::ptr::null_mut(), libc::_IONBF, 0) };
+    }
+}
+
+/// Whether the program means another thread's stream by this.
+pub fn is_foreign(stream: *mut FILE) -> bool {
+    match stream.addr() {
+        address if address == standard_input() => in_program() && me() != MAIN,
+        address => pages::holds(address) && in_program() && !plots::own().libc_area().contains(&address),
+    }
+}
+
+/// Builds a proxy, if a fault at this address means that the program needs one.
+pub fn build_at(address: usize) -> bool {
+    let stream = address / PAGE_SIZE * PAGE_SIZE;
+    let is_needed = is_foreign(stream as _) && !PROXIES.with(|proxies| proxies.contains_key(&stream));
+    if is_needed {
+        runtime::holding_handlers(|| build(stream));
+    }
+    is_needed
+}
+
+fn build(stream: usize) {
+    let owner = if stream == standard_input() { MAIN } else { plots::tenant_at(stream) };
+    let lost = Description {
+        flags: FAILED,
+        descriptor: -2,
+        orientation: -1,
+        is_channel: false,
+        is_read_ahead_by_cin: false,
+    };
+    let Some(real) = remote::ask(owner, &Describe(stream)).unwrap_or(Some(lost)) else {
+        stop(format_args!("used a FILE at {stream:#x}, which has been closed"));
+    };
+    transfers::refuse_deputy(real.descriptor, real.flags & NO_WRITES == 0, "another thread's FILE");
+    if real.orientation > 0 {
+        stop(format_args!(
+            "used another thread's FILE that is of wide characters. That works only in the thread that opened it"
+        ));
+    }
+    if real.is_read_ahead_by_cin {
+        stop(format_args!(
+            "used the standard input, which main's std::cin reads ahead after sync_with_stdio(false); leave that call out"
+        ));
+    }
+    // SAFETY: the page is nobody's here, and libc makes a whole stream in it.
+    unsafe {
+        if stream != standard_input() {
+            layout::map_private(&(stream..stream + PAGE_SIZE)).expect("no other worker's plot is mapped");
+            let functions = Functions { read, write, seek, close: std::ptr::null() };
+            let (made, _) = pages::placing(stream, || fopencookie(stream, c"r+".as_ptr(), functions));
+            assert_eq!(made.addr(), stream, "a stream is the first thing that fopencookie allocates");
+            next!(fn setvbuf(*mut FILE, *mut c_char, c_int, usize) -> c_int)(made, 0 as _, libc::_IONBF, 0);
+            // A function on wide characters would fail silently. Now it faults, and that is explained.
+            let Fields { descriptor, orientation, wide_data, .. } = fields(stream);
+            (*descriptor, *orientation, *wide_data) =
+                (real.descriptor, 0, stream - stream % layout::LIBC_BYTES);
+        }
+        let copied = STATUS | NO_READS | NO_WRITES;
+        fields(stream).flags = fields(stream).flags & !copied | real.flags & copied;
+    }
+    let (held_back, ahead) = Default::default();
+    let proxy = Proxy { stream, owner, real, held_back, ahead, depth: 0, is_locked: false };
+    PROXIES.with(|proxies| proxies.insert(stream, proxy));
+}
+
+/// Runs `work` on the proxy of a foreign stream.
+pub(super) fn with<R>(stream: usize, work: impl FnOnce(&mut Proxy) -> R) -> R {
+    runtime::holding_handlers(|| {
+        if !PROXIES.with(|proxies| proxies.contains_key(&stream)) {
+            build(stream);
+        }
+        PROXIES.with(|proxies| work(proxies.get_mut(&stream).expect("it has been built")))
+    })
+}
+
+pub(super) fn streams() -> Vec<usize> {
+    PROXIES.with(|proxies| proxies.keys().copied().collect())
+}
+
+/// Sends the writes that are held back, as before anything that may sleep or be seen from outside.
+pub fn send_held_back() {
+    if HAS_HELD_BACK.load(Relaxed) {
+        PROXIES.with(|proxies| {
+            HAS_HELD_BACK.store(false, Relaxed);
+            let writers = proxies.values_mut().filter(|proxy| !proxy.held_back.is_empty());
+            writers.for_each(|proxy| _ = proxy.visit(Operation::Nothing));
+        });
+    }
+}
+
+/// Ends the proxies, as the thread synchronises. Those that it has locked stay, and so do all in a signal handler,
+/// which may have interrupted a function that is using one.
+pub fn discard_all() {
+    if !runtime::in_handler() {
+        streams().into_iter().filter(|&stream| with(stream, |proxy| proxy.depth == 0)).for_each(discard);
+    }
+    send_held_back();
+}
+
+pub(super) fn discard(stream: usize) {
+    runtime::holding_handlers(|| {
+        with(stream, Proxy::settle);
+        if stream != standard_input() {
+            // SAFETY: it is ours, and the program's next touch of it builds another.
+            unsafe {
+                next!(fn fclose(*mut FILE) -> c_int)(stream as _);
+                rustix::mm::munmap(stream as _, PAGE_SIZE).expect("it was mapped");
+            }
+        }
+        let mut proxy = PROXIES.with(|proxies| proxies.remove(&stream)).expect("it has been built");
+        if !proxy.held_back.is_empty() {
+            // Only a proxy that `setlinebuf` has given a buffer writes as it is closed.
+            _ = remote::ask(proxy.owner, &proxy.pack(Operation::Nothing, proxy.real.flags));
+        }
+    });
+}
+
+impl Proxy {
+    fn flags(&self) -> &'static mut c_int {
+        // SAFETY: the stream lasts as long as this does, and only this thread uses it.
+        unsafe { &mut fields(self.stream).flags }
+    }
+
+    /// Takes out what the program has pushed back. libc must not be in the middle of using the stream.
+    pub fn drain(&mut self) {
+        // SAFETY: as above.
+        let Fields { flags, next_unread, end_of_unread, .. } = *unsafe { fields(self.stream) };
+        if flags & HAS_PUSHBACK != 0 || next_unread < end_of_unread {
+            IS_DRAINING.store(true, Relaxed);
+            // SAFETY: as above.
+            let next = || u8::try_from(unsafe { getc_unlocked(self.stream as _) }).ok();
+            self.ahead = std::iter::from_fn(next).chain(self.ahead.drain(..)).collect();
+            IS_DRAINING.store(false, Relaxed);
+            *self.flags() = *self.flags() & !STATUS | flags & STATUS;
+        }
+    }
+
+    /// Leaves the real stream as the program thinks it is, and unlocked.
+    pub fn settle(&mut self) {
+        self.drain();
+        let differs = (self.real.flags ^ *self.flags()) & STATUS != 0;
+        if self.is_locked || differs || !self.ahead.is_empty() || !self.held_back.is_empty() {
+            _ = self.visit(Operation::Nothing);
+        }
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.is_locked
+    }
+
+    /// Forgets a stream that has been closed.
+    pub fn note_closed(&mut self) {
+        (self.depth, self.is_locked, self.real.flags) = (0, false, *self.flags());
+    }
+
+    fn pack(&mut self, operation: Operation, flags: c_int) -> Visit {
+        let (cleared, raised) = (self.real.flags & !flags & STATUS, flags & !self.real.flags & STATUS);
+        let unread = Vec::from(std::mem::take(&mut self.ahead)).into();
+        let written = std::mem::take(&mut self.held_back).into();
+        self.is_locked = self.depth > 0;
+        Visit { stream: self.stream, cleared, raised, unread, written, operation, keeps_lock: self.is_locked }
+    }
+
+    /// Has the real stream catch up with this one, and then do `operation`.
+    pub fn visit(&mut self, operation: Operation) -> Report {
+        let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
+        if self.real.is_channel && !reads {
+            channels::publish();
+        }
+        let visit = self.pack(operation, *self.flags());
+        let report = remote::ask_until(self.owner, &visit, remote::is_signalled);
+        let lost = || Report { result: Err(libc::EIO), read: Default::default(), flags: FAILED };
+        let report = report.unwrap_or_else(lost);
+        self.real.flags = self.real.flags & !STATUS | report.flags & STATUS;
+        *self.flags() = *self.flags() & !STATUS | report.flags & STATUS;
+        if report.result == Err(libc::EPIPE) {
+            signals::raise(libc::SIGPIPE);
+        }
+        if self.real.is_channel && reads {
+            channels::refresh();
+        }
+        report
+    }
+
+    /// Reads up to `count` bytes. An error is `None` if the read is to be made again once the handlers have run.
+    pub fn read(&mut self, count: usize) -> (Vec<u8>, Result<(), Option<c_int>>) {
+        if count == 1 && !self.ahead.is_empty() {
+            return (self.ahead.drain(..1).collect(), Ok(()));
+        }
+        let operation =
+            if count == 1 && self.depth > 0 { Operation::ReadAhead } else { Operation::Read(count) };
+        let Report { result, mut read, .. } = self.visit(operation);
+        let wanted = count.min(read.len());
+        self.ahead = read.split_off(wanted).into();
+        let is_final = |&error: &c_int| error != libc::EINTR || !remote::is_restarted();
+        (read.into_vec(), result.map(drop).map_err(|error| Some(error).filter(is_final)))
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> Result<i64, c_int> {
+        self.held_back.extend_from_slice(bytes);
+        let ends_line = bytes.ends_with(b"\n");
+        let is_due = self.real.flags & UNBUFFERED != 0
+            || ends_line && (self.real.flags & LINE_BUFFERED != 0 || self.held_back.len() >= BATCH_BYTES)
+            || self.held_back.len() >= LARGEST_BATCH;
+        HAS_HELD_BACK.store(true, Relaxed);
+        if is_due { self.visit(Operation::Nothing).result } else { Ok(0) }
+    }
+}
+
+/// Does the `read` by which libc fills a thread's standard input. It is told from the program's own by its buffer.
+pub fn read_input(buffer: usize) -> Option<Result<usize, rustix::io::Errno>> {
+    let stream = standard_input();
+    (me() != MAIN && (stream..stream + size_of::<Fields>()).contains(&buffer)).then(|| {
+        // SAFETY: the buffer holds one byte.
+        let result = unsafe { read_byte(stream, buffer as _) };
+        result.map_err(rustix::io::Errno::from_raw_os_error)
+    })
+}
+
+unsafe fn read_byte(stream: usize, buffer: *mut u8) -> Result<usize, c_int> {
+    while !IS_DRAINING.load(Relaxed) {
+        match with(stream, |proxy| proxy.read(1)) {
+            (read, Ok(())) => {
+                // SAFETY: the caller's promise.
+                unsafe { buffer.copy_from_nonoverlapping(read.as_ptr(), read.len()) };
+                return Ok(read.len());
+            }
+            (_, Err(Some(error))) => return Err(error),
+            (_, Err(None)) => {}
+        }
+    }
+    Ok(0)
+}
+
+unsafe extern "C" fn read(stream: usize, buffer: *mut u8, _: usize) -> isize {
+    // SAFETY: libc's buffer holds at least one byte.
+    unsafe { read_byte(stream, buffer) }.map_or_else(|error| fail(error) as isize, |count| count as isize)
+}
+
+unsafe extern "C" fn write(stream: usize, bytes: *const u8, count: usize) -> isize {
+    // SAFETY: libc passes that many bytes.
+    let bytes = unsafe { std::slice::from_raw_parts(bytes, count) };
+    let result = PROXIES.with(|proxies| proxies.get_mut(&stream).expect("it has been built").write(bytes));
+    result.map_or_else(|error| fail(error).max(0) as isize, |_| count as isize)
+}
+
+unsafe extern "C" fn seek(stream: usize, position: *mut off_t, from: c_int) -> c_int {
+    // SAFETY: libc passes a good pointer.
+    let position = unsafe { &mut *position };
+    let result = with(stream, |proxy| proxy.visit(Operation::Seek(*position, from)).result);
+    result.map_or_else(fail, |found| {
+        *position = found;
+        0
+    })
+}

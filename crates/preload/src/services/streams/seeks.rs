@@ -1,0 +1,137 @@
+//! Seeking in the standard streams.
+//!
+//! A thread's `stdin` seeks in `main`'s. But the job's output reaches its file through a socket, and its input may come
+//! through a pipe. A seek in those fails, and since programs seldom check that, it stops the job.
+
+use super::functions::visit;
+use super::visit::Operation;
+use super::{is_foreign, standard_input};
+use crate::base::context::{MAIN, in_program, me};
+use crate::base::stop;
+use crate::remote::{self, Errand};
+use libc::{FILE, SEEK_CUR, SEEK_END, SEEK_SET, STDIN_FILENO, STDOUT_FILENO, c_int, off_t};
+use lockclock::interpose::fail;
+use lockclock::next;
+use lockclock_sys::process::FILES_VARIABLE;
+use rustix::fs::{FileType, fstat};
+use serde::{Deserialize, Serialize};
+use std::io;
+use std::sync::OnceLock;
+
+/// Whether the command's standard input and output are files.
+static ARE_FILES: OnceLock<[bool; 2]> = OnceLock::new();
+
+pub fn note_jobs_files() {
+    let digits = std::env::var(FILES_VARIABLE).unwrap_or_default();
+    ARE_FILES.get_or_init(|| ['0', '1'].map(|digit| digits.contains(digit)));
+}
+
+/// Asks whether the standard input or output is a pipe or a socket in `main`.
+#[derive(Serialize, Deserialize)]
+struct IsCarried(c_int);
+
+impl Errand for IsCarried {
+    type Outcome = bool;
+
+    fn run(self) -> bool {
+        let status = if self.0 == STDIN_FILENO { fstat(io::stdin()) } else { fstat(io::stdout()) };
+        let kind = status.map(|status| FileType::from_raw_mode(status.st_mode));
+        matches!(kind, Ok(FileType::Fifo | FileType::Socket))
+    }
+}
+
+/// Stops the job if this descriptor could seek without lockclock, and cannot here.
+fn refuse_if_carried(descriptor: c_int) {
+    let is_file = ARE_FILES.get().and_then(|are_files| are_files.get(descriptor as usize)) == Some(&true);
+    let errand = IsCarried(descriptor);
+    if !(is_file && if me() == MAIN { errand.run() } else { remote::try_ask(MAIN, &errand) == Some(true) }) {
+        return;
+    } else if descriptor == STDOUT_FILENO {
+        stop(format_args!(
+            "tried to seek in standard output, which reaches its file through a socket; open the file by name"
+        ));
+    }
+    stop(format_args!(
+        "tried to seek in standard input, which is a pipe over ssh and in a job that restarts; open the file by name"
+    ));
+}
+
+/// To be told of each `lseek`. Libraries make some of their own, which may fail: to learn the position, to give back
+/// input that they have read ahead, and to append.
+pub fn before_seek(descriptor: c_int, offset: off_t, from: c_int) {
+    let may_fail = match descriptor {
+        STDIN_FILENO => from == SEEK_CUR && offset <= 0,
+        STDOUT_FILENO => from != SEEK_SET && offset == 0,
+        _ => true,
+    };
+    if !may_fail {
+        refuse_if_carried(descriptor);
+    }
+}
+
+fn is_mains_input(stream: *mut FILE) -> bool {
+    stream.addr() == standard_input() && is_foreign(stream)
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fseeko(stream: *mut FILE, offset: off_t, from: c_int) -> c_int {
+    if stream.addr() == standard_input()
+        && in_program()
+        && (offset != 0 || [SEEK_SET, SEEK_END].contains(&from))
+    {
+        refuse_if_carried(STDIN_FILENO);
+    }
+    if is_mains_input(stream) {
+        return visit(stream, Operation::Seek(offset, from)).map_or_else(fail, |_| 0);
+    }
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { next!(fn fseeko(*mut FILE, off_t, c_int) -> c_int)(stream, offset, from) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn ftello(stream: *mut FILE) -> off_t {
+    if is_mains_input(stream) {
+        return visit(stream, Operation::Seek(0, SEEK_CUR)).unwrap_or_else(|error| fail(error).into());
+    }
+    // SAFETY: our caller has promised what libc's function asks.
+    unsafe { next!(fn ftello(*mut FILE) -> off_t)(stream) }
+}
+
+/// Stands in for functions that, on a thread's standard input, can be put in terms of those two.
+macro_rules! in_their_terms {
+    ($(fn [$($name:ident),+] $parameters:tt -> $result:ty = $body:expr;)*) => {
+        $($(in_their_terms!(@one $name $parameters $result, $body);)+)*
+    };
+    (@one $name:ident ($stream:ident $(, $parameter:ident: $type:ty)*) $result:ty, $body:expr) => {
+        #[unsafe(no_mangle)]
+        #[allow(clippy::macro_metavars_in_unsafe, reason = "each passes on what its caller has promised")]
+        unsafe extern "C" fn $name($stream: *mut FILE, $($parameter: $type),*) -> $result {
+            let real = next!(fn $name(*mut FILE $(, $type)*) -> $result);
+            // SAFETY: our caller has promised what libc's function asks.
+            unsafe { if is_mains_input($stream) { $body } else { real($stream, $($parameter),*) } }
+        }
+    };
+}
+
+// An `fpos_t` begins with the offset.
+in_their_terms! {
+    fn [ftell, ftello64](stream) -> off_t = ftello(stream);
+    fn [rewind](stream) -> () = (fseeko(stream, 0, SEEK_SET), libc::clearerr(stream)).1;
+    fn [fsetpos, fsetpos64](stream, position: *const off_t) -> c_int = fseeko(stream, *position, SEEK_SET);
+    fn [fgetpos, fgetpos64](stream, position: *mut off_t) -> c_int = {
+        *position = ftello(stream);
+        (*position).min(0) as c_int
+    };
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fseek(stream: *mut FILE, offset: off_t, from: c_int) -> c_int {
+    // SAFETY: it asks the same of its caller.
+    unsafe { fseeko(stream, offset, from) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fseeko64(stream: *mut FILE, offset: off_t, from: c_int) -> c_int {
+    // SAFETY: it asks the same of its caller.
+    unsafe { fseeko(stream, offset, from) }
+}

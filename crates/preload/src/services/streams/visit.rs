@@ -1,0 +1,205 @@
+//! What a deputy does with one of its process's streams, for a thread that has a proxy of it.
+
+use super::*;
+use crate::base::iostreams;
+use crate::remote::{self, Errand};
+use crate::trap::channels;
+use lockclock::interpose::fail;
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ffi::CString;
+
+/// One turn at a stream, under its lock. Its parts are done in the order of the fields.
+#[derive(Serialize, Deserialize)]
+pub struct Visit {
+    pub stream: usize,
+    /// The flags that the caller has cleared, and those that it has set.
+    pub cleared: c_int,
+    pub raised: c_int,
+    /// Bytes that were read ahead or pushed back, and are to be read again.
+    pub unread: ByteBuf,
+    pub written: ByteBuf,
+    pub operation: Operation,
+    /// Whether to go on holding the lock.
+    pub keeps_lock: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    Nothing,
+    /// Reads so many bytes, or up to the end.
+    Read(usize),
+    /// Reads a byte, and then as much of its line as is in the buffer.
+    ReadAhead,
+    Seek(i64, c_int),
+    Flush,
+    Close,
+    /// The same for a stream of `popen`.
+    ClosePipe,
+}
+
+/// How a visit went.
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    /// What the operation returned, or the first `errno`.
+    pub result: Result<i64, c_int>,
+    pub read: ByteBuf,
+    /// The stream's flags afterwards.
+    pub flags: c_int,
+}
+
+/// Asks what a stream is like. The answer is `None` if there is no such stream.
+#[derive(Serialize, Deserialize)]
+pub struct Describe(pub usize);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Description {
+    pub flags: c_int,
+    pub descriptor: c_int,
+    pub orientation: c_int,
+    pub is_channel: bool,
+    pub is_read_ahead_by_cin: bool,
+}
+
+/// `fdopen`.
+#[derive(Serialize, Deserialize)]
+pub struct Open(pub c_int, pub CString);
+
+/// `fflush(NULL)`.
+#[derive(Serialize, Deserialize)]
+pub struct FlushAll;
+
+/// The streams whose locks a deputy holds. It lets go of them if its caller dies.
+struct Locked(BTreeSet<usize>);
+
+impl Drop for Locked {
+    fn drop(&mut self) {
+        // SAFETY: a stream cannot be closed while this thread holds its lock.
+        self.0.iter().for_each(|&stream| unsafe { funlockfile(stream as _) });
+    }
+}
+
+thread_local! {
+    static LOCKED: RefCell<Locked> = const { RefCell::new(Locked(BTreeSet::new())) };
+}
+
+fn exists(stream: usize) -> bool {
+    stream == standard_input() || pages::is_open(stream)
+}
+
+fn errno() -> c_int {
+    std::io::Error::last_os_error().raw_os_error().unwrap_or(libc::EIO)
+}
+
+impl Errand for Describe {
+    type Outcome = Option<Description>;
+
+    fn run(self) -> Self::Outcome {
+        // SAFETY: it is open, and these words are only read.
+        let &mut Fields { flags, descriptor, orientation, .. } =
+            exists(self.0).then(|| unsafe { fields(self.0) })?;
+        let is_read_ahead_by_cin = self.0 == standard_input() && iostreams::is_input_private();
+        let is_channel = channels::is_channel(descriptor);
+        Some(Description { flags, descriptor, orientation, is_channel, is_read_ahead_by_cin })
+    }
+}
+
+impl Errand for Open {
+    type Outcome = Result<usize, c_int>;
+
+    fn run(self) -> Self::Outcome {
+        // SAFETY: the mode is a C string.
+        Some(unsafe { libc::fdopen(self.0, self.1.as_ptr()) }.addr())
+            .filter(|&stream| stream != 0)
+            .ok_or_else(errno)
+    }
+}
+
+impl Errand for FlushAll {
+    type Outcome = ();
+
+    fn run(self) {
+        flush_own();
+    }
+}
+
+impl Errand for Visit {
+    type Outcome = Report;
+
+    fn run(self) -> Report {
+        let (stream, mut read) = (self.stream as *mut FILE, ByteBuf::new());
+        if !exists(self.stream) {
+            return Report { result: Err(libc::EBADF), read, flags: FAILED };
+        }
+        // SAFETY: it is open, and the program does not close a stream that another thread is using.
+        unsafe {
+            if !LOCKED.with_borrow_mut(|locked| locked.0.remove(&self.stream)) {
+                flockfile(stream);
+            }
+            fields(self.stream).flags = fields(self.stream).flags & !self.cleared | self.raised;
+            self.unread.iter().rev().for_each(|&byte| _ = libc::ungetc(byte.into(), stream));
+            let count = libc::fwrite(self.written.as_ptr().cast(), 1, self.written.len(), stream);
+            let written = if count == self.written.len() { Ok(()) } else { Err(errno()) };
+            let closes = matches!(self.operation, Operation::Close | Operation::ClosePipe);
+            if closes {
+                funlockfile(stream);
+            }
+            let result = self.operation.apply(stream, &mut read);
+            let flags = if closes { 0 } else { fields(self.stream).flags };
+            if self.keeps_lock && !closes {
+                LOCKED.with_borrow_mut(|locked| locked.0.insert(self.stream));
+            } else if !closes {
+                funlockfile(stream);
+            }
+            Report { result: written.and(result), read, flags }
+        }
+    }
+}
+
+impl Operation {
+    unsafe fn apply(self, stream: *mut FILE, read: &mut Vec<u8>) -> Result<i64, c_int> {
+        // SAFETY: the caller's promise.
+        let result = unsafe {
+            match self {
+                Self::Nothing => 0,
+                Self::Read(count) => read_bytes(stream, count, read),
+                Self::ReadAhead => {
+                    let result = read_bytes(stream, 1, read);
+                    let has_more = || fields(stream.addr()).next_unread < fields(stream.addr()).end_of_unread;
+                    while read.last().is_some_and(|&byte| byte != b'\n') && has_more() {
+                        read.push(getc_unlocked(stream) as u8);
+                    }
+                    result
+                }
+                // That is how libc asks for the position, which must not drop what was pushed back.
+                Self::Seek(0, libc::SEEK_CUR) => libc::ftello(stream),
+                Self::Seek(offset, from) if libc::fseeko(stream, offset, from) == 0 => libc::ftello(stream),
+                Self::Seek(..) => -1,
+                Self::Flush => libc::fflush(stream).into(),
+                Self::Close => libc::fclose(stream).into(),
+                Self::ClosePipe => libc::pclose(stream).into(),
+            }
+        };
+        if result < 0 { Err(errno()) } else { Ok(result) }
+    }
+}
+
+/// Gives -1 for an error. An interruption leaves no mark on the stream, since the caller may read again.
+unsafe fn read_bytes(stream: *mut FILE, count: usize, read: &mut Vec<u8>) -> i64 {
+    read.resize(count, 0);
+    // SAFETY: the caller's promise, and the buffer is as long.
+    unsafe {
+        let failed_before = fields(stream.addr()).flags & FAILED;
+        fields(stream.addr()).flags &= !(AT_END | FAILED);
+        let (count, error) =
+            remote::interruptibly(|| (libc::fread(read.as_mut_ptr().cast(), 1, count, stream), errno()));
+        read.truncate(count);
+        let flags = &mut fields(stream.addr()).flags;
+        let has_failed = *flags & FAILED != 0;
+        *flags = if error == Errno::INTR.raw_os_error() { *flags & !FAILED } else { *flags } | failed_before;
+        if has_failed { fail(error).into() } else { 0 }
+    }
+}

@@ -1,0 +1,6 @@
+//! Stand-ins for the C library's functions on streams, paths and strings.
+
+pub mod spawn_texts;
+pub mod stdio;
+mod system;
+mod tokens;

@@ -1,0 +1,45 @@
+//! Private copies of the strings that a spawned child reads. It runs in its parent's memory, and cannot fault.
+
+use crate::base::context::in_program;
+use crate::base::program::{environ, strings};
+use crate::restart::files;
+use crate::services::{mappings, settings};
+use libc::c_char;
+use lockclock::runtime;
+use std::ffi::{CStr, CString};
+use std::ptr::null;
+
+/// Runs a function of libc's that spawns a shell, with nothing for that child to read in shared memory.
+pub fn running_shell<R>(run: impl FnOnce() -> R) -> R {
+    if !in_program() {
+        return run();
+    }
+    files::before(lockclock_sys::warden::Change::Spawn);
+    mappings::transfers::before_spawn();
+    // SAFETY: the environment is a list of strings, and it is put back before the program goes on.
+    settings::suspended(|| unsafe {
+        let (shared, private) = (environ, PrivateTexts::of(environ.cast()));
+        environ = private.pointers.as_ptr() as _;
+        let result = runtime::on_private_stack(run);
+        environ = shared;
+        result
+    })
+}
+
+pub type Texts = *const *const c_char;
+
+/// A private copy of a list of strings.
+pub struct PrivateTexts {
+    pub pointers: Vec<*const c_char>,
+    _texts: Vec<CString>,
+}
+
+impl PrivateTexts {
+    /// # Safety
+    /// As for [`strings`].
+    pub unsafe fn of(list: Texts) -> Self {
+        // SAFETY: the caller's promise.
+        let texts: Vec<_> = unsafe { strings(list) }.map(CStr::to_owned).collect();
+        Self { pointers: texts.iter().map(|text| text.as_ptr()).chain([null()]).collect(), _texts: texts }
+    }
+}

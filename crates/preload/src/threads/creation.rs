@@ -1,0 +1,149 @@
+//! `pthread_create`: what a new thread's worker is told, and the call that starts it.
+
+use crate::base::context::{THREADED, is_rank, program_or_libc};
+use crate::base::image::Identity;
+use crate::base::program::{Routine, program};
+use crate::base::signal_set::Signals;
+use crate::base::{layout, solitude, stack, stop};
+use crate::process::checkpoint::rank;
+use crate::synchronisation::synchronise;
+use crate::threads::surroundings::Surroundings;
+use crate::threads::{handles, join};
+use crate::{atomics, libraries};
+use libc::{c_int, c_void, pthread_attr_t, pthread_t};
+use lockclock::{next, runtime};
+use lockclock_protocol::call::{Call, Question, Refusal, Start};
+use lockclock_protocol::job::Place;
+use rustix::process::{Resource, getrlimit};
+use serde::{Deserialize, Serialize};
+use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Added to every stack, for the thread-local data and the frames that are not the program's.
+const STACK_EXTRA: usize = 1 << 20;
+
+unsafe extern "C" {
+    fn pthread_attr_getdetachstate(attributes: *const pthread_attr_t, state: *mut c_int) -> c_int;
+}
+
+/// All that a worker needs to become a thread.
+#[derive(Serialize, Deserialize)]
+pub struct Launch {
+    pub routine: usize,
+    pub argument: usize,
+    pub handle: pthread_t,
+    stack_bytes: usize,
+    pub blocked: Signals,
+    /// `main` has its own.
+    pub surroundings: Option<Surroundings>,
+    pub files: Vec<Identity>,
+    /// The stacks of others that it can reach.
+    pub lenders: Vec<Range<usize>>,
+    pub atomics: Vec<atomics::Found>,
+    pub atomics_have_one_lock: bool,
+}
+
+impl Launch {
+    fn new(routine: Routine, argument: *mut c_void, stack_bytes: usize) -> Self {
+        let (routine, argument, files) = (routine as usize, argument.addr(), program().files.clone());
+        let (handle, blocked) = (handles::MAINS, Signals::blocked());
+        Self {
+            routine,
+            argument,
+            handle,
+            stack_bytes,
+            blocked,
+            surroundings: None,
+            files,
+            lenders: Vec::new(),
+            atomics: Vec::new(),
+            atomics_have_one_lock: false,
+        }
+    }
+
+    /// What the program asked for, and the runtime's share.
+    pub fn whole_stack_bytes(&self) -> usize {
+        self.stack_bytes.saturating_add(STACK_EXTRA)
+    }
+
+    pub fn of_main(routine: Routine, argument: *mut c_void) -> Self {
+        let limit = getrlimit(Resource::Stack).current.map_or(usize::MAX, |bytes| bytes as usize);
+        Self::new(routine, argument, limit.min(layout::Site::Main.stack_area().len() - STACK_EXTRA))
+    }
+}
+
+/// The size of stack that is asked for, and whether the thread is to be detached.
+unsafe fn read_attributes(attributes: *const pthread_attr_t) -> (usize, bool) {
+    let (mut defaults, mut stack_bytes, mut state) = (MaybeUninit::uninit(), 0, 0);
+    // SAFETY: the caller's pointer is null or good.
+    unsafe {
+        libc::pthread_attr_init(defaults.as_mut_ptr());
+        let attributes = if attributes.is_null() { defaults.as_ptr() } else { attributes };
+        libc::pthread_attr_getstacksize(attributes, &mut stack_bytes);
+        pthread_attr_getdetachstate(attributes, &mut state);
+    }
+    (stack_bytes, state == libc::PTHREAD_CREATE_DETACHED)
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn pthread_create(
+    thread: *mut pthread_t,
+    attributes: *const pthread_attr_t,
+    routine: Routine,
+    argument: *mut c_void,
+) -> c_int {
+    if is_rank() && runtime::joined() {
+        let real =
+            next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int);
+        // SAFETY: our caller has promised what libc's function asks.
+        let create = |routine, argument| unsafe { real(thread, attributes, routine, argument) };
+        return rank::create_thread(routine, argument, create);
+    }
+    program_or_libc!(pthread_create(
+        thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void
+    ) -> c_int);
+    // SAFETY: the caller's pointer is null or good.
+    let (stack_bytes, detached) = unsafe { read_attributes(attributes) };
+    libraries::refuse_private_routine(routine as usize);
+    solitude::end();
+    let handle = handles::next();
+    // SAFETY: the caller's pointer is good.
+    unsafe { thread.write(handle) };
+    match create(handle, routine, argument, stack_bytes, None) {
+        Err(_) => libc::EAGAIN,
+        Ok(()) if detached => join::pthread_detach(handle),
+        Ok(()) => 0,
+    }
+}
+
+/// Starts a thread of the runtime's own, which nobody joins. By default its stack is as large as any other's.
+pub fn spawn(routine: Routine, argument: *mut c_void, stack_bytes: Option<usize>, place: Option<Place>) {
+    // SAFETY: null stands for the default attributes.
+    let stack_bytes = stack_bytes.unwrap_or_else(|| unsafe { read_attributes(std::ptr::null()) }.0);
+    if let Err(refusal) = create(handles::next(), routine, argument, stack_bytes, place) {
+        stop(format_args!("cannot start a thread: {refusal}"));
+    }
+}
+
+pub fn create(
+    handle: pthread_t,
+    routine: Routine,
+    argument: *mut c_void,
+    stack_bytes: usize,
+    place: Option<Place>,
+) -> Result<(), Refusal> {
+    let launch = Launch {
+        handle,
+        surroundings: Some(Surroundings::capture()),
+        lenders: stack::lend(),
+        atomics: atomics::watch(),
+        atomics_have_one_lock: atomics::runs::have_one_lock(),
+        ..Launch::new(routine, argument, stack_bytes)
+    };
+    let start = Start { bytes: postcard::to_stdvec(&launch).expect("a launch can be encoded"), place };
+    THREADED.store(true, Relaxed);
+    synchronise(Call::Ask(Question::Spawn { start }))?;
+    handles::add_child();
+    Ok(())
+}

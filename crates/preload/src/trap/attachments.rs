@@ -1,0 +1,53 @@
+//! Memory that the kernel shares with other processes: System V segments, named semaphores, devices.
+//!
+//! It exists on one machine, so only the thread that attached it can use it. Each attachment gets addresses that
+//! no other worker ever maps. Another thread's use of it is then a fault that can be explained, and not a store
+//! into whatever that thread happens to have there.
+
+use crate::base::commons::{Place, Record};
+use crate::base::layout::ATTACHMENTS;
+use crate::base::stop;
+use crate::base::system_call::{Emulated, SystemCall};
+use libc::c_int;
+
+/// Attachments start at multiples of this, as huge pages need to.
+const ALIGNMENT: usize = 2 << 20;
+
+// SAFETY: zero bytes have been dealt at first.
+static DEALT: Record<usize> = unsafe { Record::at(Place::Attachments) };
+
+/// Makes a call that attaches such memory, at an address of our choosing.
+pub fn attach(mut call: SystemCall) -> Emulated {
+    let [first, second, _, flags, ..] = call.arguments;
+    match call.number {
+        libc::SYS_mmap if first == 0 && flags as c_int & libc::MAP_SHARED != 0 => {
+            call.arguments[0] = deal(second)?;
+            call.arguments[3] |= libc::MAP_FIXED_NOREPLACE as usize;
+        }
+        libc::SYS_shmat if second == 0 => call.arguments[1] = deal(segment_bytes(first)?)?,
+        _ => return None,
+    }
+    // SAFETY: neither call replaces anything.
+    Some(unsafe { call.make() })
+}
+
+fn segment_bytes(segment: usize) -> Option<usize> {
+    let mut status = std::mem::MaybeUninit::<libc::shmid_ds>::uninit();
+    let arguments = [segment, libc::IPC_STAT as usize, status.as_mut_ptr().addr(), 0, 0, 0];
+    // SAFETY: the kernel fills the status, which is on the trap's private stack.
+    unsafe {
+        SystemCall { number: libc::SYS_shmctl, arguments }.make().ok().map(|_| status.assume_init().shm_segsz)
+    }
+}
+
+/// `None` for a size that is absurd, which the kernel is left to refuse.
+fn deal(bytes: usize) -> Option<usize> {
+    let bytes = bytes.checked_next_multiple_of(ALIGNMENT).filter(|&bytes| bytes <= ATTACHMENTS.len())?;
+    let start = ATTACHMENTS.start + DEALT.with(|dealt| std::mem::replace(dealt, *dealt + bytes));
+    if start + bytes > ATTACHMENTS.end {
+        stop(format_args!(
+            "has used up the addresses for System V segments, named semaphores and devices; keep them attached"
+        ));
+    }
+    Some(start)
+}

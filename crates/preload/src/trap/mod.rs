@@ -1,0 +1,9 @@
+//! What is done with a system call that [the handler](crate::process::handler) has trapped: its pointers are staged in private
+//! memory, its descriptors are given the job's numbers, and it is carried to the worker that has the file open.
+
+pub mod attachments;
+pub mod channels;
+pub mod forward;
+pub mod pointers;
+mod polling;
+pub mod signals;

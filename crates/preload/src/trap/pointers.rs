@@ -1,0 +1,106 @@
+//! System calls on shared memory, which the kernel cannot fault in.
+//!
+//! Touching the pages first is not enough: one fault may evict another's page, and another worker may recall one
+//! while the call sleeps. Nor can a call that failed for that be repeated, since it may have had its effect, as
+//! `wait4` has. So the kernel is given private copies, and what it wrote is copied back.
+
+use crate::base::signature::{Argument, Signature};
+use crate::base::system_call::SystemCall;
+use crate::base::{layout, stop};
+use crate::libraries::reach;
+use lockclock::interpose::{Messages, Stage, Use};
+use lockclock::runtime;
+use lockclock_memory::PAGE_SIZE;
+use rustix::io::Errno;
+use std::arch::asm;
+
+impl SystemCall {
+    /// Makes it as it stands, but with private copies of any shared memory that it uses.
+    ///
+    /// # Safety
+    /// As the kernel asks.
+    pub unsafe fn make_staged(self) -> Result<usize, Errno> {
+        // SAFETY: the caller's promise.
+        unsafe { make(self, self.signature()) }
+    }
+}
+
+pub use crate::base::system_call::vectors;
+
+/// Whether the call may use shared memory, and so must be made by [`make`].
+pub fn may_be_shared(call: SystemCall, signature: Signature) -> bool {
+    signature.into_iter().zip(call.arguments).any(|(argument, value)| match argument {
+        Argument::Number | Argument::Descriptor => false,
+        Argument::Pointer(Use::Reads(length) | Use::Fills(length) | Use::Updates(length)) => {
+            runtime::overlaps_shared(value, length)
+        }
+        Argument::Pointer(Use::Text) | Argument::Unknown => runtime::is_shared(value),
+        Argument::Pointer(Use::Gathers(_) | Use::Scatters(_)) | Argument::Messages { .. } => value != 0,
+    })
+}
+
+/// Faults on a pointer to another thread's private memory. That stops the job with the reason, where the kernel
+/// would only have failed the call. A library that another thread has loaded is brought in.
+pub fn refuse_others(call: SystemCall, signature: Signature) {
+    for (argument, value) in signature.into_iter().zip(call.arguments) {
+        let is_used = matches!(
+            argument,
+            Argument::Pointer(Use::Text | Use::Reads(1..) | Use::Fills(1..) | Use::Updates(1..))
+        );
+        if is_used {
+            reach(value);
+        }
+        let is_some_threads = layout::plot_use(value).is_some() || layout::ATTACHMENTS.contains(&value);
+        if is_used && is_some_threads && !runtime::is_shared(value) {
+            // SAFETY: the program owes the kernel a good pointer.
+            unsafe { (value as *const u8).read_volatile() };
+        }
+    }
+}
+
+/// Makes the call, once.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn make(call: SystemCall, signature: Signature) -> Result<usize, Errno> {
+    let (mut stage, mut messages, mut private, mut is_exposed) = (Stage::default(), None, call, false);
+    // SAFETY: the caller's promise, and the copies outlive the call.
+    unsafe {
+        for (argument, value) in signature.into_iter().zip(&mut private.arguments) {
+            match argument {
+                Argument::Pointer(usage) => *value = stage.lend(*value as *mut u8, usage).addr(),
+                Argument::Messages { count, receives } if *value != 0 => {
+                    *value = messages.insert(Messages::lend(*value as _, count, receives)).pointer().addr();
+                }
+                _ => {}
+            }
+        }
+        // These come last, since a later fault could close their pages again.
+        for (argument, value) in signature.into_iter().zip(call.arguments) {
+            is_exposed |= matches!(argument, Argument::Unknown) && open_page_from(value);
+        }
+        let result = private.make();
+        if is_exposed && result == Err(Errno::FAULT) {
+            stop(format_args!(
+                "gave shared memory to system call {}, whose use of it lockclock does not know, and the kernel \
+                 could not reach it; pass that call a thread-local buffer",
+                call.number
+            ));
+        }
+        let returned = result.map_or(-1, |value| value as isize);
+        stage.finish(returned);
+        messages.into_iter().for_each(|messages| messages.finish(returned));
+        result
+    }
+}
+
+/// Opens a page's length of shared memory for writing. False if `start` is not shared.
+///
+/// It may be only what was left in an unused register, so it must not be touched unless the job has dealt it out.
+fn open_page_from(start: usize) -> bool {
+    // SAFETY: shared memory can always be written, and this changes no value, whatever other workers store there.
+    let open =
+        |address: usize| unsafe { asm!("lock or byte ptr [{}], 0", in(reg) address, options(nostack)) };
+    let ends = [start, start.saturating_add(PAGE_SIZE - 1)].into_iter();
+    ends.take_while(|&address| runtime::is_dealt(address)).inspect(|&address| open(address)).count() > 0
+}

@@ -1,0 +1,241 @@
+//! Signals between threads.
+//!
+//! A signal for one thread is an errand to its process. One for the whole program is pending in `main`'s process, as
+//! those from outside are, and a thread that waits for it or unblocks it takes it from there.
+
+use super::channels;
+use super::forward::Forwarded;
+use crate::base::context::{MAIN, in_program, is_alone, me};
+use crate::base::dispositions::Disposition;
+use crate::base::signal_set::{SIGNALS, Signals};
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::remote::{self, Errand};
+use libc::{c_int, pid_t};
+use lockclock::runtime;
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Answer, Call, Question};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The kernel's names for the program's thread in this process, and for `main`'s process.
+static PROGRAMS_THREAD: AtomicI32 = AtomicI32::new(0);
+static MAINS_PROCESS: AtomicI32 = AtomicI32::new(0);
+
+/// A signal, and the value that `sigqueue` sends with it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Sent {
+    pub signal: c_int,
+    pub value: Option<usize>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Delivery {
+    ToThread(Sent, Disposition),
+    /// Answered by whether it is still pending, and blocked by the program's thread there.
+    ToProcess(Sent, Disposition),
+    /// Answered by whether the program's thread there would take it.
+    Offer(c_int),
+}
+
+/// Takes one of these from those that are pending for the whole program.
+#[derive(Serialize, Deserialize)]
+struct Take(Signals);
+
+pub fn own_thread() -> pid_t {
+    rustix::thread::gettid().as_raw_pid()
+}
+
+fn own_process() -> pid_t {
+    rustix::process::getpid().as_raw_pid()
+}
+
+/// To be called by the program's thread, before it runs.
+pub fn start() {
+    PROGRAMS_THREAD.store(own_thread(), Relaxed);
+    MAINS_PROCESS.store(own_process(), Relaxed);
+}
+
+/// To be called by the program's thread, in a copy of its process.
+pub fn note_moved() {
+    PROGRAMS_THREAD.store(own_thread(), Relaxed);
+}
+
+pub fn is_programs_thread() -> bool {
+    PROGRAMS_THREAD.load(Relaxed) == own_thread()
+}
+
+pub fn mains_process() -> pid_t {
+    MAINS_PROCESS.load(Relaxed)
+}
+
+pub fn set_mains_process(process: pid_t) {
+    MAINS_PROCESS.store(process, Relaxed);
+}
+
+/// Signals a thread of this process.
+pub fn send_here(thread: pid_t, signal: c_int) {
+    Sent { signal, value: None }.deliver(Some(thread));
+}
+
+pub fn raise(signal: c_int) {
+    send_here(own_thread(), signal);
+}
+
+/// `pthread_kill`. A thread that has ended takes no signal, and that is no error.
+pub fn send_to(thread: WorkerId, sent: Sent) {
+    if thread != me() {
+        channels::publish();
+    }
+    deliver(thread, Delivery::ToThread(sent, Disposition::of(sent.signal)));
+}
+
+impl Sent {
+    /// Sends it to a thread of this process, or to the whole of it.
+    fn deliver(self, thread: Option<pid_t>) {
+        let (process, signal) = (own_process() as usize, self.signal as usize);
+        let sender = process | (rustix::process::getuid().as_raw() as usize) << 32;
+        let mut info = [0; size_of::<libc::siginfo_t>() / size_of::<usize>()];
+        info[..4].copy_from_slice(&[signal, libc::SI_QUEUE as u32 as usize, sender, self.value.unwrap_or(0)]);
+        let info = info.as_ptr().addr();
+        let (number, arguments) = match (thread, self.value) {
+            (None, None) => (libc::SYS_kill, [process, signal, 0, 0, 0, 0]),
+            (None, Some(_)) => (libc::SYS_rt_sigqueueinfo, [process, signal, info, 0, 0, 0]),
+            (Some(thread), None) => (libc::SYS_tgkill, [process, thread as usize, signal, 0, 0, 0]),
+            (Some(thread), Some(_)) => {
+                (libc::SYS_rt_tgsigqueueinfo, [process, thread as usize, signal, info, 0, 0])
+            }
+        };
+        // SAFETY: the information is whole, and private.
+        _ = unsafe { SystemCall { number, arguments }.make() };
+    }
+}
+
+impl Errand for Delivery {
+    type Outcome = bool;
+
+    fn run(self) -> bool {
+        match self {
+            Self::ToThread(sent, disposition) => {
+                disposition.adopt();
+                sent.deliver(Some(PROGRAMS_THREAD.load(Relaxed)));
+            }
+            Self::ToProcess(sent, disposition) => {
+                disposition.adopt();
+                sent.deliver(None);
+                return Signals::pending().has(sent.signal) && !Self::Offer(sent.signal).run();
+            }
+            Self::Offer(signal) => return blocked_by_program().is_some_and(|blocked| !blocked.has(signal)),
+        }
+        false
+    }
+}
+
+impl Errand for Take {
+    type Outcome = Option<Sent>;
+
+    fn run(self) -> Option<Sent> {
+        // SAFETY: all three are whole, and zeroes are valid information and no time.
+        unsafe {
+            let mut info: libc::siginfo_t = std::mem::zeroed();
+            let signal = libc::sigtimedwait(&self.0.into(), &mut info, &std::mem::zeroed());
+            let value = (info.si_code == libc::SI_QUEUE).then(|| info.si_value().sival_ptr.addr());
+            (signal > 0).then_some(Sent { signal, value })
+        }
+    }
+}
+
+/// Does a `kill` or `sigqueue` that is meant for the program itself. Any thread's process stands for the whole.
+///
+/// # Safety
+/// The call's pointer must be good.
+pub unsafe fn send_to_program(call: SystemCall) -> Emulated {
+    let (process, signal) = (call.arguments[0] as pid_t, call.arguments[1] as c_int);
+    if is_alone() || process != own_process() && process != mains_process() {
+        return None;
+    } else if !SIGNALS.contains(&signal) {
+        return Some(if signal == 0 { Ok(0) } else { Err(Errno::INVAL) });
+    }
+    let info = call.arguments[2] as *const libc::siginfo_t;
+    // SAFETY: the caller's promise.
+    let value = (call.number != libc::SYS_kill).then(|| unsafe { (*info).si_value() }.sival_ptr.addr());
+    let sent = Sent { signal, value };
+    if !Signals::blocked().has(signal) {
+        sent.deliver(Some(own_thread()));
+        return Some(Ok(0));
+    }
+    channels::publish();
+    if deliver(MAIN, Delivery::ToProcess(sent, Disposition::of(signal))) && !runtime::in_handler() {
+        offer_round(signal);
+    }
+    Some(Ok(0))
+}
+
+fn deliver(worker: WorkerId, delivery: Delivery) -> bool {
+    if worker == me() {
+        runtime::privately(|| delivery.run())
+    } else {
+        remote::try_ask(worker, &delivery) == Some(true)
+    }
+}
+
+/// Looks for a thread that has not blocked a signal which is pending for the program.
+fn offer_round(signal: c_int) {
+    let exists = |&thread: &WorkerId| runtime::call(Call::Ask(Question::Locate(thread))).is_ok();
+    let is_alive = |&thread: &WorkerId| runtime::call(Call::Alive(thread)) == Ok(Answer::Alive(true));
+    let mut others = (1..).map(WorkerId).filter(is_alive).take_while(exists).filter(|&thread| thread != me());
+    if let Some(taker) = others.find(|&thread| deliver(thread, Delivery::Offer(signal))) {
+        let take = Take(Signals(0).with(signal));
+        let taken = if me() == MAIN {
+            runtime::privately(|| take.run())
+        } else {
+            remote::try_ask(MAIN, &take).flatten()
+        };
+        if let Some(sent) = taken {
+            deliver(taker, Delivery::ToThread(sent, Disposition::of(signal)));
+        }
+    }
+}
+
+/// Takes the program's pending signals that this thread is about to unblock, and has handlers for.
+pub fn before_unblocking(unblocked: Signals) {
+    if unblocked.0 == 0 || !in_program() || me() == MAIN {
+        return;
+    }
+    // The runtime unblocks a signal that it has deferred. An errand for that could outlast a fast timer, for ever.
+    let unblocked = Signals(unblocked.0 & !Signals::pending().0);
+    let is_handled =
+        |&signal: &c_int| unblocked.has(signal) && runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
+    let handled = SIGNALS.filter(is_handled).fold(Signals(0), Signals::with);
+    while let Some(sent) = (handled.0 != 0).then(|| remote::try_ask(MAIN, &Take(handled))?).flatten() {
+        sent.deliver(Some(own_thread()));
+    }
+}
+
+/// Does a thread's `sigwait` in `main`'s process, until a signal comes for that thread alone.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn wait_in_main(call: SystemCall) -> Emulated {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let (wanted, signature) = (*(call.arguments[0] as *const u64).as_ref()?, call.signature());
+        let has_own = || Signals::pending().0 & wanted != 0;
+        if me() == MAIN || has_own() {
+            return None;
+        }
+        let result = Forwarded::pack(call, signature)
+            .send(MAIN, call, signature, || has_own() || remote::is_signalled());
+        channels::refresh();
+        result.filter(|&result| result != Err(Errno::INTR) || !has_own())
+    }
+}
+
+/// Those that the program's thread has blocked, as another thread can see them. `None` once it has ended.
+fn blocked_by_program() -> Option<Signals> {
+    let status =
+        std::fs::read_to_string(format!("/proc/self/task/{}/status", PROGRAMS_THREAD.load(Relaxed))).ok()?;
+    let blocked = status.lines().find_map(|line| line.strip_prefix("SigBlk:"))?;
+    u64::from_str_radix(blocked.trim(), 16).ok().map(Signals)
+}
