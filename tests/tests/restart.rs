@@ -83,6 +83,14 @@ fn a_crash_of_the_programs_own_ends_the_job_with_all_its_output() {
     sandbox.shell("diff <(grep -v thread native/output) <(grep -v thread cluster/output)").finish().success();
 }
 
+#[test]
+fn output_that_cannot_be_written_ends_the_job_with_the_reason() {
+    let sandbox = Sandbox::new();
+    let said =
+        sandbox.shell(&format!("./lockclock run {RESTART} -- echo full > /dev/full")).finish().failure();
+    assert!(said.contains("cannot write the program's output: No space left"), "{said}");
+}
+
 /// Goes on with what [`start_unwary`] began, on one machine more.
 fn resume_unwary(sandbox: &Sandbox, arguments: &str) -> Running {
     let run = format!("../lockclock run --nodes 5 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());

@@ -15,6 +15,17 @@ pub fn is_one_place() -> bool {
     rustix::fs::fstat(io::stdout()).map(place) == rustix::fs::fstat(io::stderr()).map(place)
 }
 
+/// Writes to standard output, and tells whether it could. A failure is explained, unless the reader has merely left.
+pub fn write_output(bytes: &[u8]) -> bool {
+    let result = io::stdout().write_all(bytes).and_then(|()| io::stdout().flush());
+    if let Err(error) = &result
+        && error.kind() != ErrorKind::BrokenPipe
+    {
+        say(format_args!("cannot write the program's output: {error}"));
+    }
+    result.is_ok()
+}
+
 /// Shows the workers' output.
 pub struct Console {
     events: Sender<Event>,
@@ -30,17 +41,12 @@ impl Console {
     /// Waits for as long as the reader does. Output that cannot be written ends the job, as a broken pipe would.
     pub fn write(&self, stream: Stream, bytes: &[u8]) {
         let mut written = self.written.lock().expect("a panic aborts");
-        let result = match stream {
-            Stream::Out => io::stdout().write_all(bytes).and_then(|()| io::stdout().flush()),
-            Stream::Err => io::stderr().write_all(bytes),
-        };
-        *written = Instant::now();
-        if let (Stream::Out, Err(error)) = (stream, result) {
-            if error.kind() != ErrorKind::BrokenPipe {
-                say(format_args!("cannot write the program's output: {error}"));
-            }
-            let _ = self.events.send(Event::Signal(SIGPIPE));
+        match stream {
+            Stream::Out if !write_output(bytes) => drop(self.events.send(Event::Signal(SIGPIPE))),
+            Stream::Out => {}
+            Stream::Err => drop(io::stderr().write_all(bytes)),
         }
+        *written = Instant::now();
     }
 
     /// How long it is since anything was being written.

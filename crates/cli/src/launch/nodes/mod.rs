@@ -1,6 +1,6 @@
 //! The processes of a job's nodes, here (`local`) or far away (`ssh` and `relay`), and their workers' output.
 
-mod console;
+pub mod console;
 pub mod local;
 pub mod output;
 pub mod relay;

@@ -7,6 +7,7 @@ use super::streams::{Down, Streams, Up, tell};
 use super::warden;
 use crate::launch::cluster::Role;
 use crate::launch::event::Interrupted;
+use crate::launch::nodes::console::write_output;
 use crate::launch::nodes::relay::GREETING;
 use crate::launch::nodes::{self, ssh};
 use crate::launch::setting::Setting;
@@ -85,7 +86,7 @@ fn follow(
         match event {
             Event::Up(Up::Output(offset, bytes)) => {
                 let rest = unshown(&bytes, offset, shown);
-                if io::stdout().write_all(rest).and_then(|()| io::stdout().flush()).is_err() {
+                if !write_output(rest) {
                     return Ok(by_signal(SIGPIPE));
                 }
                 shown = shown.max(offset + bytes.len() as u64);

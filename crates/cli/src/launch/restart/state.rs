@@ -8,6 +8,7 @@ use super::network::Network;
 use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
+use crate::launch::nodes::console::write_output;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
 use crate::units::show_time;
@@ -15,7 +16,7 @@ use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::{self, Driver, Entry, Incarnation, Note, Over, Peer, Remark, Rules};
 use serde_bytes::ByteBuf;
 use signal_hook::consts::SIGPIPE;
-use std::io::{self, Write};
+use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
@@ -233,15 +234,14 @@ impl Driver for Term {
             return pieces.for_each(|(offset, piece)| tell(&Up::Output(offset, ByteBuf::from(piece))));
         }
         // The conductor of an earlier incarnation may still be writing the same bytes to a slow reader.
-        let mut stdout = io::stdout().lock();
+        let _turn = io::stdout().lock();
         let rest = restart::unshown(output, offset, self.warden.with(|state| state.logic.agreement.shown()));
-        let written = stdout.write_all(rest).and_then(|()| stdout.flush());
-        self.warden.with(|state| match written {
-            Ok(()) => state.logic.agreement.note_shown(offset + output.len() as u64),
-            Err(_) => {
-                state.logic.agreement.end(Ending { status: Interrupted(SIGPIPE).status(), reason: None })
-            }
-        });
+        if write_output(rest) {
+            self.warden.with(|state| state.logic.agreement.note_shown(offset + output.len() as u64));
+        } else {
+            let ending = Ending { status: Interrupted(SIGPIPE).status(), reason: None };
+            self.warden.with(|state| state.logic.agreement.end(ending));
+        }
     }
 
     fn keep(&self, entry: Entry) -> Result<(), String> {
