@@ -47,6 +47,24 @@ static void timeouts(void) {
     CHECK(epoll_wait(epoll_create1(0), &(struct epoll_event){}, 1, 1500) == 0);
 }
 
+static sigset_t awaited;
+
+static void *take_signal(void *unused) {
+    int signal;
+    CHECK(sigwait(&awaited, &signal) == 0 && printf("signal %d came\n", signal) > 0);
+    return unused;
+}
+
+// The usual thread for signals, which waits for all of them from the start.
+static void signal_thread(void) {
+    pthread_t thread;
+    sigfillset(&awaited);
+    CHECK(pthread_sigmask(SIG_BLOCK, &awaited, NULL) == 0 && pthread_create(&thread, NULL, take_signal, NULL) == 0);
+    usleep(300000);
+    be_saved(), be_killed();
+    CHECK(kill(getpid(), SIGUSR1) == 0 && pthread_join(thread, NULL) == 0);
+}
+
 static void *drain(void *unused) {
     char bytes[4096];
     size_t total = 0;
@@ -148,6 +166,7 @@ static void spool(void) {
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
+    SCENE(signal_thread);
     SCENE(long_write);
     SCENE(two_passes);
     SCENE(named_pipe);

@@ -311,6 +311,11 @@ fn a_pause_does_not_begin_a_timeout_again() {
 }
 
 #[test]
+fn a_thread_that_waits_for_signals_is_saved_and_still_takes_them() {
+    ends_as_natively(CHECKPOINTS, ":", "signal_thread");
+}
+
+#[test]
 fn a_pause_does_not_cut_a_write_to_a_pipe_short() {
     ends_as_natively(CHECKPOINTS, ":", "long_write");
 }

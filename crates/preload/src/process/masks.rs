@@ -29,6 +29,8 @@ pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated 
             signals::before_unblocking(Signals(Signals::blocked().0 & !unsafe { *(first as *const u64) }));
             first
         }
+        // A wait for every signal would swallow the one that asks for a pause.
+        libc::SYS_rt_sigtimedwait if restart::is_active() => first,
         libc::SYS_ppoll => fourth,
         libc::SYS_epoll_pwait => fifth,
         libc::SYS_rt_sigprocmask => {

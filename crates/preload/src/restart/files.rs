@@ -3,8 +3,8 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, borrow, connect, inherited, is_active, or_wait};
-use crate::base::context::is_child;
-use crate::base::system_call::{SystemCall, vectors};
+use crate::threads::base::context::is_child;
+use crate::threads::base::system_call::{Emulated, SystemCall, vectors};
 use libc::*;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
@@ -143,7 +143,7 @@ pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
     // SAFETY: the caller's promise.
     unsafe {
         if SLEEPS.contains(&call.number) {
-            return sleep(call);
+            return outlast_pauses(call, |call| Some(call.make_raw())).expect("it is made here");
         } else if !CHANGES.contains(&call.number)
             && runtime::privately(|| use_of_extras(call).next().is_none())
         {
@@ -225,8 +225,11 @@ fn ask_for_lease(message: &FromWorker) {
     });
 }
 
-/// Makes it again for as long as only a pause ends it, with what is left of its time.
-unsafe fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
+/// Has `make` make a sleep again for as long as only a pause ends it, with what is left of its time.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn outlast_pauses(mut call: SystemCall, make: impl Fn(SystemCall) -> Emulated) -> Emulated {
     let mut left = timespec { tv_sec: 0, tv_nsec: 0 };
     let is_relative = call.number == SYS_clock_nanosleep && call.arguments[1] == 0;
     let length =
@@ -236,9 +239,8 @@ unsafe fn sleep(mut call: SystemCall) -> Result<usize, Errno> {
     }
     loop {
         let before = (REQUESTS.load(Relaxed), runtime::signals_relayed(), warden::since_boot());
-        // SAFETY: the caller's promise.
-        let result = unsafe { call.make_raw() };
-        if result != Err(Errno::INTR)
+        let result = make(call);
+        if result != Some(Err(Errno::INTR))
             || REQUESTS.load(Relaxed) == before.0
             || runtime::signals_relayed() != before.1
         {

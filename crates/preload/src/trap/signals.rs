@@ -3,17 +3,19 @@
 //! A signal for one thread is an errand to its process. One for the whole program is pending in `main`'s process, as
 //! those from outside are, and a thread that waits for it or unblocks it takes it from there.
 
-use super::channels;
-use super::forward::Forwarded;
-use crate::base::context::{MAIN, in_program, is_alone, me};
-use crate::base::dispositions::Disposition;
-use crate::base::signal_set::{SIGNALS, Signals};
-use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::{self, Errand};
+use super::base::context::{MAIN, in_program, is_alone, me};
+use super::base::signal_set::{SIGNALS, Signals};
+use super::base::system_call::{Emulated, SystemCall};
+use super::dispositions::Disposition;
+use super::remote::{self, Errand};
+use super::restart;
+use super::trap::channels;
+use super::trap::forward::Forwarded;
 use libc::{c_int, pid_t};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call, Question};
+use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicI32;
@@ -225,8 +227,18 @@ pub unsafe fn wait_in_main(call: SystemCall) -> Emulated {
         if me() == MAIN || has_own() {
             return None;
         }
-        let result = Forwarded::pack(call, signature)
-            .send(MAIN, call, signature, || has_own() || remote::is_signalled());
+        // No checkpoint can be taken during an errand, so a request for a pause ends this one, and it is made again.
+        let wait = |call| {
+            let requests = restart::REQUESTS.load(Relaxed);
+            let is_asked_to_pause = || restart::REQUESTS.load(Relaxed) != requests;
+            let interrupts = || has_own() || remote::is_signalled() || is_asked_to_pause();
+            let result = Forwarded::pack(call, signature).send(MAIN, call, signature, interrupts);
+            if is_asked_to_pause() {
+                raise(PAUSE_SIGNAL);
+            }
+            result
+        };
+        let result = restart::files::outlast_pauses(call, wait);
         channels::refresh();
         result.filter(|&result| result != Err(Errno::INTR) || !has_own())
     }
