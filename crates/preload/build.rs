@@ -2,6 +2,8 @@
 
 fn main() {
     println!("cargo::rustc-cdylib-link-arg=-Wl,-soname,liblockclock.so");
+    // Nodes compare this, and would otherwise have to read the whole file.
+    println!("cargo::rustc-cdylib-link-arg=-Wl,--build-id=sha1");
     // Resolve every symbol at load: a fault handler is no place for the dynamic linker.
     println!("cargo::rustc-cdylib-link-arg=-Wl,-z,now");
     // Run its constructor before those of the program's libraries, which must wait for shared memory.

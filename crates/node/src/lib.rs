@@ -84,8 +84,10 @@ fn prepare(
     poll: &Poll,
 ) -> io::Result<(Plan, Network, Program, Option<DataFolder>)> {
     let mut ready = None;
-    while let Ok(Order::Bind(plan)) = launcher.orders.recv() {
+    while let Ok(Order::Bind(mut plan)) = launcher.orders.recv() {
         drop(ready.take());
+        let builds = program::builds(&command[0], plan.job.mode);
+        plan.identity = seal::fingerprint(&[&plan.identity, builds.as_flattened()].concat());
         let refusal = |port_taken, reason| Notice::Unbound { port_taken, reason };
         let folder = plan.data.as_ref().map(|data| DataFolder::claim(&data.path, slot)).transpose();
         launcher.tell(

@@ -1,5 +1,6 @@
 //! The program that a node's workers run, and the surroundings that they run it in.
 
+use crate::version::build_of;
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Plug;
@@ -61,6 +62,13 @@ pub fn find_library() -> Result<PathBuf, ProgramError> {
         .parent()
         .and_then(|directory| directory.canonicalize().ok())
         .map_or(found, |to| to.join(LIBRARY)))
+}
+
+/// The builds of the library and of a program of ranks, which must be the same on every machine. Each thread of a
+/// threads program compares its own files with its creator's, and can name the one that differs.
+pub(crate) fn builds(program: &OsStr, mode: Mode) -> [[u8; 8]; 2] {
+    let program = if mode == Mode::Threads { None } else { find_program(program).ok() };
+    [find_library().ok(), program].map(|path| path.map_or([0; 8], |path| build_of(&path)))
 }
 
 /// A command line, ready to be started many times.

@@ -211,6 +211,29 @@ fn a_threads_program_that_differs_between_machines_is_stopped() {
 }
 
 #[test]
+fn builds_that_differ_in_one_constant_and_have_no_build_id_do_not_run_together() {
+    let sandbox = furnished();
+    let build = |name, digit| {
+        let program = sandbox.compile("tests/programs/threads/many.c", &["-Wl,--build-id=none"]);
+        let mut bytes = fs::read(program).unwrap();
+        let constant = bytes.windows(8).position(|it| it == b"common.h").unwrap();
+        bytes[constant] = digit;
+        fs::write(sandbox.path("bytes"), bytes).unwrap();
+        sandbox.shell(&format!("install bytes {name}")).finish().success();
+    };
+    build("one", b'1');
+    build("two", b'2');
+    for (options, complaint) in [("", "the program differs"), ("--ranks 3", "another build of the program")] {
+        let port = free_ports();
+        let jobs = [(2, "two"), (1, "one"), (0, "one")].map(|(index, program)| {
+            machine(&sandbox, port, index, &format!("--key-file key {options} -- ./{program} 4"))
+        });
+        let [.., first] = jobs.map(|job| job.finish().failure());
+        assert!(first.contains(complaint), "{first}");
+    }
+}
+
+#[test]
 fn a_slow_reader_sees_output_once_though_the_job_restarts_while_it_waits() {
     let (sandbox, (_network, hosts)) = (furnished(), own_addresses(3));
     sandbox.compile("tests/programs/talker.c", &[]);

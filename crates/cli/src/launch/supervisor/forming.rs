@@ -99,7 +99,8 @@ fn find(setting: &Setting, addresses: &[SocketAddr], survey: &Survey) -> Option<
             )
         }
         Contact::OtherJob => format!(
-            "{here} and {others} were started with different options; run the same command everywhere"
+            "{here} and {others} were started with different options, or another build of the program or of \
+             liblockclock.so; run the same command and files everywhere"
         ),
         Contact::OtherVersion(theirs) => format!(
             "different builds of lockclock: {here} has {}, and {others} {theirs}; install one build on every machine",

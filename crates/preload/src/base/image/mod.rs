@@ -11,6 +11,7 @@ use libc::{Elf64_Ehdr, Elf64_Phdr, Elf64_Sym, c_int, c_void, dl_phdr_info};
 use lockclock_memory::PAGE_SIZE;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, OsStr};
+use std::hash::{DefaultHasher, Hasher};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -37,6 +38,7 @@ pub struct Object {
 pub struct Identity {
     pub name: String,
     pub base: usize,
+    /// Its build ID, or else a hash of the file.
     pub build: Vec<u8>,
 }
 
@@ -127,12 +129,16 @@ impl Object {
             unsafe { std::slice::from_raw_parts(range.start as *const u8, range.len()) }
         });
         let build = notes.filter_map(build_id).next().map(<[u8]>::to_vec);
-        let sizes = || self.headers.iter().flat_map(|header| header.p_memsz.to_le_bytes()).collect();
+        let hash = || {
+            let mut hasher = DefaultHasher::new();
+            hasher.write(&std::fs::read(self.path()).unwrap_or_default());
+            hasher.finish().to_le_bytes().into()
+        };
         let name = self.name.to_string_lossy().into_owned();
         (!name.starts_with("linux-vdso")).then(|| Identity {
             name,
             base: self.base,
-            build: build.unwrap_or_else(sizes),
+            build: build.unwrap_or_else(hash),
         })
     }
 
