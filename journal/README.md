@@ -152,6 +152,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Going back, on real machines](127-restart-on-real-machines.md)
 - [What a loss costs, in time and in memory](128-what-a-loss-costs.md)
 - [Going back, under review](181-going-back-under-review.md)
+- [Whose checkpoint, and what else went back in silence](256-whose-checkpoint.md)
 
 ## Disks
 

@@ -13,7 +13,11 @@
 #include <string.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/sem.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 #include <unistd.h>
 
 #define CHECK(condition) ((condition) ? (void)0 : (perror(#condition), exit(1)))
@@ -81,9 +85,16 @@ static void long_write(void) {
     CHECK(write(ends[1], bytes, sizeof bytes) > 0 && close(ends[1]) == 0 && pthread_join(reader, NULL) == 0);
 }
 
+// It is saved in the middle of the first pass.
 static void two_passes(void) {
-    while (getchar() != EOF) {}
+    long sum = 0;
+    for (int count = 0; count < 10000; count++) sum += getchar();
+    be_saved();
+    for (int byte; (byte = getchar()) != EOF;) sum += byte;
+    be_killed();
     rewind(stdin);
+    for (int byte; (byte = getchar()) != EOF;) sum = sum * 3 % 1000003 + byte;
+    printf("%ld after %ld bytes\n", sum, ftell(stdin));
 }
 
 static void copy_slowly(int from, int to) {
@@ -163,6 +174,30 @@ static void spool(void) {
     be_killed();
 }
 
+// What the kernel keeps of a directory's mode and of a limit.
+static void settings(void) {
+    struct stat status;
+    struct rlimit limit;
+    CHECK(getrlimit(RLIMIT_CORE, &limit) == 0 && (limit.rlim_cur = limit.rlim_max = 0, !setrlimit(RLIMIT_CORE, &limit)));
+    int folder = open("old", O_RDONLY);
+    be_saved();
+    CHECK(fstat(folder, &status) == 0 && fchmod(folder, 0700) == 0);
+    be_killed();
+    CHECK(getrlimit(RLIMIT_CORE, &limit) == 0 && printf("%o %ld\n", status.st_mode, limit.rlim_max) > 0);
+}
+
+static void local_service(void) {
+    struct sockaddr_un address = {AF_UNIX, "service"};
+    sendto(socket(AF_UNIX, SOCK_DGRAM, 0), "!", 1, 0, (struct sockaddr *)&address, sizeof address);
+    be_killed();
+}
+
+static void system_v(void) { semctl(semget(IPC_PRIVATE, 1, 0600), 0, IPC_RMID), be_killed(); }
+
+static void removed_pipe(void) { unlink("fifo"), be_killed(); }
+
+static void own_output(void) { add("output", "by name\n"), be_killed(); }
+
 int main(int count, char **arguments) {
 #define SCENE(name) if (count == 2 && !strcmp(arguments[1], #name)) return name(), 0
     SCENE(timeouts);
@@ -179,5 +214,10 @@ int main(int count, char **arguments) {
     SCENE(mapped_and_renamed);
     SCENE(mapped_and_removed);
     SCENE(spool);
+    SCENE(settings);
+    SCENE(local_service);
+    SCENE(system_v);
+    SCENE(removed_pipe);
+    SCENE(own_output);
     return 2;
 }

@@ -140,6 +140,29 @@ fn a_job_is_resumed_after_every_machine_dies_after_sigterm_and_despite_a_flipped
     assert!(said.contains("is damaged") && said.contains("going back to checkpoint"), "{said}");
 }
 
+#[test]
+fn a_job_does_not_resume_from_what_another_has_left() {
+    let sandbox = Sandbox::new();
+    let run = |options: &str, command: &str| {
+        sandbox.shell(&format!("./lockclock run {RESTART} {options} -- {command}")).finish()
+    };
+    for folder in ["data", "mixed"] {
+        assert_eq!(run(&format!("--data {folder}"), "cat -n <<< one").success(), "     1\tone\n");
+    }
+    sandbox.shell("rm -r mixed/machine-1; cp -r data/machine-1 mixed").finish().success();
+    for (folder, command, reason) in [
+        ("data", "wc -n <<< one", "another program"),
+        ("data", "cat -b <<< one", "other arguments"),
+        ("data", "cat -n <<< two", "another standard input"),
+        ("data", "cat -n <<< $'one\\nmore'", "another standard input"),
+        ("mixed", "cat -n <<< one", "not all of one job"),
+    ] {
+        let said = run(&format!("--data {folder} --resume"), command).failure();
+        assert!(said.contains(reason), "{command}: {said}");
+    }
+    assert_eq!(run("--data data --resume", "cat -n <<< one").success(), "");
+}
+
 /// Slurm signals each process in turn, so a worker may get its own while it stands still for the last checkpoint.
 #[test]
 fn sigterm_to_a_worker_that_has_paused_does_not_put_the_last_checkpoint_off() {
@@ -321,8 +344,21 @@ fn a_pause_does_not_cut_a_write_to_a_pipe_short() {
 }
 
 #[test]
-fn rewinding_standard_input_does_not_fail_in_silence() {
-    is_stopped(CHECKPOINTS, "echo line > data", "two_passes < data", "tried to seek in standard input");
+fn standard_input_from_a_file_is_rewound_after_a_restart() {
+    ends_as_natively(CHECKPOINTS, "seq 9999 > data", "two_passes < data");
+}
+
+/// The shell removes the file behind a long here-document at once, so no machine can open it.
+#[test]
+fn so_is_a_file_that_mains_machine_does_not_have() {
+    ends_as_natively(CHECKPOINTS, ":", "two_passes <<< $(seq 99999)");
+}
+
+#[test]
+fn an_error_in_reading_standard_input_is_not_taken_for_its_end() {
+    let sandbox = Sandbox::new();
+    let said = sandbox.shell(&format!("./lockclock run {RESTART} -- wc < .")).finish().failure();
+    assert!(said.contains("cannot read standard input: Is a directory"), "{said}");
 }
 
 #[test]
@@ -341,6 +377,19 @@ fn what_has_passed_through_another_programs_pipe_is_not_gone_back_over() {
 fn inherited_files_go_back_to_their_offsets() {
     ends_as_natively(NO_CHECKPOINTS, "seq 100 999 > data", "inherited 3< data 4> copy");
     ends_as_natively(CHECKPOINTS, "seq 100 999 > data", "inherited_and_saved 3< data 4> copy");
+}
+
+#[test]
+fn a_directorys_mode_and_a_resource_limit_are_put_back() {
+    ends_as_natively(CHECKPOINTS, "mkdir -m 755 old", "settings");
+}
+
+#[test]
+fn what_has_reached_beyond_the_programs_files_is_not_gone_back_over() {
+    is_stopped(NO_CHECKPOINTS, ":", "local_service", "talked to a local service");
+    is_stopped(NO_CHECKPOINTS, ":", "system_v", "used a System V object");
+    is_stopped(NO_CHECKPOINTS, "mkfifo fifo", "removed_pipe", "which is a pipe or socket");
+    is_stopped(NO_CHECKPOINTS, ":", "own_output", "which takes the job's own output");
 }
 
 #[test]

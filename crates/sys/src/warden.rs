@@ -160,8 +160,8 @@ pub enum Backing {
     Break,
     /// The first thread's stack, which grows by itself.
     Stack,
-    /// The kernel's own code, which cannot be moved.
-    Kernel,
+    /// The own code of the kernel that has this release, which cannot be moved.
+    Kernel(String),
 }
 
 /// A message as it is sent.

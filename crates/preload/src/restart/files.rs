@@ -3,8 +3,8 @@
 //! The runtime's other threads use libc on the program's files too, so their calls are trapped for this alone.
 
 use super::{REQUESTS, ask, borrow, connect, inherited, is_active, or_wait};
-use crate::threads::base::context::is_child;
-use crate::threads::base::system_call::{Emulated, SystemCall, vectors};
+use crate::base::context::is_child;
+use crate::base::system_call::{Emulated, SystemCall, vectors};
 use libc::*;
 use lockclock::runtime::{self, pause};
 use lockclock_sys::warden::{self, Change, FromWorker, Name, PAUSE_SIGNAL, ToWorker, encode};
@@ -14,10 +14,10 @@ use std::ffi::{CStr, OsStr};
 use std::os::fd::RawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-const CHANGES: [i64; 34] = [
+const CHANGES: [i64; 32] = [
     SYS_write,
     SYS_writev,
     SYS_pwrite64,
@@ -43,16 +43,31 @@ const CHANGES: [i64; 34] = [
     SYS_mkdirat,
     SYS_symlink,
     SYS_symlinkat,
-    SYS_link,
-    SYS_linkat,
     SYS_mknod,
     SYS_mknodat,
     SYS_chmod,
     SYS_fchmodat,
     SYS_fchmod,
     SYS_socket,
-    SYS_io_uring_setup,
+    SYS_connect,
 ];
+/// Calls whose effects cannot be put back, with the words that follow "the program".
+const IRREVERSIBLE: [(&[i64], &str); 5] = [
+    (&[SYS_link, SYS_linkat], "made a hard link"),
+    (&[SYS_chown, SYS_fchown, SYS_lchown, SYS_fchownat], "changed a file's owner"),
+    (
+        &[SYS_setxattr, SYS_fsetxattr, SYS_lsetxattr, SYS_removexattr, SYS_fremovexattr, SYS_lremovexattr],
+        "changed a file's extended attributes",
+    ),
+    (
+        &[SYS_shmat, SYS_shmctl, SYS_semop, SYS_semtimedop, SYS_semctl, SYS_msgsnd, SYS_msgrcv, SYS_msgctl],
+        "used a System V object",
+    ),
+    (&[SYS_io_uring_setup], "used io_uring"),
+];
+/// How the names of the sockets begin at which libc looks names up, and logs. It does no harm to do either again.
+const LIBCS_SERVICES: [&str; 5] =
+    ["/var/run/nscd/", "/run/nscd/", "/run/systemd/", "/var/lib/sss/", "/dev/log"];
 /// These matter only on standard input, and on what else the program has inherited.
 const TRANSFERS: [i64; 7] =
     [SYS_read, SYS_readv, SYS_lseek, SYS_recvfrom, SYS_recvmsg, SYS_sendto, SYS_sendmsg];
@@ -103,36 +118,35 @@ pub fn concerns(call: SystemCall) -> bool {
     let may_be_extra = || inherited::has_extras() && TRANSFERS.contains(&call.number);
     let is_timed = || call.number != SYS_futex || call.arguments[3] != 0;
     is_active()
-        && (CHANGES.contains(&call.number)
+        && (is_change(call)
             || SLEEPS.contains(&call.number) && is_timed()
             || is_input(call)
             || may_be_extra())
         && !is_child()
 }
 
-fn is_input(call: SystemCall) -> bool {
-    [SYS_read, SYS_readv, SYS_lseek].contains(&call.number) && call.arguments[0] == 0
+fn is_change(call: SystemCall) -> bool {
+    let is_addressed = call.number == SYS_sendto && call.arguments[4] != 0;
+    CHANGES.contains(&call.number) || is_addressed || irreversible(call).is_some()
 }
 
-/// Makes a call on standard input. That is a pipe even if the job was given a file, and `rewind` reports no failure.
-unsafe fn use_input(call: SystemCall) -> Result<usize, Errno> {
-    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
-    if call.number != SYS_lseek {
-        let starving = |socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Starving)));
-        runtime::privately(|| with_socket(starving));
+fn irreversible(call: SystemCall) -> Option<&'static str> {
+    if call.number == SYS_ioctl && [FICLONE, FICLONERANGE].contains(&(call.arguments[1] as c_uint as Ioctl)) {
+        return Some("cloned a file");
     }
+    IRREVERSIBLE.into_iter().find(|(numbers, _)| numbers.contains(&call.number)).map(|(_, what)| what)
+}
+
+fn is_input(call: SystemCall) -> bool {
+    [SYS_read, SYS_readv].contains(&call.number) && call.arguments[0] == 0
+}
+
+/// Reads standard input. The warden must know of that, in case it has no more to give.
+unsafe fn read_input(call: SystemCall) -> Result<usize, Errno> {
+    let starving = |socket| or_wait(warden::send(borrow(socket), &encode(&FromWorker::Starving)));
+    runtime::privately(|| with_socket(starving));
     // SAFETY: the caller's promise.
-    let result = unsafe { call.make_raw() };
-    if result == Err(Errno::SPIPE)
-        && call.arguments[2] as c_int == SEEK_SET
-        && !HAS_WARNED.swap(true, Relaxed)
-    {
-        runtime::warn(format_args!(
-            "the program tried to seek in standard input, which is a pipe in a job that restarts; if it reads its input \
-             twice, have it open the file by name"
-        ));
-    }
-    result
+    unsafe { call.make_raw() }
 }
 
 /// Makes a call that [`concerns`] the warden.
@@ -144,10 +158,8 @@ pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
     unsafe {
         if SLEEPS.contains(&call.number) {
             return outlast_pauses(call, |call| Some(call.make_raw())).expect("it is made here");
-        } else if !CHANGES.contains(&call.number)
-            && runtime::privately(|| use_of_extras(call).next().is_none())
-        {
-            return if is_input(call) { use_input(call) } else { call.make_raw() };
+        } else if !is_change(call) && runtime::privately(|| use_of_extras(call).next().is_none()) {
+            return if is_input(call) { read_input(call) } else { call.make_raw() };
         }
         // A pause would begin a new interval of the log, which knows nothing of this change. Even a request for one would
         // cut a write to a pipe short.
@@ -300,6 +312,18 @@ fn is_pipe(name: &Name) -> bool {
         .is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo() && !inherited::is_standard(&it))
 }
 
+/// The change that talking to this address makes, if it is a local service's. A network socket counts when it is made.
+unsafe fn talk(address: usize, length: usize) -> Option<Change> {
+    // SAFETY: the caller's pointer is null or good.
+    let bytes =
+        unsafe { std::slice::from_raw_parts((address as *const u8).as_ref()?, length as u32 as usize) };
+    let name = bytes.strip_prefix(&(AF_UNIX as sa_family_t).to_ne_bytes())?;
+    if LIBCS_SERVICES.iter().any(|service| name.starts_with(service.as_bytes())) {
+        return None;
+    }
+    Some(Change::Irreversible("talked to a local service".into()))
+}
+
 /// The change that writing so many bytes makes, if the descriptor is that of a file with a name.
 fn bytes(file: RawFd, offset: Option<u64>, length: u64) -> Option<Change> {
     let status = fstat(borrow(Some(file).filter(|&file| file >= 0)?)).ok()?;
@@ -311,7 +335,7 @@ fn bytes(file: RawFd, offset: Option<u64>, length: u64) -> Option<Change> {
 
 #[allow(non_upper_case_globals)]
 unsafe fn change_of(call: SystemCall) -> Option<Change> {
-    let [a, b, c, d, e, _] = call.arguments;
+    let [a, b, c, d, e, f] = call.arguments;
     // SAFETY: the caller's pointers are null or good.
     let name = |directory: usize, path: usize, follows| unsafe {
         let path = OsStr::from_bytes(CStr::from_ptr((path as *const c_char).as_ref()?).to_bytes()).into();
@@ -339,7 +363,12 @@ unsafe fn change_of(call: SystemCall) -> Option<Change> {
         SYS_copy_file_range | SYS_splice => bytes(c as RawFd, word(d), e as u64),
         SYS_ftruncate => bytes(file, Some(b as u64), u64::MAX),
         SYS_fallocate if b as c_int & !FALLOC_FL_KEEP_SIZE != 0 => bytes(file, Some(c as u64), u64::MAX),
-        SYS_fallocate | SYS_fchmod => bytes(file, Some(0), 0),
+        SYS_fallocate => bytes(file, Some(0), 0),
+        SYS_fchmod => Some(Change::Mode(Name {
+            directory: AT_FDCWD,
+            path: format!("/proc/self/fd/{file}").into(),
+            follows: true,
+        })),
         SYS_open => open(name(here, a, true), b),
         SYS_openat => open(name(a, b, true), c),
         SYS_openat2 => open(name(a, b, true), word(c)? as usize),
@@ -359,8 +388,11 @@ unsafe fn change_of(call: SystemCall) -> Option<Change> {
         SYS_symlinkat => name(b, c, false).map(Change::Creation),
         SYS_socket if ![AF_INET, AF_INET6].contains(&(a as c_int)) => None,
         SYS_socket => Some(Change::Irreversible("used the network".into())),
-        SYS_io_uring_setup => Some(Change::Irreversible("used io_uring".into())),
-        number if TRANSFERS.contains(&number) => None,
-        _ => Some(Change::Irreversible("made a hard link, or exchanged two names,".into())),
+        // SAFETY: the caller's pointers are null or good.
+        SYS_connect => unsafe { talk(b, c) },
+        // SAFETY: as above.
+        SYS_sendto => unsafe { talk(e, f) },
+        SYS_renameat2 => Some(Change::Irreversible("exchanged two names".into())),
+        _ => irreversible(call).map(|what| Change::Irreversible(what.into())),
     }
 }

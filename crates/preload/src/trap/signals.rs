@@ -3,14 +3,14 @@
 //! A signal for one thread is an errand to its process. One for the whole program is pending in `main`'s process, as
 //! those from outside are, and a thread that waits for it or unblocks it takes it from there.
 
-use super::base::context::{MAIN, in_program, is_alone, me};
-use super::base::signal_set::{SIGNALS, Signals};
-use super::base::system_call::{Emulated, SystemCall};
-use super::dispositions::Disposition;
-use super::remote::{self, Errand};
-use super::restart;
-use super::trap::channels;
-use super::trap::forward::Forwarded;
+use super::channels;
+use super::forward::Forwarded;
+use crate::base::context::{MAIN, in_program, is_alone, me};
+use crate::base::dispositions::Disposition;
+use crate::base::signal_set::{SIGNALS, Signals};
+use crate::base::system_call::{Emulated, SystemCall};
+use crate::remote::{self, Errand};
+use crate::restart;
 use libc::{c_int, pid_t};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;

@@ -19,6 +19,8 @@ const MIN_INTERVAL: Duration = Duration::from_secs(5);
 const RUN_PER_FIRST_COST: u32 = 8;
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
+/// How long a job that resumes waits for as much standard input as the earlier one had.
+const INPUT_PATIENCE: Duration = Duration::from_secs(60);
 /// Output that is held back beyond this calls for a checkpoint as soon as the least interval has passed.
 const MAX_HELD_OUTPUT: usize = 64 << 20;
 
@@ -85,6 +87,9 @@ impl<D: Driver> Conductor<'_, D> {
         incarnation.obstacle.clone().map_or(Ok(()), |what| Err(stop(what)))?;
         self.ask(Order::Recover).await?.map_err(stop)?;
         self.manifest = term.until(|state| Some(state.heritage.as_ref()?.manifest.clone())).await?;
+        if self.manifest.id.founder != incarnation.founder.boot && !self.has_same_input().await? {
+            return Err(stop("--data holds a job that had another standard input".into()));
+        }
         if incarnation.number > 0 {
             self.announce(&cause)?;
         }
@@ -101,6 +106,12 @@ impl<D: Driver> Conductor<'_, D> {
         }
         info!(incarnation = incarnation.number, "the workers run");
         Ok(())
+    }
+
+    /// Whether the job has been given the standard input of the one that took the checkpoint.
+    async fn has_same_input(&self) -> Result<bool, Over> {
+        let verdict = self.term.watch(INPUT_PATIENCE, |state| state.input.matches(self.manifest.input));
+        Ok(verdict.await? == Some(true))
     }
 
     fn announce(&self, cause: &str) -> Result<(), Over> {
@@ -169,13 +180,14 @@ impl<D: Driver> Conductor<'_, D> {
 
     fn next_id(&mut self) -> CheckpointId {
         self.attempts += 1;
-        CheckpointId { incarnation: self.term.incarnation().number, attempt: self.attempts }
+        self.term.incarnation().attempt(self.attempts)
     }
 
     /// Makes a checkpoint the last, with the first `output` bytes of what is held back.
     async fn commit(&mut self, manifest: Manifest, output: usize) -> Result<(), Over> {
         let output = self.term.change(|state| state.run.output.drain(..output).collect::<Vec<_>>())?.into();
-        self.manifest = Manifest { output, output_offset: self.manifest.output_offset, ..manifest };
+        let input = self.term.change(|state| state.input.digest())?;
+        self.manifest = Manifest { input, output, output_offset: self.manifest.output_offset, ..manifest };
         let _ = self.ask(Order::Propose(Box::new(self.manifest.clone()))).await?;
         planted::bug!(OutputLetOutEarly => self.let_out().await?);
         self.ask(Order::Commit).await?.map_err(|what| self.term.stop(what))?;

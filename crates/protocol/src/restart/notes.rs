@@ -1,6 +1,6 @@
 //! What the members of one incarnation say to each other, in order and without loss.
 
-use super::{Census, CheckpointId, Claim, Peer, Piece, Place, Record, UndoLog};
+use super::{Census, CheckpointId, Claim, Digest, Peer, Piece, Place, Record, Rest, UndoLog};
 use crate::job::Ending;
 use crate::registry::Roster;
 use lockclock_memory::PageMap;
@@ -18,8 +18,8 @@ pub enum Note {
     Report(Report),
     /// For the conductor: what workers have written to standard output.
     Output(ByteBuf),
-    /// Standard input from this offset on, and whether it ends there.
-    Input(usize, ByteBuf, bool),
+    /// Standard input from this offset on, and what follows it.
+    Input(usize, ByteBuf, Rest),
     /// For the conductor, which passes it on to all, so that all have one order: what a member is about to change.
     Undo(Peer, CheckpointId, Vec<Record>),
     /// Your `Undo` is kept here.
@@ -120,6 +120,8 @@ pub struct Manifest {
     pub output: ByteBuf,
     /// Bytes of standard input that had been read.
     pub input_read: usize,
+    /// Of all that had come, whether or not it had been read.
+    pub input: Digest,
     /// The files on machines' own disks that the job had written.
     pub files: BTreeSet<Place>,
     /// In the last one, how the program ended.

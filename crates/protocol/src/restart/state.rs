@@ -3,7 +3,7 @@
 //! Why it is safe. A vote reports what is held here, and is cast only once the warden's part in the incarnation is
 //! over. From then on it takes no note of that incarnation, and neither its conductor nor its member gets to change anything.
 
-use super::{Agreement, Heritage, Holding, Incarnation, Manifest, Note, Order, Peer, Report, Shares};
+use super::{Agreement, Heritage, Holding, Incarnation, Input, Manifest, Note, Order, Peer, Report, Shares};
 use crate::job::{Ending, Job};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,8 +16,8 @@ pub struct State {
     pub agreement: Agreement,
     /// Absent until a member that knows the incarnation's checkpoint has sent it.
     pub heritage: Option<Heritage>,
-    /// As in [`Holding`], for as long as the heritage is the one that was read from disk.
-    era: Option<u32>,
+    /// For as long as the heritage is the one that was read from disk.
+    disk: Option<Disk>,
     /// What it has read from its disk, while it waits for a heritage with a longer undo log.
     reserve: Option<Heritage>,
     pub(super) shares: Shares,
@@ -25,6 +25,13 @@ pub struct State {
     pub input: Input,
     /// What lasts for one incarnation.
     pub run: Run,
+}
+
+/// What a vote says of a disk that has been read, as in [`Holding`] and [`Saved`].
+struct Disk {
+    era: u32,
+    origin: Option<Result<u64, String>>,
+    shown: u64,
 }
 
 /// See [`State::run`].
@@ -49,47 +56,29 @@ pub struct Run {
     outbox: VecDeque<(Peer, Note)>,
 }
 
-/// Standard input so far.
-#[derive(Default)]
-pub struct Input {
-    /// From its start.
-    pub bytes: Vec<u8>,
-    /// Whether it ends there.
-    pub is_whole: bool,
-}
-
 /// What a warden that resumes has read from its disk.
 pub struct Saved {
     /// With the last incarnation that its machine was in.
     pub heritage: Option<(u32, Heritage)>,
+    /// As in [`Holding`]. An empty disk has none.
+    pub origin: Option<Result<u64, String>>,
     /// Of any checkpoint.
     pub shares: Shares,
     /// Bytes of output that were shown.
     pub shown: u64,
 }
 
-impl Input {
-    /// Takes a piece, which may be known already.
-    pub fn add(&mut self, offset: usize, bytes: &[u8], is_whole: bool) {
-        if let Some(rest) = self.bytes.len().checked_sub(offset).and_then(|known| bytes.get(known..)) {
-            self.bytes.extend_from_slice(rest);
-            self.is_whole |= is_whole;
-        }
-    }
-}
-
 impl State {
     /// A warden that has just started, at time zero.
     pub fn new(me: Peer, job: &Job, saved: Option<Saved>) -> Self {
         let agreement = Agreement::new(me, job.machines, job.copies.into(), job.failure_timeout);
-        let (era, reserve, shares, input, run) = Default::default();
+        let (disk, reserve, shares, input, run) = Default::default();
         let mut state =
-            Self { me, agreement, heritage: Some(Heritage::default()), era, reserve, shares, input, run };
-        if let Some(Saved { heritage, shares, shown }) = saved {
+            Self { me, agreement, heritage: Some(Heritage::default()), disk, reserve, shares, input, run };
+        if let Some(Saved { heritage, origin, shares, shown }) = saved {
             let (incarnation, heritage) = heritage.unzip();
-            state.era = Some(incarnation.map_or(0, |it| it + 1));
+            state.disk = Some(Disk { era: incarnation.map_or(0, |it| it + 1), origin, shown });
             (state.heritage, state.shares) = (heritage, shares);
-            state.agreement.note_shown(shown);
         }
         state
     }
@@ -116,7 +105,7 @@ impl State {
     fn enter(&mut self, incarnation: Incarnation) {
         let checkpoint = incarnation.place_of(self.me).map(|_| incarnation.checkpoint);
         // A job that resumes begins as one that fails at once, and so chooses among what its machines have read.
-        let is_resuming = self.era.is_some() && incarnation.number == 0;
+        let is_resuming = self.disk.is_some() && incarnation.number == 0;
         if !is_resuming {
             let is_heir = incarnation.heirs.contains(&self.me);
             let reserve = self.reserve.take();
@@ -124,7 +113,7 @@ impl State {
             if is_heir && self.run.proposal.as_ref().map(|it| it.id) == checkpoint {
                 self.commit();
             }
-            self.era = None;
+            self.disk = None;
             self.reserve =
                 self.heritage.take_if(|_| !is_heir).filter(|_| incarnation.reserves.contains(&self.me));
             self.shares.keep_only(checkpoint);
@@ -154,16 +143,19 @@ impl State {
         if self.number() == Some(incarnation.number) && self.agreement.ending().is_none() {
             let heritage = self.heritage.as_ref().or(self.reserve.as_ref());
             let (manifest, is_from_disk) =
-                (heritage.map(|it| &it.manifest), self.era.is_some() || self.heritage.is_none());
+                (heritage.map(|it| &it.manifest), self.disk.is_some() || self.heritage.is_none());
             let holding = Holding {
                 checkpoint: manifest.map(|it| it.id),
                 share_count: manifest.map_or(0, |it| it.share_count),
                 proposal: self.run.proposal.as_ref().map(|it| it.id),
-                era: self.era.unwrap_or(0),
+                era: self.disk.as_ref().map_or(0, |disk| disk.era),
+                origin: self.disk.as_ref().and_then(|disk| disk.origin.clone()),
                 records: heritage.filter(|_| is_from_disk).map_or(usize::MAX, |it| it.undo.records().count()),
                 shares: self.shares.sizes(),
                 room: Some(room),
             };
+            // Only now, since a disk that comes too late to vote may be another job's.
+            self.agreement.note_shown(self.disk.as_ref().map_or(0, |disk| disk.shown));
             self.agreement.vote(self.run.cause.clone(), holding, now);
         }
     }
@@ -187,7 +179,7 @@ impl State {
                 self.run.reports.extend(incarnation.place_of(from).map(|it| (it, report)))
             }
             Note::Output(bytes) => self.run.output.extend_from_slice(&bytes),
-            Note::Input(offset, bytes, is_whole) => self.input.add(offset, &bytes, is_whole),
+            Note::Input(offset, bytes, rest) => self.input.add(offset, &bytes, rest),
             Note::Undo(origin, interval, records) => {
                 if incarnation.members[0] == self.me {
                     let others = incarnation.members[1..].iter();

@@ -26,6 +26,8 @@ pub struct CheckpointId {
     pub incarnation: u32,
     /// Counts that incarnation's attempts.
     pub attempt: u32,
+    /// The [`Peer::boot`] of that incarnation's founder. Two jobs that resume from copies of one folder count alike.
+    pub founder: u64,
 }
 
 /// The part of a checkpoint that one member saved, by its place among the members. The first has `main`.
@@ -42,6 +44,8 @@ pub struct Holding {
     pub proposal: Option<CheckpointId>,
     /// If it has read this from its disk: one more than the last incarnation that it was in.
     pub era: u32,
+    /// If it has read its disk: the [origin](Incarnation::origin) of what is there, or why this job may not use that.
+    pub origin: Option<Result<u64, String>>,
     /// How many records its undo log is good for. One from a disk that has been put back to an older copy may lack its end.
     pub records: usize,
     /// The shares of which it has a whole copy, with their sizes.
@@ -59,6 +63,8 @@ pub struct Incarnation {
     pub members: Vec<Peer>,
     /// The warden that led the first incarnation, which names the job.
     pub founder: Peer,
+    /// Names the job and all that resume it.
+    pub origin: u64,
     /// Where it begins.
     pub checkpoint: CheckpointId,
     /// The members that know that checkpoint. The first tells the others.
@@ -88,6 +94,7 @@ impl Incarnation {
             reserves: Vec::new(),
             members,
             founder,
+            origin: founder.boot,
             checkpoint,
             shares,
             silent,
@@ -106,6 +113,11 @@ impl Incarnation {
             mode => mode,
         };
         Job { machines: self.members.len() as u16, copies: 1, mode, ..whole.clone() }
+    }
+
+    /// The name of one of its attempts at a checkpoint. Its beginning counts as attempt 0.
+    pub fn attempt(&self, attempt: u32) -> CheckpointId {
+        CheckpointId { incarnation: self.number, attempt, founder: self.founder.boot }
     }
 
     /// A member's place.
@@ -142,14 +154,17 @@ impl Incarnation {
         let checkpoint = checkpoint.unwrap_or_default();
         let shares =
             custody::deal(machines, checkpoint, self.runners(checkpoint, latest.share_count), copies);
+        let origin = self.common_origin(machines);
         let mut next = Self {
             number: latest.era.max(self.number + 1),
             founder: self.founder,
+            origin: origin.clone().unwrap_or_default(),
             checkpoint,
             futile: if is_futile { self.futile + 1 } else { 0 },
             ..Self::first(members)
         };
         match (heirs.is_empty(), shares) {
+            _ if origin.is_err() => next.obstacle = origin.err(),
             _ if next.futile >= MAX_FUTILE => {
                 next.obstacle = Some(format!("it has failed {MAX_FUTILE} times since its last checkpoint"));
             }
@@ -162,6 +177,16 @@ impl Incarnation {
         let mains = next.shares.first().map(|share| share.runner);
         next.members.sort_by_key(|&member| Some(member) != mains);
         next
+    }
+
+    /// That of the disks which these machines have read, if they have. It must be the same for all.
+    fn common_origin(&self, machines: &[(Peer, Holding)]) -> Result<u64, String> {
+        let origins: Vec<u64> =
+            machines.iter().filter_map(|(_, has)| has.origin.clone()).collect::<Result<_, _>>()?;
+        if origins.iter().any(|&origin| origin != origins[0]) {
+            return Err("the folders in --data are not all of one job".into());
+        }
+        Ok(origins.first().copied().unwrap_or(self.origin))
     }
 
     /// The members that ran the shares of a checkpoint last.
@@ -180,7 +205,7 @@ mod tests {
     #[test]
     fn a_disk_that_lacks_the_end_of_the_undo_log_is_no_heir() {
         let peers = [0, 1, 2].map(|machine| Peer { machine, boot: 0, disks: 0 });
-        let checkpoint = Some(CheckpointId { incarnation: 0, attempt: 1 });
+        let checkpoint = Some(CheckpointId { attempt: 1, ..CheckpointId::default() });
         let holding = |records| Holding { checkpoint, era: 1, records, ..Holding::default() };
         let machines = Vec::from_iter(peers.into_iter().zip([2, 5, 5].map(holding)));
         let next = Incarnation::first(peers.into()).successor(&machines, &holding(2), 2);

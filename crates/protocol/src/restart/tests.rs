@@ -109,7 +109,7 @@ impl World {
             if members.len() < latest.members.len() {
                 return;
             }
-            (*id, *have) = (CheckpointId { incarnation: latest.number, attempt: id.attempt + 1 }, Vec::new());
+            (*id, *have) = (latest.attempt(id.attempt + 1), Vec::new());
             for place in 0..latest.members.len() {
                 let holders: Vec<_> = latest.holders(place, COPIES).collect();
                 members

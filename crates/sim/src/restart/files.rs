@@ -39,7 +39,7 @@ impl Recorder {
     /// Makes the workers' appends, each once it is logged and while the warden has its lease.
     pub async fn serve(self: Rc<Self>, term: Term) -> Result<(), Over> {
         let (me, incarnation) = (term.me(), term.incarnation());
-        let start = CheckpointId { incarnation: incarnation.number, attempt: 0 };
+        let start = incarnation.attempt(0);
         loop {
             let next = || {
                 let fleet = &mut *term.fleet();

@@ -11,7 +11,7 @@ use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 /// Files are recorded in pieces of this size.
@@ -176,7 +176,9 @@ pub fn on_own_disks(places: impl IntoIterator<Item = Place>, disks: u64, durable
 #[derive(Default)]
 pub struct Recorder {
     pub interval: CheckpointId,
-    pub disks: u64,
+    disks: u64,
+    /// The files that take the job's own output, which going back must not touch.
+    outputs: Vec<PathBuf>,
     /// For each name that has been recorded: the length of its file then, and the pieces that have been too.
     known: BTreeMap<PathBuf, (Place, u64, BTreeSet<u64>)>,
     /// The inherited files whose offsets have been recorded, by device and inode.
@@ -187,8 +189,8 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(interval: CheckpointId, disks: u64) -> Self {
-        Self { interval, disks, ..Self::default() }
+    pub fn new(interval: CheckpointId, disks: u64, outputs: &[PathBuf]) -> Self {
+        Self { interval, disks, outputs: outputs.into(), ..Self::default() }
     }
 
     /// The records that a change by this process needs.
@@ -241,10 +243,12 @@ impl Recorder {
 
     /// For a name that is to lose what lies under it. That comes back as a copy, which no other name would lead to.
     fn save_name(&mut self, path: &Path) -> Result<(), String> {
-        if fs::symlink_metadata(path).is_ok_and(|it| it.is_file() && it.nlink() > 1) {
-            return Err(format!("removed or renamed {}, which has hard links,", path.display()));
-        }
-        self.save(path, 0..u64::MAX)
+        let which = match fs::symlink_metadata(path) {
+            Ok(it) if it.is_file() && it.nlink() > 1 => "has hard links",
+            Ok(it) if it.file_type().is_fifo() || it.file_type().is_socket() => "is a pipe or socket",
+            _ => return self.save(path, 0..u64::MAX),
+        };
+        Err(format!("removed or renamed {}, which {which},", path.display()))
     }
 
     fn save_both(&mut self, from: &Path, to: &Path) -> Result<(), String> {
@@ -259,6 +263,9 @@ impl Recorder {
             |error| format!("changed {}, of which no copy could be made ({error}),", path.display());
         if !self.known.contains_key(path) {
             let Some(was) = look_at(path).map_err(explain)? else { return Ok(()) };
+            if self.outputs.iter().any(|output| output == path) {
+                return Err(format!("changed {}, which takes the job's own output,", path.display()));
+            }
             let is_shared = |it: rustix::fs::StatFs| SHARED_KINDS.contains(&it.f_type);
             let is_shared =
                 path.ancestors().find_map(|it| rustix::fs::statfs(it).ok()).is_some_and(is_shared);

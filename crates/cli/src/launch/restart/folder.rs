@@ -3,15 +3,20 @@
 //! Why it is safe. Shares are on disk before their checkpoint is committed, and the commit before its output is shown.
 //! A record of the undo log is on disk before its change is made. Each entry has a hash, and a file that fails it counts as
 //! missing, so that another machine's copy is used. Only the log's last entry may be cut short: its change was never made.
+//! Each file begins with its job's [`Label`] and origin, so no job goes on from another's.
 
+use super::label::Label;
 use crate::terminal::say;
 use lockclock_node::seal::fingerprint;
-use lockclock_protocol::restart::{CheckpointId, Heritage, Record, Saved, Share, ShareId, Shares};
+use lockclock_protocol::restart::{
+    CheckpointId, Heritage, Incarnation, Record, Saved, Share, ShareId, Shares,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 /// The heritage, and after it each later part of the undo log.
 const HERITAGE: &str = "heritage";
@@ -21,8 +26,9 @@ const SHARE: &str = "share-";
 /// The folder.
 pub struct Folder {
     path: PathBuf,
-    /// A hash of the build and the options that a checkpoint depends on.
-    kind: [u8; 32],
+    label: Label,
+    /// That of the first file that was read, or why this job may not use that file.
+    origin: OnceLock<Result<u64, String>>,
 }
 
 /// An entry is its length, that with every bit flipped, a hash, and the bytes.
@@ -46,18 +52,18 @@ fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
 }
 
 impl Folder {
-    pub fn open(data: &Path, machine: u16, kind: [u8; 32]) -> io::Result<Self> {
+    pub fn open(data: &Path, machine: u16, label: Label) -> io::Result<Self> {
         use std::os::unix::fs::DirBuilderExt;
         let path = data.join(format!("machine-{machine}"));
         fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        Ok(Self { path, kind })
+        Ok(Self { path, label, origin: OnceLock::new() })
     }
 
     /// Makes a file whole or not at all.
-    fn write(&self, name: &str, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
+    fn write(&self, name: &str, origin: u64, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
         let draft = self.path.join(format!("{name}.new"));
         let file = File::create(&draft)?;
-        append(&file, &self.kind).and_then(|()| fill(&file)).and_then(|()| file.sync_all())?;
+        append(&file, &(&self.label, origin)).and_then(|()| fill(&file)).and_then(|()| file.sync_all())?;
         fs::rename(draft, self.path.join(name))?;
         File::open(&self.path)?.sync_all()
     }
@@ -66,12 +72,20 @@ impl Folder {
     fn read<T>(&self, name: &str, take: impl FnOnce(&mut BufReader<File>) -> io::Result<T>) -> Option<T> {
         let path = self.path.join(name);
         let mut file = BufReader::new(File::open(&path).ok()?);
-        let read = next(&mut file).and_then(|kind: [u8; 32]| match kind == self.kind {
-            true => take(&mut file),
-            false => {
-                Err(io::Error::other("it is of another build of lockclock, --memory or --nodes-per-host"))
-            }
+        let header = next::<(Label, u64)>(&mut file);
+        let origin = header.map(|(label, origin)| match self.label.difference(&label) {
+            Some(what) => Err(format!("--data holds a job that had {what}")),
+            None => Ok(origin),
         });
+        let read = match origin {
+            Err(error) => Err(error),
+            Ok(origin) if *self.origin.get_or_init(|| origin.clone()) != origin => {
+                Err(io::Error::other("it is another job's"))
+            }
+            // The job ends for this, and says so once.
+            Ok(Err(_)) => return None,
+            Ok(Ok(_)) => take(&mut file),
+        };
         read.inspect_err(|error| say(format_args!("{} is not used: {error}", path.display()))).ok()
     }
 
@@ -89,14 +103,16 @@ impl Folder {
     }
 
     /// Writes all of a share, however little of it has changed.
-    pub fn keep_share(&self, id: ShareId, share: &Share) -> io::Result<()> {
+    pub fn keep_share(&self, incarnation: &Incarnation, id: ShareId, share: &Share) -> io::Result<()> {
         let name = format!("{}{}", Self::prefix(id.0), id.1);
-        self.write(&name, |file| share.pieces(id, None).0.try_for_each(|piece| append(file, &piece)))
+        self.write(&name, incarnation.origin, |file| {
+            share.pieces(id, None).0.try_for_each(|piece| append(file, &piece))
+        })
     }
 
     /// Writes the heritage as it stands in an incarnation, and removes the shares of every other checkpoint.
-    pub fn keep_heritage(&self, incarnation: u32, heritage: &Heritage) -> io::Result<()> {
-        self.write(HERITAGE, |file| append(file, &(incarnation, heritage)))?;
+    pub fn keep_heritage(&self, incarnation: &Incarnation, heritage: &Heritage) -> io::Result<()> {
+        self.write(HERITAGE, incarnation.origin, |file| append(file, &(incarnation.number, heritage)))?;
         let others =
             self.share_names().into_iter().filter(|it| !it.starts_with(&Self::prefix(heritage.manifest.id)));
         others.into_iter().try_for_each(|name| fs::remove_file(self.path.join(name)))
@@ -107,13 +123,14 @@ impl Folder {
         append(&file, &(interval, records)).and_then(|()| file.sync_data())
     }
 
-    pub fn keep_shown(&self, bytes: u64) -> io::Result<()> {
-        self.write(SHOWN, |file| append(file, &bytes))
+    pub fn keep_shown(&self, incarnation: &Incarnation, bytes: u64) -> io::Result<()> {
+        self.write(SHOWN, incarnation.origin, |file| append(file, &bytes))
     }
 
     /// All that an earlier job has left here.
     pub fn saved(&self) -> Saved {
-        Saved { heritage: self.heritage(), shares: self.shares(), shown: self.read(SHOWN, next).unwrap_or(0) }
+        let (heritage, shares, shown) = (self.heritage(), self.shares(), self.read(SHOWN, next).unwrap_or(0));
+        Saved { heritage, origin: self.origin.get().cloned(), shares, shown }
     }
 
     /// With the last incarnation that this machine was in.

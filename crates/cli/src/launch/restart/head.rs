@@ -72,8 +72,8 @@ fn follow(
     let tell_all =
         |wardens: &[Sender<Down>], down: Down| wardens.iter().for_each(|it| drop(it.send(down.clone())));
     let readers = wardens.clone();
-    input::read(move |offset, bytes, is_whole| {
-        tell_all(&readers, Down::Input(offset, bytes.to_vec().into(), is_whole))
+    input::read(move |offset, bytes, rest| {
+        tell_all(&readers, Down::Input(offset, bytes.to_vec().into(), rest))
     });
     let by_signal = |signal| (Ending { status: Interrupted(signal).status(), reason: None }, None);
     let mut may_adjourn = has_data;

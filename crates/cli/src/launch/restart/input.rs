@@ -1,62 +1,138 @@
-//! Standard input, which every member keeps, so that `main` can read it again on any machine.
+//! `main`'s standard input: the job's own file if it was given one, and otherwise a pipe that its warden fills.
 
 use super::run::Feed;
 use super::state::{State, Term, Warden};
 use super::streams::{PIECE_BYTES, Streams};
-use lockclock_protocol::restart::{Driver, Input, Note, Over};
+use lockclock_protocol::restart::{Driver, Note, Over, Rest};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use std::io::{self, PipeReader, PipeWriter, Read};
+use rustix::fs::{MemfdFlags, memfd_create};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, PipeReader, PipeWriter, Read, Seek, SeekFrom, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// The most that is kept. A program that wants more is stopped.
 const MAX_BYTES: usize = 256 << 20;
 /// How long input that is lost is waited for, in case another member had more of it.
 const LOSS_PATIENCE: Duration = Duration::from_secs(2);
+const IS_LOST: &str = "the rest of standard input was lost with the first machine";
+
+/// The file from which a command's standard input is redirected.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct InputFile {
+    path: PathBuf,
+    length: u64,
+    modified: SystemTime,
+}
+
+impl InputFile {
+    /// This process's, unless the shell has read some of it already.
+    pub fn own() -> Option<Self> {
+        const OWN: &str = "/proc/self/fd/0";
+        let status = fs::metadata(OWN).ok()?;
+        if !status.is_file() || rustix::fs::tell(io::stdin()) != Ok(0) {
+            return None;
+        }
+        Some(Self { path: fs::read_link(OWN).ok()?, length: status.len(), modified: status.modified().ok()? })
+    }
+
+    /// Opens it, if this machine has the same.
+    fn open(&self) -> Option<File> {
+        let file = File::open(&self.path).ok()?;
+        let status = file.metadata().ok()?;
+        (status.len() == self.length && status.modified().ok()? == self.modified).then_some(file)
+    }
+}
 
 /// Hands this process's standard input to `take`, piece by piece, from a thread of its own.
-pub fn read(take: impl Fn(usize, &[u8], bool) + Send + 'static) {
+pub fn read(take: impl Fn(usize, &[u8], Rest) + Send + 'static) {
     // Reading the terminal from the background would stop the whole command.
     if rustix::termios::tcgetpgrp(io::stdin()).is_ok_and(|group| group != rustix::process::getpgrp()) {
         return;
     }
     thread::spawn(move || {
         let (mut buffer, mut offset) = (vec![0; PIECE_BYTES], 0);
-        while offset < MAX_BYTES {
-            let count = io::stdin().read(&mut buffer).unwrap_or(0);
-            take(offset, &buffer[..count], count == 0);
-            offset = if count == 0 { MAX_BYTES } else { offset + count };
-        }
+        let rest = loop {
+            match io::stdin().read(&mut buffer) {
+                Ok(0) => break Rest::Nothing,
+                Ok(_) if offset >= MAX_BYTES => {
+                    break Rest::Unreadable(format!(
+                        "a job that restarts keeps {} MB of standard input; redirect it from a file that every \
+                         machine has",
+                        MAX_BYTES >> 20
+                    ));
+                }
+                Ok(count) => {
+                    take(offset, &buffer[..count], Rest::Awaited);
+                    offset += count;
+                }
+                Err(error) if [ErrorKind::WouldBlock, ErrorKind::Interrupted].contains(&error.kind()) => {
+                    _ = poll(&mut [PollFd::new(&io::stdin(), PollFlags::IN)], None);
+                }
+                Err(error) => break Rest::Unreadable(format!("cannot read standard input: {error}")),
+            }
+        };
+        take(offset, &[], rest);
     });
 }
 
 /// Makes this warden's standard input the job's.
 pub fn keep_own(warden: &Arc<Warden>) {
     let warden = warden.clone();
-    read(move |offset, bytes, is_whole| warden.with(|state| state.logic.input.add(offset, bytes, is_whole)));
+    read(move |offset, bytes, rest| warden.with(|state| state.logic.input.add(offset, bytes, rest)));
 }
 
 /// Sends all that this member has, or comes to have, to every other.
 pub fn spread(term: &Term) -> Result<(), Over> {
     let mut offset = 0;
     loop {
-        let (piece, is_whole) = term.wait(|state| {
-            let Input { bytes, is_whole } = &state.logic.input;
-            let end = bytes.len().min(offset + PIECE_BYTES);
-            (end > offset || *is_whole)
-                .then(|| (bytes[offset..end].to_vec(), *is_whole && end == bytes.len()))
+        let (piece, rest) = term.wait(|state| {
+            let (bytes, rest) = (state.logic.input.bytes(), state.logic.input.rest());
+            match &bytes[offset..bytes.len().min(offset + PIECE_BYTES)] {
+                [] if *rest == Rest::Awaited => None,
+                [] => Some((Vec::new(), rest.clone())),
+                piece => Some((piece.to_vec(), Rest::Awaited)),
+            }
         })?;
-        term.broadcast(|| Note::Input(offset, piece.clone().into(), is_whole))?;
+        term.broadcast(|| Note::Input(offset, piece.clone().into(), rest.clone()))?;
         offset += piece.len();
-        if is_whole {
+        if rest != Rest::Awaited {
             return Ok(());
         }
     }
 }
 
-/// A pipe that gives the input from `position` on.
-pub fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
+/// What `main` is to read, from `position` on.
+pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
+    let Some(input) = &term.warden.setting.input else { return Ok(pipe(term, position)?.into()) };
+    let mut file = input.open().map_or_else(|| copy(term), Ok)?;
+    file.seek(SeekFrom::Start(position as u64))?;
+    Ok(file.into())
+}
+
+/// A file in memory with all of the input, for a machine that lacks the job's own.
+fn copy(term: &Term) -> io::Result<File> {
+    let mut file = File::from(memfd_create("standard input", MemfdFlags::CLOEXEC)?);
+    let written = term.wait(|state| match state.logic.input.rest() {
+        Rest::Awaited if is_cut_off(term) => Some(Err(io::Error::other(IS_LOST))),
+        Rest::Awaited => None,
+        Rest::Nothing => Some(file.write_all(state.logic.input.bytes())),
+        Rest::Unreadable(reason) => Some(Err(io::Error::other(reason.clone()))),
+    });
+    written.unwrap_or(Ok(()))?;
+    File::open(format!("/proc/self/fd/{}", file.as_raw_fd()))
+}
+
+/// Whether the warden that had the job's own input is gone.
+fn is_cut_off(term: &Term) -> bool {
+    term.warden.streams == Streams::Own && term.incarnation.place_of(term.incarnation.founder).is_none()
+}
+
+fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
     let (reader, writer) = io::pipe()?;
     rustix::io::ioctl_fionbio(&writer, true)?;
     let feed = Feed { position, is_starving: false, pipe: Some(reader.try_clone()?) };
@@ -73,38 +149,27 @@ pub fn pipe(term: &Term, position: usize) -> io::Result<PipeReader> {
 }
 
 fn fill(term: &Term, pipe: &PipeWriter) -> Result<(), Over> {
-    let incarnation = &term.incarnation;
-    let is_cut_off =
-        term.warden.streams == Streams::Own && incarnation.place_of(incarnation.founder).is_none();
     loop {
         let has_more = |state: &mut State| {
-            (state.logic.input.bytes.len() > state.run.workers.feed.position || state.logic.input.is_whole)
+            let input = &state.logic.input;
+            (input.bytes().len() > state.run.workers.feed.position || *input.rest() == Rest::Nothing)
                 .then_some(())
         };
         let was_starving = term.with(|state| state.run.workers.feed.is_starving)?;
         if term.wait_for(LOSS_PATIENCE, has_more)?.is_none() {
-            if was_starving && term.with(|state| state.logic.input.bytes.len() >= MAX_BYTES)? {
-                return Err(term.stop(format!(
-                    "a job that restarts can read {} MB of standard input; use a file",
-                    MAX_BYTES >> 20
-                )));
-            } else if was_starving && is_cut_off {
-                return Err(term.stop("the rest of standard input was lost with the first machine".into()));
+            match term.with(|state| state.logic.input.rest().clone())? {
+                Rest::Unreadable(reason) if was_starving => return Err(term.stop(reason)),
+                _ if was_starving && is_cut_off(term) => return Err(term.stop(IS_LOST.into())),
+                _ => continue,
             }
-            continue;
-        }
-        if term.with(|state| state.logic.input.bytes.len() < state.run.workers.feed.position)? {
-            return Err(
-                term.stop("standard input is shorter than what the job had read; give it the same".into())
-            );
         }
         let _ = poll(&mut [PollFd::new(pipe, PollFlags::OUT)], Some(&Timespec { tv_sec: 1, tv_nsec: 0 }));
         let is_at_end = term.with(|state| {
             let (input, feed) = (&state.logic.input, &mut state.run.workers.feed);
-            let rest = input.bytes.get(feed.position..).unwrap_or_default();
+            let rest = input.bytes().get(feed.position..).unwrap_or_default();
             feed.position += rustix::io::write(pipe, rest).unwrap_or(0);
             feed.is_starving = false;
-            input.is_whole && feed.position >= input.bytes.len()
+            *input.rest() == Rest::Nothing && feed.position >= input.bytes().len()
         })?;
         if is_at_end {
             return Ok(());

@@ -10,14 +10,15 @@
 //! | `host`, `nodes`, `workers` | the running of this machine's nodes, and the talk with their workers |
 //! | `process`, `budget` | the reading of a worker's memory, and how much memory can be spared for that |
 //! | `files`, `input` | the undoing of changes to files, and `main`'s standard input |
-//! | `folder` | with `--data`, this machine's part of the checkpoint on disk |
+//! | `folder`, `label` | with `--data`, this machine's part of the checkpoint on disk, and which job's that is |
 
 mod budget;
 mod files;
 mod folder;
 pub mod head;
 mod host;
-mod input;
+pub mod input;
+mod label;
 mod network;
 mod nodes;
 mod process;
@@ -35,6 +36,7 @@ use crate::terminal::say;
 /// Runs a job that restarts, and gives its exit status.
 pub fn run(mut setting: Setting, report: Report) -> anyhow::Result<u8> {
     setting.fix_port()?;
+    (setting.input, setting.outputs) = (input::InputFile::own(), streams::output_files());
     let (ending, picture) = match setting.cluster.role {
         Role::Posing | Role::Head => head::run(&setting)?,
         Role::Member(_) | Role::Task(_) => warden::run(setting, streams::Streams::Own)?,

@@ -58,7 +58,7 @@ impl Running {
         );
         environment
             .extend(term.warden.folder.as_ref().map(|_| (warden::ADJOURNS_VARIABLE.into(), "1".into())));
-        let input = if term.place() == 0 { input::pipe(term, input_read)?.into() } else { Stdio::null() };
+        let input = if term.place() == 0 { input::open(term, input_read)?.into() } else { Stdio::null() };
         let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
         let style = Style {
             whole_lines: matches!(term.warden.setting.job.mode, Mode::Ranks(2..)),

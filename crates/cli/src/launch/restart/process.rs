@@ -34,6 +34,11 @@ pub fn hash_of(path: &std::ffi::OsStr) -> io::Result<[u8; 32]> {
     Ok(hash)
 }
 
+/// The release of the running kernel. A process has the addresses of functions in that.
+pub fn kernel() -> String {
+    fs::read_to_string("/proc/sys/kernel/osrelease").unwrap_or_default()
+}
+
 /// Adds a worker's process to a share. Its `shared` ranges are left out.
 pub fn read(
     worker: WorkerId,
@@ -58,7 +63,7 @@ pub fn read(
             }
             let backing = backing(name, access, (number(fields[2])? + range.start - whole.start) as u64)?;
             let written = match backing {
-                Backing::Kernel => Vec::new(),
+                Backing::Kernel(_) => Vec::new(),
                 _ if name.starts_with(MEMORY_FILES) && access.contains('r') => vec![pages_in(&range)],
                 _ => written(&range, &pagemap)?,
             };
@@ -107,7 +112,7 @@ fn backing(name: &str, access: &str, offset: u64) -> io::Result<Backing> {
         "[heap]" => Ok(Backing::Break),
         "[stack]" => Ok(Backing::Stack),
         _ if name.is_empty() || name.starts_with("[anon") => Ok(Backing::Nothing),
-        _ => Ok(Backing::Kernel),
+        _ => Ok(Backing::Kernel(kernel())),
     }
 }
 

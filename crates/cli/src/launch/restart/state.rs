@@ -246,9 +246,9 @@ impl Driver for Term {
 
     fn keep(&self, entry: Entry) -> Result<(), String> {
         self.write(|folder| match entry {
-            Entry::Share(id, share) => folder.keep_share(id, share),
-            Entry::Heritage(heritage) => folder.keep_heritage(self.incarnation.number, heritage),
-            Entry::Shown(bytes) => folder.keep_shown(bytes),
+            Entry::Share(id, share) => folder.keep_share(&self.incarnation, id, share),
+            Entry::Heritage(heritage) => folder.keep_heritage(&self.incarnation, heritage),
+            Entry::Shown(bytes) => folder.keep_shown(&self.incarnation, bytes),
         })
     }
 }

@@ -3,9 +3,11 @@
 
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
+use lockclock_protocol::restart::Rest;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::io;
+use std::path::PathBuf;
 
 /// The most input or output in one message.
 pub const PIECE_BYTES: usize = 1 << 20;
@@ -22,7 +24,7 @@ pub enum Streams {
 /// From the head to a warden, once that has started.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Down {
-    Input(usize, ByteBuf, bool),
+    Input(usize, ByteBuf, Rest),
     Shown(u64),
     Adjourn,
 }
@@ -39,4 +41,9 @@ pub enum Up {
 /// Tells the head something.
 pub fn tell(message: &Up) {
     let _ = control::send(io::stdout().lock(), message);
+}
+
+/// The names of what this process's standard output and error go to.
+pub fn output_files() -> Vec<PathBuf> {
+    ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(std::fs::read_link).collect()
 }

@@ -3,6 +3,7 @@
 //! One that is no member waits as a spare, and is taken into the next.
 
 use super::folder::Folder;
+use super::label::Label;
 use super::network::{Message, Network};
 use super::state::{Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
@@ -76,12 +77,7 @@ fn start(setting: Setting, streams: Streams) -> anyhow::Result<Arc<Warden>> {
         fingerprint(format!("{:?} {}", plan.identity, lockclock_node::version::Version::own()).as_bytes());
     let me =
         Peer { machine, boot: u64::from_le_bytes(random()), disks: name_of_disks(setting.data.is_some()) };
-    let kind = format!(
-        "{:?}",
-        (lockclock_node::version::Version::own(), setting.job.memory, setting.job.nodes_per_host)
-    );
-    let folder =
-        setting.data.as_ref().map(|data| Folder::open(&data.path, machine, fingerprint(kind.as_bytes())));
+    let folder = setting.data.as_ref().map(|data| Folder::open(&data.path, machine, Label::of(&setting)));
     let folder = folder.transpose().context("cannot make a folder in --data")?;
     let link = plan.link.map(|link| link.interface(machine)).transpose().context("cannot set up --link")?;
     let warden = Arc::new(Warden::new(
@@ -142,7 +138,7 @@ fn obey_head(warden: &Arc<Warden>) {
     thread::spawn(move || {
         for down in control::messages(io::stdin()) {
             warden.with(|state| match down {
-                Down::Input(offset, bytes, is_whole) => state.logic.input.add(offset, &bytes, is_whole),
+                Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
                 Down::Adjourn => adjourn(&warden),
                 Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
             });

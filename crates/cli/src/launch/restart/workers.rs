@@ -104,15 +104,15 @@ fn greet(term: &Term, id: WorkerId, pid: u32, socket: &Arc<UnixStream>) -> Resul
     let Some(share) = share else { return send(&encode(&ToWorker::Go)) };
     let blueprint = process::blueprint(id, &share);
     for mapping in &blueprint.mappings {
-        if let Backing::File(path, _, hash) = &mapping.backing
-            && hash_of(path).ok() != Some(*hash)
-        {
-            let host = term.host(term.warden.me);
-            return Err(term.stop(format!(
-                "the job cannot go back to its checkpoint: {} has changed on {host}",
-                path.display()
-            )));
-        }
+        let what = match &mapping.backing {
+            Backing::File(path, _, hash) if hash_of(path).ok() != Some(*hash) => path.to_string_lossy(),
+            Backing::Kernel(release) if *release != process::kernel() => "the kernel".into(),
+            _ => continue,
+        };
+        let host = term.host(term.warden.me);
+        return Err(
+            term.stop(format!("the job cannot go back to its checkpoint: {what} has changed on {host}"))
+        );
     }
     send(&encode(&ToWorker::Become(blueprint)))?;
     share.of(Some(id)).try_for_each(|(_, bytes)| send(&bytes[..]))

@@ -21,6 +21,8 @@ const STATELESS: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/rando
 
 enum Source {
     Inherited(RawFd),
+    /// The job's standard input, if that is a file, with the offset in it.
+    Input(u64),
     /// Another of the program's descriptors, with which it has one offset.
     SameAs(RawFd),
     Path {
@@ -68,10 +70,15 @@ impl Descriptors {
             let is_locked = || {
                 fs::read_to_string(format!("/proc/self/fdinfo/{number}")).is_ok_and(|it| it.contains("lock:"))
             };
+            let twin = files[..index].iter().find(is_twin).map(|twin| twin.0);
             let source = match (kind, inherited.iter().find(|it| it.1 == identity(&status))) {
                 _ if name.starts_with(NODES_FILES) || name == "anon_inode:[userfaultfd]" => continue,
                 (_, Some(&(original, _))) if original == number && number > libc::STDERR_FILENO => continue,
-                (_, Some(&(original @ 0..=2, _))) if !STATELESS.contains(&&*name) => {
+                (FileType::RegularFile, Some((0, _))) if number == 0 => {
+                    Source::Input(tell(borrow(number)).unwrap_or(0))
+                }
+                (FileType::RegularFile, _) if twin == Some(0) => Source::SameAs(0),
+                (_, Some(&(original @ 0..=2, _))) if !kind.is_file() && !STATELESS.contains(&&*name) => {
                     Source::Inherited(original)
                 }
                 _ if status.st_nlink == 0 && kind.is_file() || name.ends_with(" (deleted)") => {
@@ -86,14 +93,12 @@ impl Descriptors {
                         name.split(':').next().unwrap_or_default()
                     ));
                 }
-                _ => files[..index].iter().find(is_twin).map(|twin| Source::SameAs(twin.0)).unwrap_or(
-                    Source::Path {
-                        proof: Proof::of(number, &status, &path),
-                        path,
-                        flags: fcntl_getfl(borrow(number)).unwrap_or(OFlags::RDONLY),
-                        offset: tell(borrow(number)).unwrap_or(0),
-                    },
-                ),
+                _ => twin.map(Source::SameAs).unwrap_or(Source::Path {
+                    proof: Proof::of(number, &status, &path),
+                    path,
+                    flags: fcntl_getfl(borrow(number)).unwrap_or(OFlags::RDONLY),
+                    offset: tell(borrow(number)).unwrap_or(0),
+                }),
             };
             kept.push((number, fcntl_getfd(borrow(number)).unwrap_or(FdFlags::empty()), source));
         }
@@ -113,6 +118,13 @@ impl Descriptors {
         for (number, flags, source) in &self.0 {
             let file = match source {
                 Source::Inherited(original) => fcntl_dupfd_cloexec(&streams[*original as usize], above)?,
+                Source::Input(offset) => {
+                    seek(&streams[0], SeekFrom::Start(*offset)).map_err(|_| {
+                        _ = rustix::stdio::dup2_stderr(&streams[2]);
+                        io::Error::other("its standard input was a file; redirect it from that file again")
+                    })?;
+                    fcntl_dupfd_cloexec(&streams[0], above)?
+                }
                 Source::SameAs(other) => fcntl_dupfd_cloexec(borrow(*other), above)?,
                 Source::Path { path, flags, offset, proof } => {
                     let explain = |error| io::Error::other(format!("{}: {error}", path.to_string_lossy()));

@@ -34,7 +34,10 @@ pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<
     // SAFETY: it takes no pointer.
     let vdso = unsafe { getauxval(AT_SYSINFO_EHDR) } as usize;
     if vdso != 0
-        && !blueprint.mappings.iter().any(|it| it.backing == Backing::Kernel && it.range.start == vdso)
+        && !blueprint
+            .mappings
+            .iter()
+            .any(|it| matches!(it.backing, Backing::Kernel(_)) && it.range.start == vdso)
     {
         return Err(io::Error::other(
             "this machine lays processes out differently; use the same kernel and `ulimit -s`",
@@ -89,7 +92,7 @@ fn write(blueprint: &Blueprint, socket: usize) -> io::Result<Vec<Step>> {
             )
         };
         match &mapping.backing {
-            Backing::Kernel => continue,
+            Backing::Kernel(_) => continue,
             Backing::Stack => {}
             Backing::Nothing => steps.push(map(MAP_ANONYMOUS, 0, 0)),
             Backing::Break => {

@@ -13,13 +13,14 @@ use std::{fs, io};
 pub const ALL_BUT_TRAPS: u64 = !(1 << (SIGSYS - 1) | 1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1));
 const SET_BYTES: usize = size_of::<u64>();
 
-/// A signal's action, a stack for handlers, or a timer, in the kernel's form.
+/// A signal's action, a stack for handlers, a timer or a limit, in the kernel's form.
 type Words = [usize; 4];
 
 pub struct Surroundings {
     actions: [Words; 64],
     handlers_stack: Words,
     timers: [Words; 3],
+    limits: [Words; 16],
     directory: CString,
     creation_mask: Mode,
 }
@@ -67,6 +68,7 @@ impl Surroundings {
             actions: std::array::from_fn(|index| action(index as c_int + 1)),
             handlers_stack: read(|old| call(SYS_sigaltstack, [0, old, 0, 0])),
             timers: intervals,
+            limits: std::array::from_fn(|resource| read(|old| call(SYS_getrlimit, [resource, old, 0, 0]))),
             directory: rustix::process::getcwd(Vec::new())
                 .map_err(|_| "is in a directory that has been removed")?,
             creation_mask,
@@ -87,6 +89,9 @@ impl Surroundings {
         (0..)
             .zip(&self.timers)
             .for_each(|(kind, timer)| call(SYS_setitimer, [kind, timer.as_ptr() as usize, 0, 0]));
+        for (resource, limit) in self.limits.iter().enumerate() {
+            call(SYS_setrlimit, [resource, limit.as_ptr() as usize, 0, 0]);
+        }
         rustix::process::umask(self.creation_mask);
         rustix::process::chdir(&self.directory)
             .map_err(|error| io::Error::other(format!("{:?}: {error}", self.directory)))

@@ -52,7 +52,7 @@ fn refuse_if_carried(descriptor: c_int) {
         ));
     }
     stop(format_args!(
-        "tried to seek in standard input, which is a pipe over ssh and in a job that restarts; open the file by name"
+        "tried to seek in standard input, which reaches it through a pipe; open the file by name"
     ));
 }
 
