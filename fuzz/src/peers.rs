@@ -8,7 +8,7 @@ use lockclock_memory::{Address, Changes, Image, PageDiff, Stamp};
 use lockclock_protocol::call::{Access, Barrier, Question};
 use lockclock_protocol::job::{Exit, Job, Mode};
 use lockclock_protocol::node::engine::{Engine, Output};
-use lockclock_protocol::request::{Reply, Request, Within, WriteBack};
+use lockclock_protocol::request::{Reply, Request, Unlocked, Within, WriteBack};
 use lockclock_protocol::types::view::{Copy, View};
 use lockclock_protocol::wire::{Message, PeerError};
 use lockclock_protocol::{CondId, Epoch, Limits, LockId, NodeId, WorkerId};
@@ -173,14 +173,15 @@ fn program(worker: WorkerId, step: u64) -> Request {
             .into_iter()
             .collect()
     };
-    let acquire = |lock, wait| Request::Acquire { lock, wait, written: Vec::new() };
+    let acquire =
+        |lock, wait| Request::Acquire { lock, wait, written: Vec::new(), unlocked: Within::Anywhere };
     let release = |lock, changes| Request::Release {
         joined: 0,
         lock,
         changes,
         opened: Vec::new(),
         keep: false,
-        withheld: false,
+        unlocked: Unlocked::PassedOn(Within::NOWHERE),
         is_posted: false,
     };
     let ask = |question| Request::Ask { question, oldest: None };

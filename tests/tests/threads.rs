@@ -185,7 +185,15 @@ fn readers_share_and_writers_exclude() {
 fn publishing_mutexes_pass_on_unlocked_writes() {
     let program = Program::new("handoff.c");
     program.compare_under(&["auto", "release"], "");
-    program.compare_under(&["release"], "polling");
+    program.compare("--consistency release --on-failure continue", "polling").success();
+}
+
+#[test]
+fn plain_mutexes_pass_on_unlocked_writes() {
+    let program = Program::new("handoff.c");
+    for options in ["", "--run-ahead", "--workers-per-node 2 --on-failure restart"] {
+        program.compare(options, "polling").success();
+    }
 }
 
 #[test]
@@ -512,14 +520,16 @@ fn a_barrier_that_lacked_threads_works_once_they_have_been_created() {
 }
 
 #[test]
-fn a_section_that_spans_the_first_signal_is_warned_of() {
-    let job = Program::new("overlap.c").compare("", "");
+fn a_section_that_spans_the_first_signal_is_warned_of_where_mutexes_hold_writes_back() {
+    let program = Program::new("overlap.c");
+    assert_eq!(program.compare("", "").stderr, "");
+    let job = program.compare("--on-failure continue", "");
     assert!(job.stderr.contains("--consistency release"), "{}", job.stderr);
 }
 
 #[test]
 fn writes_that_were_published_before_the_first_signal_earn_no_warning() {
-    assert_eq!(Program::new("two_uses.c").compare("", "").stderr, "");
+    assert_eq!(Program::new("two_uses.c").compare("--on-failure continue", "").stderr, "");
 }
 
 #[test]

@@ -84,6 +84,10 @@ pub enum Bug {
     RewriteBuriesOwnBytes,
     /// A worker is given a glimpse of a page that is withheld from it.
     WithheldPageGlimpsed,
+    /// A mutex goes to its next holder while the last one's unlocked writes are still on their way.
+    UnlockOvertakesUnlockedWrites,
+    /// A biased mutex does not pass on the unlocked writes that were made since the node last granted it.
+    BiasedUnlockPassesNothingOn,
     /// A worker keeps the copy that it made of a glimpse, as if the page were granted.
     GlimpseKept,
     /// A grant leaves out the oldest release that the acquirer lacks.

@@ -55,6 +55,7 @@ const NEED_TEAMS: &[Bug] = &[
 const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
+    Bug::BiasedUnlockPassesNothingOn,
     Bug::CondRequestOvertakesRelease,
     Bug::CondRequestsServedAsTheyCame,
     Bug::FlushMissesPostedReleases,
@@ -73,6 +74,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::SealIgnored,
     Bug::TiedReleaseTakesNoClock,
     Bug::TiedThoughUnlocksRunAhead,
+    Bug::UnlockOvertakesUnlockedWrites,
     Bug::WaitHeardOnlyUntilWoken,
     Bug::WithheldPageGlimpsed,
     Bug::WitnessSubmitsOnce,

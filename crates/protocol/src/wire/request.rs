@@ -41,6 +41,8 @@ pub enum Request {
         wait: bool,
         /// The pages of the image that the worker may have written since its last acquire or publication.
         written: Vec<(Block, PageSet)>,
+        /// Where it has unlocked writes that the unlock will pass on. Their publication can begin now.
+        unlocked: Within,
     },
     /// Save this section.
     Release {
@@ -52,8 +54,8 @@ pub enum Request {
         opened: Vec<Page>,
         /// Go on holding the lock.
         keep: bool,
-        /// The worker has unlocked writes that this release does not pass on.
-        withheld: bool,
+        /// What becomes of the worker's unlocked writes.
+        unlocked: Unlocked,
         /// The lock is biased to the worker, which does not wait for an answer.
         is_posted: bool,
         /// How many later releases the node has [joined](Request::join) to this one.
@@ -148,13 +150,13 @@ impl Request {
     /// let in between them, and committing costs a node several times as much as this.
     pub fn join(&mut self, next: &Self) -> bool {
         let (
-            Self::Release { lock, changes, opened, keep: false, withheld, is_posted: true, joined },
+            Self::Release { lock, changes, opened, keep: false, unlocked, is_posted: true, joined },
             Self::Release {
                 lock: same,
                 changes: later,
                 opened: more,
                 keep: false,
-                withheld: also,
+                unlocked: also,
                 is_posted: true,
                 ..
             },
@@ -167,7 +169,8 @@ impl Request {
             opened.extend(more);
             opened.sort_unstable();
             opened.dedup();
-            (*withheld, *joined) = (*withheld | also, *joined + 1);
+            unlocked.join(also);
+            *joined += 1;
         }
         lock == same
     }
@@ -193,6 +196,27 @@ impl Request {
     }
 }
 
+/// What a release does about the writes that its worker made outside any lock.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Unlocked {
+    /// Nothing, and nothing is expected.
+    Ignored,
+    /// Nothing, though there may be some. The user is warned if the mutex turns out to publish.
+    Withheld,
+    /// It waits until they are published: those of which the acquire told, and these.
+    PassedOn(Within),
+}
+
+impl Unlocked {
+    fn join(&mut self, later: &Self) {
+        match (&mut *self, later) {
+            (_, Self::Ignored) => {}
+            (Self::PassedOn(within), Self::PassedOn(more)) => within.add(more),
+            _ => *self = later.clone(),
+        }
+    }
+}
+
 /// Where a publication must look for unlocked writes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Within {
@@ -203,6 +227,18 @@ pub enum Within {
 }
 
 impl Within {
+    /// There are no such writes.
+    pub const NOWHERE: Self = Self::Runs(Vec::new());
+
+    /// Has the publication look in `more` too.
+    pub fn add(&mut self, more: &Self) {
+        if *self == Self::NOWHERE {
+            *self = more.clone();
+        } else if self != more && *more != Self::NOWHERE {
+            *self = Self::Anywhere;
+        }
+    }
+
     /// The runs of these ascending blocks.
     pub fn blocks(blocks: impl Iterator<Item = Block>) -> Self {
         let mut runs: Vec<Range<Block>> = Vec::new();

@@ -33,7 +33,7 @@ impl Granted {
 }
 
 impl Worker {
-    fn bias_on(&self, lock: LockId) -> Option<&Granted> {
+    pub(super) fn bias_on(&self, lock: LockId) -> Option<&Granted> {
         self.bias.as_ref().filter(|bias| bias.lock == lock)
     }
 

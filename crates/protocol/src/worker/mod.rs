@@ -25,14 +25,14 @@ pub use pause::{Redo, Resumption, Stance};
 
 use crate::types::call::{Access, Answer, Call, Memory, Outcome, Question, Refusal};
 use crate::types::job::{Consistency, Job};
-use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
+use crate::wire::request::{Done, Reply, Request, Unlocked, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
 use footprint::Footprint;
 use lockclock_memory::{Block, Changes, Page, PageDiff, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
-use plan::Step;
+use plan::{Ending, Step};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use writes::Writes;
 
@@ -239,7 +239,7 @@ impl Worker {
             Step::AgeCopies => self.age_copies(memory),
             Step::StoreUnlocked => return self.store_unlocked(memory),
             Step::Acquire { lock, wait, .. } => return self.acquire(lock, wait, memory),
-            Step::Release { lock, keep } => return self.release(lock, keep, memory),
+            Step::Release { lock, ending } => return self.release(lock, ending, memory),
             Step::Rest => self.rest(memory),
             Step::SaveOuter(inner) => self.save_outer(inner),
             Step::ForgetRepeated => self.writes.forget_repeated(),
@@ -330,10 +330,35 @@ impl Worker {
             lock,
             wait,
             written: std::mem::take(&mut self.written).into_iter().collect(),
+            unlocked: self.take_unlocked(memory),
         })
     }
 
-    fn release(&mut self, lock: LockId, keep: bool, memory: &mut impl Memory) -> Option<Request> {
+    /// Whether every mutex passes on its holder's unlocked writes, though it does not publish.
+    fn passes_on_unlocked(&self) -> bool {
+        self.consistency == Consistency::Auto && !self.sections_stay_whole
+    }
+
+    /// Where the worker has written since it last told its node, if mutexes pass that on.
+    fn take_unlocked(&mut self, memory: &mut impl Memory) -> Within {
+        if self.passes_on_unlocked() { self.mappings.take_unpublished(memory) } else { Within::NOWHERE }
+    }
+
+    /// What the program's unlock of `lock` does about unlocked writes. A biased acquire has not told the node of any.
+    fn hand_over(&mut self, lock: LockId, memory: &mut impl Memory) -> Unlocked {
+        if self.passes_on_unlocked() {
+            let is_biased = self.bias_on(lock).is_some();
+            planted::bug!(BiasedUnlockPassesNothingOn => let is_biased = false);
+            Unlocked::PassedOn(if is_biased { self.take_unlocked(memory) } else { Within::NOWHERE })
+        } else if self.consistency == Consistency::Auto && self.has_written {
+            Unlocked::Withheld
+        } else {
+            Unlocked::Ignored
+        }
+    }
+
+    fn release(&mut self, lock: LockId, ending: Ending, memory: &mut impl Memory) -> Option<Request> {
+        let keep = ending == Ending::Keep;
         let is_posted = !keep && self.may_post(lock, memory);
         let (changes, opened) = self.writes.take_section(lock);
         if self.writes.would_repeat(self.limits.repeated_bytes) {
@@ -345,12 +370,13 @@ impl Worker {
             self.writes.leave(lock);
         }
         self.note_use(lock);
-        let withheld = self.consistency == Consistency::Auto && self.has_written;
+        let unlocked =
+            if ending == Ending::Unlock { self.hand_over(lock, memory) } else { Unlocked::Ignored };
         if is_posted {
             self.writes.posted.merge(&changes);
             self.steps.push_front(Step::Rest);
         }
-        let request = Request::Release { lock, changes, opened, keep, withheld, is_posted, joined: 0 };
+        let request = Request::Release { lock, changes, opened, keep, unlocked, is_posted, joined: 0 };
         if !is_posted {
             return Some(request);
         }
@@ -363,7 +389,7 @@ impl Worker {
     fn save_outer(&mut self, inner: LockId) {
         let Some(outer) = self.writes.unsaved_outside(inner) else { return };
         if !self.sections_stay_whole {
-            self.steps.push_front(Step::Release { lock: outer, keep: true });
+            self.steps.push_front(Step::Release { lock: outer, ending: Ending::Keep });
         } else if !std::mem::replace(&mut self.has_held_back, true) {
             self.requests.push_back(Request::HeldBack { outer, inner });
         }

@@ -35,7 +35,7 @@ pub(super) enum Step {
     },
     Release {
         lock: LockId,
-        keep: bool,
+        ending: Ending,
     },
     /// Follows a release that was posted.
     Rest,
@@ -60,6 +60,17 @@ pub(super) enum Step {
     /// Forgets the open sections, with their writes.
     Abandon,
     Send(Request),
+}
+
+/// What a release does to its section.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Ending {
+    /// It is saved so far, and goes on.
+    Keep,
+    /// It ends, and its lock is one of the program's.
+    Unlock,
+    /// It ends, and its lock is the runtime's own.
+    UnlockOwn,
 }
 
 impl Step {
@@ -91,6 +102,7 @@ impl Worker {
             }
             Call::Rewrite { range, after } => {
                 self.has_written = true;
+                self.mappings.note_written(range.start.page().block());
                 self.then(Step::Rewrite { range, after });
             }
             Call::KeepFootprint => self.then(Step::KeepFootprint),
@@ -118,7 +130,7 @@ impl Worker {
             Call::PublishSection(lock) if !self.holds(lock) => return Err(Refusal::NotHeld),
             Call::PublishSection(lock) => {
                 self.plan_comparison();
-                self.steps.extend([Step::Release { lock, keep: true }, Step::Publish(None)]);
+                self.steps.extend([Step::Release { lock, ending: Ending::Keep }, Step::Publish(None)]);
             }
             Call::Alive(worker) => self.then(Step::Send(Request::Alive(worker))),
             Call::Ask(question) => self.plan_question(question),
@@ -165,7 +177,10 @@ impl Worker {
         if publishing {
             self.then(Step::Publish(Some(lock)));
         }
-        self.then(Step::Release { lock, keep: false });
+        self.then(Step::Release {
+            lock,
+            ending: if is_programs { Ending::Unlock } else { Ending::UnlockOwn },
+        });
     }
 
     /// The worker joins the queue while it still holds the mutex, so no wake-up can be lost.
@@ -204,7 +219,7 @@ impl Worker {
         self.steps.extend([Step::Compare, Step::AgeCopies, Step::StoreUnlocked]);
         // The oldest section has the writes of all, so it goes first and they are saved as one.
         let held = self.writes.sections.iter();
-        self.steps.extend(held.map(|section| Step::Release { lock: section.lock, keep: true }));
+        self.steps.extend(held.map(|section| Step::Release { lock: section.lock, ending: Ending::Keep }));
         self.then(last);
     }
 

@@ -16,7 +16,7 @@ pub struct Barriers(BTreeMap<Barrier, Vec<Round>>);
 pub struct Past {
     /// Any write. A barrier must show those of them that are saved.
     pub heard: Knowledge,
-    /// Those that a barrier within a node has published. An acquire must show them.
+    /// Those that a barrier within a node has published, and the unlocked ones that a mutex has passed on. An acquire must show them.
     pub published: Knowledge,
 }
 

@@ -71,6 +71,8 @@ struct Worker {
     /// Its batches that are [`Fate::Private`] or [`Fate::Open`].
     private: Vec<BatchId>,
     open: Vec<BatchId>,
+    /// All the batches that it has made outside any lock.
+    unlocked: Knowledge,
     /// The bytes whose value each open batch changed.
     changed: Vec<(BatchId, Address)>,
     /// The unlocked writes that barriers within its node have published to its team alone. Its next acquire publishes them to all.
@@ -291,7 +293,12 @@ impl Oracle {
         *worker.batch.get_or_insert_with(|| {
             let batch = self.history.new_batch(id, worker.held.keys().copied().collect());
             worker.known.add(batch);
-            if worker.held.is_empty() { &mut worker.private } else { &mut worker.open }.push(batch);
+            if worker.held.is_empty() {
+                worker.private.push(batch);
+                worker.unlocked.add(batch);
+            } else {
+                worker.open.push(batch);
+            }
             batch
         })
     }
@@ -319,6 +326,7 @@ impl Oracle {
         match call {
             &(Call::Unlock(lock) | Call::Wait { lock, publishes: true, .. }) => {
                 self.save_outer(id, lock, publishes);
+                self.pass_on_unlocked(id);
                 self.unlock(id, lock, publishes);
             }
             &Call::Wait { lock, .. } => self.unlock(id, lock, publishes),

@@ -87,6 +87,15 @@ impl Oracle {
         }
     }
 
+    /// Under `auto`, unless the job outlives its workers, a mutex passes on its holder's unlocked writes, and so do
+    /// all that its later holders go on to use.
+    pub(super) fn pass_on_unlocked(&mut self, id: WorkerId) {
+        if self.consistency == Consistency::Auto && !self.outlives_workers {
+            let worker = self.worker_mut(id);
+            worker.past.published.learn(&worker.unlocked);
+        }
+    }
+
     /// The worker's sections may have been saved so far, or not. Others may see their writes, but cannot count on it.
     fn offer_open(&mut self, id: WorkerId) {
         let worker = &mut self.workers[id.0 as usize];

@@ -28,7 +28,7 @@ enum Move {
     Use,
     /// Loads any field.
     Look,
-    /// Moves a field to another lock, or to no lock.
+    /// Moves a field to another lock, or to a worker.
     Regroup,
     Free,
     Reuse,
@@ -188,7 +188,8 @@ impl<'a> Mix<'a> {
         if self.dice.chance(70) {
             Guard::Lock(self.dice.pick(&self.arena.locks))
         } else {
-            Guard::Worker(self.thread.id)
+            let other = WorkerId(self.dice.index(self.arena.own_locks.len()) as u32);
+            Guard::Worker(self.dice.pick(&[self.thread.id, other]))
         }
     }
 

@@ -9,6 +9,7 @@ mod failures;
 mod found;
 mod golden;
 mod halos;
+mod handovers;
 mod interleaving;
 mod loans;
 mod meshes;

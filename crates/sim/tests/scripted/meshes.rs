@@ -3,7 +3,7 @@
 use crate::story::{Errand, Story, TIMEOUT, barrier_of};
 use lockclock_memory::Address;
 use lockclock_protocol::call::{Call, Outcome, Question};
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::{Consistency, OnFailure};
 use lockclock_protocol::{Epoch, WorkerId};
 
 impl Story {
@@ -11,7 +11,9 @@ impl Story {
     /// The sixth machine has no workers.
     pub fn with_a_mesh(team: &[u32], reader: u32) -> (Self, Address) {
         let mut story = Self::in_pairs_with(OnFailure::Stop, |setup| {
-            (setup.job.machines, setup.job.limits.widest_stage) = (6, 2)
+            (setup.job.machines, setup.job.limits.widest_stage) = (6, 2);
+            // Under `auto` an unlock would wait for the halo, and so could not overtake it.
+            setup.job.consistency = Consistency::Entry;
         });
         let x = story.page_at(&[0, 4]);
         for value in 1..=4 {

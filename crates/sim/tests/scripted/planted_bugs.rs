@@ -14,6 +14,7 @@ macro_rules! catches {
 use crate::ahead::*;
 use crate::conditions::*;
 use crate::deferred::*;
+use crate::handovers::*;
 use crate::loans::*;
 use crate::meshes::*;
 use crate::neighbours::*;
@@ -42,6 +43,8 @@ catches! {
     broken_chain: HeardRangesNotPassedOn by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
     withheld_glimpse: WithheldPageGlimpsed by what_a_seat_has_published_is_seen_on_a_page_that_only_a_grant_has_brought,
     buried_reuse: RewriteBuriesOwnBytes by a_block_that_is_reused_within_a_section_keeps_the_bytes_that_equal_its_old_ones,
+    early_unlock: UnlockOvertakesUnlockedWrites by a_mutex_does_not_overtake_the_buffer_that_it_hands_over,
+    silent_bias: BiasedUnlockPassesNothingOn by a_biased_mutex_passes_on_a_buffer_that_was_lent_meanwhile,
     own_bytes: OwnBytesNotPassedOn by what_a_seat_has_published_is_seen_through_a_chain_that_begins_with_its_own_lock,
     silent_neighbour: NeighboursBarrierNotPassedOn by a_neighbour_that_is_at_its_locks_passes_on_what_a_seat_has_published,
     kept_pages: HeardPagesKept by a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round,

@@ -1,5 +1,6 @@
 //! Programs that linger where a random one seldom is when its job goes back. Each runs with many seeds' faults.
 
+use crate::story::write;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Question, Start};
 use lockclock_protocol::job::SHARED_BASE;
@@ -80,7 +81,7 @@ pub fn a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish()
             t.unlock(lock(round)).await;
             t.compute(WHILE).await;
             t.signal(cond, false).await;
-            t.set(x, round).await;
+            write(t, LockId(x), x, round).await;
             t.lock(lock(round)).await;
             t.set(lock(round).0, 1).await;
             t.unlock(lock(round)).await;

@@ -61,6 +61,8 @@ pub(super) struct Release {
     pub changes: Changes,
     pub opened: Vec<Page>,
     pub keep: bool,
+    /// It waits for the publication of its worker's unlocked writes.
+    pub passes_on: bool,
     pub is_posted: bool,
     /// How many later ones are part of it.
     pub joined: u32,

@@ -132,6 +132,10 @@ impl Agent {
 
     /// Whether all that a release depends on is safe. If not, the worker is advanced again when that may have changed.
     pub(super) fn may_commit(&mut self, worker: WorkerId, release: &mut Release, cx: &mut Context) -> bool {
+        planted::bug!(UnlockOvertakesUnlockedWrites => release.passes_on = false);
+        if release.passes_on && !self.pages.advance_publication(worker, cx) {
+            return false;
+        }
         while self.pages.await_requests(worker, release.after) {
             if self.pages.are_safe(&release.opened, cx) {
                 let tied = self.locks.tied_to_release(worker, release.lock, !release.changes.is_empty());

@@ -237,6 +237,10 @@ impl Agent {
                 Some(done) => (Ok(Answer::Done), done),
                 None => return Break(Some(task)),
             },
+            Task::Acquire(_) => {
+                self.pages.advance_publication(worker, cx);
+                return Break(Some(task));
+            }
             Task::Rewrite { range, .. } if range.is_empty() => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }

@@ -7,7 +7,7 @@ use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::ToCondHome;
-use crate::wire::request::{Done, Request, Within, WriteBack};
+use crate::wire::request::{Done, Request, Unlocked, Within, WriteBack};
 use crate::{CondId, WorkerId};
 use tracing::debug;
 
@@ -80,26 +80,33 @@ impl Agent {
                 self.sweep_if_due(worker, cx);
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after, round },
-            Request::Acquire { lock, wait, written } if !self.pages.stamp_writes(&written, cx) => {
+            Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
-            Request::Acquire { lock, wait, written } => {
+            Request::Acquire { lock, wait, written, unlocked } => {
                 client.wrote_in =
                     written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
                 self.sweep_if_due(worker, cx);
+                self.pages.pass_on(worker, unlocked, cx);
                 self.acquire(worker, lock, wait, cx);
             }
-            Request::Release { lock, changes, opened, keep, withheld, is_posted, joined } => {
-                if withheld && !keep {
-                    self.warnings.note_withheld(worker, lock);
-                    // A signal made just after an unlock can find the next section begun.
-                    if self.locks.is_publishing(lock) {
-                        self.warnings.handle_publishing(lock, cx);
+            Request::Release { lock, changes, opened, keep, unlocked, is_posted, joined } => {
+                let passes_on = matches!(unlocked, Unlocked::PassedOn(_));
+                match unlocked {
+                    Unlocked::Ignored => {}
+                    Unlocked::Withheld => {
+                        self.warnings.note_withheld(worker, lock);
+                        // A signal made just after an unlock can find the next section begun.
+                        if self.locks.is_publishing(lock) {
+                            self.warnings.handle_publishing(lock, cx);
+                        }
                     }
+                    Unlocked::PassedOn(within) => self.pages.pass_on(worker, within, cx),
                 }
+                let after = Default::default();
                 self.release(
                     worker,
-                    Release { lock, changes, opened, keep, is_posted, joined, after: Default::default() },
+                    Release { lock, changes, opened, keep, passes_on, is_posted, joined, after },
                     cx,
                 );
             }

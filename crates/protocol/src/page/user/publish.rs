@@ -57,15 +57,24 @@ enum Stage {
     AwaitingAcknowledgements(RequestId),
 }
 
+impl Publication {
+    fn has_yet_to_compare(&self) -> bool {
+        !matches!(self.stage, Stage::AwaitingAcknowledgements(_))
+    }
+}
+
 impl PageUser {
     pub fn begin_publication(
         &mut self,
         worker: WorkerId,
         team: Vec<WorkerId>,
         occasion: Occasion,
-        within: Within,
+        mut within: Within,
     ) {
         let account = self.accounts.of(worker);
+        if let Some(earlier) = account.publication.take().filter(Publication::has_yet_to_compare) {
+            within.add(&earlier.within);
+        }
         if let Occasion::Barrier { passed } = occasion {
             account.streaks.pass_barriers(passed.saturating_add(1));
             self.barriers = self.barriers.max(account.barriers + 1);
@@ -73,6 +82,15 @@ impl PageUser {
         }
         account.publication =
             Some(Publication { team, occasion, within, stage: Stage::AwaitingClaims(self.in_flight.last()) });
+    }
+
+    /// Begins to publish the unlocked writes that a mutex is to pass on. The worker goes on meanwhile, and only its
+    /// release waits. If none of their pages is exposed and nothing is on its way, that is over at once.
+    pub fn pass_on(&mut self, worker: WorkerId, within: Within, cx: &mut Context) {
+        if within != Within::NOWHERE {
+            self.begin_publication(worker, vec![worker], Occasion::Other, within);
+            self.advance_publication(worker, cx);
+        }
     }
 
     /// Takes a worker's publication as far as it can go, and tells whether it is complete. If not, the worker becomes
@@ -247,16 +265,22 @@ impl PageUser {
     }
 
     /// A worker is about to take a lock, and may have `written` these pages. Stamps its writes, so that they lose to
-    /// all that follows its section. False if they are too many to keep, and must be published first.
+    /// all that follows its section. False if they must be published first: they are too many to keep, or a stamp would
+    /// spoil a claim that is on its way, and each later mutex would then have to publish that page.
     pub fn stamp_writes(&mut self, written: &[(Block, PageSet)], cx: &mut Context) -> bool {
         let homed = |&(block, pages): &(Block, PageSet)| {
             self.blocks.get(&block).map_or(0, |cached| (pages & cached.imaged).len())
         };
-        let are_few = written.iter().map(homed).sum::<usize>() <= cx.job.limits.publishing_pages;
-        if are_few {
-            written.iter().for_each(|&(block, pages)| _ = self.capture(block, pages, cx));
+        let is_claiming = |&(block, pages): &(Block, PageSet)| {
+            self.blocks.get(&block).is_some_and(|cached| !(pages & cached.ownership.claiming).is_empty())
+        };
+        if written.iter().map(homed).sum::<usize>() > cx.job.limits.publishing_pages
+            || !cx.outlives_workers() && written.iter().any(is_claiming)
+        {
+            return false;
         }
-        are_few
+        written.iter().for_each(|&(block, pages)| _ = self.capture(block, pages, cx));
+        true
     }
 
     /// Takes out of a release the bytes of pages that no other node has ever had, such as those of `main`'s frames, and
