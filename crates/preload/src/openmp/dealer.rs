@@ -6,8 +6,8 @@
 //! has been found short, that loop of the program never takes the lock again.
 //!
 //! Why it is safe. The verdict is reached once, under the team's lock, and no member leaves the loop before it has read
-//! it there. So all members have the same history, and agree on how the next loop is run. Each thread's chunks
-//! ascend, which `lastprivate` relies on.
+//! it there. A loop's [`Name`] is made only of what is the same in all members. So they have the same history, and agree
+//! on how the next loop is run. Each thread's chunks ascend, which `lastprivate` relies on.
 
 use super::schedule::share;
 use super::team::Team;
@@ -47,19 +47,49 @@ pub struct Deck {
 
 pub type Decks = [Deck; DECKS];
 
+/// What a team knows a loop by when it comes again.
+///
+/// The address of the call that begins it will not do. A compiler may copy that call, and members may then come to one
+/// loop from different places. Two loops with one name only share a verdict.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Name {
+    /// The address of the region's body.
+    region: usize,
+    /// `None` for the region's first loop, which so keeps its name while its bounds move.
+    chunks: Option<u64>,
+}
+
+/// Names the loops that a thread meets in one region.
+#[derive(Clone, Copy, Default)]
+pub struct Names {
+    region: usize,
+    has_given_one: bool,
+}
+
+impl Names {
+    pub fn new(region: usize) -> Self {
+        Self { region, has_given_one: false }
+    }
+
+    pub fn next(&mut self, chunks: u64) -> Name {
+        let is_first = !std::mem::replace(&mut self.has_given_one, true);
+        Name { region: self.region, chunks: if is_first { None } else { Some(chunks) } }
+    }
+}
+
 /// What a team remembers of its loops.
 #[derive(Default)]
 pub struct History {
     /// How many it has dealt.
     serial: u64,
-    /// By a loop's place in the program, how long its chunks must take to be dealt. `None` once they did not.
-    long: FxHashMap<usize, Option<Duration>>,
+    /// For each loop, how long its chunks must take to be dealt. `None` once they did not.
+    long: FxHashMap<Name, Option<Duration>>,
 }
 
 /// One member's state in a loop that is being dealt.
 #[derive(Clone, Copy)]
 pub struct Hand {
-    site: usize,
+    name: Name,
     serial: u64,
     long: Duration,
     /// When it began its last chunk.
@@ -80,16 +110,16 @@ pub fn block(team: Team, chunks: u64) -> Range<u64> {
 }
 
 impl Hand {
-    /// Joins the dealing of the loop at `site`, unless it is to be run in blocks.
-    pub fn new(team: Team, site: usize, chunks: u64) -> Option<Self> {
+    /// Joins the dealing of a loop, unless it is to be run in blocks.
+    pub fn new(team: Team, name: Name, chunks: u64) -> Option<Self> {
         if team.is_alone() || chunks <= team.size.into() {
             return None;
         }
         team.history(|history| {
             let History { serial, long } = &mut history.deals;
-            let long = (*long.entry(site).or_insert(Some(LONG_AT_FIRST)))?;
+            let long = (*long.entry(name).or_insert(Some(LONG_AT_FIRST)))?;
             *serial += 1;
-            Some(Self { site, serial: *serial, long, began: None })
+            Some(Self { name, serial: *serial, long, began: None })
         })
     }
 
@@ -112,7 +142,7 @@ impl Hand {
             (0..team.size).for_each(|number| team.wake(number));
         }
         let long = (deck.verdict == Verdict::Long).then(|| LONG_AT_MOST.min(2 * self.long));
-        team.history(|history| history.deals.long.insert(self.site, long));
+        team.history(|history| history.deals.long.insert(self.name, long));
         let Range { start, end } = block(team, chunks);
         Draw::Last(start.max(deck.dealt)..end)
     }

@@ -1,7 +1,6 @@
 //! One thread's way through a loop that the runtime schedules. Plain static loops never come here.
 
 use super::dealer::{self, Draw, Hand};
-use super::exports::call_site;
 use super::ordered::Queue;
 use super::schedule::{Chunks, Iterations, Schedule};
 use super::team::Team;
@@ -24,14 +23,13 @@ pub struct Plan {
     iterations: Iterations,
     schedule: Schedule,
     ordering: Ordering,
-    site: usize,
 }
 
 impl Plan {
     /// With no `schedule`, it has that of `omp_set_schedule`.
     pub fn new(iterations: Iterations, schedule: Option<Schedule>, ordering: Ordering) -> Self {
         let schedule = schedule.unwrap_or_else(|| with_task(|task| task.settings.schedule));
-        Self { iterations, schedule, ordering, site: call_site() }
+        Self { iterations, schedule, ordering }
     }
 }
 
@@ -55,7 +53,7 @@ pub struct Loop {
 }
 
 impl Loop {
-    fn new(Plan { iterations, schedule, ordering, site }: Plan, team: Team) -> Self {
+    fn new(Plan { iterations, schedule, ordering }: Plan, team: Team) -> Self {
         let chunks = Chunks { iterations, size: schedule.chunk, threads: team.size.into() };
         let count = chunks.count();
         let block = |chunks: Range<u64>| Source::Block(chunks.start, chunks.end);
@@ -63,7 +61,8 @@ impl Loop {
             _ if team.is_alone() => block(0..count),
             Ordering::Dependent => block(0..if team.is_leader() { count } else { 0 }),
             Ordering::Independent if schedule.is_free() => {
-                Hand::new(team, site, count).map_or(block(dealer::block(team, count)), Source::Dealt)
+                let name = with_task(|task| task.loop_names.next(count));
+                Hand::new(team, name, count).map_or(block(dealer::block(team, count)), Source::Dealt)
             }
             _ => Source::RoundRobin(team.number.into()),
         };

@@ -31,6 +31,7 @@ use crate::base::context::Solo;
 use crate::base::stop;
 use crate::heap;
 use crate::synchronisation::synchronise;
+use dealer::Names;
 use libc::c_void;
 use lineage::Lineage;
 use lockclock_protocol::call::Call;
@@ -64,6 +65,7 @@ struct Task {
     team: Team,
     /// The loop, or the sections, that it is working through.
     current_loop: Option<Loop>,
+    loop_names: Names,
     /// What it has allocated for its team's last construct.
     scratch: Option<*mut c_void>,
     reductions: Reductions,
@@ -78,6 +80,7 @@ impl Task {
             lineage,
             team,
             current_loop: None,
+            loop_names: Names::default(),
             scratch: None,
             reductions,
             is_final: false,

@@ -1,5 +1,6 @@
 //! `parallel` regions: one barrier to begin, which carries what is to be done, and one to end.
 
+use super::dealer::Names;
 use super::exports::exports;
 use super::lineage::Lineage;
 use super::loops::{self, Plan};
@@ -67,7 +68,8 @@ impl Region {
     /// beginning then take one hop to the leader's machine, and one back.
     pub fn take_part(&self, number: u32, stays: bool) {
         let team = self.team.seen_by(number);
-        Task::new(self.settings, self.lineage.within(team), team, self.reductions).run(|| {
+        let task = Task::new(self.settings, self.lineage.within(team), team, self.reductions);
+        Task { loop_names: Names::new(self.body.0 as usize), ..task }.run(|| {
             self.first_loop.inspect(|&plan| loops::begin(plan));
             self.body.run();
             if stays && !restart::is_active() {
