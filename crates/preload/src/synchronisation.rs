@@ -3,7 +3,7 @@
 use crate::base::context::in_program;
 use crate::base::solitude;
 use crate::serial;
-use crate::services::{mappings, output, random, settings, streams};
+use crate::services::{mappings, output, random, settings, streams, thread_locals};
 use crate::{atomics, heap};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
@@ -35,6 +35,7 @@ pub fn before(call: &Call) {
         heap::before(call);
         mappings::unsaved::before(call);
         streams::discard_all();
+        thread_locals::give_back();
         atomics::spinning::note_progress();
     }
 }

@@ -7,6 +7,25 @@ static long scalar = 5, table[LENGTH], results[MOST_THREADS];
 
 static void note(int part) { results[8 * part + omp_get_thread_num()] = scalar + table[0] + table[LENGTH - 1]; }
 
+/* The team reads thread 0's data through a pointer, and no plain barrier follows. */
+static void read_through_a_pointer(void) {
+    const long *leaders = table;
+    table[1] = 7;
+#pragma omp parallel num_threads(4)
+    {
+        long copied = leaders[1];
+#pragma omp single copyprivate(copied)
+        copied += 2;
+#pragma omp for ordered schedule(static, 1)
+        for (int i = 0; i < 8; i++) {
+#pragma omp ordered
+            if (i == 4) table[1] = 8;
+            else results[i] = 100 * copied + leaders[1];
+        }
+    }
+    report("through a pointer", results, MOST_THREADS);
+}
+
 int main(void) {
 #pragma omp parallel
     scalar += omp_get_thread_num(), table[0] = 100 * omp_get_thread_num();
@@ -26,6 +45,8 @@ int main(void) {
         }
         report("copied", results, MOST_THREADS);
     }
+
+    read_through_a_pointer();
 
     omp_set_max_active_levels(2);
 #pragma omp parallel num_threads(2)

@@ -1,7 +1,7 @@
 //! The nest of regions that a task is in.
 
 use super::team::Team;
-use super::thread_locals::ThreadLocals;
+use crate::services::thread_locals::ThreadLocals;
 
 /// How many regions of several threads can be nested. Further ones get one thread.
 pub const MAX_ACTIVE_LEVELS: usize = 8;

@@ -21,15 +21,14 @@ mod settings;
 mod task_reductions;
 mod tasks;
 mod team;
-mod thread_locals;
 mod worksharing;
 
 pub use pool::dismiss_all;
-pub use thread_locals::borrow_leaders;
 
 use crate::base::context::Solo;
 use crate::base::stop;
 use crate::heap;
+use crate::services::thread_locals;
 use crate::synchronisation::synchronise;
 use dealer::Names;
 use libc::c_void;
@@ -114,6 +113,11 @@ fn switch_to(next: Option<Task>) -> Option<Task> {
 /// Looks at the running task, or changes it. `work` must neither synchronise nor call the program.
 fn with_task<R>(work: impl FnOnce(&mut Task) -> R) -> R {
     TASK.with(|task| work(task.get_or_insert_with(Task::initial)))
+}
+
+/// Serves a fault at `address`, if it is on the thread-local data of this thread's leader.
+pub fn borrow_leaders(address: usize) -> bool {
+    thread_locals::borrow(with_task(|task| task.lineage.thread_locals), address)
 }
 
 fn team() -> Team {

@@ -4,7 +4,7 @@
 //! goes with a barrier is written to one of two mailboxes, in turn, before it, and read before the next. A
 //! mailbox is therefore never written again until all have read it.
 
-use super::{allocate, call, dealer, ordered, thread_locals};
+use super::{allocate, call, dealer, ordered};
 use crate::base::context::Solo;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
@@ -12,16 +12,8 @@ use lockclock_protocol::{CondId, LockId};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::mem::MaybeUninit;
 
-/// Room for whatever is broadcast.
-type Letter = MaybeUninit<[u64; 64]>;
-
-/// What goes with one barrier.
-#[repr(C)]
-struct Mailbox {
-    /// The number of the last barrier at which a member asked for the leader's thread-local data.
-    asked_at: u64,
-    letter: Letter,
-}
+/// Room for whatever is broadcast with one barrier.
+type Mailbox = MaybeUninit<[u64; 64]>;
 
 /// What is changed only under the team's lock. It has pages to itself, so that the mailboxes never belong to a lock.
 #[repr(C, align(4096))]
@@ -81,38 +73,24 @@ impl Team {
         HISTORIES.with(|histories| work(histories.entry(self.record).or_default()))
     }
 
-    /// The program's barrier. It is held up for as long as members ask for the leader's thread-local data.
+    /// The program's barrier.
     pub fn barrier(self) {
-        thread_locals::give_back();
-        while !self.is_alone() && self.meet(false) {
-            thread_locals::pass_round(self);
-        }
-    }
-
-    /// Passes the team's barrier once, and tells whether any member came `asking` for thread-local data.
-    pub fn meet(self, asking: bool) -> bool {
-        let (number, mailbox) = self.next_barrier();
-        // SAFETY: the mailbox is this barrier's, and all who write here write the same.
-        unsafe {
-            if asking {
-                (&raw mut (*mailbox).asked_at).write_volatile(number);
-            }
+        if !self.is_alone() {
+            self.next_mailbox();
             self.wait();
-            (&raw const (*mailbox).asked_at).read_volatile() == number
         }
     }
 
     /// A barrier that brings every member what the leader has composed.
     pub fn broadcast<T: Copy>(self, compose: impl FnOnce() -> T) -> T {
-        const { assert!(size_of::<T>() <= size_of::<Letter>() && align_of::<T>() <= align_of::<Letter>()) };
+        const { assert!(size_of::<T>() <= size_of::<Mailbox>() && align_of::<T>() <= align_of::<Mailbox>()) };
         let composed = self.is_leader().then(compose);
         if self.is_alone() {
             return composed.expect("it is the leader");
         }
-        let (_, mailbox) = self.next_barrier();
+        let letter = self.next_mailbox().cast::<T>();
         // SAFETY: the mailbox is this barrier's, a `T` fits, and every member expects one.
         unsafe {
-            let letter = (&raw mut (*mailbox).letter).cast::<T>();
             composed.inspect(|&composed| letter.write(composed));
             self.wait();
             composed.unwrap_or_else(|| letter.read())
@@ -124,13 +102,14 @@ impl Team {
         self.broadcast(|| unreachable!("the leader sends"))
     }
 
-    fn next_barrier(self) -> (u64, *mut Mailbox) {
+    /// Counts a barrier, and gives its mailbox.
+    fn next_mailbox(self) -> *mut Mailbox {
         let number = self.history(|history| {
             history.barriers += 1;
             history.barriers
         });
         // SAFETY: a team of several has a record.
-        (number, unsafe { &raw mut (*self.record).mailboxes[number as usize % 2] })
+        unsafe { &raw mut (*self.record).mailboxes[number as usize % 2] }
     }
 
     fn wait(self) {

@@ -5,3 +5,4 @@ pub mod output;
 pub mod random;
 pub mod settings;
 pub mod streams;
+pub mod thread_locals;
