@@ -137,6 +137,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Halos that were compared for nothing](108-halos-compared-for-nothing.md)
 - [Runs of atomic instructions](109-runs-of-atomics.md)
 - [Threads that need not wait](185-threads-that-need-not-wait.md)
+- [A store that interrupts](215-a-store-that-interrupts.md)
 - [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
 - [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
 

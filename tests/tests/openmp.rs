@@ -149,7 +149,7 @@ fn locks_exclude_and_pass_on_every_write_under_any_consistency() {
 }
 
 #[test]
-fn atomics_that_come_close_together_share_a_section_and_are_still_fences() {
+fn floating_updates_share_a_section_and_other_atomics_are_still_fences() {
     let program = Program::new("runs.c");
     program.is_right();
     program.compare("--report report.json", "scatter").success();
@@ -232,6 +232,8 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     program.is_stopped("", "killed", "thread 2");
     program.is_stopped("", "unset", "does not hold");
     program.is_stopped("", "store", "thread-local data");
+    program.is_stopped("", "flush", "in a loop with `flush`, at endings.c:");
+    program.is_stopped("", "generated", "just-in-time");
     program.is_stopped("", "detach", "`detach`");
     program.is_stopped("--on-failure continue", "return", "without --on-failure continue");
     Program::new("foreign.c").is_stopped("", "", "`target`");

@@ -262,6 +262,13 @@ impl Workers {
         self.workers.get(&id).inspect(|worker| self.switchboard.look_at(worker.line));
     }
 
+    /// Has every worker but one ask for its stale pages before its program goes on.
+    pub fn interrupt_all_but(&self, sender: WorkerId) {
+        for (_, worker) in self.workers.iter().filter(|&(&id, _)| id != sender) {
+            self.switchboard.interrupt(worker.line);
+        }
+    }
+
     /// Queues a reply until [`Self::flush`].
     pub fn send(&mut self, id: WorkerId, reply: &Reply) {
         let shares_core = !self.leave_room();

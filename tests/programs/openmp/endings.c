@@ -3,8 +3,9 @@
 
 #include <pthread.h>
 #include <signal.h>
+#include <sys/mman.h>
 
-static int own;
+static int own, flag;
 #pragma omp threadprivate(own)
 
 int main(int count, char **arguments) {
@@ -22,6 +23,15 @@ int main(int count, char **arguments) {
         if (!strcmp(how, "killed")) raise(SIGKILL);
         if (!strcmp(how, "unset")) omp_unset_lock(&lock);
         if (!strcmp(how, "store")) *leaders = 1;
+        while (!strcmp(how, "flush") && !flag) {
+#pragma omp flush
+        }
+        if (!strcmp(how, "generated")) {
+            unsigned char *code = mmap(NULL, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+            *code = 0xC3; /* ret */
+            CHECK(mprotect(code, 4096, PROT_READ | PROT_EXEC) == 0);
+            ((void (*)(void))code)();
+        }
         if (!strcmp(how, "detach")) {
 #pragma omp task detach(event)
             omp_fulfill_event(event);

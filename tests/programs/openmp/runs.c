@@ -1,4 +1,4 @@
-/* Atomic instructions that come close together, which share a critical section and must still be fences. */
+/* Atomic instructions that come close together. Floating-point updates share a critical section, and the others are fences. */
 #include "common.h"
 
 #include <stdatomic.h>

@@ -112,7 +112,7 @@ fn compare_quick_paths(parts: &[&str]) {
 
 #[test]
 fn a_last_owner_and_a_ready_future_see_what_was_written_without_waiting() {
-    compare_quick_paths(&["last-owner", "ready-futures", "look-alikes"]);
+    compare_quick_paths(&["last-owner", "ready-futures"]);
 }
 
 #[test]
@@ -130,13 +130,12 @@ fn rusts_own_threads_locks_and_channels_work() {
 }
 
 #[test]
-fn atomics_that_cannot_be_found_are_warned_of_by_function() {
-    let program = Program::with_flags("atomics/c11.c", &["-latomic", "-fno-asynchronous-unwind-tables"]);
-    let complaint = program.run("", "nothing").stderr;
-    assert!(complaint.contains("unwind tables") && complaint.contains("exclude"), "{complaint}");
-    assert!(
-        !Program::with_flags("atomics/c11.c", &["-latomic"]).run("", "nothing").stderr.contains("atomic")
-    );
+fn atomics_are_found_in_code_without_unwind_tables() {
+    const NO_TABLES: &str = "-fno-asynchronous-unwind-tables";
+    Program::with_flags("atomics/c11.c", &["-latomic", NO_TABLES]).compare_under(&["auto"], "counting");
+    let program = Program::new("atomics/host.c");
+    program.sandbox.compile("tests/programs/threads/atomics/counter.c", &["-shared", "-fPIC", NO_TABLES]);
+    program.compare_under(&["auto"], "./counter");
 }
 
 #[test]
@@ -148,10 +147,12 @@ fn a_thread_that_polls_sees_what_has_been_published() {
 }
 
 #[test]
-fn a_thread_that_fences_after_seeing_a_flag_sees_what_it_guards() {
+fn a_thread_that_sees_a_flag_by_a_plain_load_sees_what_it_guards() {
     let program = Program::new("atomics/flagged.c");
-    for step in ["fence", "addition"] {
-        program.compare_under(EVERY_CONSISTENCY, step);
+    for manner in ["store yielding", "store busily", "addition yielding", "fence yielding"] {
+        for options in ["--workers-per-node 2", "--on-failure restart"] {
+            program.compare(options, manner).success();
+        }
     }
 }
 

@@ -1,21 +1,13 @@
-//! What can be told of a threads program before it starts: whether it can run at all, and whether it has
-//! atomic instructions that the runtime will not find.
+//! What can be told of a threads program before it starts: whether it can run at all.
 
 use anyhow::{Context, bail, ensure};
-use gimli::{BaseAddresses, CieOrFde, EhFrame, LittleEndian, UnwindSection};
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind};
 use lockclock_protocol::job::OnFailure;
-use lockclock_sys::source::demangled;
 use object::elf::PT_INTERP;
 use object::read::elf::{ElfFile64, ProgramHeader};
-use object::{Architecture, Object, ObjectSection, ObjectSymbol, SectionKind, SymbolKind};
-use std::collections::BTreeSet;
-use std::ops::Range;
+use object::{Architecture, Object, ObjectSymbol};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-/// The most functions that a warning names.
-const FUNCTIONS_NAMED: usize = 12;
 /// The mode bits with which the loader ignores preloaded libraries.
 const SET_ID: u32 = 0o6000;
 /// The OpenMP that is not served: how its entry points begin, and why.
@@ -55,8 +47,8 @@ pub fn read_loadable(path: &Path) -> anyhow::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// Refuses a program that cannot run as threads, and gives a warning for one that may go wrong.
-pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<Option<String>> {
+/// Refuses a program that cannot run as threads.
+pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<()> {
     let (name, bytes) = (path.display(), read_loadable(path)?);
     let program = Program::parse(&*bytes)?;
     if let Some(reason) = objection_to_openmp(&program, on_failure) {
@@ -71,20 +63,7 @@ pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<Option<Stri
             .any(|import| import.starts_with("lockclock_") && import != "lockclock_handles_deaths"),
         "{name} uses lockclock.h, so it runs as ranks; say how many with --ranks N"
     );
-
-    let functions = functions_with_hidden_atomics(&program);
-    Ok((!functions.is_empty()).then(|| {
-        let mut named: Vec<_> = functions.iter().take(FUNCTIONS_NAMED).cloned().collect();
-        if functions.len() > FUNCTIONS_NAMED {
-            named.push(format!("and {} more", functions.len() - FUNCTIONS_NAMED));
-        }
-        format!(
-            "{name} has atomic instructions in code without unwind tables, where they cannot be made to work across \
-             threads; if threads share what these functions change, compile them with \
-             -fasynchronous-unwind-tables:\n  {}",
-            named.join("\n  ")
-        )
-    }))
+    Ok(())
 }
 
 fn objection_to_openmp(program: &Program, on_failure: OnFailure) -> Option<&'static str> {
@@ -104,54 +83,4 @@ fn objection_to_openmp(program: &Program, on_failure: OnFailure) -> Option<&'sta
 
 fn imports<'a>(program: &'a Program) -> impl Iterator<Item = &'a str> {
     program.dynamic_symbols().filter(ObjectSymbol::is_undefined).filter_map(|symbol| symbol.name().ok())
-}
-
-fn functions_with_hidden_atomics(program: &Program) -> BTreeSet<String> {
-    let mut functions: Vec<_> = program
-        .symbols()
-        .chain(program.dynamic_symbols())
-        .filter(|symbol| symbol.kind() == SymbolKind::Text && symbol.size() > 0)
-        .collect();
-    functions.sort_by_key(ObjectSymbol::address);
-    let function_at = |address: u64| {
-        let symbol = functions[..functions.partition_point(|symbol| symbol.address() <= address)].last()?;
-        symbol.name().ok().filter(|_| address < symbol.address() + symbol.size())
-    };
-
-    let listed = unwindable_code(program);
-    let is_listed = |address| {
-        listed[..listed.partition_point(|it| it.start <= address)]
-            .last()
-            .is_some_and(|it| it.contains(&address))
-    };
-
-    let code = program.sections().filter(|section| section.kind() == SectionKind::Text);
-    code.flat_map(|section| {
-        Decoder::with_ip(64, section.data().unwrap_or_default(), section.address(), DecoderOptions::NONE)
-    })
-    .filter(|found| is_atomic(found) && !is_listed(found.ip()))
-    .map(|found| function_at(found.ip()).map_or_else(|| format!("the code at {:#x}", found.ip()), demangled))
-    .collect()
-}
-
-/// The functions that the unwind tables list, in order. The runtime looks for atomics only there.
-fn unwindable_code(program: &Program) -> Vec<Range<u64>> {
-    let Some(section) = program.section_by_name(".eh_frame") else { return Vec::new() };
-    let tables = EhFrame::new(section.data().unwrap_or_default(), LittleEndian);
-    let bases = BaseAddresses::default().set_eh_frame(section.address());
-    let (mut entries, mut functions) = (tables.entries(&bases), Vec::new());
-    while let Ok(Some(entry)) = entries.next() {
-        if let CieOrFde::Fde(entry) = entry
-            && let Ok(function) = entry.parse(EhFrame::cie_from_offset)
-        {
-            functions.push(function.initial_address()..function.end_address());
-        }
-    }
-    functions.sort_by_key(|function| function.start);
-    functions
-}
-
-fn is_atomic(instruction: &Instruction) -> bool {
-    (instruction.has_lock_prefix() || instruction.mnemonic() == Mnemonic::Xchg)
-        && instruction.op0_kind() == OpKind::Memory
 }

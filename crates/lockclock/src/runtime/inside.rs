@@ -30,6 +30,7 @@ pub fn privately<T>(work: impl FnOnce() -> T) -> T {
     set_inside(true);
     let result = work();
     set_inside(false);
+    super::interrupts::take_chance();
     deliver_deferred();
     errno.set(kept);
     result

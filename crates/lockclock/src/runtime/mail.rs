@@ -3,13 +3,18 @@
 
 use super::state::{on_private_stack, runtime, with_driver};
 use lockclock_protocol::WorkerId;
+use lockclock_protocol::request::Request;
 use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_sys::futex::Deadline;
 
 /// Sends mail, and sleeps until all of it is on the line.
 pub fn send(to: Peer, mail: Mail) {
+    post(Request::Mail(to, mail));
+}
+
+pub(super) fn post(request: Request) {
     on_private_stack(move || {
-        let mut is_sent = with_driver(|driver| driver.send_mail(to, mail));
+        let mut is_sent = with_driver(|driver| driver.post(&request));
         while !is_sent {
             let room = runtime().news().ticket();
             is_sent = with_driver(|driver| driver.sort_mail());

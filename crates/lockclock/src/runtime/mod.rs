@@ -18,6 +18,7 @@ mod freeze;
 mod holes;
 pub mod host;
 mod inside;
+pub mod interrupts;
 mod join;
 pub mod mail;
 mod marks;

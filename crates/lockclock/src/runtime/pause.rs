@@ -55,6 +55,7 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
     let result = work();
     compiler_fence(SeqCst);
     DEPTH.set(DEPTH.get() - depth);
+    super::interrupts::take_chance();
     result
 }
 

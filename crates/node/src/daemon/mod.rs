@@ -315,6 +315,10 @@ impl<'a> Daemon<'a> {
                 self.workers.send(worker, &reply);
             }
             Event::Collect(worker) => self.workers.collect(worker),
+            Event::Interrupt(sender) => {
+                self.workers.interrupt_all_but(sender.worker);
+                self.node.handle_interrupted(sender, now());
+            }
             Event::Start { worker, start } if self.phase == Phase::Running => {
                 let job = self.node.job().clone();
                 let outlives_workers = job.outlives_workers(self.plan.data.is_some());

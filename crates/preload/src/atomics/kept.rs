@@ -11,7 +11,7 @@
 //! or else after a tick or two of its timer.
 
 use super::execute::Effect;
-use super::{is_worker, may_save, publish, runs, spinning};
+use super::{is_worker, may_save, runs, spinning};
 use crate::base::context::Solo;
 use crate::heap;
 use crate::synchronisation::synchronise;
@@ -34,22 +34,16 @@ static KEPT: Solo<Option<Kept>> = Solo::new(None);
 /// False only if nothing is kept. Every call and system call asks.
 static MAY_HAVE_ONE: AtomicBool = AtomicBool::new(false);
 
-/// Keeps a lock that is held, if that is of use and is allowed. False if it is still the caller's to give up.
-/// It had been kept for the instruction at `site` if there is a `previous` effect.
-pub fn keep(lock: LockId, site: u64, effect: Effect, previous: Option<Effect>) -> bool {
-    match effect {
-        // A handler may return into a wait. And giving the lock up will save all that is written meanwhile.
-        _ if !spinning::is_watched() || runtime::in_handler() || !may_save() => return false,
-        // A thread that keeps failing is waiting for another to change the word.
-        Effect::Failed if previous != Some(Effect::Failed) => {}
-        Effect::Seized if runs::have_one_lock() => {}
-        Effect::Other if runs::have_one_lock() && runs::goes_on_after(site) => {}
-        Effect::Seized => publish(),
-        Effect::Failed | Effect::Other => return false,
-    }
+/// Whether a lock can be kept now. A handler may return into a wait, and giving the lock up will save all that is written
+/// meanwhile.
+pub fn is_possible() -> bool {
+    spinning::is_watched() && !runtime::in_handler() && may_save()
+}
+
+/// Keeps a lock that is held, after an instruction with this effect.
+pub fn keep(lock: LockId, effect: Effect) {
     KEPT.with(|kept| *kept = Some(Kept { lock, effect, ticks: 0 }));
     MAY_HAVE_ONE.store(true, Relaxed);
-    true
 }
 
 /// What this lock was kept after, if it was and `is_wanted`. If so, it is now the caller's.

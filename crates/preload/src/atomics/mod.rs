@@ -4,20 +4,18 @@
 //! finds those instructions in its code, [`sites`] makes each of them trap, and the handler here has [`execute`] do
 //! the work. On shared memory that is done under a lock of the job's, named after the word. A site that keeps meeting
 //! private memory gets a [`trampoline`] in place of its trap. Plain loads and stores cannot be found so, and [`spinning`]
-//! does what can be done for threads that poll with them. An OpenMP program's atomics share one lock, and come in [`runs`].
-//! Two loads that nearly every C++ program relies on are found by what follows them: see [`quick_paths`].
+//! does what can be done for threads that poll with them. An OpenMP program's floating-point updates come in [`runs`].
 //!
-//! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. The
-//! publication before it means that whoever sees the new value can see all that came before, though one who saw it
-//! by a plain load must first fence, to be rid of its stale pages.
-//! The one after it means that the thread goes on only when the new value is there for all, and that it sees what
+//! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. Before
+//! the change, the thread publishes and then interrupts all others, which give up their stale pages. So whoever sees the
+//! new value sees all that came before, even by a plain load.
+//! The publication after it means that the thread goes on only when the new value is there for all, and that it sees what
 //! others published until then. So each such instruction is a full fence, as it is on one x86-64 machine.
 
 mod execute;
 pub mod futex;
 pub mod kept;
 mod libraries;
-mod quick_paths;
 pub mod runs;
 mod scan;
 mod sites;
@@ -30,6 +28,7 @@ use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
 use crate::base::{layout, solitude};
 use crate::libraries::reach;
+use crate::services::thread_locals;
 use crate::synchronisation::synchronise;
 use execute::{Effect, Registers};
 use iced_x86::Instruction;
@@ -38,7 +37,7 @@ use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
-use quick_paths::Path;
+use scan::Kind;
 
 /// The widest operand. Atomics of different widths that overlap must take the same lock.
 const WIDEST: usize = 16;
@@ -47,32 +46,22 @@ const NEIGHBOURHOOD: usize = 64 << 10;
 
 /// Does the work of the instruction that has trapped, and steps over it. False if the trap is none of ours.
 pub fn serve(context: &mut ucontext_t) -> bool {
-    let registers = &mut context.uc_mcontext.gregs;
-    let Some(instruction) = sites::instruction_at(registers[REG_RIP as usize] as usize) else { return false };
-    perform(&instruction, &mut Registers(registers));
-    registers[REG_RIP as usize] = instruction.next_ip() as i64;
+    let address = context.uc_mcontext.gregs[REG_RIP as usize] as usize;
+    let Some((instruction, kind)) = sites::instruction_at(address) else { return false };
+    if kind != Kind::Fence {
+        perform(&instruction, kind, &mut Registers(&mut context.uc_mcontext.gregs));
+    } else if is_worker() && !solitude::is_solitary() {
+        spinning::around_fence(context, order_writes);
+    }
+    context.uc_mcontext.gregs[REG_RIP as usize] = instruction.next_ip() as i64;
     true
 }
 
-fn perform(instruction: &Instruction, registers: &mut Registers) {
-    if scan::is_fence(instruction) {
-        if is_worker() {
-            runtime::holding_handlers(runs::forbid);
-            publish();
-        }
-        return;
-    }
-    if quick_paths::is_test(instruction) {
-        return match quick_paths::perform(instruction, registers) {
-            Path::Quick if is_worker() && !solitude::is_solitary() => refresh(),
-            Path::Quick | Path::Slow => {}
-            Path::Neither => sites::remove_trap(instruction),
-        };
-    }
+fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     let word = registers.word_of(instruction);
     let is_jobs = is_jobs(word);
     if is_jobs && !solitude::is_solitary() {
-        return runtime::holding_handlers(|| perform_on_shared(instruction, registers, word));
+        return runtime::holding_handlers(|| perform_on_shared(instruction, kind, registers, word));
     }
     // SAFETY: the program was about to do just this.
     unsafe { registers.execute(instruction, word) };
@@ -95,6 +84,9 @@ fn is_jobs(word: usize) -> bool {
 
 /// The address is odd, so that it is not the name of a mutex that lies beside the word.
 fn lock_of(word: usize) -> LockId {
+    if runs::have_one_lock() {
+        return runs::lock();
+    }
     LockId(Address((word / WIDEST * WIDEST + 1) as u64))
 }
 
@@ -103,50 +95,59 @@ fn lock_around(word: usize) -> LockId {
     LockId(Address((word / NEIGHBOURHOOD * NEIGHBOURHOOD + 3) as u64))
 }
 
-fn perform_on_shared(instruction: &Instruction, registers: &mut Registers, word: usize) {
+fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Registers, word: usize) {
     runs::end_gap();
-    let queue = registers.claims_a_slot(instruction).then(|| lock_around(word));
-    let in_run = kept::take(runs::lock(), |effect| effect == Effect::Failed || !runs::is_too_long());
-    let (lock, previous) = if in_run.is_some() || runs::begin() {
-        (runs::lock(), in_run)
-    } else {
+    let is_in_run = kind == Kind::FloatingUpdate && runs::have_one_lock();
+    let claims_a_slot = registers.claims_a_slot(instruction) && !runs::have_one_lock();
+    let lock = if claims_a_slot { lock_around(word) } else { lock_of(word) };
+    let previous = kept::take(lock, |effect| match effect {
+        Effect::Failed => true,
+        _ if is_in_run => !runs::is_too_long(),
         // A thread that has finished with a spin lock or a slot lets others have their turn before its next.
         // SAFETY: the program was about to read the word.
-        let is_unfinished = || queue.is_none() && !unsafe { execute::is_zero(instruction, word) };
-        let lock = queue.unwrap_or(lock_of(word));
-        let previous = kept::take(lock, |effect| effect == Effect::Failed || is_unfinished());
-        if previous.is_some() {
-            publish()
-        } else {
-            enter(lock)
-        }
-        (lock, previous)
-    };
+        _ => !claims_a_slot && !unsafe { execute::is_zero(instruction, word) },
+    });
+    if !is_in_run {
+        order_writes();
+    } else if previous.is_none() {
+        publish();
+        runs::begin();
+    }
+    if previous.is_none() {
+        acquire(lock);
+    }
 
     // SAFETY: the program was about to do just this.
     let mut execute = || unsafe { registers.execute(instruction, word) };
-    let effect = if queue == Some(lock) { locked(lock_of(word), execute) } else { execute() };
-    if !kept::keep(lock, instruction.ip(), effect, previous) {
+    let effect = if claims_a_slot { locked(lock_of(word), execute) } else { execute() };
+    let is_worth_keeping = match effect {
+        // A thread that keeps failing is waiting for another to change the word.
+        Effect::Failed => previous != Some(Effect::Failed),
+        _ if is_in_run => runs::goes_on_after(instruction.ip()),
+        Effect::Seized => true,
+        Effect::Other => false,
+    };
+    if is_worth_keeping && kept::is_possible() {
+        if effect == Effect::Seized && !is_in_run {
+            publish();
+        }
+        kept::keep(lock, effect);
+    } else {
         runs::time_ending(|| {
             leave(lock);
             publish();
         });
     }
-    runs::begin_gap(instruction.ip());
+    if is_in_run {
+        runs::begin_gap(instruction.ip());
+    }
 }
 
 /// Publishes, and runs `work` under the lock of a shared word. Handlers use atomics too, so none runs meanwhile.
 fn with_word<T>(word: usize, work: impl FnOnce(LockId) -> T) -> T {
     runtime::holding_handlers(|| {
-        let lock = if runs::begin() {
-            runs::lock()
-        } else {
-            enter(lock_of(word));
-            lock_of(word)
-        };
-        let result = work(lock);
-        leave(lock);
-        result
+        publish();
+        locked(lock_of(word), || work(lock_of(word)))
     })
 }
 
@@ -163,7 +164,6 @@ fn enter(lock: LockId) {
 }
 
 fn acquire(lock: LockId) {
-    spinning::note_atomic();
     synchronise(Call::Lock(lock)).expect("no handler can find it held by its own worker");
 }
 
@@ -178,8 +178,15 @@ fn publish() {
     refresh();
 }
 
+/// Makes sure that no other thread sees a later store of this one's, and then misses an earlier.
+fn order_writes() {
+    publish();
+    runtime::interrupts::send();
+}
+
 /// Shows this thread what others have published. Its own publication may not, since it may have nothing to send.
 fn refresh() {
+    thread_locals::give_back();
     let _ = runtime::call(Call::Alive(me()));
 }
 

@@ -1,16 +1,13 @@
-//! Runs of atomic instructions in an OpenMP program, each of which costs one critical section in all.
+//! Runs of floating-point updates in an OpenMP program, each of which costs one critical section in all.
 //!
-//! Such a program's atomics add to a sum, or scatter a source over a grid. They come close together, and a barrier follows.
-//! So they all take one lock. It is [kept](super::kept) after an instruction if, at that place in the program, the next
+//! Such updates add to a sum, or scatter a source over a grid. They come close together, and a barrier follows. So all the
+//! program's atomics take one lock. It is [kept](super::kept) after such an update if, at that place in the program, the next
 //! one or a call has lately been quick to come. Nothing is published meanwhile, and a barrier publishes for itself.
 //!
-//! Why it is safe. Whatever the run stores goes with the lock, so the next atomic instruction of any thread sees it. That
-//! leaves fences, which take no lock and so could miss it. So the program's first fence takes the lock, and leaves word
-//! there that each word has its own from now on. Nothing is done under the lock after that, and every thread takes it
-//! and publishes before it first takes a word's, so no word is guarded by two locks at once.
+//! Why it is safe. Whatever the run stores goes with the lock, so the next atomic instruction of any thread sees it. A plain
+//! load may see the updates late and in any order. That is OpenMP's default for `atomic`, which is *relaxed*.
 
-use super::{enter, leave};
-use crate::base::commons::{Place, Record};
+use crate::base::commons::Place;
 use crate::base::context::{Solo, is_alone};
 use lockclock::runtime;
 use lockclock_memory::Address;
@@ -30,8 +27,6 @@ const PROBATION: u8 = 16;
 /// After so many instructions, others have their turn.
 const LONGEST_RUN: u32 = 256;
 
-// SAFETY: zero is false.
-static HAS_FENCES: Record<bool> = unsafe { Record::at(Place::Fences) };
 static HAS_ONE_LOCK: AtomicBool = AtomicBool::new(false);
 /// False only if no gap is being timed. Every call and system call asks.
 static IS_IN_GAP: AtomicBool = AtomicBool::new(false);
@@ -62,39 +57,19 @@ pub fn adopt(has_one_lock: bool) {
     HAS_ONE_LOCK.store(has_one_lock, Relaxed);
 }
 
-/// Whether the program's atomics have one lock, as far as this thread knows. That is sure while it holds the lock.
+/// Whether the program's atomics have one lock. That never changes once it has a second thread.
 pub fn have_one_lock() -> bool {
     HAS_ONE_LOCK.load(Relaxed)
 }
 
 /// Its name is odd, like that of a word's lock.
 pub(super) fn lock() -> LockId {
-    LockId(Address(Place::Fences.lock().0.0 + 1))
+    LockId(Address(Place::Atomics.lock().0.0 + 1))
 }
 
-/// Takes the one lock. False if each word has its own instead, as the thread may only now have learnt.
-pub(super) fn begin() -> bool {
-    if have_one_lock() {
-        enter(lock());
-        PACE.with(|pace| pace.length = 0);
-        if HAS_FENCES.glance() {
-            leave_for_good();
-        }
-    }
-    have_one_lock()
-}
-
-/// To be called before each fence.
-pub(super) fn forbid() {
-    if begin() {
-        HAS_FENCES.set_under_another_lock(true);
-        leave_for_good();
-    }
-}
-
-fn leave_for_good() {
-    HAS_ONE_LOCK.store(false, Relaxed);
-    leave(lock());
+/// A run begins.
+pub(super) fn begin() {
+    PACE.with(|pace| pace.length = 0);
 }
 
 /// Counts an instruction of the run, and tells whether the run must end before it.
@@ -121,10 +96,8 @@ pub(super) fn time_ending(end: impl FnOnce()) {
 
 /// The program goes on from the instruction at `site`.
 pub(super) fn begin_gap(site: u64) {
-    if have_one_lock() {
-        PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
-        IS_IN_GAP.store(true, Relaxed);
-    }
+    PACE.with(|pace| pace.latest = (site, runtime::time_without_faults()));
+    IS_IN_GAP.store(true, Relaxed);
 }
 
 /// The program has come to an atomic instruction or a call.

@@ -1,29 +1,47 @@
 //! Finds the atomic instructions in a loaded file.
 //!
-//! Only the functions that the unwind tables list are decoded. Hand-written code keeps tables of constants between
-//! its functions, and some of those bytes would pass for atomics.
+//! The functions that the unwind tables list are decoded, and what lies between them only if all of it reads as
+//! compiled code. Hand-written code keeps tables of constants there, and some of those bytes would pass for atomics.
 
-use super::quick_paths;
 use crate::base::image::Object;
 use gimli::{BaseAddresses, CieOrFde, EhFrame, EhFrameHdr, LittleEndian, UnwindSection};
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
+use iced_x86::{Decoder, DecoderOptions, FlowControl, Instruction, Mnemonic, OpKind, Register};
 use std::ops::Range;
 
-/// The addresses of all that have to trap.
-pub fn atomics_in(object: &Object) -> Vec<usize> {
-    let code = object.span(libc::PF_X);
-    let functions = functions(object).unwrap_or_default().into_iter();
-    let has_futures = has_symbol_with(object, quick_paths::WAIT_FOR_FUTURE);
-    let functions = functions.filter(|it| code.start <= it.start && it.end <= code.end);
-    functions.flat_map(|function| atomics_within(function, has_futures)).collect()
+/// How many instructions a compiler may put between working a value out and swapping it in.
+const REACH: usize = 5;
+
+/// What an instruction that traps is for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Fence,
+    /// A compare-and-swap of the result of floating-point arithmetic.
+    FloatingUpdate,
+    Other,
 }
 
-/// Linkers put the names of dynamic symbols into the first segment.
-fn has_symbol_with(object: &Object, part: &[u8]) -> bool {
-    object.segments(libc::PT_LOAD).next().is_some_and(|(_, first)| {
-        // SAFETY: the segment is loaded.
-        unsafe { !libc::memmem(first.start as _, first.len(), part.as_ptr().cast(), part.len()).is_null() }
-    })
+/// The addresses of all that have to trap.
+pub fn atomics_in(object: &Object) -> Vec<(usize, Kind)> {
+    let functions = functions(object).unwrap_or_default();
+    let code = object.segments(libc::PT_LOAD).filter(|(header, _)| header.p_flags & libc::PF_X != 0);
+    code.flat_map(|(_, code)| atomics_within(code, functions.clone())).collect()
+}
+
+fn atomics_within(code: Range<usize>, mut functions: Vec<Range<usize>>) -> Vec<(usize, Kind)> {
+    functions.retain(|it| code.start <= it.start && it.end <= code.end);
+    functions.sort_by_key(|function| function.start);
+    // An empty one, for the last gap.
+    functions.push(code.end..code.end);
+    let (mut found, mut decoded_until) = (Vec::new(), code.start);
+    for function in functions {
+        let gap = decoded_until.min(function.start)..function.start;
+        decoded_until = decoded_until.max(function.end);
+        // SAFETY: both lie in the file's code.
+        let (between, within) = unsafe { (bytes(gap), bytes(function)) };
+        found.extend(atomics_among(&decode_unlisted(between).unwrap_or_default()));
+        found.extend(atomics_among(&decode(within).unwrap_or_default()));
+    }
+    found
 }
 
 fn functions(object: &Object) -> Option<Vec<Range<usize>>> {
@@ -49,21 +67,70 @@ fn functions(object: &Object) -> Option<Vec<Range<usize>>> {
     Some(functions)
 }
 
+fn decoder(code: &[u8]) -> Decoder<'_> {
+    Decoder::with_ip(64, code, code.as_ptr().addr() as u64, DecoderOptions::NONE)
+}
+
 /// A function with bytes that are no instruction holds data, so nothing found in it can be trusted.
-fn atomics_within(function: Range<usize>, has_futures: bool) -> Vec<usize> {
-    // SAFETY: the function lies in the file's code.
-    let code = unsafe { bytes(function.clone()) };
-    let code: Vec<_> =
-        Decoder::with_ip(64, code, function.start as u64, DecoderOptions::NONE).into_iter().collect();
-    if code.iter().any(Instruction::is_invalid) {
-        return Vec::new();
+fn decode(function: &[u8]) -> Option<Vec<Instruction>> {
+    decoder(function).into_iter().map(|it| if it.is_invalid() { None } else { Some(it) }).collect()
+}
+
+/// The same for bytes that may be data throughout. Compiled code uses no port, pads with `nop`, `int3` or zeroes, and
+/// does not run off its end.
+fn decode_unlisted(mut rest: &[u8]) -> Option<Vec<Instruction>> {
+    let (mut code, mut runs_on) = (Vec::new(), false);
+    while let [first, after @ ..] = rest {
+        if *first == 0 && !runs_on {
+            rest = after;
+            continue;
+        }
+        let instruction = decoder(rest).decode();
+        if instruction.is_invalid() || instruction.is_privileged() {
+            return None;
+        }
+        if !matches!(instruction.mnemonic(), Mnemonic::Nop | Mnemonic::Int3) {
+            runs_on =
+                matches!(instruction.flow_control(), FlowControl::Next | FlowControl::ConditionalBranch);
+        }
+        code.push(instruction);
+        rest = &rest[instruction.len()..];
     }
-    let atomics = code.iter().filter(|it| is_fence(it) || is_read_modify_write(it));
-    atomics.map(|it| it.ip() as usize).chain(quick_paths::tests_in(&code, has_futures)).collect()
+    if runs_on { None } else { Some(code) }
+}
+
+fn atomics_among(code: &[Instruction]) -> Vec<(usize, Kind)> {
+    let mut found = Vec::new();
+    for (index, instruction) in code.iter().enumerate() {
+        let before = &code[index.saturating_sub(REACH)..index];
+        let kind = match instruction.mnemonic() {
+            _ if is_fence(instruction) => Kind::Fence,
+            _ if !is_read_modify_write(instruction) => continue,
+            Mnemonic::Cmpxchg if gives_floating_result(before) => Kind::FloatingUpdate,
+            _ => Kind::Other,
+        };
+        found.push((instruction.ip() as usize, kind));
+    }
+    found
+}
+
+/// Whether these instructions do floating-point arithmetic, and move the result to a general register.
+fn gives_floating_result(code: &[Instruction]) -> bool {
+    use Mnemonic::*;
+    let is_arithmetic = |it: &Instruction| {
+        let mnemonic = it.mnemonic();
+        matches!(mnemonic, Addss | Addsd | Subss | Subsd | Mulss | Mulsd | Maxss | Maxsd | Minss | Minsd)
+            || matches!(mnemonic, Vaddss | Vaddsd | Vsubss | Vsubsd | Vmulss | Vmulsd)
+            || matches!(mnemonic, Vmaxss | Vmaxsd | Vminss | Vminsd | Cvtsd2ss | Vcvtsd2ss)
+            || (Vfmadd132pd..=Vfnmsub231ss).contains(&mnemonic)
+    };
+    let is_move =
+        |it: &Instruction| matches!(it.mnemonic(), Movd | Movq | Vmovd | Vmovq) && it.op0_register().is_gpr();
+    code.iter().skip_while(|it| !is_arithmetic(it)).any(is_move)
 }
 
 /// Compilers write a fence as `mfence`, or as a locked `or` of zero on the stack.
-pub fn is_fence(instruction: &Instruction) -> bool {
+fn is_fence(instruction: &Instruction) -> bool {
     instruction.mnemonic() == Mnemonic::Mfence
         || instruction.has_lock_prefix()
             && instruction.mnemonic() == Mnemonic::Or

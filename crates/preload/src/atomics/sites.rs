@@ -3,6 +3,7 @@
 //! The first byte of each instruction becomes `hlt`, which a program may not execute. That raises `SIGSEGV`, which the
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
+use super::scan::Kind;
 use super::trampoline::{self, HLT, JUMP_BYTES, Trampoline};
 use super::{execute, scan, spinning};
 use crate::base::image::{self, Object};
@@ -30,7 +31,7 @@ const LOCAL_FILES: [&str; 7] = ["libc.so", "libc-", "ld-", "libpthread", "libgcc
 pub struct Found {
     code: Range<usize>,
     is_local: bool,
-    /// A list of addresses in the shared heap, and its length.
+    /// A list of addresses and kinds in the shared heap, and its length.
     list: (usize, usize),
 }
 
@@ -38,6 +39,7 @@ pub struct Found {
 #[derive(Clone, Copy)]
 struct Site {
     address: usize,
+    kind: Kind,
     original: [u8; LONGEST_INSTRUCTION],
     times_private: u32,
 }
@@ -84,7 +86,8 @@ pub fn adopt(files: &[Found]) {
     for file in files.iter().filter(|file| loaded.contains(&file.code)) {
         let (list, length) = file.list;
         // SAFETY: the list was published before this thread was created, and is never freed.
-        let found: Vec<_> = (0..length).map(|index| unsafe { *(list as *const usize).add(index) }).collect();
+        let found: Vec<_> =
+            (0..length).map(|index| unsafe { *(list as *const (usize, Kind)).add(index) }).collect();
         set_traps(file.clone(), &found);
     }
 }
@@ -107,13 +110,13 @@ fn is_local(object: &Object) -> bool {
         || object.is_python()
 }
 
-fn set_traps(file: Found, found: &[usize]) {
+fn set_traps(file: Found, found: &[(usize, Kind)]) {
     let code = file.code.clone();
-    let traps = found.iter().map(|&site| {
+    let traps = found.iter().map(|&(site, kind)| {
         let (mut original, length) = ([0; LONGEST_INSTRUCTION], LONGEST_INSTRUCTION.min(code.end - site));
         // SAFETY: the bytes lie in the file's code.
         original[..length].copy_from_slice(unsafe { scan::bytes(site..site + length) });
-        (site, Site { address: site, original, times_private: 0 })
+        (site, Site { address: site, kind, original, times_private: 0 })
     });
     with_sites(|sites| {
         sites.traps.extend(traps);
@@ -121,16 +124,9 @@ fn set_traps(file: Found, found: &[usize]) {
     });
     if !found.is_empty() {
         // SAFETY: each site is the first byte of an instruction that is now in the table.
-        change_code(code, || found.iter().for_each(|&site| unsafe { (site as *mut u8).write_volatile(HLT) }));
+        let trap = |&(site, _): &(usize, Kind)| unsafe { (site as *mut u8).write_volatile(HLT) };
+        change_code(code, || found.iter().for_each(trap));
     }
-}
-
-/// Lets an instruction run as it is from now on.
-pub fn remove_trap(instruction: &Instruction) {
-    let address = instruction.ip() as usize;
-    let first = with_sites(|sites| sites.traps[&address].original[0]);
-    // SAFETY: that byte was there before.
-    change_code(address..address + 1, || unsafe { (address as *mut u8).write_volatile(first) });
 }
 
 /// Runs `change` while this process's copy of some code allows stores.
@@ -152,10 +148,11 @@ fn change_code(code: Range<usize>, change: impl FnOnce()) {
 }
 
 /// The instruction in whose place there is a trap at `address`.
-pub fn instruction_at(address: usize) -> Option<Instruction> {
+pub fn instruction_at(address: usize) -> Option<(Instruction, Kind)> {
     with_sites(|sites| {
         let site = sites.traps.get(&address)?;
-        Some(Decoder::with_ip(64, &site.original, site.address as u64, DecoderOptions::NONE).decode())
+        let mut decoder = Decoder::with_ip(64, &site.original, site.address as u64, DecoderOptions::NONE);
+        Some((decoder.decode(), site.kind))
     })
 }
 

@@ -4,23 +4,26 @@
 //! looks at the thread's registers now and then. If they are just as they were before, it is getting nowhere: it is
 //! made to pass on its own writes, and is shown the news. That ends the loop if the store that it awaits has been
 //! published. If the loop goes on for long, the user is told where it is.
+//!
+//! The timer shares its signal with the [interrupts](runtime::interrupts) of other threads' atomics.
 
-use super::{kept, refresh, sites};
+use super::{is_worker, kept, refresh, runs, sites};
 use crate::base::context::{Solo, in_program, is_alone, me};
-use crate::base::{actions, commons, image};
-use crate::{heap, serial};
+use crate::base::{actions, commons, image, stop};
+use crate::{heap, restart, serial};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
+use lockclock_protocol::job::Consistency;
+use lockclock_sys::channel::INTERRUPT_SIGNAL;
 use lockclock_sys::source::Lines;
 use rustc_hash::FxBuildHasher;
 use std::hash::BuildHasher;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
-/// glibc keeps this signal for `pthread_cancel`, which is refused here. No program can block, await or handle it.
-pub const TICK: c_int = 32;
+pub const TICK: c_int = INTERRUPT_SIGNAL;
 /// The timer counts the thread's processor time, so it never ends a sleep.
 const TICK_NANOSECONDS: i64 = 4_000_000;
 /// A loop has several instructions, and a tick may come at any of them.
@@ -31,12 +34,16 @@ const FRESH_STATES: u32 = 8;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// And how often it must have been seen to, since on a crowded machine it may hardly have run in that time.
 const SIGHTINGS: u32 = 200;
+/// A thread is polling if it comes to a fence so often in a row, with the same registers and the same top of its stack.
+const FENCES_OF_A_POLL: u32 = 4;
+type TopOfStack = [u64; 32];
 
 static IS_WATCHED: AtomicBool = AtomicBool::new(false);
-/// Whether the thread has not synchronised since it last yielded, or was found spinning.
+/// Whether the thread has not synchronised since it last slept or yielded, or was found spinning.
 static IS_POLLING: AtomicBool = AtomicBool::new(false);
-/// Whether it has used an atomic instruction on shared memory since it last slept or yielded.
-static HAS_USED_ATOMICS: AtomicBool = AtomicBool::new(false);
+/// How often in a row it has come to a fence in one state, with no other call between.
+static SAME_FENCES: AtomicU32 = AtomicU32::new(0);
+static STATE_AT_FENCE: AtomicU64 = AtomicU64::new(0);
 
 struct Watch {
     /// Hashes of the registers at the latest ticks.
@@ -53,6 +60,13 @@ static WATCH: Solo<Watch> =
 /// Starts the calling thread's timer. If there is none to be had, the thread goes unwatched.
 pub fn start() {
     actions::keep_signal(TICK, tick, libc::SA_RESTART);
+    // It would cut system calls short, and close the pages that they use.
+    actions::hold_off(TICK, libc::SIGSYS);
+    runtime::interrupts::accept(|| {
+        if is_worker() {
+            refresh();
+        }
+    });
     let period = libc::timespec { tv_sec: 0, tv_nsec: TICK_NANOSECONDS };
     let mut timer: c_int = 0;
     // SAFETY: all zeroes is an event, and each pointer is to what the kernel expects.
@@ -70,7 +84,7 @@ pub fn start() {
 
 /// Starts it again in a copy of the process, if it was running.
 pub fn restart() {
-    if IS_WATCHED.swap(false, Relaxed) {
+    if IS_WATCHED.swap(false, Relaxed) || !is_alone() {
         start();
     }
 }
@@ -82,27 +96,47 @@ pub fn is_watched() -> bool {
 
 /// To be told of each call that the program's synchronisation makes.
 pub fn note_progress() {
+    SAME_FENCES.store(0, Relaxed);
     if IS_POLLING.swap(false, Relaxed) {
         WATCH.with(|watch| watch.deadline = None);
     }
 }
 
-pub fn note_atomic() {
-    HAS_USED_ATOMICS.store(true, Relaxed);
+/// Makes a `fence`, unless an OpenMP thread is polling with it. Such loops date from before OpenMP had atomic loads and stores.
+/// Their writers often flush only after the store, which one machine forgives, and nothing here tells which do.
+pub fn around_fence(context: &ucontext_t, fence: impl FnOnce()) {
+    let register = |name| context.uc_mcontext.gregs[name as usize] as usize;
+    // SAFETY: that is the thread's stack, which has the runtime's frames above the program's.
+    let top = unsafe { (register(REG_RSP) as *const TopOfStack).read_unaligned() };
+    let state = FxBuildHasher.hash_one((state_of(context), top));
+    let count = if STATE_AT_FENCE.swap(state, Relaxed) == state { SAME_FENCES.load(Relaxed) + 1 } else { 1 };
+    if count == FENCES_OF_A_POLL
+        && runs::have_one_lock()
+        && runtime::welcome().job.consistency == Consistency::Auto
+    {
+        stop(format_args!(
+            "waits for a flag in a loop with `flush`, at {}. Across machines a plain store to the flag can overtake the \
+             data that it guards. Store it with `omp atomic write seq_cst` and drop the `flush`; or, if the writer \
+             flushes just before that store, run with --consistency release",
+            place_of(register(REG_RIP))
+        ));
+    }
+    fence();
+    SAME_FENCES.store(count, Relaxed);
 }
 
 /// To be told of each sleep and yield. Such a thread is often waiting for news, and its node may have some.
 ///
-/// Code with atomic instructions has release stores too, which should not wait out a sleep. But a thread that only
-/// rests between critical sections should not have to publish them.
+/// One that rests twice in a row may be waiting for the answer to a store of its own. But one that only rests between
+/// critical sections should not have to publish them.
 pub fn rest() {
-    if HAS_USED_ATOMICS.swap(false, Relaxed) {
+    if !is_alone() && IS_POLLING.swap(true, Relaxed) {
         pass_on_stores();
     }
     refresh();
 }
 
-/// To be told of each `sched_yield` as well. libc's function has no frame, so its caller is on top of the stack.
+/// To be told of each `sched_yield` before that. libc's function has no frame, so its caller is on top of the stack.
 pub fn note_yield(context: &ucontext_t) {
     let register = |name| context.uc_mcontext.gregs[name as usize] as usize;
     let site = match register(REG_RIP) {
@@ -110,8 +144,7 @@ pub fn note_yield(context: &ucontext_t) {
         // SAFETY: that is the thread's stack.
         _ => unsafe { *(register(REG_RSP) as *const usize) }.wrapping_sub(1),
     };
-    if !is_alone() && IS_POLLING.swap(true, Relaxed) {
-        pass_on_stores();
+    if IS_POLLING.load(Relaxed) {
         note_spin(site);
     }
 }
@@ -120,11 +153,15 @@ pub fn note_yield(context: &ucontext_t) {
 fn pass_on_stores() {
     if !is_alone() && !commons::is_in_programs_section() {
         heap::before(&Call::Publish);
-        runtime::call(Call::Publish).expect("a publication is never refused");
+        runtime::call(Call::PublishAroundSections).expect("a publication is never refused");
     }
 }
 
-extern "C" fn tick(_: c_int, _: &siginfo_t, context: &mut ucontext_t) {
+extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
+    restart::REQUESTS.fetch_add(1, Relaxed);
+    if info.si_code != libc::SI_TIMER {
+        return runtime::interrupts::handle();
+    }
     if !in_program() || runtime::in_handler() || runtime::deferred().next().is_some() {
         return;
     }
@@ -172,10 +209,14 @@ fn note_spin(site: usize) {
                 "{} has been spinning at {} for {PATIENCE:?}. If it waits for a plain or a release store, that reaches it \
                  only when the storing thread next publishes; store with an atomic exchange, or use a condition variable",
                 runtime::welcome().job.name_of(me()),
-                source_of(site).unwrap_or_else(|| format!("{site:#x}"))
+                place_of(site)
             ));
         }
     });
+}
+
+fn place_of(site: usize) -> String {
+    runtime::privately(|| source_of(site)).unwrap_or_else(|| format!("{site:#x}"))
 }
 
 fn source_of(site: usize) -> Option<String> {

@@ -34,8 +34,8 @@ pub enum Place {
     OwnThreads,
     Loads,
     LibraryPlaces,
-    Fences,
-    /// Only a lock.
+    /// Only a lock, like the next.
+    Atomics,
     Loading,
     Turn,
     UnsavedStores,

@@ -73,6 +73,10 @@ fn explain_fault(address: usize) {
             "used another thread's stack or thread-local data, at {address:#x}. A stack is shared only with its \
              thread's descendants; put the data in the heap"
         )),
+        None if runtime::is_shared(address) && in_program() => stop(format_args!(
+            "jumped to {address:#x}, in memory that threads share, where no code can run. If that is code which a just-in-time \
+             compiler has made, compile it ahead of time into a library"
+        )),
         None if layout::ATTACHMENTS.contains(&address) && in_program() => stop(format_args!(
             "used a named semaphore, a System V segment or a device's memory at {address:#x}, which another thread \
              attached, or which is detached. Those exist on one machine only; use sem_init, and malloc or mmap"

@@ -10,7 +10,7 @@ use super::checkpoint::rank;
 use super::{child, children, masks, stubs};
 use crate::atomics::{self, spinning};
 use crate::base::actions::{change_action, keep_signal, restorer};
-use crate::base::context::{is_child, is_rank, me};
+use crate::base::context::{is_alone, is_child, is_rank, me};
 use crate::base::signal_set::Signals;
 use crate::base::signature::Signature;
 use crate::base::system_call::{Emulated, SystemCall};
@@ -144,13 +144,17 @@ unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
     unsafe {
         let (opens, mapped) = (Opens::of(call), mappings::transfers::before(call));
         let hears = channels::before(call);
-        (opens.is_some() || mapped.is_some() || hears || needs_making(call, signature)).then(|| {
-            let result = pointers::make(call, signature);
-            hears.then(channels::refresh);
-            let result = result?;
-            mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
-            opens.map_or(Ok(result), |opens| opens.renumber(me(), result))
-        })
+        // In a stub, another thread's interrupt would end the wait.
+        let may_wait = || !is_alone() && channels::may_wait(call);
+        (opens.is_some() || mapped.is_some() || hears || needs_making(call, signature) || may_wait()).then(
+            || {
+                let result = pointers::make(call, signature);
+                hears.then(channels::refresh);
+                let result = result?;
+                mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
+                opens.map_or(Ok(result), |opens| opens.renumber(me(), result))
+            },
+        )
     }
 }
 

@@ -109,7 +109,7 @@ impl SystemCall {
     /// As the kernel asks.
     pub unsafe fn make(self) -> Result<usize, Errno> {
         // SAFETY: the caller's promise.
-        unsafe { if concerns(self) { make(self) } else { self.make_raw() } }
+        unsafe { if concerns(self) || SLEEPS.contains(&self.number) { make(self) } else { self.make_raw() } }
     }
 }
 
@@ -237,7 +237,7 @@ fn ask_for_lease(message: &FromWorker) {
     });
 }
 
-/// Has `make` make a sleep again for as long as only a pause ends it, with what is left of its time.
+/// Has `make` make a sleep again for as long as only a pause or an interrupt ends it, with what is left of its time.
 ///
 /// # Safety
 /// The call's pointers must be null or good.

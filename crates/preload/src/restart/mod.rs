@@ -19,7 +19,7 @@ pub static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
 /// The name of the warden's socket, and the connection on which the program's thread speaks to it.
 pub static DOOR: Mutex<String> = Mutex::new(String::new());
 pub static CONTROL: AtomicI32 = AtomicI32::new(-1);
-/// How often a thread has been asked to pause.
+/// How often a thread has been asked to pause, or interrupted.
 pub static REQUESTS: AtomicU64 = AtomicU64::new(0);
 
 /// Whether the job restarts.

@@ -11,7 +11,9 @@ use crate::types::job::{Death, Ending, Job, OnFailure};
 use crate::types::past::Rounds;
 use crate::types::view::View;
 use crate::wire::request::Reply;
-use crate::wire::{Message, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit};
+use crate::wire::{
+    Message, Peer, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit,
+};
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
@@ -41,6 +43,8 @@ pub enum Output {
     },
     /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
     Collect(WorkerId),
+    /// Interrupt every worker but the sender, and then say that it is done.
+    Interrupt(Peer),
     /// Start a worker.
     Start {
         /// Its name.

@@ -24,6 +24,7 @@ use crate::membership::{Membership, Turn};
 use crate::transport::Refusal;
 use crate::types::job::{Death, Ending, Exit, Job};
 use crate::types::view::{Member, View};
+use crate::wire::Peer;
 use crate::wire::PeerError;
 use crate::wire::request::{Reply, Request};
 use crate::{Epoch, NodeId, Slot, Time, WorkerId};
@@ -53,6 +54,8 @@ pub enum Event {
     },
     /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
     Collect(WorkerId),
+    /// Interrupt every worker but the sender, and then call [`Node::handle_interrupted`].
+    Interrupt(Peer),
     /// Start a worker.
     Start {
         /// Its name.
@@ -201,6 +204,14 @@ impl Node {
         self.now = now;
         self.from_workers.push_back((worker, FromWorker::Exit(exit)));
         self.serve_workers();
+    }
+
+    /// Learns that an [`Event::Interrupt`] has been carried out.
+    pub fn handle_interrupted(&mut self, sender: Peer, now: Time) {
+        self.now = now;
+        if let Some(service) = &mut self.service {
+            service.engine.handle_interrupted(sender);
+        }
     }
 
     /// Learns how many pages of memory the machine would like back.
@@ -386,6 +397,7 @@ impl Node {
                 Output::Send { .. } => unreachable!("the service sends messages itself"),
                 Output::Reply { worker, reply } => self.to_workers.push_back(Event::Reply { worker, reply }),
                 Output::Collect(worker) => self.to_workers.push_back(Event::Collect(worker)),
+                Output::Interrupt(sender) => self.to_workers.push_back(Event::Interrupt(sender)),
                 Output::Start { worker, start } => self.to_workers.push_back(Event::Start { worker, start }),
                 Output::Filled { shard, epoch } => self.membership.handle_filled(shard, epoch),
                 Output::Warning(warning) => self.events.push_back(Event::Warning(warning)),

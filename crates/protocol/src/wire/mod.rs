@@ -85,6 +85,10 @@ pub enum Message {
         /// What it is.
         mail: Mail,
     },
+    /// Interrupt all your workers but this one, which has asked for it.
+    Interrupt(WorkerId),
+    /// That is done.
+    Interrupted(WorkerId),
     /// About the data folders.
     Disk(DiskMessage),
     /// To another node of a team that has a mesh.
@@ -237,6 +241,8 @@ impl Message {
         matches!(
             self,
             Self::Mail { .. }
+                | Self::Interrupt(_)
+                | Self::Interrupted(_)
                 | Self::Mesh(..)
                 | Self::PageUser(_, ToPageUser::WriteNotice { .. })
                 | Self::PageHome(_, ToPageHome::Noticed { .. } | ToPageHome::Using(_))

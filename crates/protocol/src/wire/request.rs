@@ -124,6 +124,8 @@ pub enum Request {
     },
     /// Not answered: carry this to another worker.
     Mail(Peer, Mail),
+    /// Answered only by mail: have every other worker give up its stale pages before its program goes on.
+    Interrupt,
     /// Not answered: refuse my `Acquire`, `Sleep` or join, if it is still waiting.
     Cancel,
     /// Not answered: a publishing mutex does not pass on what I wrote under another lock, which I still hold.
@@ -138,7 +140,8 @@ pub enum Request {
 impl Request {
     /// Whether a [`Reply::Done`] answers it. If so, the worker has acted on the one before.
     pub fn is_answered(&self) -> bool {
-        !(self.is_posted() || matches!(self, Self::Cancel | Self::Mail(..) | Self::HeldBack { .. }))
+        !(self.is_posted()
+            || matches!(self, Self::Cancel | Self::Mail(..) | Self::Interrupt | Self::HeldBack { .. }))
     }
 
     /// Whether it can lie on the line until another request follows, or the node comes to collect it.

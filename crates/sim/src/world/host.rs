@@ -147,6 +147,9 @@ impl World {
         match event {
             node::Event::Reply { worker, reply } => self.reply(worker, &reply),
             node::Event::Collect(worker) => self.collect(worker),
+            node::Event::Interrupt(sender) => {
+                self.input(slot, |node, now| node.handle_interrupted(sender, now))
+            }
             node::Event::Start { worker, .. } => self.spawn(worker, slot),
             node::Event::Died(death) => {
                 assert!(self.oracle().may_be_dead(death.worker), "the user was wrongly told of {death:?}")

@@ -1,5 +1,6 @@
 //! What lies in the memory that a node and its workers share.
 
+use super::Interrupt;
 use super::ring::Ring;
 use crate::futex::Event;
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, fstat, ftruncate, memfd_create};
@@ -20,6 +21,7 @@ pub(super) struct Wires {
     pub news: Event,
     /// Something came that cannot wait for the next call.
     pub alarm: Event,
+    pub interrupt: Interrupt,
     /// Not zero if the worker's latest call gives up at a deadline. It serves only to describe the worker.
     pub has_deadline: AtomicU32,
     /// Where in the program the latest call was made, if that is known. It too only describes.
@@ -55,7 +57,7 @@ impl Board {
 /// # Safety
 /// Every bit pattern must be valid, and every byte must be inside an atomic or an `UnsafeCell`, or padding.
 pub(super) unsafe trait Plain: Sync {}
-// SAFETY: events and rings consist of atomics and a cell of bytes.
+// SAFETY: events, interrupts and rings consist of atomics and a cell of bytes.
 unsafe impl Plain for Wires {}
 // SAFETY: only atomics.
 unsafe impl Plain for Board {}

@@ -3,7 +3,7 @@
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::marks::Marker;
-use super::{Garbled, Hints, State};
+use super::{Garbled, Hints, Interrupt, State};
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
 use crate::image::ImageFile;
@@ -65,6 +65,11 @@ impl Line {
     /// Woken when an urgent message comes.
     pub fn alarm(&self) -> &'static Event {
         &self.wires.alarm
+    }
+
+    /// By which the node stops the worker's program.
+    pub fn interrupt(&self) -> &'static Interrupt {
+        &self.wires.interrupt
     }
 
     /// The descriptor by which the node is woken.

@@ -8,6 +8,7 @@
 //! worker, keeps its own positions privately, and copies a message out before it decodes it.
 
 mod frames;
+mod interrupt;
 mod layout;
 mod line;
 mod marks;
@@ -15,6 +16,7 @@ mod ring;
 mod switchboard;
 mod wake_thread;
 
+pub use interrupt::{INTERRUPT_SIGNAL, Interrupt};
 pub use layout::MAX_LINES;
 pub use line::Line;
 pub use marks::{Mark, State};

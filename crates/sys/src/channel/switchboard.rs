@@ -207,6 +207,11 @@ impl Switchboard {
         self.unflushed.push(line);
     }
 
+    /// Interrupts a worker's program, at once.
+    pub fn interrupt(&self, line: LineId) {
+        self.lines[line.0].iter().for_each(|end| end.wires.interrupt.send());
+    }
+
     /// Hands over what was sent, and wakes each receiver once. What does not fit follows in later flushes.
     /// The wake thread does the waking if there is a `spare_core` for it.
     pub fn flush(&mut self, spare_core: bool) {

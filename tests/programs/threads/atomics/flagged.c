@@ -1,29 +1,50 @@
-/* Threads hand many pages round by a flag. Each polls it with plain loads, and then does a "fence" or an "addition". */
+/* Threads hand many pages round by a flag, which they poll with plain loads. The first argument says how it is stored:
+   "store", "addition" or "fence" and then a relaxed store. The second says how they wait: "yielding" or "busily". */
 #include "../common.h"
+#include <poll.h>
 #include <sched.h>
+#include <signal.h>
 #include <stdatomic.h>
+#include <sys/select.h>
 
-enum { PLAYERS = 3, TURNS = 45, PAGE = 4096 };
+enum { PLAYERS = 3, TURNS = 30, PAGE = 4096 };
 static _Alignas(PAGE) char data[40 * PAGE];
 static _Alignas(PAGE) atomic_long turn;
-static _Alignas(PAGE) atomic_long turns_taken;
-static int fences;
+static const char *storing, *waiting;
+
+static void pass_turn(long next) {
+    if (strcmp(storing, "store") == 0) turn = next;
+    else if (strcmp(storing, "addition") == 0) turn++;
+    else atomic_thread_fence(memory_order_seq_cst), atomic_store_explicit(&turn, next, memory_order_relaxed);
+}
 
 static void *play(void *first) {
+    int yields = strcmp(waiting, "yielding") == 0;
     for (long mine = (long)first; mine < TURNS; mine += PLAYERS) {
-        while (turn != mine) sched_yield();
-        if (fences) atomic_thread_fence(memory_order_seq_cst);
-        else turns_taken++;
+        while (turn != mine)
+            if (yields) sched_yield();
         for (size_t i = 0; i < sizeof data; i++) CHECK(data[i] == mine);
         memset(data, mine + 1, sizeof data);
-        turn = mine + 1;
+        pass_turn(mine + 1);
     }
     return NULL;
 }
 
+/* What the others do to be seen must not end these sleeps. */
+static void *doze(void *unused) {
+    sigset_t none;
+    sigemptyset(&none);
+    while (turn < TURNS) {
+        CHECK(usleep(5000) == 0 && poll(NULL, 0, 5) == 0);
+        CHECK(pselect(0, NULL, NULL, NULL, &(struct timespec){0, 5000000}, &none) == 0);
+    }
+    for (size_t i = 0; i < sizeof data; i++) CHECK(data[i] == TURNS);
+    return unused;
+}
+
 int main(int count, char **arguments) {
-    pthread_t players[PLAYERS];
-    fences = strcmp(arguments[1], "fence") == 0;
-    for (long i = 0; i < PLAYERS; i++) players[i] = start(play, (void *)i);
-    for (int i = 0; i < PLAYERS; i++) finish(players[i]);
+    pthread_t threads[PLAYERS + 1];
+    storing = arguments[1], waiting = arguments[2];
+    for (long i = 0; i <= PLAYERS; i++) threads[i] = start(i < PLAYERS ? play : doze, (void *)i);
+    for (int i = 0; i <= PLAYERS; i++) finish(threads[i]);
 }

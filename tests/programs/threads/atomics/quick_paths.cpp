@@ -64,15 +64,6 @@ void ready_futures() {
     }
 }
 
-// Its mask is the one of a future's state. With a trap at each turn, it would take many minutes.
-void look_alikes() {
-    std::jthread([] {
-        static volatile unsigned seed = 1;
-        for (int turn = 0; turn < 300'000'000; turn++) seed = (seed & 0x7fffffff) / 3 * 1103515245 + turn;
-        std::cout << seed << '\n';
-    });
-}
-
 // Each item is filled outside the lock, and the signal follows the section.
 template <class Mutex> void any_lock() {
     Mutex mutex;
@@ -104,7 +95,7 @@ template <class Mutex> void any_lock() {
 
 int main(int, char **arguments) {
     std::map<std::string, void (*)()>{
-        {"last-owner", last_owner}, {"ready-futures", ready_futures}, {"look-alikes", look_alikes},
+        {"last-owner", last_owner}, {"ready-futures", ready_futures},
         {"any-mutex", any_lock<std::recursive_mutex>}, {"any-shared-mutex", any_lock<std::shared_mutex>},
     }.at(arguments[1])();
     std::cout << stale << '\n';

@@ -15,13 +15,12 @@ static void await_turn(const char *how, int mine) {
         while (turn != mine) usleep(200);
 }
 
-/* Release stores are plain too. A thread that spins passes them on, but one that sleeps needs a fence. */
+/* Release stores are plain too. A thread passes them on as it waits. */
 static void take_turns(const char *how, int first) {
     for (int mine = first; mine < 10; mine += 2) {
         await_turn(how, mine);
         message = 10 * message + mine;
         atomic_store_explicit(&turn, mine + 1, memory_order_release);
-        if (strcmp(how, "sleeping") == 0) atomic_thread_fence(memory_order_seq_cst);
     }
 }
 

@@ -17,9 +17,8 @@ use lockclock_protocol::call::{Call, Outcome, Question};
 use lockclock_protocol::job::Welcome;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart;
-use lockclock_protocol::wire::{Mail, Peer};
 use lockclock_protocol::worker::{Arrival, Worker};
-use lockclock_sys::channel::{Garbled, Hints, Line, State};
+use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, State};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
 use lockclock_sys::warden::BarrierName;
@@ -267,9 +266,13 @@ impl Driver {
         &mut self.mailbox
     }
 
-    /// False if some of it must wait for room on the line.
-    pub fn send_mail(&mut self, to: Peer, mail: Mail) -> bool {
-        self.line.send(&Request::Mail(to, mail));
+    pub fn interrupt(&self) -> &'static Interrupt {
+        self.line.interrupt()
+    }
+
+    /// Sends a request that is no part of a call. False if some of it must wait for room on the line.
+    pub fn post(&mut self, request: &Request) -> bool {
+        self.line.send(request);
         or_abort(self.line.flush())
     }
 

@@ -160,7 +160,7 @@ impl Agent {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), Done { keeps_sampling, ..pages }, cx);
             }
-            Request::Mail(..) => unreachable!("the engine gives it to the post"),
+            Request::Mail(..) | Request::Interrupt => unreachable!("the engine gives it to the post"),
             Request::Cancel => self.cancel(worker, cx),
             Request::HeldBack { outer, inner } => self.warnings.handle_held_back(outer, inner, cx),
         }

@@ -87,8 +87,17 @@ impl Engine {
         if !self.halted {
             match request {
                 Request::Mail(to, mail) => self.post.send(worker, to, mail, &mut self.cx),
+                Request::Interrupt => self.post.interrupt(worker, &mut self.cx),
                 request => self.agent.handle_request(worker, request, &mut self.cx),
             }
+            self.run();
+        }
+    }
+
+    /// Learns that an [`Output::Interrupt`] has been carried out.
+    pub fn handle_interrupted(&mut self, sender: Peer) {
+        if !self.halted && self.cx.view.has(sender.node) {
+            self.cx.send(sender.node, Message::Interrupted(sender.worker));
             self.run();
         }
     }
@@ -308,6 +317,8 @@ impl Engine {
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.presence(to), cx)
             }
+            Message::Interrupt(worker) => cx.emit(Output::Interrupt(Peer { worker, node: from })),
+            Message::Interrupted(worker) => self.post.handle_interrupted(from, worker, cx),
             Message::Mesh(id, message) => agent.handle_mesh(from, id, message, cx),
             Message::Wake(worker) => agent.handle_wake(worker, cx),
             Message::Done(request_id) => agent.handle_done(request_id, cx),

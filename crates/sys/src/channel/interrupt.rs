@@ -1,0 +1,41 @@
+//! How a node gets the attention of a worker whose program is running.
+//!
+//! Why it is safe. By the time that `tgkill` returns, the kernel has interrupted the core that the thread runs on. So the
+//! thread's handler runs before its program can see anything that the node does afterwards. No signal is sent while one
+//! is pending, so a thread that sleeps through many interrupts has only one to handle.
+
+use std::sync::atomic::{AtomicI32, AtomicU32, Ordering::SeqCst};
+
+/// glibc keeps this signal for `pthread_cancel`, so no program can block, await or handle it.
+pub const INTERRUPT_SIGNAL: i32 = 32;
+
+/// Lies in a worker's line.
+#[repr(C)]
+pub struct Interrupt {
+    /// The process and the thread that take the signal, once one does.
+    process: AtomicI32,
+    thread: AtomicI32,
+    is_pending: AtomicU32,
+}
+
+impl Interrupt {
+    /// For the worker: has the signal sent to the calling thread. It must then act as if one had come.
+    pub fn accept(&self) {
+        self.process.store(rustix::process::getpid().as_raw_pid(), SeqCst);
+        self.thread.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
+    }
+
+    /// For the worker: whether there has been an interrupt since it last asked.
+    pub fn take(&self) -> bool {
+        self.is_pending.swap(0, SeqCst) != 0
+    }
+
+    /// For the node.
+    pub(super) fn send(&self) {
+        if self.is_pending.swap(1, SeqCst) == 0 {
+            let (thread, process) = (self.thread.load(SeqCst), self.process.load(SeqCst));
+            // SAFETY: it takes no pointer. It fails unless the two numbers belong together, so scribbles harm nobody.
+            unsafe { libc::syscall(libc::SYS_tgkill, process, thread, INTERRUPT_SIGNAL) };
+        }
+    }
+}
