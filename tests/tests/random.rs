@@ -3,7 +3,7 @@
 use lockclock_tests::{Running, Sandbox};
 
 /// What the system still gets wrong.
-const WITHOUT: &str = "free,teams,plain-hand-over,atomic-stores,dynamic-loops,user-reductions";
+const WITHOUT: &str = "plain-hand-over,atomic-stores,dynamic-loops";
 
 fn run(arguments: &str) {
     let sandbox = Sandbox::new();

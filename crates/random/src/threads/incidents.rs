@@ -6,7 +6,11 @@ use super::{Author, CONTENDED};
 use crate::Feature;
 
 impl Author<'_> {
-    pub(super) fn incident(&mut self, thread: Thread, team: &[Thread], near: Field) {
+    pub(super) fn incident(&mut self, thread: Thread, team: &[Thread], mut near: Field) {
+        if self.dice.percent(35) {
+            near = self.layout.outpost(self.outposts);
+            self.outposts += 1;
+        }
         match self.dice.below(20) {
             0..5 => self.relay(thread, near),
             5..8 => self.announce(thread, team, near),
@@ -74,8 +78,13 @@ impl Author<'_> {
             self.script.unlock(thread, lock);
             self.script.meet(team);
         }
-        self.section(thread, herald, near);
-        self.section(outsider, herald, near);
+        let news = self.field_near(near);
+        self.script.lock(thread, herald);
+        self.write(thread, news);
+        self.script.unlock(thread, herald);
+        self.script.lock(outsider, herald);
+        self.catch_up(outsider, near, 2);
+        self.script.unlock(outsider, herald);
     }
 
     /// Nested mutexes, unlocked in any order, and then a look through one of them.
@@ -107,17 +116,23 @@ impl Author<'_> {
         }
     }
 
-    /// Blocks are freed and dealt again within one section, and read after it.
+    /// Blocks are freed and dealt again within one section, also across an inner one, and are read after it.
     fn churn(&mut self, thread: Thread, near: Field) {
         if !self.dice.allows(Feature::Free) {
             return;
         }
-        let (lock, reader) = (self.any_lock(), self.anyone());
-        let fields: Vec<_> = (near..self.fields()).take(self.dice.pick(&[2, 6, 20])).collect();
+        let (lock, inner, reader) = (self.any_lock(), self.any_lock(), self.anyone());
+        let (mut fields, count) = (self.script.replaceable_by(thread), self.dice.pick(&[2, 6, 20]));
+        fields.sort_by_key(|field| field.abs_diff(near));
+        fields.truncate(count);
         self.script.lock(thread, lock);
-        for _ in 0..self.dice.pick(&[2, 10, 40]) {
+        for _ in 0..fields.len() * self.dice.between(1, 5) {
             let field = self.dice.pick(&fields);
             self.replace(thread, field);
+            if inner != lock && self.dice.percent(15) {
+                self.script.lock(thread, inner);
+                self.script.unlock(thread, inner);
+            }
         }
         self.script.unlock(thread, lock);
         fields.iter().for_each(|&field| self.read(thread, field));

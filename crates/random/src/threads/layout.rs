@@ -7,6 +7,10 @@ const ARENAS: [usize; 5] = [1 << 20, 1 << 20, 1 << 20, 64 << 20, 64 << 20];
 const MUTEX_BYTES: usize = 96;
 const PAGE: usize = 4096;
 
+/// An outpost is a few small fields, far from all others, so that an incident can take place on a page that nobody has had.
+const OUTPOSTS: usize = 40;
+const OUTPOST_FIELDS: usize = 5;
+
 #[derive(Clone, Copy)]
 pub struct Place {
     pub arena: usize,
@@ -22,6 +26,8 @@ pub struct FieldShape {
 
 pub struct Layout {
     pub fields: Vec<FieldShape>,
+    /// How many of those come before the outposts.
+    pub settled: usize,
     pub mutexes: Vec<Place>,
     /// The limits from which the length of a field is drawn.
     pub lengths: &'static [usize],
@@ -35,7 +41,7 @@ impl Layout {
             6 => (dice.pick(&[20, 40]), &[100, 10_000, 80_000]),
             _ => (20, &[4000, 70_000, 600_000]),
         };
-        let mut layout = Self { fields: Vec::new(), mutexes: Vec::new(), lengths };
+        let mut layout = Self { fields: Vec::new(), settled: count, mutexes: Vec::new(), lengths };
         let mut arenas = Arenas::default();
         let (blocks, gaps) = (dice.pick(&[0, 15, 40, 90]), dice.pick(&[0, 5, 30]));
         let (embedded, flat) = (dice.pick(&[0, 0, 50]), dice.pick(&[0, 70]));
@@ -62,7 +68,20 @@ impl Layout {
         }
         let spacing = dice.pick(&[8, 1024, PAGE]);
         layout.mutexes.resize_with(mutexes, || arenas.take(MUTEX_BYTES, spacing));
+        arenas.current = dice.pick(&[3, 4]);
+        for _ in 0..OUTPOSTS {
+            arenas.take(dice.pick(&[PAGE, 80 * PAGE, 80 * PAGE]), PAGE);
+            for _ in 0..OUTPOST_FIELDS {
+                let length = dice.up_to_one_of(&[8, 400]);
+                layout.fields.push(FieldShape { place: Some(arenas.take(length, 1)), length, style: 0 });
+            }
+        }
         layout
+    }
+
+    /// The middle field of the `nth` outpost.
+    pub fn outpost(&self, nth: usize) -> usize {
+        self.settled + nth % OUTPOSTS * OUTPOST_FIELDS + OUTPOST_FIELDS / 2
     }
 }
 

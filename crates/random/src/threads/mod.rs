@@ -28,7 +28,7 @@ pub fn generate(dice: &mut Dice, job: &Job) -> String {
     let layout = Layout::choose(dice, locks + CONTENDED);
     let replacing = if dice.allows(Feature::Free) { dice.pick(&[0, 3, 25]) } else { 0 };
     let script = Script::new(&layout, mutexes);
-    let mut author = Author { dice, job, script, layout, locks, replacing, crew: Vec::new() };
+    let mut author = Author { dice, job, script, layout, locks, replacing, outposts: 0, crew: Vec::new() };
     for _ in 0..author.dice.pick(&[1, 1, 1, 2]) {
         author.generation();
     }
@@ -63,6 +63,8 @@ struct Author<'a> {
     locks: usize,
     /// The percentage of writes that first replace their field's block.
     replacing: usize,
+    /// How many outposts have been used.
+    outposts: usize,
     /// The threads that work now, in the order in which they were dealt to nodes.
     crew: Vec<Thread>,
 }
@@ -71,7 +73,7 @@ impl Author<'_> {
     /// `main` fills some fields, starts a crew, joins it, and reads everything.
     fn generation(&mut self) {
         let filled = self.dice.pick(&[0, 30, 100]);
-        for field in 0..self.fields() {
+        for field in 0..self.layout.settled {
             if self.dice.percent(filled) {
                 self.write(MAIN, field);
             }

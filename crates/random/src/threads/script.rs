@@ -117,6 +117,11 @@ impl Script {
         content.version() > 0 && !content.witnesses.contains(&thread) && self.model.may_read(thread, field)
     }
 
+    pub fn replaceable_by(&self, thread: Thread) -> Vec<Field> {
+        let blocks = (0..self.contents.len()).filter(|&field| self.contents[field].is_block);
+        blocks.filter(|&field| self.model.may_write(thread, field, None)).collect()
+    }
+
     pub fn read(&mut self, thread: Thread, field: Field, bytes: Range<usize>) {
         if self.model.may_read(thread, field) {
             self.model.read(thread, field);

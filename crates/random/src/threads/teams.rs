@@ -47,11 +47,10 @@ impl Author<'_> {
     pub(super) fn era(&mut self) {
         let groups = self.split_crew();
         let (count, first) = (groups.len(), self.dice.pick(&[0, 0, 1]));
-        let mut teams = Vec::new();
+        let (mut teams, fields) = (Vec::new(), self.layout.settled);
         for (nth, members) in groups.into_iter().enumerate() {
             let share = (nth + first) % count;
-            teams
-                .push(self.team(members, share * self.fields() / count..(share + 1) * self.fields() / count));
+            teams.push(self.team(members, share * fields / count..(share + 1) * fields / count));
         }
         while !teams.is_empty() {
             let nth = self.dice.below(teams.len());
