@@ -58,11 +58,14 @@ impl Job {
             // Nothing fails here, but the machine may be far too busy for the usual timeout.
             others.push("--failure-timeout 30s".into());
         }
-        if dice.percent(20) && mode != Mode::Restart && dice.allows(Feature::Cache) {
-            others.push(format!("--cache {}", dice.pick(&["1M", "4M", "32M"])));
-        }
-        if dice.percent(25) && dice.allows(Feature::ShrunkLimits) {
+        let is_shrunk = dice.percent(25) && dice.allows(Feature::ShrunkLimits);
+        if is_shrunk {
             others.push("--shrunk-limits".into());
+        }
+        if dice.percent(20) && mode != Mode::Restart && dice.allows(Feature::Cache) {
+            // Shrunk limits let a cache go down to one block, which several workers would take from each other for minutes.
+            let least = if is_shrunk && workers_per_node > 1 { "4M" } else { "1M" };
+            others.push(format!("--cache {}", dice.pick(&[least, "4M", "32M"])));
         }
         if dice.percent(10) && hosts >= 3 && mode != Mode::Restart {
             others.push("--copies 3".into());

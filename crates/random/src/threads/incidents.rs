@@ -4,26 +4,55 @@ use super::model::{Field, Lock, Thread};
 use super::script::Channel;
 use super::{Author, CONTENDED};
 use crate::Feature;
+use crate::dice::Dice;
+
+#[derive(Clone, Copy)]
+pub enum Incident {
+    Relay,
+    Announce,
+    Nest,
+    Send,
+    Churn,
+    Delegate,
+    MeetAside,
+    Scramble,
+    Work,
+    Sleep,
+}
+
+/// The incidents of one program. Most leave some out, since one kind can put right what another would have shown wrong.
+pub fn repertoire(dice: &mut Dice) -> Vec<Incident> {
+    use Incident::*;
+    let mut all = [
+        Relay, Relay, Relay, Announce, Announce, Announce, Nest, Nest, Send, Send, Churn, Churn, Delegate,
+        MeetAside, Scramble, Work, Sleep,
+    ];
+    dice.shuffle(&mut all);
+    all[..dice.pick(&[1, 2, 4, all.len()])].to_vec()
+}
 
 impl Author<'_> {
     pub(super) fn incident(&mut self, thread: Thread, team: &[Thread], mut near: Field) {
-        if self.dice.percent(35) {
+        if self.dice.percent(self.temper.roaming) {
             near = self.layout.outpost(self.outposts);
             self.outposts += 1;
         }
-        match self.dice.below(20) {
-            0..5 => self.relay(thread, near),
-            5..8 => self.announce(thread, team, near),
-            8..10 => self.nest(thread, near),
-            10..13 => self.send(thread, near),
-            13 | 14 => self.churn(thread, near),
-            15 => self.delegate(thread, near),
-            16 => self.meet_aside(thread, near),
-            17 => self.scramble(near),
-            18 => self.work(thread, near),
-            _ => {
-                let long = if self.dice.percent(10) { 250_000 } else { 3000 };
-                self.script.sleep(thread, self.dice.below(long));
+        if self.dice.percent(self.temper.gathering) {
+            self.script.meet(&self.crew);
+        }
+        match self.dice.pick(&self.temper.incidents) {
+            Incident::Relay => self.relay(thread, near),
+            Incident::Announce => self.announce(thread, team, near),
+            Incident::Nest => self.nest(thread, near),
+            Incident::Send => self.send(thread, near),
+            Incident::Churn => self.churn(thread, near),
+            Incident::Delegate => self.delegate(thread, near),
+            Incident::MeetAside => self.meet_aside(thread, near),
+            Incident::Scramble => self.scramble(near),
+            Incident::Work => self.work(thread, near),
+            Incident::Sleep => {
+                let longest = if self.dice.percent(10) { 250_000 } else { 3000 };
+                self.script.sleep(thread, self.dice.below(longest));
             }
         }
     }
@@ -69,21 +98,31 @@ impl Author<'_> {
         self.work(thread, near);
     }
 
-    /// A team's barriers publish a member's sections, and an outsider hears of that through another mutex.
+    /// A team's barriers publish a member's sections, and an outsider, which may have asked in vain, hears of
+    /// that through another mutex.
     fn announce(&mut self, thread: Thread, team: &[Thread], near: Field) {
-        let (lock, herald, outsider) = (self.any_lock(), self.any_lock(), self.anyone());
+        let outsiders: Vec<_> = self.crew.iter().copied().filter(|other| !team.contains(other)).collect();
+        let outsider = self.dice.pick(if outsiders.is_empty() { team } else { &outsiders });
+        let lock = self.any_lock();
+        let herald = (lock + self.dice.between(1, self.locks - 1)) % self.locks;
+        let news = self.field_near(near);
+        if self.dice.percent(15) {
+            self.script.lock(outsider, herald);
+            self.read(outsider, news);
+            self.script.unlock(outsider, herald);
+        }
         for _ in 0..self.dice.between(1, 4) {
             self.script.lock(thread, lock);
             self.write(thread, near);
             self.script.unlock(thread, lock);
             self.script.meet(team);
         }
-        let news = self.field_near(near);
         self.script.lock(thread, herald);
         self.write(thread, news);
         self.script.unlock(thread, herald);
         self.script.lock(outsider, herald);
-        self.catch_up(outsider, near, 2);
+        self.read(outsider, near);
+        self.catch_up(outsider, near, 1);
         self.script.unlock(outsider, herald);
     }
 

@@ -12,6 +12,7 @@ mod teams;
 use crate::Feature;
 use crate::dice::Dice;
 use crate::job::{Consistency, Job, Mode};
+use incidents::Incident;
 use layout::Layout;
 use model::{Field, Passes, Thread};
 use script::{Mutex, Replacement, Script, Waiting};
@@ -26,9 +27,15 @@ pub fn generate(dice: &mut Dice, job: &Job) -> String {
     let mutexes = choose_mutexes(dice, job);
     let locks = mutexes.len();
     let layout = Layout::choose(dice, locks + CONTENDED);
-    let replacing = if dice.allows(Feature::Free) { dice.pick(&[0, 3, 25]) } else { 0 };
+    let temper = Temper {
+        is_quiet: dice.percent(35),
+        incidents: incidents::repertoire(dice),
+        roaming: dice.pick(&[0, 30, 90]),
+        gathering: dice.pick(&[0, 0, 30, 100]),
+        replacing: if dice.allows(Feature::Free) { dice.pick(&[0, 3, 25]) } else { 0 },
+    };
     let script = Script::new(&layout, mutexes);
-    let mut author = Author { dice, job, script, layout, locks, replacing, outposts: 0, crew: Vec::new() };
+    let mut author = Author { dice, job, script, layout, locks, temper, outposts: 0, crew: Vec::new() };
     for _ in 0..author.dice.pick(&[1, 1, 1, 2]) {
         author.generation();
     }
@@ -54,6 +61,19 @@ fn choose_mutexes(dice: &mut Dice, job: &Job) -> Vec<Mutex> {
     (0..count).map(mutex).collect()
 }
 
+/// What holds for a whole program.
+struct Temper {
+    /// Teams do nothing but meet and have incidents, so that little traffic comes by to refresh a stale page.
+    is_quiet: bool,
+    incidents: Vec<Incident>,
+    /// The percentage of incidents that take place at an outpost.
+    roaming: usize,
+    /// The percentage before which the whole crew meets, so that those who take part come to it together.
+    gathering: usize,
+    /// The percentage of writes that first replace their field's block.
+    replacing: usize,
+}
+
 struct Author<'a> {
     dice: &'a mut Dice,
     job: &'a Job,
@@ -61,8 +81,7 @@ struct Author<'a> {
     layout: Layout,
     /// How many mutexes are taken in the script's order.
     locks: usize,
-    /// The percentage of writes that first replace their field's block.
-    replacing: usize,
+    temper: Temper,
     /// How many outposts have been used.
     outposts: usize,
     /// The threads that work now, in the order in which they were dealt to nodes.
@@ -112,7 +131,7 @@ impl Author<'_> {
         if self.dice.percent(60) {
             self.read(thread, field);
         }
-        if self.layout.fields[field].place.is_none() && self.dice.percent(self.replacing) {
+        if self.layout.fields[field].place.is_none() && self.dice.percent(self.temper.replacing) {
             self.replace(thread, field);
         } else {
             self.script.write(thread, field, self.dice.percent(25));

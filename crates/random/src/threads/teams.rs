@@ -79,11 +79,11 @@ impl Author<'_> {
     }
 
     fn team(&mut self, members: Vec<Thread>, fields: Range<Field>) -> Team {
-        let dice = &mut *self.dice;
+        let (dice, is_quiet) = (&mut *self.dice, self.temper.is_quiet);
         let (idle, halos) = (dice.pick(&[0, 40, 85, 100]), dice.pick(&[0, 20, 100]));
         let (guarded, tallies) = (dice.pick(&[0, 0, 10, 50]), dice.pick(&[0, 0, 10, 30]));
         let habit = |_| match () {
-            _ if dice.percent(idle) => Habit::Idle,
+            _ if is_quiet || dice.percent(idle) => Habit::Idle,
             _ if dice.percent(guarded) => Habit::Guarded(dice.below(self.locks)),
             _ if dice.percent(tallies) => Habit::Tally(dice.below(CONTENDED)),
             _ if dice.percent(halos) => Habit::Halo(dice.pick(&[1, 1, 2, members.len()])),
@@ -99,7 +99,7 @@ impl Author<'_> {
             drift: dice.pick(&[usize::MAX, usize::MAX, 9, 4, 1]),
             is_interleaved: dice.percent(15),
             locking: dice.pick(&[10, 50, 100]),
-            incidents: dice.pick(&[0, 10, 40, 100]),
+            incidents: dice.pick(if is_quiet { &[40, 100] } else { &[0, 10, 40, 100] }),
             curiosity: dice.pick(&[0, 0, 15, 80]),
         }
     }
