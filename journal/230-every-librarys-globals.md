@@ -32,3 +32,16 @@ installed. That includes the copy in NumPy's wheel, which used to be shared.
 
 A private library cannot have threads, since they would look for their work in their own globals. So `pthread_create` and OpenMP's regions stop the job
 when their routine lies in a private library that is no runtime. `OPENBLAS_NUM_THREADS` is now 1 whatever the user has set, as job scripts often set it.
+
+## What the runtimes still keep
+
+| | Before | Now |
+|---|---|---|
+| A thread reads what `gmtime` gave `main` | The year 1900, from its own copy of libc's buffer | The calendar's, user's, group's and host's functions return a copy in the heap |
+| `getpid` in a thread | Its own process's number | `main`'s. The system calls that programs make on that number are turned back to the caller's process, since on another machine it may be a stranger's |
+| A mapping made with `PROT_EXEC`, which is private | Another thread found nothing there, or something else | It gets addresses of its own, so that another thread's use faults and can be explained |
+| `std::locale::global` | Other threads kept the classic locale | A warning. Stopping would refuse the many programs whose threads format nothing |
+| `malloc` and `free` of 300 MB, again and again | Null at turn 32,768, since such blocks never got their addresses back | One that no other thread has known of is dealt again. If others use up the addresses, the job stops |
+
+`getpid` is a stand-in for the function, and not for the system call, because libc's own `raise` and `abort` need the true number.
+We found no general way to catch a pointer into libc's data: every worker has that library at the same address, so nothing faults.

@@ -72,8 +72,8 @@ SCENE(barrier_saves_the_section_so_far) {
     UNDER(A, EXPECT(s->word[0], 1), EXPECT(s->word[1], 0));
 }
 
-/* Role 1 leaves its process id under D, so that role 0 can kill it wherever it is. */
-static void offer_life(void) { UNDER(D, s->word[WORDS - 1] = getpid()); }
+/* Role 1 leaves its process id under D, so that role 0 can kill it wherever it is. A thread's getpid gives main's. */
+static void offer_life(void) { UNDER(D, s->word[WORDS - 1] = syscall(SYS_getpid)); }
 
 static void take_life(void) {
     pid_t victim = 0;

@@ -112,7 +112,9 @@ fn what_a_thread_sets_for_the_process_holds_for_all_threads() {
         program.compare("", story).success();
     }
     if installed(&["c++"]) {
-        Program::with_flags("hooks.cpp", &["-std=c++17"]).compare("", "").success();
+        let job = Program::with_flags("hooks.cpp", &["-std=c++17"]).compare("", "");
+        assert!(job.stderr.contains("std::locale::global"), "{}", job.stderr);
+        job.success();
     }
 }
 
@@ -143,6 +145,11 @@ fn a_system_call_survives_the_recall_of_its_page() {
 #[test]
 fn the_heap_is_shared() {
     Program::new("heap.c").compare_under(&["auto"], "");
+}
+
+#[test]
+fn what_libc_keeps_for_the_process_is_good_in_every_thread() {
+    Program::new("statics.c").compare("", "").success();
 }
 
 #[test]
@@ -553,6 +560,7 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
     program.is_stopped("cancel", "pthread_cancel");
     program.is_stopped("fork", "fork without exec");
     program.is_stopped("stack", "stack");
+    program.is_stopped("code", "executable mapping");
     assert_eq!(program.run("", "crash").status.code(), Some(128 + 11));
 }
 

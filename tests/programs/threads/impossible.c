@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <signal.h>
 #include <sys/mman.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <wchar.h>
 
@@ -34,6 +35,15 @@ static void *unlock_within_flockfile(void *unused) {
     return unused;
 }
 
+static void *run_code(void *code) { return ((void (*)(void))code)(), NULL; }
+
+/* A function that only returns. */
+static void *make_code(void) {
+    unsigned char *code = mmap(NULL, 1, PROT_READ | PROT_WRITE | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    *code = 0xC3;
+    return code;
+}
+
 static void *lend_stack(void *unused) {
     int local = 1;
     elsewhere = &local;
@@ -54,6 +64,7 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "flockfile")) finish(start(unlock_within_flockfile, NULL));
     if (!strcmp(argv[1], "cancel")) pthread_cancel(start(sleep_on, NULL));
     if (!strcmp(argv[1], "fork")) fork() ? wait(NULL) : (_exit(0), 0);
+    if (!strcmp(argv[1], "code")) finish(start(run_code, make_code()));
     if (!strcmp(argv[1], "crash")) return *elsewhere;
     if (!strcmp(argv[1], "stack")) {
         start(lend_stack, NULL);

@@ -72,7 +72,13 @@ pub(super) fn defer(signal: c_int, info: *mut siginfo_t, context: *mut c_void) {
     // SAFETY: both pointers are the kernel's, for this delivery.
     unsafe {
         libc::sigaddset(&mut (*context.cast::<libc::ucontext_t>()).uc_sigmask, signal);
-        libc::syscall(libc::SYS_rt_tgsigqueueinfo, libc::getpid(), libc::gettid(), signal, info);
+        libc::syscall(
+            libc::SYS_rt_tgsigqueueinfo,
+            rustix::process::getpid().as_raw_pid(),
+            libc::gettid(),
+            signal,
+            info,
+        );
     }
 }
 

@@ -70,7 +70,8 @@ struct Ios {
     flags: u32,
     _exceptions: u32,
     state: u32,
-    _rest_of_base: [u8; 180],
+    _words: [u8; 172],
+    locale: usize,
     _tie: usize,
     fill: u8,
     has_fill: bool,
@@ -80,6 +81,9 @@ struct Ios {
 struct Library {
     cout: usize,
     flush: Method,
+    /// The constructor of a `std::locale`, which copies the global one, and what that gave at first.
+    copy_locale: Method,
+    classic_locale: usize,
     /// The address of each stream's [`Ios`], and that of the buffer which it had at first.
     streams: [(usize, usize); COUNT],
     hooks: [Option<(Get, Set)>; Hook::ALL.len()],
@@ -117,8 +121,33 @@ pub fn start() {
                 let [get, set] = hook.names().map(find);
                 transmute::<*mut c_void, Option<Get>>(get).zip(transmute::<*mut c_void, Option<Set>>(set))
             });
-            LIBRARY.get_or_init(|| Library { cout: find(NAMES[COUT]).addr(), flush, streams, hooks });
+            let copy_locale = method(c"_ZNSt6localeC1Ev").expect("every version has it");
+            let (cout, classic_locale) = (find(NAMES[COUT]).addr(), global_locale(copy_locale));
+            LIBRARY.get_or_init(|| Library { cout, flush, copy_locale, classic_locale, streams, hooks });
         }
+    }
+}
+
+fn global_locale(copy_locale: Method) -> usize {
+    let mut locale = 0;
+    // SAFETY: a `std::locale` is one pointer. The copy is never destroyed.
+    unsafe { copy_locale((&raw mut locale).cast()) };
+    locale
+}
+
+/// Warns, once, if the program has given C++'s library a locale. Other threads cannot follow, since it has parts
+/// that belong to one process.
+pub fn warn_of_locale() {
+    static HAS_WARNED: AtomicBool = AtomicBool::new(false);
+    let Some(library) = LIBRARY.get().filter(|_| !HAS_WARNED.load(Relaxed)) else { return };
+    // SAFETY: the streams are set up.
+    let imbued = library.streams.map(|(ios, _)| unsafe { (*(ios as *const Ios)).locale });
+    if imbued.into_iter().chain([global_locale(library.copy_locale)]).any(|it| it != library.classic_locale) {
+        HAS_WARNED.store(true, Relaxed);
+        runtime::warn(format_args!(
+            "std::locale::global, and imbue on a standard stream, hold only for the thread that calls them, so others \
+             may format and parse differently; call them in each thread"
+        ));
     }
 }
 

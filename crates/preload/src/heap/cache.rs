@@ -108,6 +108,22 @@ impl Cache {
         }
     }
 
+    /// A block that is too large for any class. A used one is dealt again only if that costs no more than one of a class.
+    pub fn take_vast(&mut self, size: usize) -> Option<(usize, Contents)> {
+        let spare = self.unshared.take_vast(size, class::LARGEST);
+        let block = depot::take_vast(size, spare)?;
+        self.mark(block);
+        self.unshared.hand_out(block..block + size, true);
+        if spare != Some(block) {
+            return Some((block, Contents::Zeroes));
+        }
+        if self.unshared.written(block..block + size).all(|part| self.rewrite(part)) {
+            return Some((block, Contents::Unknown));
+        }
+        depot::free_vast(block);
+        self.take_vast(size)
+    }
+
     /// Notes an address as met in this generation, and tells whether it had been.
     fn mark(&mut self, address: usize) -> bool {
         let mark = (address, self.generation);

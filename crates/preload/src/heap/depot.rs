@@ -6,6 +6,7 @@
 use super::class::{self, Class};
 use crate::base::commons::{List, Place, Record};
 use crate::base::layout::{CLASS_BYTES, VAST};
+use crate::base::stop;
 use lockclock::runtime;
 use std::ops::Range;
 
@@ -86,18 +87,30 @@ pub fn give_back(runs: &[Range<usize>]) {
     });
 }
 
-/// A vast block is always fresh: using one again would cost as much as writing all of it.
-pub fn take_vast(size: usize) -> Option<usize> {
+/// The block at `freed` again, if `size` bytes fit before the next. Otherwise a fresh one.
+pub fn take_vast(size: usize, freed: Option<usize>) -> Option<usize> {
     DEPOT.with(|depot| {
-        let (first, granules) = (depot.granules_dealt, size.div_ceil(GRANULE));
-        if size > depot.room() || first + granules > GRANULES {
+        if size > depot.room() {
             return None;
         }
-        let start = VAST.start + first * GRANULE;
-        depot.vast.push([start, size])?;
-        depot.granules_dealt += granules;
         depot.held += size;
-        Some(start)
+        let (blocks, fresh) = (depot.vast.items(), VAST.start + depot.granules_dealt * GRANULE);
+        if let Some(start) = freed {
+            let index = blocks.partition_point(|&[other, _]| other < start);
+            if start + size <= blocks.get(index + 1).map_or(fresh, |&[next, _]| next) {
+                blocks[index] = [start, size];
+                return freed;
+            }
+        }
+        depot.granules_dealt += size.div_ceil(GRANULE);
+        if depot.granules_dealt > GRANULES {
+            stop(format_args!(
+                "has used up the addresses for blocks of over 256 MB, which cannot be used again once other threads \
+                 may have seen them; keep such blocks, and do not allocate them anew in each step"
+            ));
+        }
+        depot.vast.push([fresh, size]).expect("each has a granule or more");
+        Some(fresh)
     })
 }
 

@@ -15,6 +15,7 @@ use crate::base::context::Solo;
 use crate::base::stop;
 use cache::{Cache, Contents};
 use class::Class;
+use lockclock::runtime;
 use lockclock_protocol::call::Call;
 use std::ops::Range;
 
@@ -25,12 +26,13 @@ static CACHE: Solo<Cache> = Solo::new(Cache::new());
 
 /// A block of at least `size` bytes, or `None` if the job's memory is exhausted.
 pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
-    let Some(class) = Class::fitting(size, alignment) else {
-        let block = (alignment <= class::LARGEST).then(|| depot::take_vast(size)).flatten()?;
-        CACHE.with(|cache| cache.unshared.hand_out(block..block + size, true));
-        return Some(block);
-    };
-    let (block, contents) = CACHE.with(|cache| cache.take(class))?;
+    let (block, contents) = CACHE.with(|cache| match Class::fitting(size, alignment) {
+        Some(class) => cache.take(class),
+        None if alignment <= class::LARGEST && size as u64 <= runtime::welcome().job.memory => {
+            cache.take_vast(size)
+        }
+        None => None,
+    })?;
     if zeroed && contents != Contents::Zeroes {
         for part in written(block..block + size) {
             // SAFETY: the block is ours, and at least that long.
@@ -47,9 +49,7 @@ pub fn written(bytes: Range<usize>) -> impl Iterator<Item = Range<usize>> {
 
 pub fn free(block: usize) {
     if Class::at(block).is_some_and(|class| class.block_around(block) != block) {
-        lockclock::runtime::warn(format_args!(
-            "free was given {block:#x}, which is not the start of a block"
-        ));
+        runtime::warn(format_args!("free was given {block:#x}, which is not the start of a block"));
         std::process::abort();
     }
     CACHE.with(|cache| cache.free(block));

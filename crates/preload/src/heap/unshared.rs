@@ -4,6 +4,7 @@
 //! worker next synchronised. So only this worker has written to it, and outside its footprint the block is zero
 //! everywhere. Nobody can need what it held when it was freed, so that need not be saved with a section.
 
+use crate::base::layout::VAST;
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::call::Call;
@@ -43,6 +44,16 @@ impl Unshared {
         let Some(end) = self.handed.remove(&block) else { return };
         runtime::call(Call::Undo(pages(&(block..end)))).expect("undoing is never refused");
         self.spare.insert(block);
+    }
+
+    /// Takes a spare vast block. It is given up if more than `most_written` of its first `size` bytes may have been written.
+    pub fn take_vast(&mut self, size: usize, most_written: usize) -> Option<usize> {
+        let block = *self.spare.range(VAST).next_back()?;
+        self.spare.remove(&block);
+        let pages = pages(&(block..block + size));
+        let runs = runtime::inspect(move |worker| worker.footprint(pages));
+        let written: u64 = runs.iter().map(|run| run.end.start().0 - run.start.start().0).sum();
+        (written <= most_written as u64).then_some(block)
     }
 
     /// Others may come to know of the blocks that are handed out.

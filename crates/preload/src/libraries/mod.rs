@@ -12,6 +12,7 @@ mod calls;
 mod catalogue;
 pub mod loader;
 pub mod startup;
+mod statics;
 
 use crate::atomics;
 use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};

@@ -78,8 +78,9 @@ fn explain_fault(address: usize) {
              compiler has made, compile it ahead of time into a library"
         )),
         None if layout::ATTACHMENTS.contains(&address) && in_program() => stop(format_args!(
-            "used a named semaphore, a System V segment or a device's memory at {address:#x}, which another thread \
-             attached, or which is detached. Those exist on one machine only; use sem_init, and malloc or mmap"
+            "used a named semaphore, a System V segment, a device's memory or an executable mapping at {address:#x}, \
+             which another thread attached, or which is detached. Those exist on one machine only; use sem_init, \
+             and malloc or mmap"
         )),
         _ => {}
     }

@@ -199,8 +199,20 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
         }
         // SAFETY: as above.
         libc::SYS_kill | libc::SYS_rt_sigqueueinfo => unsafe {
-            signals::send_to_program(call).or_else(|| children::signal(call))
+            signals::send_to_program(call)
+                .or_else(|| signals::make_on_own_process(call))
+                .or_else(|| children::signal(call))
         },
+        libc::SYS_tgkill
+        | libc::SYS_rt_tgsigqueueinfo
+        | libc::SYS_prlimit64
+        | libc::SYS_getpgid
+        | libc::SYS_getsid
+        | libc::SYS_sched_getaffinity
+        | libc::SYS_sched_setaffinity => {
+            // SAFETY: as above.
+            unsafe { signals::make_on_own_process(call) }
+        }
         // SAFETY: as above.
         libc::SYS_rt_sigtimedwait => unsafe { signals::wait_in_main(call) },
         // SAFETY: as above.

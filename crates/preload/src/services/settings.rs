@@ -159,6 +159,7 @@ impl Settings {
     /// Those of this thread, for one that it is about to create.
     pub fn capture() -> Self {
         KNOWN.with(|known| {
+            iostreams::warn_of_locale();
             let all = Setting::all();
             let posts = known.get_or_insert_with(|| Self { all: all.clone(), posts: 0 }).posts;
             Self { all, posts }
@@ -176,6 +177,7 @@ impl Settings {
     }
 
     fn post_changes(&mut self) {
+        iostreams::warn_of_locale();
         let asks_kernel = IS_KERNELS_CHANGED.load(Relaxed);
         IS_KERNELS_CHANGED.store(false, Relaxed);
         for (kind, setting) in self.all.iter_mut().enumerate() {

@@ -1,4 +1,5 @@
-//! Memory that the kernel shares with other processes: System V segments, named semaphores, devices.
+//! Memory that the kernel shares with other processes: System V segments, named semaphores, devices. Executable
+//! mappings are treated alike, since shared memory cannot be run.
 //!
 //! It exists on one machine, so only the thread that attached it can use it. Each attachment gets addresses that
 //! no other worker ever maps. Another thread's use of it is then a fault that can be explained, and not a store
@@ -18,9 +19,10 @@ static DEALT: Record<usize> = unsafe { Record::at(Place::Attachments) };
 
 /// Makes a call that attaches such memory, at an address of our choosing.
 pub fn attach(mut call: SystemCall) -> Emulated {
-    let [first, second, _, flags, ..] = call.arguments;
+    let [first, second, access, flags, ..] = call.arguments;
+    let is_attachment = flags as c_int & libc::MAP_SHARED != 0 || access as c_int & libc::PROT_EXEC != 0;
     match call.number {
-        libc::SYS_mmap if first == 0 && flags as c_int & libc::MAP_SHARED != 0 => {
+        libc::SYS_mmap if first == 0 && is_attachment => {
             call.arguments[0] = deal(second)?;
             call.arguments[3] |= libc::MAP_FIXED_NOREPLACE as usize;
         }

@@ -3,9 +3,9 @@
 //! A signal for one thread is an errand to its process. One for the whole program is pending in `main`'s process, as
 //! those from outside are, and a thread that waits for it or unblocks it takes it from there.
 
-use super::channels;
 use super::forward::Forwarded;
-use crate::base::context::{MAIN, in_program, is_alone, me};
+use super::{channels, pointers};
+use crate::base::context::{MAIN, in_program, is_alone, is_child, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
 use crate::base::system_call::{Emulated, SystemCall};
@@ -74,6 +74,25 @@ pub fn mains_process() -> pid_t {
 
 pub fn set_mains_process(process: pid_t) {
     MAINS_PROCESS.store(process, Relaxed);
+}
+
+/// All threads give the number that `main`'s process had at first, so a file that is named after it has one name.
+#[unsafe(no_mangle)]
+extern "C" fn getpid() -> pid_t {
+    if in_program() && !is_child() { mains_process() } else { own_process() }
+}
+
+/// Makes a call that names the program by [`getpid`] on this process. Here that number may well be a stranger's.
+///
+/// # Safety
+/// The call's pointers must be null or good.
+pub unsafe fn make_on_own_process(mut call: SystemCall) -> Emulated {
+    if call.arguments[0] as pid_t != mains_process() || mains_process() == own_process() {
+        return None;
+    }
+    call.arguments[0] = own_process() as usize;
+    // SAFETY: the caller's promise.
+    Some(unsafe { pointers::make(call, call.signature()) })
 }
 
 /// Signals a thread of this process.
