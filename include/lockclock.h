@@ -28,8 +28,13 @@ int lockclock_alive(int rank);
 void *lockclock_region(const char *name, size_t bytes);
 
 /* Like lockclock_region, with names of its own, but a job started with --resume finds it zeroed again, at a
- * new address. It suits pages that one node's ranks rewrite barrier after barrier, which are not saved. */
+ * new address. It suits wavefields, and all else that concerns only the present ranks. */
 void *lockclock_scratch(const char *name, size_t bytes);
+
+/* Lets the whole pages of this shared memory stay on the caller's machine, with no second copy, for the rest of
+ * the job. That matters only with --on-failure continue or --data. If the machine dies they are lost, and touching
+ * one stops the job. A page that a section later writes is safe again. A threads program may declare this weak. */
+void lockclock_mark_scratch(const void *start, size_t bytes);
 
 /* Waits for all living ranks. Returns 0, or EOWNERDEAD for all if a rank died since the last one. */
 int lockclock_barrier(void);

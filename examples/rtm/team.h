@@ -1,7 +1,7 @@
 // A team migrates one shot after another. Its wavefields are shared: each member steps a slab of their
 // columns, reads the edges of its neighbours' slabs, and meets the others at a barrier after every step.
 //
-// The inside of a slab is used by one worker alone, so it is not replicated, and dies with that worker's node.
+// The inside of a slab is used by one worker alone, so it needs no second copy, and may die with that worker's node.
 // A team that has lost a member is therefore given up, and its memory is never touched again.
 #pragma once
 
@@ -176,9 +176,22 @@ static bool migrate(const Member *me, int shot) {
     return meet(me);
 }
 
+// Null where the program runs without lockclock.
+void lockclock_mark_scratch(const void *start, size_t bytes) __attribute__((weak));
+
+// Only its own worker uses the inside of a slab. The edges keep their second copy, since the neighbours read them.
+static void mark_inside(const Member *me, Wave wave) {
+    size_t edge = (size_t)REACH * me->survey->options.depth;
+    if (!lockclock_mark_scratch || me->cells <= 2 * edge) return;
+    lockclock_mark_scratch(wave.now + edge, (me->cells - 2 * edge) * sizeof(float));
+    lockclock_mark_scratch(wave.other + edge, (me->cells - 2 * edge) * sizeof(float));
+}
+
 // Works until the queue has no more shots, or the team loses a member.
 static void work_in_team(const Survey *survey, Team *team, Seat seat, float *scratch) {
     Member me = take_seat(survey, team, seat, scratch);
+    mark_inside(&me, me.waves[0]);
+    mark_inside(&me, me.waves[1]);
     bool leader = seat.member == 0;
     for (;;) {
         if (leader) team->shot = take_shot(survey, seat.team);

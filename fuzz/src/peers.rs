@@ -199,7 +199,6 @@ fn program(worker: WorkerId, step: u64) -> Request {
             barrier: Barrier::All,
             needs_round: step % 16 == 10,
             stays: step % 32 > 16,
-            passed: 0,
             within: Within::Anywhere,
             oldest: None,
         },

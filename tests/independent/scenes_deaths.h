@@ -153,6 +153,7 @@ SCENE(other_barriers_stand) {
 
 /* The page stays with its node. */
 SCENE(owned_page_outlives_its_writer) {
+    if (role == 1 && lockclock_mark_scratch) lockclock_mark_scratch(s->bulk + 8 * PAGE, PAGE);
     for (int turn = 1; turn <= 300; turn++) {
         if (role == 1) memset(s->bulk + 8 * PAGE, turn, PAGE);
         meet();

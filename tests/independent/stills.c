@@ -144,6 +144,14 @@ static void turn_to(int first) {
     arrays = shared(name, (size_t)workers * pages * PAGE, 1);
 }
 
+/* The pages that will hold a saved write are marked too, and must be safe from then on. */
+static void mark_scratch(int rank) {
+    for (int first = 0, end = 0; first < pages; first = ++end) {
+        while (end < pages && page_of(rank, end).kind >= SAVED_FIRST && page_of(rank, end).kind != LOCKED) end++;
+        lockclock_mark_scratch(arrays + ((long)rank * pages + first) * WORDS, (size_t)(end - first) * PAGE);
+    }
+}
+
 /* Of the step after a rank's last barrier, any bytes may have got out. */
 static void audit(struct worker *me, int safe) {
     for (int turn = 0, first = draw(me, pages); turn < workers; turn++) {
@@ -166,7 +174,7 @@ int main(int count, char **arguments) {
     struct worker me = enrol(lockclock_rank());
     int passed = tally("passed", me.id);
     if (first_worker) turn_to(first_worker - workers), audit(&me, 1);
-    turn_to(first_worker);
+    turn_to(first_worker), mark_scratch(me.index);
     meet(&me, NULL, -1);
     for (long step = 1; take_step(&me, passed, step);) step++;
     meet(&me, NULL, -2);

@@ -92,6 +92,7 @@ static void waves(void *(*memory)(const char *, size_t)) {
     enum { BYTES = 1 << 18, STEPS = 12 };
     char *own = (char *)memory("waves", lockclock_ranks() * BYTES) + lockclock_rank() * BYTES;
     printf("%d\n", own[BYTES / 2]);
+    lockclock_mark_scratch(own, BYTES);
     for (int step = 1; step <= STEPS; step++) {
         memset(own, step, BYTES);
         lockclock_barrier();

@@ -52,6 +52,7 @@ static long obey(const char *order, long a, long b) {
     if (!strcmp(order, "signal")) return pthread_cond_signal(&shared->cond);
     if (!strcmp(order, "get")) return shared->cells[a];
     if (!strcmp(order, "set")) return shared->cells[a] = b, 0;
+    if (!strcmp(order, "mark")) return lockclock_mark_scratch(&shared->cells[a], (b - a) * sizeof *shared->cells), 0;
     if (!strcmp(order, "deposit")) return deposit(a);
     if (!strcmp(order, "alive")) return lockclock_alive(a);
     if (!strcmp(order, "barrier")) return lockclock_barrier();

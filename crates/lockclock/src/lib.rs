@@ -26,7 +26,7 @@ pub use condvar::Condvar;
 pub use heap::Heap;
 pub use lockclock_protocol::call::Refusal as Error;
 pub use mutex::{Mutex, MutexGuard, RawMutex};
-pub use region::{region, scratch, shared, shared_slice};
+pub use region::{mark_scratch, region, scratch, shared, shared_slice};
 
 use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::{Answer, Call};

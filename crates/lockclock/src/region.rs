@@ -1,7 +1,7 @@
 //! Named regions, as bytes and as typed values.
 
 use crate::{Error, runtime};
-use lockclock_memory::PAGE_SIZE;
+use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Answer, Call, Question};
 use std::any::TypeId;
 use std::collections::BTreeMap;
@@ -21,13 +21,24 @@ pub fn region(name: &str, bytes: usize) -> Result<NonNull<u8>, Error> {
 
 /// Like [`region`], but a job started with `--resume` finds it zeroed again, at a new address.
 ///
-/// It suits pages that one rank rewrites barrier after barrier, which are not saved. Its names are its own:
+/// It suits wavefields, and all else that concerns only the present ranks. Its names are its own:
 /// a region and a scratch region of the same name are two things.
 ///
 /// # Errors
 /// As for [`region`].
 pub fn scratch(name: &str, bytes: usize) -> Result<NonNull<u8>, Error> {
     address(Question::Scratch { name: name.to_owned(), bytes: bytes as u64 })
+}
+
+/// Lets the whole pages of this shared memory stay on this worker's machine, with no second copy, for the rest of the job.
+///
+/// It matters only in a job that outlives its workers, where every publication would otherwise send them to two machines.
+/// If this machine dies they are lost, and touching one stops the job. A page that a section later writes is safe again.
+pub fn mark_scratch<T>(memory: *const [T]) {
+    let start = memory.addr() as u64;
+    let end = start.saturating_add((memory.len() * size_of::<T>()) as u64);
+    let pages = Address(start.next_multiple_of(PAGE_SIZE as u64)).page()..Address(end).page();
+    _ = runtime::call(Call::Ask(Question::MarkScratch(pages)));
 }
 
 fn address(question: Question) -> Result<NonNull<u8>, Error> {

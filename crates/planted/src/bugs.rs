@@ -8,12 +8,10 @@ pub enum Bug {
     DiffWidenedToWords,
     /// A new copy counts as filled though it was sent nothing, and later serves what it does not have.
     EmptyNodeServes,
-    /// In a job that outlives its workers, a node comes to own a page at its first publication.
-    OwnedTooSoon,
-    /// A page is claimed after one rewrite between barriers on a seat.
-    SampledOnce,
-    /// A page that is published before its barrier is claimed at its first offer.
-    ClaimedBeforeItsBarrier,
+    /// In a job that outlives its workers, a node owns pages that it has not marked as scratch.
+    UnmarkedPageOwned,
+    /// A scratch page may stay with its node although it holds a saved write.
+    SavedPageNotPinned,
     /// A node finishes its part of a round before it has checked the delegated pages that its workers keep.
     RoundEndsBeforeItsChecks,
     /// A node keeps a page through a write-back, though it has only older bytes of that lock.

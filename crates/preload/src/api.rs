@@ -36,6 +36,11 @@ unsafe extern "C" fn lockclock_scratch(name: *const c_char, bytes: usize) -> *mu
     unsafe { look_up(name, |name| lockclock::scratch(name, bytes)) }
 }
 
+#[unsafe(no_mangle)]
+extern "C" fn lockclock_mark_scratch(start: *const c_void, bytes: usize) {
+    lockclock::mark_scratch(std::ptr::slice_from_raw_parts(start.cast::<u8>(), bytes));
+}
+
 /// # Safety
 /// `name` is null or a C string.
 unsafe fn look_up(name: *const c_char, find: impl FnOnce(&str) -> Result<NonNull<u8>, Error>) -> *mut c_void {

@@ -20,7 +20,9 @@ const NEED_FAULTS: &[Bug] = &[
     Bug::GoesOnWithoutReleases,
     Bug::LeaseIgnored,
     Bug::ReleaseBeforeItsCauses,
+    Bug::SavedPageNotPinned,
     Bug::SpawnsNotAskedAgain,
+    Bug::UnmarkedPageOwned,
     Bug::UnsavedBytesPublished,
 ];
 
@@ -68,9 +70,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::MeshForgetsOtherBorrowers,
     Bug::NeighboursBarrierNotPassedOn,
     Bug::RedoneUnderAllLocks,
-    Bug::SampledOnce,
     Bug::UnawareBorrowerForgotten,
-    Bug::ClaimedBeforeItsBarrier,
     Bug::SealIgnored,
     Bug::TiedReleaseTakesNoClock,
     Bug::TiedThoughUnlocksRunAhead,

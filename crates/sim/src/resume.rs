@@ -33,7 +33,9 @@ pub fn run(limits: Limits, mut dice: Dice) -> Tally {
     let mut setup = draw_setup(workers, Trial::Disks, limits, &mut dice);
     (setup.job.mode, setup.job.on_failure) = (Mode::Ranks(workers), OnFailure::Continue);
     tracing::info!("{setup:?}");
-    let program = Rc::new(RandomProgram::draw(setup.job.mode, workers, &mut dice));
+    let mut program = RandomProgram::draw(setup.job.mode, workers, &mut dice);
+    program.begin_with_marks();
+    let program = Rc::new(program);
     let platters = (0..setup.job.slots()).map(|_| Platter::default()).collect();
     let (oracle, archive, spare, is_spoiled, intact, tally) = Default::default();
     let mut saga = Saga { setup, program, dice, platters, oracle, archive, spare, is_spoiled, intact, tally };

@@ -59,6 +59,9 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
         (setup.job.copies, setup.job.cache) = (2, None);
         program.begin_with_steps(&mut dice);
     }
+    if setup.job.outlives_workers(false) {
+        program.begin_with_marks();
+    }
     let program = Rc::new(program);
     setup.unshareable = program.draw_pages(&mut dice);
     tracing::info!("{setup:?}");

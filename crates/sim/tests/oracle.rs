@@ -177,32 +177,24 @@ fn a_racing_load_may_see_either_value_and_a_racing_store_is_held_back() {
     assert!(!oracle.store(BOB, X, 2));
 }
 
-/// Ann brings unlocked writes on X's page to this many barriers of her own.
-fn ann_rewrites(oracle: &mut Oracle, barriers: usize) {
-    for _ in 0..barriers {
-        oracle.touch(ANN, X.page(), Access::Write);
-        oracle.begin(ANN, &Call::Ask(Question::Barrier(Barrier::At { address: X, count: 1, instance: 0 })));
-        oracle.end(ANN, Ok(Answer::Passed { serial: true }));
-    }
-}
-
 #[test]
-fn only_a_page_that_one_node_rewrites_alone_may_die_with_it() {
-    let dies_with_ann = |mut oracle: Oracle, before, after| {
+fn only_a_page_that_a_node_has_marked_as_scratch_may_die_with_it() {
+    let dies_with_ann = |mut oracle: Oracle, marker: Option<WorkerId>| {
         [ANN, BOB].into_iter().for_each(|worker| oracle.start(worker, NodeId(worker.0)));
-        ann_rewrites(&mut oracle, before);
-        oracle.touch(BOB, X.page(), Access::Read);
-        ann_rewrites(&mut oracle, after);
+        if let Some(marker) = marker {
+            call(&mut oracle, marker, Call::Ask(Question::MarkScratch(X.page()..X.page().next())));
+        }
+        oracle.touch(ANN, X.page(), Access::Write);
         oracle.die(ANN);
         assert!(!oracle.may_be_lost(X.page()), "the page stays with her node");
         oracle.lose_node(NodeId(ANN.0));
         oracle.may_be_lost(X.page())
     };
-    assert!(dies_with_ann(oracle(), 0, 3));
-    assert!(!dies_with_ann(oracle(), 0, 2));
-    assert!(!dies_with_ann(oracle(), 9, 2));
+    assert!(dies_with_ann(oracle(), Some(ANN)));
+    assert!(!dies_with_ann(oracle(), Some(BOB)));
+    assert!(!dies_with_ann(oracle(), None));
 
     let mut saved = ann_wrote_under(&[A]);
     call(&mut saved, ANN, Call::Unlock(A));
-    assert!(!dies_with_ann(saved, 0, 9));
+    assert!(!dies_with_ann(saved, Some(ANN)));
 }

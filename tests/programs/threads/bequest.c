@@ -4,12 +4,16 @@
 #include <signal.h>
 #include <unistd.h>
 
-enum { BLOCKS = 8 };
-static pthread_barrier_t alone, stepping;
+enum { BLOCKS = 8, PAGE = 4096 };
+static pthread_barrier_t stepping;
 static size_t size;
 static int last_step;
 
+__attribute__((weak)) void lockclock_mark_scratch(const void *start, size_t bytes);
+
 static void *rewrite_and_die(void *block) {
+    /* Nearly a page more on each side, so that the pages which the block shares with others are marked too. */
+    lockclock_mark_scratch((char *)block - (PAGE - 1), size + 2 * (PAGE - 1));
     for (int step = 1; last_step == 0; step++) {
         memset(block, step, size);
         if (access("enough", F_OK) == 0) last_step = step;
@@ -32,15 +36,11 @@ int main(int argc, char **argv) {
     handle_deaths();
     CHECK(argc == 2);
     size = strcmp(argv[1], "large") == 0 ? 300000 : 700;
-    pthread_barrier_init(&alone, NULL, 1);
     pthread_barrier_init(&stepping, NULL, 2);
     finish(start(nothing, NULL));
 
-    /* Main counts as using the block's pages until it has dropped them and passed a barrier. */
     char *volatile block = malloc(size);
     finish(start(fill, block));
-    pthread_barrier_wait(&alone);
-    pthread_barrier_wait(&alone);
     pthread_t rewriter = start(rewrite_and_die, block);
     for (int step = 0; last_step == 0 || step <= last_step; step++) pthread_barrier_wait(&stepping);
     CHECK(pthread_join(rewriter, NULL) == EOWNERDEAD);

@@ -115,8 +115,9 @@ fn a_page_that_stayed_with_a_node_outlives_its_writer() {
     assert_eq!(puppets[1].ask("get 500000"), 20);
 }
 
-/// The first puppet rewrites a page barrier after barrier, so that it stays with its node.
+/// The first puppet marks a page as scratch and rewrites it, so that it stays with its node.
 fn rewrite_a_page(puppets: &[Puppet]) {
+    puppets[0].does("mark 499000 501000");
     for round in 1..=20 {
         puppets[0].does(&format!("set 500000 {round}"));
         together(puppets, "barrier", 0);

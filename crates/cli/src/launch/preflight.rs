@@ -59,8 +59,8 @@ pub fn inspect(path: &Path, on_failure: OnFailure) -> anyhow::Result<()> {
         "{name} uses <threads.h>, which libc serves by itself; use the same functions of <pthread.h>"
     );
     ensure!(
-        !imports(&program)
-            .any(|import| import.starts_with("lockclock_") && import != "lockclock_handles_deaths"),
+        !imports(&program).any(|import| import.starts_with("lockclock_")
+            && !["lockclock_handles_deaths", "lockclock_mark_scratch"].contains(&import)),
         "{name} uses lockclock.h, so it runs as ranks; say how many with --ranks N"
     );
     Ok(())

@@ -251,13 +251,13 @@ impl Context {
     /// Stops the job, which cannot do without a page that has died with its owner.
     pub fn stop_for_loss(&mut self, page: Page, owner: NodeId) {
         let fate = if owner == BYGONE {
-            "a node of an earlier job kept its only copy; a page that one node's workers rewrite barrier after \
-             barrier is not saved, so take such memory from lockclock_scratch"
+            "a node of an earlier job kept its only copy; memory that is marked as scratch is not saved, so take it \
+             from lockclock_scratch"
                 .to_owned()
         } else if self.outlives_workers() {
             format!(
-                "node {} kept its only copy and has died; a page that one node's workers rewrite barrier after \
-                 barrier stays with that node, so use fresh memory after its death",
+                "node {} kept its only copy and has died; memory that a worker has marked as scratch stays \
+                 with its node, so use fresh memory after its death",
                 owner.0
             )
         } else {

@@ -4,9 +4,9 @@
 //! once that is confirmed. Each copy judges for itself; one that has not heard of the region merely waits.
 
 use crate::registry::Ask;
-use crate::store::{Op, Source};
+use crate::store::Op;
 use crate::types::call::Question;
-use lockclock_memory::{Address, Page, PageSet};
+use lockclock_memory::{Address, Page};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -30,18 +30,7 @@ impl Scratch {
             Op::Register(asks) => {
                 asks.iter().all(|ask| matches!(ask, Ask::Question(_, _, Question::Barrier(_))))
             }
-            // A surrender may change nothing but the owner of its pages, and a delegation nothing but their delegate.
-            Op::Write(write) => {
-                let surrendered =
-                    if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
-                let delegated = write.delegates.iter().map(|&(page, _)| page);
-                write
-                    .changes
-                    .pages()
-                    .chain(write.block.pages(surrendered))
-                    .chain(delegated)
-                    .all(|page| self.has(page))
-            }
+            Op::Write(write) => write.block.pages(write.pages()).all(|page| self.has(page)),
             Op::Own(block, pages, ..) => block.pages(*pages).all(|page| self.has(page)),
             Op::Save(..) | Op::Forget(_) | Op::Mark => false,
         }
@@ -52,7 +41,7 @@ impl Scratch {
 mod tests {
     use super::*;
     use crate::LockId;
-    use crate::store::PageWrite;
+    use crate::store::{PageWrite, Source};
     use lockclock_memory::Stamp;
 
     /// Without it, replay would merge the page's stamps over bytes that the lock has yet to write back.

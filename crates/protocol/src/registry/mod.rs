@@ -13,7 +13,7 @@ use crate::types::call::{Answer, Barrier, Outcome, Question, Refusal};
 use crate::types::job::{Death, Ending, Exit, Job, Mode, OnFailure, SHARED_BASE};
 use crate::{LockId, NodeId, WorkerId};
 use barriers::Barriers;
-use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
+use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE, Page};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -54,6 +54,8 @@ pub enum Fact {
     Publishing(LockId),
     /// A scratch region has been made.
     Scratch(Range<Address>),
+    /// A worker has marked these pages as scratch, so they may be owned even if the job outlives its workers.
+    MarkedScratch(Range<Page>),
     /// The job is over.
     Ended(Ending),
 }
@@ -263,6 +265,11 @@ impl Registry {
                     self.facts.push(Fact::Publishing(lock));
                 }
                 // After a round every node has the fact, so the next holder cannot miss it.
+                return self.answer(worker, Ok(Answer::Done), true);
+            }
+            Question::MarkScratch(ref pages) => {
+                self.facts.push(Fact::MarkedScratch(pages.clone()));
+                // After a round every node has the fact, so none of its releases can miss it.
                 return self.answer(worker, Ok(Answer::Done), true);
             }
             Question::Spawn { .. } => unreachable!("threads come as Ask::Spawn"),

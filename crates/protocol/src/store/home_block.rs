@@ -19,7 +19,7 @@ pub struct HomeBlock {
     /// Counts the changes at this copy. It means nothing at another.
     version: Clock,
     pages: BTreeMap<Page, PageDiff>,
-    /// Pages that hold a saved write or have been delegated, and so are never owned.
+    /// Pages that hold a saved write or have been pinned or delegated, and so are never owned.
     saved: PageSet,
     /// Each page's last change of owner. While a page is owned, its bytes here are its twin.
     owners: BTreeMap<Page, (Seq, Option<NodeId>)>,
@@ -130,6 +130,7 @@ impl HomeBlock {
                 let delegated = write.delegates.iter().map(|&(page, _)| page);
                 self.saved |= write.changes.pages().chain(delegated).collect();
             }
+            Source::Pin(pages) => self.saved |= pages,
             Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None),
         }
         changed

@@ -52,13 +52,18 @@ pub enum Source {
     WriteBack,
     /// From a node that gives up these pages, which it owned.
     Surrender(PageSet),
+    /// There are none yet, but these pages are about to have saved ones.
+    Pin(PageSet),
 }
 
 impl PageWrite {
-    /// The pages that it has bytes for, or changes the owner or the delegate of.
+    /// The pages that it has bytes for, pins, or changes the owner or the delegate of.
     pub(crate) fn pages(&self) -> PageSet {
-        let returned = if let Source::Surrender(pages) = self.source { pages } else { PageSet::NONE };
-        returned | self.changes.pages().chain(self.delegates.iter().map(|&(page, _)| page)).collect()
+        let named = match self.source {
+            Source::Surrender(pages) | Source::Pin(pages) => pages,
+            Source::Publication(_) | Source::WriteBack => PageSet::NONE,
+        };
+        named | self.changes.pages().chain(self.delegates.iter().map(|&(page, _)| page)).collect()
     }
 }
 

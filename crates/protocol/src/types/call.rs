@@ -86,6 +86,8 @@ pub enum Question {
         /// Its size.
         bytes: u64,
     },
+    /// Lets these pages stay with this worker's node, and die with it, in a job that outlives its workers.
+    MarkScratch(Range<Page>),
     /// The end of all the address space dealt so far. Answered by [`Answer::Address`].
     Frontier,
     /// Waits at a barrier. Answered by [`Answer::Passed`].

@@ -117,8 +117,6 @@ limits! {
     widest_stage: usize = 16, 2;
     /// Ranges of pages that a summary of saved writes keeps apart.
     dirty_ranges: usize = 8, 3;
-    /// Barriers on seats from one series of samples to the next. The first series begins after an eighth as many.
-    barriers_per_sampling: u32 = 256, 8;
 
     // Shards.
 

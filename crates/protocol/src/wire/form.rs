@@ -74,7 +74,7 @@ impl WellFormed for CausalPast {
 impl ToPageHome {
     fn stays_in(&self, block: Block) -> bool {
         match self {
-            Self::Publish(_, changes, _) => is_of(block, changes),
+            Self::Publish(_, changes) => is_of(block, changes),
             Self::WriteBack(changes, wishes, origins) => {
                 let pages =
                     wishes.iter().map(|wish| wish.0).chain(origins.iter().map(|(_, origin)| origin.page));

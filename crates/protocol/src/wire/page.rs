@@ -1,7 +1,7 @@
 //! The messages of a block of pages.
 
 use super::RequestId;
-use crate::{LockId, NodeId, WorkerId};
+use crate::{LockId, NodeId};
 use lockclock_memory::{Clock, EncodedDiff, Excerpts, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -20,9 +20,8 @@ pub enum ToPageHome {
         /// Those that I will take from their owners.
         borrowing: Option<Borrowing>,
     },
-    /// Keep these unlocked writes. The acknowledgement offers pages that may now be claimed. A job that outlives its
-    /// workers names the worker whose barrier they are for.
-    Publish(RequestId, Arc<EncodedDiff>, Option<WorkerId>),
+    /// Keep these unlocked writes. The acknowledgement offers pages that may now be claimed.
+    Publish(RequestId, Arc<EncodedDiff>),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
     /// Each lock named wants the page beside it delegated to it, or does not. The nodes named probably have these bytes.
     WriteBack(Arc<EncodedDiff>, Vec<(Page, LockId, bool)>, Vec<(NodeId, Origin)>),
@@ -49,7 +48,7 @@ pub enum ToPageHome {
     /// Take these pages back.
     Surrender(RequestId, Arc<Surrender>),
     /// These are all the pages that my workers may still read or write without asking you, or have unsent
-    /// bytes on. It answers [`ToPageUser::Inquiry`], and goes unasked to a new primary.
+    /// bytes on. It goes to a new primary.
     Using(PageSet),
     /// I keep nothing more of the block, and want no notices.
     Forgotten,
@@ -58,8 +57,8 @@ pub enum ToPageHome {
         /// Which.
         notice_batch: u64,
     },
-    /// I may soon claim these pages, unless another node uses them from now on. The acknowledgement has those that none uses now.
-    Watch(RequestId, PageSet),
+    /// A write to these scratch pages is about to be saved. Recall them, let nobody own them again, and acknowledge that.
+    Pin(RequestId, PageSet),
 }
 
 /// To a node that uses a block. It is from the block's home, unless it says otherwise.
@@ -92,8 +91,6 @@ pub enum ToPageUser {
     WrittenBack(Vec<(Page, LockId)>),
     /// This lock may have its page delegated to it, or keep it.
     Delegable(LockId),
-    /// Pages that you once fetched could become another node's. Answered by [`ToPageHome::Using`].
-    Inquiry,
     /// The answer to [`ToPageHome::Claim`].
     Claimed(Claimed),
     /// Surrender these pages.

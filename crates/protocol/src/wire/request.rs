@@ -88,8 +88,6 @@ pub enum Request {
         needs_round: bool,
         /// It will come straight back, so it may be answered for both meetings at once.
         stays: bool,
-        /// The barriers that it has passed on seats since the last such request.
-        passed: u32,
         /// Where the writes can be.
         within: Within,
         /// As in [`Request::Ask`].
@@ -117,11 +115,6 @@ pub enum Request {
     Alive(WorkerId),
     /// Which of my pages are stale? The answer also shows that all that I have posted is taken in.
     Refresh,
-    /// The same, after a barrier on a seat. Also look at which pages I have rewritten since the barrier before.
-    Sample {
-        /// I did not ask this at that one.
-        is_first: bool,
-    },
     /// Not answered: carry this to another worker.
     Mail(Peer, Mail),
     /// Answered only by mail: have every other worker give up its stale pages before its program goes on.
@@ -320,8 +313,6 @@ pub struct Done {
     pub publishing: bool,
     /// Another node waits for the lock granted.
     pub awaited: bool,
-    /// The worker should ask for a sample after its next barrier too.
-    pub keeps_sampling: bool,
     /// A worker that stays has passed the barrier's next meeting too.
     pub is_double: bool,
 }
@@ -353,7 +344,6 @@ impl Default for Done {
             bias: None,
             publishing: false,
             awaited: false,
-            keeps_sampling: false,
             is_double: false,
         }
     }

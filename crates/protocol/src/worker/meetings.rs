@@ -17,11 +17,7 @@ pub(super) struct Meetings {
     seats: Vec<(Barrier, Seat, u32)>,
     /// Where it waits, and for which barrier.
     pub waiting: Option<(Arrival, Barrier)>,
-    /// The barriers that it has passed on seats since it last told its node.
-    pub passed: u32,
     pub is_in_debt: bool,
-    /// Its node sampled its pages after its last barrier, and wants to again.
-    pub is_sampled: bool,
     /// Since its last barrier, or its last deferral, it has held no lock and joined no thread.
     pub has_only_stepped: bool,
     /// It will come straight back from its next barrier, or has already passed the meeting that it is to come back to.
@@ -75,7 +71,6 @@ impl Worker {
             Fate::Closed => self.steps.push_front(Step::Arrive(barrier)),
             Fate::Passed { serial } => {
                 self.outcome = Some(Ok(Answer::Passed { serial }));
-                self.meetings.passed = self.meetings.passed.saturating_add(1);
                 (self.meetings.is_in_debt, self.meetings.stays) = (true, false);
                 self.steps.push_front(Step::LeaveSeat(barrier));
             }
@@ -87,13 +82,7 @@ impl Worker {
         let (_, seat, seen) = self.meetings.seats.iter_mut().find(|seat| seat.0 == barrier)?;
         let invalidations = seat.invalidations(memory.image());
         planted::bug!(SeatIgnoresInvalidations => let invalidations = *seen);
-        let has_stale_pages = std::mem::replace(seen, invalidations) != invalidations;
-        let period = self.limits.barriers_per_sampling;
-        if self.meetings.is_sampled || self.sections_stay_whole && self.meetings.passed % period == period / 8
-        {
-            return Some(Request::Sample { is_first: !self.meetings.is_sampled });
-        }
-        if has_stale_pages {
+        if std::mem::replace(seen, invalidations) != invalidations {
             return Some(Request::Refresh);
         }
         self.refresh_copies(memory);

@@ -253,12 +253,10 @@ impl Worker {
                 let within = self.note_publication(Used::None, memory);
                 let needs_round =
                     !std::mem::replace(&mut self.meetings.has_only_stepped, !self.writes.in_section());
-                let passed = std::mem::take(&mut self.meetings.passed);
                 return Some(Request::Arrive {
                     barrier,
                     needs_round,
                     stays: std::mem::take(&mut self.meetings.stays) && !self.writes.in_section(),
-                    passed,
                     within,
                     oldest: self.writes.oldest(),
                 });
@@ -291,9 +289,6 @@ impl Worker {
                 .extend((done.publishing && self.consistency == Consistency::Auto).then_some(lock));
             self.note_use(lock);
             self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
-        }
-        if let Step::LeaveSeat(_) | Step::Arrive(_) = step {
-            self.meetings.is_sampled = done.keeps_sampling;
         }
         if let Step::DeferRound(barrier) = *step {
             self.follow_deferral(barrier, std::mem::replace(&mut done.outcome, Ok(Answer::Done)).is_ok());

@@ -22,7 +22,7 @@ impl Oracle {
     /// condition variable may return once without a signal. No other promise changes.
     pub(crate) fn restart(&mut self) {
         for worker in &mut self.workers {
-            (worker.node, worker.rewritten) = Default::default();
+            worker.node = None;
             if let Some(&Call::Wait { cond, .. }) = worker.call.as_ref().map(|pending| &pending.call) {
                 *self.wakeups.entry(cond).or_default() += 1;
             }

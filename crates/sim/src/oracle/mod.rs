@@ -22,7 +22,7 @@ use lockclock_protocol::call::{Access, Answer, Call, Outcome, Question, Refusal}
 use lockclock_protocol::job::{Consistency, Job, Mode};
 use lockclock_protocol::{CondId, LockId, NodeId, WorkerId};
 use sections::{Lock, Release, ReleaseId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use tenure::Tenures;
@@ -90,8 +90,6 @@ struct Worker {
     /// It has promised to come straight back from its next barrier, or has counted as back since it came to its last.
     stays: bool,
     is_back: bool,
-    /// The pages that its node's workers have stored to unlocked since its last barrier.
-    rewritten: BTreeSet<Page>,
     /// The locks that it holds, and whether each is sure to publish.
     held: BTreeMap<LockId, bool>,
     just_unlocked: Option<LockId>,
@@ -336,6 +334,7 @@ impl Oracle {
             }
             Call::Publish => self.save_so_far(id),
             Call::Ask(Question::Join(_)) => self.worker_mut(id).has_only_stepped = false,
+            Call::Ask(Question::MarkScratch(pages)) => self.mark_scratch(id, pages.clone()),
             Call::Stay => self.worker_mut(id).stays = true,
             &Call::Ask(Question::Barrier(barrier)) => self.arrive(id, barrier),
             Call::Ask(Question::Spawn { .. }) => {
@@ -364,7 +363,6 @@ impl Oracle {
             self.handles_deaths || !is_told_of_a_death,
             "{id:?} went on after a death that it cannot handle"
         );
-        self.extend_tenures(id, &pending.call);
         if let Call::Wait { .. } | Call::Ask(Question::Join(_)) = pending.call {
             self.worker_mut(id).overheard = self.history.batches.len();
         }
@@ -412,6 +410,7 @@ impl Oracle {
                 assert_eq!(address, first, "region {name} has two addresses");
             }
             (Question::HandlesDeaths, Ok(Answer::Done)) => self.handles_deaths = true,
+            (Question::MarkScratch(_), Ok(Answer::Done)) => {}
             (Question::Spawn { .. }, Ok(Answer::Done)) => self.publish(id),
             (&Question::Child(_, index), Ok(Answer::Spawned(child))) => {
                 assert_eq!(child.0, index + 1, "threads are numbered in order");
@@ -504,9 +503,6 @@ impl Oracle {
     /// A worker was killed, or its node was dropped.
     pub fn die(&mut self, id: WorkerId) {
         self.troubled = true;
-        if let Some(call) = self.worker(id).call.as_ref().map(|pending| pending.call.clone()) {
-            self.extend_tenures(id, &call);
-        }
         self.discard_sections(id);
         let life = &mut self.worker_mut(id).life;
         match *life {

@@ -1,34 +1,23 @@
-//! Which pages may die with a node: those that its workers rewrite barrier after barrier, and nobody else uses.
+//! Which pages may die with a node: in a job that outlives its workers, those that a worker there has marked as scratch.
 //!
-//! In a job that does not outlive its workers, unlocked bytes need no second copy at all.
+//! In any other job, unlocked bytes need no second copy at all.
 
 use super::{Oracle, addresses};
 use lockclock_memory::Page;
-use lockclock_protocol::call::{Access, Call, Question};
+use lockclock_protocol::call::Access;
 use lockclock_protocol::{NodeId, WorkerId};
-use std::collections::{BTreeMap, BTreeSet};
-
-/// "Barrier after barrier" is so many rewrites, each at most [`LONGEST_GAP`] barriers after the one before.
-const STEADY_REWRITES: u32 = 3;
-const LONGEST_GAP: u64 = 4;
+use std::collections::BTreeSet;
+use std::ops::Range;
 
 /// Stands for any node of an earlier job.
 const BYGONE: NodeId = NodeId(u32::MAX);
 
-/// What the last node to use a page has done there since any other did.
-#[derive(Clone)]
-struct Tenure {
-    node: NodeId,
-    /// For each of its workers: the last of its barriers by which the page had been rewritten, and the rewrites up to
-    /// that one with no long gap between them.
-    streaks: BTreeMap<WorkerId, (u64, u32)>,
-    is_steady: bool,
-}
-
 #[derive(Clone, Default)]
 pub struct Tenures {
-    pages: BTreeMap<Page, Tenure>,
-    barriers: BTreeMap<WorkerId, u64>,
+    /// Each with the node of the worker that marked it.
+    scratch: Vec<(Range<Page>, NodeId)>,
+    /// The pages that each node's workers have stored to.
+    stored: BTreeSet<(NodeId, Page)>,
     /// The nodes whose workers have stored outside any lock, and those that have been dropped.
     writers: BTreeSet<NodeId>,
     lost: BTreeSet<NodeId>,
@@ -37,40 +26,33 @@ pub struct Tenures {
 impl Tenures {
     /// Every node is gone, and the next job's have the same names.
     pub fn resume(&mut self) {
-        self.pages.values_mut().for_each(|tenure| tenure.node = BYGONE);
+        self.scratch.iter_mut().for_each(|(_, node)| *node = BYGONE);
+        self.stored.clear();
         self.lost = BTreeSet::from([BYGONE]);
     }
 }
 
 impl Oracle {
+    pub(super) fn mark_scratch(&mut self, id: WorkerId, pages: Range<Page>) {
+        let node = self.worker(id).node.expect("it has started");
+        self.tenures.scratch.push((pages, node));
+    }
+
     /// A worker has reached a page, to load or to store.
     pub fn touch(&mut self, id: WorkerId, page: Page, access: Access) {
-        let Some(node) = self.worker(id).node.filter(|_| !self.is_dead(id)) else { return };
-        if self.tenures.pages.get(&page).is_none_or(|tenure| tenure.node != node) {
-            self.tenures.pages.insert(page, Tenure { node, streaks: BTreeMap::new(), is_steady: false });
-        }
-        if access == Access::Write && self.worker(id).held.is_empty() {
-            self.tenures.writers.insert(node);
-            let neighbours = self.workers.iter_mut().filter(|worker| worker.node == Some(node));
-            neighbours.for_each(|worker| _ = worker.rewritten.insert(page));
+        let Some(node) = self.worker(id).node else { return };
+        if access == Access::Write && !self.is_dead(id) {
+            self.tenures.stored.insert((node, page));
+            if self.worker(id).held.is_empty() {
+                self.tenures.writers.insert(node);
+            }
         }
     }
 
-    /// A worker's call is over, by its answer or by the worker's death.
-    pub(super) fn extend_tenures(&mut self, id: WorkerId, call: &Call) {
-        if !matches!(call, Call::Ask(Question::Barrier(_))) {
-            return;
-        }
-        let barrier = *self.tenures.barriers.entry(id).and_modify(|count| *count += 1).or_default();
-        for page in std::mem::take(&mut self.worker_mut(id).rewritten) {
-            let tenure = self.tenures.pages.get_mut(&page).expect("it was touched");
-            if Some(tenure.node) == self.workers[id.0 as usize].node {
-                let (last, streak) = tenure.streaks.entry(id).or_insert((barrier, 0));
-                *streak =
-                    if barrier - std::mem::replace(last, barrier) <= LONGEST_GAP { *streak + 1 } else { 1 };
-                tenure.is_steady |= *streak >= STEADY_REWRITES;
-            }
-        }
+    /// The pages that nodes which are still in the job have stored to. Passing such a store on needs the page.
+    pub fn stored_by_survivors(&self) -> impl Iterator<Item = Page> {
+        let Tenures { stored, lost, .. } = &self.tenures;
+        stored.iter().filter(|(node, _)| !lost.contains(node)).map(|&(_, page)| page)
     }
 
     /// A view has dropped a node.
@@ -86,12 +68,12 @@ impl Oracle {
 
     /// Whether `page` could have been kept by a dead node alone.
     pub fn may_be_lost(&self, page: Page) -> bool {
-        let Tenures { pages, lost, .. } = &self.tenures;
+        let Tenures { scratch, lost, .. } = &self.tenures;
         if !self.outlives_workers {
             return self.may_have_lost_pages();
         }
         let is_saved = |at| self.history.writes(at).any(|write| self.saved.has(write.batch));
-        pages.get(&page).is_some_and(|tenure| tenure.is_steady && lost.contains(&tenure.node))
+        scratch.iter().any(|(pages, node)| pages.contains(&page) && lost.contains(node))
             && !addresses(page.start()..page.next().start()).any(is_saved)
     }
 }

@@ -1,7 +1,7 @@
 //! A random program's data: fields of every size, packed so that unrelated ones share words and pages.
 
 use crate::Dice;
-use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE, Stamp};
+use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE, Page, Stamp};
 use lockclock_protocol::job::SHARED_BASE;
 use lockclock_protocol::{LockId, WorkerId};
 use std::cell::Cell;
@@ -66,6 +66,11 @@ impl Arena {
         }
         arena.take(0, PAGE);
         arena
+    }
+
+    /// The pages of all that has been taken.
+    pub fn pages(&self) -> Range<Page> {
+        SHARED_BASE.page()..Address(self.next).page().next()
     }
 
     /// A fresh aligned word.

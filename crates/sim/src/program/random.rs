@@ -44,6 +44,8 @@ enum Stage {
     Mix(u64),
     Barrier,
     TeamBarrier,
+    /// Each worker marks its slab as scratch or, with this chance in a hundred, all memory.
+    Marks(u32),
     Queue(Queue),
     /// Each worker rewrites its slab, barrier after barrier, and in the rounds marked reads from another's.
     Stencil(Vec<bool>),
@@ -165,6 +167,14 @@ impl RandomProgram {
         }
     }
 
+    /// Has most programs begin by marking scratch memory, without which a job that outlives its workers owns no page.
+    pub fn begin_with_marks(&mut self) {
+        let dice = &mut Dice::new(self.seed);
+        if dice.chance(75) {
+            self.stages.insert(1, Stage::Marks(dice.pick(&[0, 0, 20, 100])));
+        }
+    }
+
     /// The same for a job that takes checkpoints, whose workers never stay at a barrier.
     #[must_use]
     pub fn without_regions(mut self) -> Self {
@@ -245,6 +255,7 @@ impl RandomProgram {
                 Stage::Mix(moves) => mix.run(*moves).await,
                 Stage::Barrier => self.meet(mix, self.everyone).await,
                 Stage::TeamBarrier => self.meet_team(mix).await,
+                Stage::Marks(daring) => self.mark_scratch(mix, *daring).await,
                 Stage::Queue(queue) if queue.producers.contains(&mix.thread.id) => queue.produce(mix).await,
                 Stage::Queue(queue) if queue.consumers.contains(&mix.thread.id) => queue.consume(mix).await,
                 Stage::Queue(_) => {}
@@ -280,6 +291,17 @@ impl RandomProgram {
             self.survey(mix).await;
         }
         mix.run(2).await;
+    }
+
+    /// The barriers keep the marks apart from all sections. A death breaks a barrier, and then nothing is marked.
+    async fn mark_scratch(&self, mix: &mut Mix<'_>, daring: u32) {
+        let (thread, own) = (mix.thread, &self.arena.slabs[mix.thread.id.0 as usize]);
+        let pages =
+            if mix.dice.chance(daring) { self.arena.pages() } else { own.start.page()..own.end.page() };
+        if thread.ask(Question::Barrier(self.everyone)).await.is_ok() {
+            _ = thread.ask(Question::MarkScratch(pages)).await;
+        }
+        _ = thread.ask(Question::Barrier(self.everyone)).await;
     }
 
     /// Frees and reuses the slab of the next worker, if that has died. It must never stop the job.

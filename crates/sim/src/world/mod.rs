@@ -249,10 +249,14 @@ impl World {
         self.ending.as_ref()
     }
 
-    /// Whether `reason` names a page that a worker waited for, and that may have died with its owner.
+    /// Whether `reason` names a page that a worker waited for, or a scratch page that a survivor had stored to, and that may have died with its owner.
     pub fn wanted_lost_page(&self, reason: &str) -> bool {
         let is_named = |page: Page| reason.contains(&format!("the page at {:#x} ", page.start().0));
-        self.wanted_at_end.iter().any(|&page| is_named(page) && self.oracle().may_be_lost(page))
+        let (oracle, mut wanted) = (self.oracle(), self.wanted_at_end.clone());
+        if self.job().outlives_workers(self.disks.is_some()) {
+            wanted.extend(oracle.stored_by_survivors());
+        }
+        wanted.into_iter().any(|page| is_named(page) && oracle.may_be_lost(page))
     }
 
     /// How long it is since any call returned.

@@ -194,14 +194,15 @@ pub fn word_of_a_deferred_round_is_not_lost_with_its_token() {
 }
 
 #[test]
-pub fn a_seated_team_comes_to_own_only_what_it_keeps_rewriting() {
+fn a_seated_team_comes_to_own_only_what_it_has_marked() {
     let mut story = Story::in_pairs(OnFailure::Continue);
-    let (steady, seldom) = (story.page_at(&[3]), story.page_at(&[4]));
+    let (marked, other) = (story.page_at(&[3]), story.page_at(&[4]));
+    story.marks(2, marked);
     story.seat(&[2, 3]);
     for step in 1..=90 {
         story.does(2, async move |t| {
-            t.set(steady, step).await;
-            t.set(seldom, step / 5 + 1).await;
+            t.set(marked, step).await;
+            t.set(other, step).await;
         });
         story.settle();
         story.meet_on_seat(&[2, 3]);

@@ -127,11 +127,13 @@ fn a_condition_variable() {
 fn an_owned_page_is_recalled() {
     let mut story = stage();
     let x = story.page_at(&[0, 3]);
+    let lock = story.lock_at(&[2], x);
+    story.marks(1, x);
     for value in 1..=6 {
         story.does(1, async move |t| t.set(x, value).await);
         story.meet(&[1, 2]);
     }
-    golden("recall", &mut story, |story| assert_eq!(story.does(2, async move |t| t.get(x).await), 6));
+    golden("recall", &mut story, |story| story.writes(2, lock, x, 7));
 }
 
 #[test]

@@ -24,8 +24,9 @@ impl Stencil {
     }
 
     fn steady_on(machines: u16) -> Self {
-        let story = Story::new(machines, 4);
+        let mut story = Story::new(machines, 4);
         let halo = story.page_at(&[3, 0]);
+        story.marks(1, after(halo, BLOCK_PAGES * PAGE));
         let mut stencil = Self { story, halo };
         for step in 1..=STEADY {
             stencil.write(step);
@@ -139,6 +140,8 @@ fn a_page_that_is_opened_among_owned_ones_is_still_watched() {
     let mut story = Story::new(4, 4);
     let (start, lock) = (SHARED_BASE, LockId(after(SHARED_BASE, RUN_PAGES * PAGE)));
     let (edge, inside) = (after(start, BLOCK_PAGES * PAGE), after(start, PAGE + 8));
+    let mark = Question::MarkScratch(start.page()..lock.0.page());
+    story.does(1, async |t| t.just(Call::Ask(mark)).await);
     let sweep = async move |t: Thread, step| {
         for page in 0..RUN_PAGES {
             let at = after(start, page * PAGE);

@@ -35,6 +35,9 @@ pub fn no_part_of_an_unsaved_section_leaves_with_a_page() {
         let mut story = Story::in_pairs(OnFailure::Continue);
         let pages = [story.page_at(&[3, 0]), story.page_at(&[2, 3])];
         let lock = story.lock_at(&[0, 3], story.page_at(&[4, 3]));
+        if rewrites > 1 {
+            pages.into_iter().for_each(|page| story.marks(3, page));
+        }
         for value in 1..=rewrites {
             pages.into_iter().for_each(|page| story.sets(3, after(page, 8), value));
             story.meet(&[3, 6]);

@@ -140,8 +140,9 @@ fn a_lock_keeps_written_back_bytes_until_every_cache_has_had_its_notice() {
     story.finishes(write_back);
 }
 
-/// Worker 1 rewrites a page, barrier after barrier, until its node owns it.
+/// Worker 1 marks a page as scratch and rewrites it, so that its node owns it.
 fn monopolise(story: &mut Story, page: Address) {
+    story.marks(1, page);
     for value in 1..=6 {
         story.does(1, async move |t| t.set(page, value).await);
         story.meet(&[1, 2]);

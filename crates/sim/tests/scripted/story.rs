@@ -179,6 +179,12 @@ impl Story {
         self.does(worker, async move |t| t.set(at, value).await);
     }
 
+    /// A worker marks a page as scratch.
+    pub fn marks(&mut self, worker: u32, page: Address) {
+        let mark = Question::MarkScratch(page.page()..page.page().next());
+        self.does(worker, async move |t| t.just(Call::Ask(mark)).await);
+    }
+
     /// A load outside any section.
     pub fn gets(&mut self, worker: u32, at: Address) -> u64 {
         self.does(worker, async move |t| t.get(at).await)

@@ -61,7 +61,15 @@ pub(super) fn shared_slab(slab_bytes: u64, seed: u64) -> Result<Slab, lockclock:
     let grid = Grid::new(slab_bytes, lockclock::ranks() as usize);
     let cells = lockclock::region("bench wave", grid.cells() * size_of::<f32>())?.cast();
     // SAFETY: a region is zeroed and lasts for ever, and each rank takes the slab of its own number.
-    Ok(unsafe { Slab::new(grid, cells, lockclock::rank() as usize, seed) })
+    let slab = unsafe { Slab::new(grid, cells, lockclock::rank() as usize, seed) };
+    for step in 0..2 {
+        let cells = slab.plane(step, slab.planes.start);
+        lockclock::mark_scratch(std::ptr::slice_from_raw_parts(
+            cells.cast::<f32>(),
+            cells.len() * slab.planes.len(),
+        ));
+    }
+    Ok(slab)
 }
 
 impl Slab {

@@ -1,7 +1,7 @@
 //! The workload's pages that are rewritten without a lock, barrier after barrier, as a stencil's are.
 //!
-//! Such a page may stay with its node and die with it. So each is read only where the memory model says it is safe:
-//! - a *halo* by the same few workers in every round, so that it is always in use;
+//! Plots are marked as scratch, so they may die with their node. Each page is read only where that is safe:
+//! - a *halo*, which is not marked, by a few workers in every round;
 //! - a *plot* by others only once its writer has saved a word on it, after which all of it must survive;
 //! - a *step* by its writer's *crew*, consecutive ranks that have a barrier of their own and mostly one node.
 
@@ -16,8 +16,7 @@ const HALO_WORDS: usize = 2 * PAGE_WORDS;
 /// Each worker's plots, and the barriers for which it rewrites one before it goes on to the next.
 const PLOTS: usize = 256;
 const REWRITES: u64 = 8;
-/// A crew's barriers in each round. All but the first can be passed within its node. With more, a plot's rewrites
-/// would be too far apart for it to stay there.
+/// A crew's barriers in each round. All but the first can be passed within its node.
 const CREW_STEPS: u64 = 3;
 
 type Words = &'static [Cell<u64>];
@@ -47,7 +46,7 @@ impl Slabs {
         let (name, count) = (|what| format!("chaos {what} {run}"), ranks as usize);
         let first = rank - rank % crew_size;
         let barriers: &[Barrier] = lockclock::shared_slice(&name("barriers"), count)?;
-        Ok(Self {
+        let slabs = Self {
             rank,
             halos: lockclock::shared_slice(&name("halos"), count * HALO_WORDS)?,
             plots: lockclock::shared_slice(&name("plots"), count * PLOTS * PAGE_WORDS)?,
@@ -59,7 +58,9 @@ impl Slabs {
             step: 0,
             crew: first..ranks.min(first + crew_size),
             crew_barrier: &barriers[first as usize],
-        })
+        };
+        lockclock::mark_scratch(part(slabs.plots, rank as usize, PLOTS * PAGE_WORDS));
+        Ok(slabs)
     }
 
     /// Rewrites the worker's plot for the barrier with this number. Its halo is read after each odd one, and must

@@ -137,11 +137,12 @@ impl Agent {
             return false;
         }
         while self.pages.await_requests(worker, release.after) {
-            if self.pages.are_safe(&release.opened, cx) {
+            if !release.opened.iter().any(|&page| self.pages.needs_pin(page)) {
                 let tied = self.locks.tied_to_release(worker, release.lock, !release.changes.is_empty());
                 return cx.pending.count(worker) == tied
                     && self.locks.await_shown_saved(worker, Some(release.lock), cx);
             }
+            // A page has been marked as scratch while the release waited.
             release.after =
                 self.pages.prepare_release(release.lock, &mut release.changes, &release.opened, cx);
         }

@@ -57,7 +57,7 @@ impl Agent {
     ) -> Sequel {
         self.revoke_biases(cx);
         self.pages.begin_publication(worker, self.team_of(worker), publication.occasion, publication.within);
-        if cx.flushes() && matches!(publication.occasion, Occasion::Barrier { .. }) {
+        if cx.flushes() && publication.occasion == Occasion::Barrier {
             // They then travel beside the arrival, and not after its round has begun.
             self.locks.submit_held_back(cx);
         }

@@ -43,7 +43,7 @@ impl Agent {
     }
 
     pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) {
-        if let Some(answer) = self.recall(&question) {
+        if let Some(answer) = self.recall(&question, cx) {
             return self.resume(worker, Ok(answer), Done::default(), cx);
         }
         if let Question::Leave { .. } = question {
@@ -67,8 +67,8 @@ impl Agent {
         client.task = Task::Answer { question, sent: true };
     }
 
-    /// The answer to a question, if the registry has told this node already. It could never give another.
-    fn recall(&self, question: &Question) -> Option<Answer> {
+    /// The answer to a question, if the registry could never give another than this node knows.
+    fn recall(&self, question: &Question, cx: &Context) -> Option<Answer> {
         match *question {
             Question::Child(parent, index) => self
                 .clients
@@ -79,6 +79,9 @@ impl Agent {
                 .get(index as usize)
                 .copied()
                 .map(Answer::Spawned),
+            Question::MarkScratch(ref pages) if pages.is_empty() || !cx.outlives_workers() => {
+                Some(Answer::Done)
+            }
             Question::Join(thread) => self.retired.get(&thread)?.map(Answer::Joined),
             _ => None,
         }
@@ -149,7 +152,10 @@ impl Agent {
                     self.client(worker).task = Task::Idle;
                     teams.entry(barrier).or_default().push((worker, outcome));
                 }
-                Client { task: Task::Answer { .. }, .. } => {
+                Client { task: Task::Answer { ref question, .. }, .. } => {
+                    if let Question::MarkScratch(pages) = question.clone() {
+                        self.pages.scratch.handle_answer(pages);
+                    }
                     self.client(worker).task = Task::Wake(Some(outcome));
                     self.advance(worker, cx);
                 }
@@ -215,6 +221,7 @@ impl Agent {
             Fact::Scratch(region) => {
                 cx.log_writer.iter_mut().for_each(|log_writer| log_writer.scratch.add(region.clone()))
             }
+            Fact::MarkedScratch(pages) => self.pages.scratch.handle_fact(pages),
             Fact::Ended(ending) => self.end(ending, cx),
         }
     }

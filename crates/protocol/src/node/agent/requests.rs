@@ -122,12 +122,12 @@ impl Agent {
                 let (occasion, sequel) = (Occasion::Other, Sequel::Answer);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel })
             }
-            Request::Arrive { barrier, needs_round, stays, passed, within, oldest } => {
+            Request::Arrive { barrier, needs_round, stays, within, oldest } => {
                 self.barriers.unseat(worker, barrier, cx);
                 (client.oldest, client.stays) = (oldest, stays);
                 // If there are locks to write back, the barrier's round does that.
                 let sequel = Sequel::Ask(Question::Barrier(barrier));
-                let (occasion, write_back) = (Occasion::Barrier { passed }, WriteBack::Nothing);
+                let (occasion, write_back) = (Occasion::Barrier, WriteBack::Nothing);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
                 self.client(worker).needs_round = needs_round || self.deferred_round(worker, cx).is_some();
             }
@@ -141,7 +141,7 @@ impl Agent {
             Request::Ask { question: question @ Question::Leave { .. }, .. } => {
                 client.oldest = None;
                 client.task =
-                    publish(Occasion::Exit, WriteBack::Used { except: None }, Sequel::Ask(question));
+                    publish(Occasion::Other, WriteBack::Used { except: None }, Sequel::Ask(question));
             }
             Request::Ask { question, oldest } => {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
@@ -154,11 +154,6 @@ impl Agent {
             Request::Refresh => {
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Done), pages, cx);
-            }
-            Request::Sample { is_first } => {
-                let keeps_sampling = self.pages.sample(worker, is_first, cx);
-                let pages = self.pages.take_back(worker, true, cx);
-                self.reply(worker, Ok(Answer::Done), Done { keeps_sampling, ..pages }, cx);
             }
             Request::Mail(..) | Request::Interrupt => unreachable!("the engine gives it to the post"),
             Request::Cancel => self.cancel(worker, cx),

@@ -1,58 +1,19 @@
 //! Which nodes have a block's homed pages, and so which pages one of them may claim.
 //!
-//! A node may claim a page that it has published three times with no other node writing it. In a job that outlives its
-//! workers the page could then be lost, so no other node may be using it at all.
-//! In other jobs once is enough for pages that were published whole, as reused memory is: they are as good as new, and may not change for a long time.
+//! A node may claim a page that it has published three times with no other node writing it. Once is enough for pages that
+//! were published whole, as reused memory is: they are as good as new, and may not change for a long time.
 
+use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{Origin, ToPageUser};
-use crate::{NodeId, WorkerId};
-use lockclock_memory::{Block, EncodedDiff, PageSet};
+use lockclock_memory::{Block, PageSet};
 use smallvec::SmallVec;
 
-/// The pages that a node has published once, and twice, with no other node's use between.
-struct Streak {
+/// The pages that a node has published once, and twice, with no other node's write between.
+struct Publications {
     writer: NodeId,
-    /// Each worker's barriers are counted apart, or a team of three would make a streak in one step.
-    stepper: Option<WorkerId>,
     once: PageSet,
     twice: PageSet,
-}
-
-#[derive(Default)]
-struct Streaks(Vec<Streak>);
-
-impl Streaks {
-    fn interrupt(&mut self, pages: PageSet, except: Option<NodeId>) {
-        for streak in self.0.iter_mut().filter(|streak| Some(streak.writer) != except) {
-            (streak.once, streak.twice) = (streak.once & !pages, streak.twice & !pages);
-        }
-        self.0.retain(|streak| !streak.once.is_empty());
-    }
-
-    fn of(&mut self, writer: NodeId, stepper: Option<WorkerId>) -> &mut Streak {
-        let found = self.0.iter().position(|streak| (streak.writer, streak.stepper) == (writer, stepper));
-        let index = found.unwrap_or_else(|| {
-            self.0.push(Streak { writer, stepper, once: PageSet::NONE, twice: PageSet::NONE });
-            self.0.len() - 1
-        });
-        &mut self.0[index]
-    }
-
-    fn twice(&self, writer: NodeId) -> PageSet {
-        let streaks = self.0.iter().filter(|streak| streak.writer == writer);
-        streaks.fold(PageSet::NONE, |all, streak| all | streak.twice)
-    }
-}
-
-impl Streak {
-    /// Counts a publication, and gives the pages that it is at least the third of.
-    fn count(&mut self, pages: PageSet) -> PageSet {
-        let thrice = self.twice & pages;
-        self.twice |= self.once & pages;
-        self.once |= pages;
-        thrice
-    }
 }
 
 #[derive(Default)]
@@ -62,14 +23,14 @@ pub(super) struct Copyset {
     /// The pages that each node has fetched and not yet said that it has done with. A notice does not end
     /// that: a worker keeps its old copy until it synchronises, and may write it.
     users: SmallVec<[(NodeId, PageSet); 1]>,
-    streaks: Streaks,
+    publications: Vec<Publications>,
 }
 
 impl Copyset {
     pub fn enter(&mut self, cx: &Context) {
         self.cachers.retain(|(node, _)| cx.view.has(*node));
         self.users.retain(|(node, _)| cx.view.has(*node));
-        self.streaks = Streaks::default();
+        self.publications.clear();
     }
 
     pub fn list(&mut self, node: NodeId, pages: PageSet) {
@@ -91,13 +52,7 @@ impl Copyset {
     /// These pages are owned, so no node has them up to date from here.
     pub fn unlist(&mut self, pages: PageSet) {
         self.cachers.iter_mut().for_each(|(_, cached)| *cached &= !pages);
-        self.streaks.interrupt(pages, None);
-    }
-
-    pub fn note_read(&mut self, reader: NodeId, pages: PageSet, cx: &Context) {
-        if cx.outlives_workers() {
-            self.streaks.interrupt(pages, Some(reader));
-        }
+        self.forget_publications(pages, None);
     }
 
     /// Tells every cacher but the writer, and gives those told and the pages that they had. A node that may already
@@ -128,35 +83,28 @@ impl Copyset {
         (told, shared)
     }
 
-    /// Counts a publication, of whose pages other nodes had those that are `shared`. Gives those that its writer may claim.
-    pub fn count_publication(
-        &mut self,
-        block: Block,
-        (writer, stepper): (NodeId, Option<WorkerId>),
-        changed: PageSet,
-        shared: PageSet,
-        diff: &EncodedDiff,
-        cx: &mut Context,
-    ) -> PageSet {
-        let shared = if cx.outlives_workers() { shared } else { PageSet::NONE };
-        self.streaks.interrupt(changed, Some(writer));
-        self.streaks.interrupt(shared, None);
-        let (streak, changed) = (self.streaks.of(writer, stepper), changed & !shared);
-        if diff.is_whole() && !cx.outlives_workers() {
-            (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed);
+    /// Counts a publication, and gives the pages that its writer may claim.
+    pub fn count_publication(&mut self, writer: NodeId, changed: PageSet, is_whole: bool) -> PageSet {
+        self.forget_publications(changed, Some(writer));
+        let index = self.publications.iter().position(|it| it.writer == writer).unwrap_or_else(|| {
+            self.publications.push(Publications { writer, once: PageSet::NONE, twice: PageSet::NONE });
+            self.publications.len() - 1
+        });
+        let Publications { once, twice, .. } = &mut self.publications[index];
+        if is_whole {
+            *twice |= changed;
         }
-        planted::bug!(OwnedTooSoon => (streak.once, streak.twice) = (streak.once | changed, streak.twice | changed));
-        let thrice = streak.count(changed);
-        let twice = streak.twice & changed;
-        thrice & self.inquire(block, twice, writer, cx)
+        let thrice = *twice & changed;
+        *twice |= *once & changed;
+        *once |= changed;
+        thrice
     }
 
-    /// Lets a node that counts the rewrites itself claim these pages, for as long as no other uses them. Gives those that none does.
-    pub fn watch(&mut self, block: Block, pages: PageSet, writer: NodeId, cx: &mut Context) -> PageSet {
-        let unused = self.inquire(block, pages, writer, cx);
-        let streak = self.streaks.of(writer, None);
-        (streak.once, streak.twice) = (streak.once | unused, streak.twice | unused);
-        unused
+    fn forget_publications(&mut self, pages: PageSet, except: Option<NodeId>) {
+        for counted in self.publications.iter_mut().filter(|it| Some(it.writer) != except) {
+            (counted.once, counted.twice) = (counted.once & !pages, counted.twice & !pages);
+        }
+        self.publications.retain(|counted| !counted.once.is_empty());
     }
 
     pub fn handle_using(&mut self, node: NodeId, pages: PageSet) {
@@ -173,20 +121,6 @@ impl Copyset {
         self.cachers.is_empty() && self.users.is_empty()
     }
 
-    /// Gives those of these pages that could not be lost to another node's cost, and asks the users of the rest
-    /// whether they still use them.
-    fn inquire(&self, block: Block, pages: PageSet, writer: NodeId, cx: &mut Context) -> PageSet {
-        if !cx.outlives_workers() {
-            return pages;
-        }
-        for &(user, _) in
-            self.users.iter().filter(|&&(user, used)| user != writer && !(used & pages).is_empty())
-        {
-            cx.tell_page_user(user, block, ToPageUser::Inquiry);
-        }
-        pages & !self.used_by_others(writer)
-    }
-
     /// The pages that any of some nodes has up to date.
     pub fn cached_by(&self, is_meant: impl Fn(NodeId) -> bool) -> PageSet {
         let cachers = self.cachers.iter().filter(|&&(cacher, _)| is_meant(cacher));
@@ -200,9 +134,8 @@ impl Copyset {
     }
 
     /// The written pages that a node may claim.
-    pub fn claimable(&self, node: NodeId, cx: &Context) -> PageSet {
-        let used = if cx.outlives_workers() { self.used_by_others(node) } else { PageSet::NONE };
-        self.streaks.twice(node) & !used
+    pub fn claimable(&self, node: NodeId) -> PageSet {
+        self.publications.iter().find(|it| it.writer == node).map_or(PageSet::NONE, |it| it.twice)
     }
 }
 

@@ -11,6 +11,7 @@ mod notice_batches;
 mod owners;
 
 use super::delegations::Writers;
+use crate::NodeId;
 use crate::context::Context;
 use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
@@ -18,7 +19,6 @@ use crate::wire::{
     Borrowing, Claim, Claimed, Fetched, Message, Op, Origin, PageWrite, RequestId, Source, ToPageHome,
     ToPageUser, Transfer,
 };
-use crate::{NodeId, WorkerId};
 use copyset::Copyset;
 use lockclock_memory::{Block, Clock, Page, PageSet};
 use notice_batches::NoticeBatches;
@@ -41,8 +41,6 @@ struct DirectoryEntry {
 struct Coming {
     /// The pages that other nodes had.
     shared: PageSet,
-    /// The worker whose barrier it is for, where that matters.
-    stepper: Option<WorkerId>,
     /// Fetches of those pages. Were they served now, they would only need another notice.
     fetches: Vec<(NodeId, ToPageHome)>,
 }
@@ -94,10 +92,6 @@ impl Pages {
             }
             ToPageHome::Using(pages) => self.entry(block).copyset.handle_using(from, pages),
             ToPageHome::Forgotten => self.handle_forgotten(from, block),
-            ToPageHome::Watch(id, pages) => {
-                let unused = self.entry(block).copyset.watch(block, pages, from, cx);
-                cx.send(from, acknowledgement(block, id, unused))
-            }
             ToPageHome::Claim(id, claim) => self.handle_claim(from, block, id, claim, chains, cx),
             ToPageHome::Yielded { transfer, given, borrowers } => {
                 let entry = self.entry(block);
@@ -166,7 +160,7 @@ impl Pages {
                     Op::Write(write) if write.block == block => all | write.pages(),
                     _ => all,
                 });
-                entry.reserve(heir, Claim { pages: claim.pages & !changing, ..claim }, stored, cx)
+                entry.reserve(heir, Claim { pages: claim.pages & !changing, ..claim }, stored)
             }
         };
         chains.append(shard, Op::Own(block, pages, heir), Some(Then::Claimed { id, private }), cx);
@@ -196,9 +190,9 @@ impl Pages {
             ToPageHome::Fetch { have, .. } => {
                 return entry.fetch(from, block, need | ahead, &have, stored, cx);
             }
-            ToPageHome::Publish(id, changes, stepper) => {
+            ToPageHome::Publish(id, changes) => {
                 let shared = self.begin_notice_batch(block, need, Some(from), &[], cx);
-                self.entry(block).coming.push_back(Coming { shared, stepper, fetches: Vec::new() });
+                self.entry(block).coming.push_back(Coming { shared, fetches: Vec::new() });
                 self.notice_batches.advance(shard, cx);
                 (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, id))
             }
@@ -210,6 +204,10 @@ impl Pages {
                 let answer = Message::PageUser(block, ToPageUser::WrittenBack(delegated));
                 origins.retain(|(_, origin)| delegates.iter().all(|&(page, _)| page != origin.page));
                 (write(changes, Source::WriteBack, delegates), Then::WrittenBack(from, answer, origins))
+            }
+            ToPageHome::Pin(id, pages) => {
+                let op = write(Arc::default(), Source::Pin(pages), Vec::new());
+                (op, Then::Send(from, acknowledgement(block, id, PageSet::NONE)))
             }
             ToPageHome::Written { page, lock, asks } => {
                 let is_free = stored.delegate(page).is_none_or(|delegate| delegate == lock);
@@ -242,20 +240,13 @@ impl Pages {
         let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
         let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
         let origins = if let Some(Then::WrittenBack(.., origins)) = &then { &origins[..] } else { &[] };
-        let shared = self.begin_notice_batch(block, changed | returned, writer, origins, cx);
+        self.begin_notice_batch(block, changed | returned, writer, origins, cx);
         let answer = match then {
             Some(Then::Published(node, id)) => {
                 let entry = self.entry(block);
                 let came = entry.coming.pop_front().expect("it was logged in this epoch");
                 let saved = chains.store(shard).home_block(block).saved();
-                let offer = entry.copyset.count_publication(
-                    block,
-                    (node, came.stepper),
-                    changed & !saved,
-                    shared | came.shared,
-                    &write.changes,
-                    cx,
-                );
+                let offer = entry.copyset.count_publication(node, changed & !saved, write.changes.is_whole());
                 Some((node, acknowledgement(block, id, offer), came.fetches))
             }
             Some(Then::Send(node, message) | Then::WrittenBack(node, message, _)) => {
@@ -333,7 +324,6 @@ impl DirectoryEntry {
         }
         let given = asked & !self.away(stored);
         self.copyset.list(from, given);
-        self.copyset.note_read(from, given, cx);
         let (version, changes) = (stored.version(), stored.read(block, given, have));
         let delegates = block.pages(given).filter_map(|page| Some((page, stored.delegate(page)?))).collect();
         cx.tell_page_user(

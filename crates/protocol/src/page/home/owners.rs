@@ -126,18 +126,11 @@ impl DirectoryEntry {
     }
 
     /// Reserves what it can of a claim on homed pages. Gives those pages, and the ones that nobody else has ever had.
-    pub(super) fn reserve(
-        &mut self,
-        heir: NodeId,
-        claim: Claim,
-        stored: &HomeBlock,
-        cx: &Context,
-    ) -> (PageSet, PageSet) {
-        let unwritten = if cx.outlives_workers() { PageSet::NONE } else { stored.unwritten() };
+    pub(super) fn reserve(&mut self, heir: NodeId, claim: Claim, stored: &HomeBlock) -> (PageSet, PageSet) {
+        let unwritten = stored.unwritten();
         let up_to_date = self.copyset.cached_by(|node| node == heir);
         let free = claim.pages & up_to_date & !stored.saved() & !self.away(stored);
-        let is_earned = claim.is_reclaim && !cx.outlives_workers();
-        let pages = if is_earned { free } else { free & (unwritten | self.copyset.claimable(heir, cx)) };
+        let pages = if claim.is_reclaim { free } else { free & (unwritten | self.copyset.claimable(heir)) };
         self.handovers.reserved |= pages;
         (pages, pages & unwritten & !self.copyset.used_by_others(heir))
     }
@@ -152,7 +145,7 @@ impl DirectoryEntry {
         cx: &mut Context,
     ) -> bool {
         transfer.pages &= stored.owned_by(owner) & !self.handovers.in_transit() & !self.moves.twice;
-        let is_possible = !transfer.pages.is_empty() && cx.view.has(owner) && !cx.outlives_workers();
+        let is_possible = !transfer.pages.is_empty() && cx.view.has(owner);
         if is_possible {
             self.handovers.reserved |= transfer.pages;
             cx.tell_page_user(owner, block, ToPageUser::Yield(transfer));
@@ -177,7 +170,8 @@ pub(super) fn wants(message: &ToPageHome, stored: &HomeBlock) -> (PageSet, PageS
         ToPageHome::WriteBack(changes, ..) => {
             (changes.pages().collect::<PageSet>() & !stored.bygone(), PageSet::NONE)
         }
-        ToPageHome::Publish(_, changes, _) => (changes.pages().collect(), PageSet::NONE),
+        ToPageHome::Publish(_, changes) => (changes.pages().collect(), PageSet::NONE),
+        ToPageHome::Pin(_, pages) => (*pages, PageSet::NONE),
         _ => Default::default(),
     }
 }

@@ -6,8 +6,6 @@
 use super::PageUser;
 use super::block::{CachedBlock, Reader};
 use super::publish::Publication;
-use super::samples::Samples;
-use super::streaks::Streaks;
 use super::strides::Strides;
 use crate::WorkerId;
 use crate::context::Context;
@@ -38,13 +36,9 @@ pub(super) struct Account {
     /// Pages that its next answer is to close, and the blocks of which earlier answers took pages back.
     pub closing: Vec<(Block, PageSet)>,
     revoked: Vec<Block>,
-    /// It waits for the registry and holds no lock, so it will give up its stale pages before it uses them.
-    is_asleep: bool,
     pub publication: Option<Publication>,
-    pub streaks: Streaks,
     /// Its node's count of barriers, as of its last one.
     pub barriers: u64,
-    pub samples: Option<Samples>,
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
     pub strides: Strides,
@@ -72,10 +66,6 @@ pub(super) struct Accounts {
 impl Accounts {
     pub fn of(&mut self, worker: WorkerId) -> &mut Account {
         self.accounts.entry(worker).or_default()
-    }
-
-    pub fn is_asleep(&self, worker: WorkerId) -> bool {
-        self.accounts.get(&worker).is_some_and(|account| account.is_asleep)
     }
 
     /// The pages of a block that workers are going from section to section on.
@@ -144,7 +134,7 @@ impl PageUser {
         let had = if access == Access::Write { reader.writable } else { reader.granted };
         reader.granted |= pages;
         if access == Access::Write {
-            (reader.writable, reader.ever_writable) = (had | pages, reader.ever_writable | pages);
+            reader.writable |= pages;
             reader.changed |= pages & !had;
             account.writing.insert(block);
             cached.zeroes &= !pages;
@@ -196,7 +186,6 @@ impl PageUser {
     /// for as long as memory is not short.
     pub fn take_back(&mut self, worker: WorkerId, synchronising: bool, cx: &mut Context) -> Done {
         let account = self.accounts.of(worker);
-        account.is_asleep = false;
         let (closed, costly) = (std::mem::take(&mut account.closing), std::mem::take(&mut account.costly));
         let mut done = Done { closed, costly, ..Done::default() };
         if std::mem::take(&mut account.is_pressed) || synchronising {
@@ -264,9 +253,7 @@ impl PageUser {
 
     /// A worker that holds no lock has begun to wait for the registry.
     pub fn note_sleep(&mut self, worker: WorkerId) {
-        let account = self.accounts.of(worker);
-        account.is_asleep = true;
-        account.latest_section.clear();
+        self.accounts.of(worker).latest_section.clear();
     }
 
     /// Forgets a worker whose process has ended, and whose writes have been published.

@@ -53,11 +53,8 @@ pub(super) struct Reader {
     pub retiring: PageSet,
     /// Its account lists this block as having stale pages.
     pub is_outdated: bool,
-    /// The pages that it could ever write, and those of them that it could before its last publication.
-    pub ever_writable: PageSet,
+    /// The pages that it could write before its last publication.
     pub long_writable: PageSet,
-    /// The pages that their home offered when it last counted them for this worker.
-    pub offered: PageSet,
     /// The pages found changed in its last so many publications.
     pub changed: PageSet,
     pub publications: u8,
@@ -77,8 +74,6 @@ impl Reader {
             lingering: none,
             retiring: none,
             is_outdated: false,
-            ever_writable: none,
-            offered: none,
             long_writable: none,
             changed: none,
             publications: 0,
@@ -120,6 +115,8 @@ pub(super) struct CachedBlock {
     pub gaps: SmallVec<[Gap; 1]>,
     pub delegations: Delegations,
     pub ownership: Ownership,
+    /// Scratch pages that nobody will own again.
+    pub pinned: PageSet,
     pub loans: Loans,
     pub borrowed: Borrowed,
     pub subscription: Subscription,

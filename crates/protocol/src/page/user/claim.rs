@@ -65,12 +65,10 @@ impl PageUser {
 
     /// Claims those of these pages that nobody seems ever to have written. Their writer need not wait for the answer.
     pub(super) fn claim_unwritten(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
-        if !cx.outlives_workers() {
-            let cached = self.block(block);
-            let written: PageSet = cached.frames.keys().copied().collect();
-            let pages = pages & !written & !cached.ownership.refused;
-            self.claim_homed(block, pages, cx);
-        }
+        let cached = self.block(block);
+        let written: PageSet = cached.frames.keys().copied().collect();
+        let pages = pages & !written & !cached.ownership.refused;
+        self.claim_homed(block, pages, cx);
     }
 
     /// Claims those of these pages whose frames are the same as what their home has.
@@ -98,6 +96,7 @@ impl PageUser {
     }
 
     pub(super) fn claim(&mut self, block: Block, mut claim: Claim, cx: &mut Context) {
+        claim.pages &= self.scratch.ownable(block, cx);
         let ownership = &mut self.block(block).ownership;
         claim.pages &= !(ownership.claiming | ownership.surrendering);
         if !claim.pages.is_empty() {

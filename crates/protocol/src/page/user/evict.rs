@@ -68,7 +68,7 @@ impl PageUser {
         if !self.blocks.get(&block).is_some_and(|cached| cached.evicted) {
             return;
         }
-        self.send_unpublished(block, PageSet::NONE, None, cx);
+        self.send_unpublished(block, cx);
         let cached = self.block(block);
         if cached.is_busy() {
             return;

@@ -127,11 +127,13 @@ impl PageUser {
     fn bring(&mut self, fault: &Fault, stream: Stream, cx: &mut Context) {
         let (home_block, page) = (fault.page.block(), PageSet::of(fault.page));
         let has_expired = self.has_expired(fault.page);
+        let ownable = self.scratch.ownable(home_block, cx);
         let cached = self.block(home_block);
+        let refused = cached.ownership.refused | (cached.borrowed.pages() & !ownable);
         let is_subscribed = cached.subscription.pages().contains(fault.page);
-        if fault.access() == Access::Write && cached.ownership.refused.contains(fault.page) {
+        if fault.access() == Access::Write && refused.contains(fault.page) {
             // Another node writes this page too, so it must go home.
-            let refused = cached.ownership.refused & stream.to_fetch()[0].1;
+            let refused = refused & stream.to_fetch()[0].1;
             self.make_homed(home_block, refused, cx);
             self.request(home_block, page, refused, false, cx);
         }

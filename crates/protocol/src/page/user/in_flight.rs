@@ -14,12 +14,9 @@ pub(super) enum Sent {
     Publish {
         diff: Arc<EncodedDiff>,
         oldest: Stamp,
-        /// The pages to claim, if their home offers them.
-        claimable: PageSet,
-        stepper: Option<WorkerId>,
     },
     Surrender(Arc<Surrender>),
-    Watch(PageSet),
+    Pin(PageSet),
     Claim(Claim),
     /// To a node that has borrowed pages.
     Update(NodeId),
@@ -31,19 +28,17 @@ impl Sent {
         match self {
             Self::Publish { diff, .. } => diff.page_count(),
             Self::Surrender(surrender) => surrender.pages.len(),
-            Self::Watch(_) | Self::Claim(_) | Self::Update(_) => 0,
+            Self::Pin(_) | Self::Claim(_) | Self::Update(_) => 0,
         }
     }
 
     fn send(&self, id: RequestId, block: Block, cx: &mut Context) {
         match self {
-            Self::Publish { diff, stepper, .. } => {
-                cx.tell_page_home(block, ToPageHome::Publish(id, diff.clone(), *stepper))
-            }
+            Self::Publish { diff, .. } => cx.tell_page_home(block, ToPageHome::Publish(id, diff.clone())),
             Self::Surrender(surrender) => {
                 cx.tell_page_home(block, ToPageHome::Surrender(id, surrender.clone()))
             }
-            Self::Watch(pages) => cx.tell_page_home(block, ToPageHome::Watch(id, *pages)),
+            Self::Pin(pages) => cx.tell_page_home(block, ToPageHome::Pin(id, *pages)),
             Self::Claim(claim) => cx.tell_page_home(block, ToPageHome::Claim(id, *claim)),
             Self::Update(_) => {}
         }

@@ -27,8 +27,7 @@ impl PageUser {
         let trail = (1..=TRAIL_BLOCKS).map_while(written);
         let (blocks, runs) =
             trail.fold((0, 0), |(blocks, runs), pages| (blocks + 1, runs + pages.run_count()));
-        (runs >= cx.job.limits.interleaved_runs && cx.job.cache.is_none() && !cx.outlives_workers())
-            .then_some(blocks)
+        (runs >= cx.job.limits.interleaved_runs && cx.job.cache.is_none()).then_some(blocks)
     }
 
     /// Asks for the pages from this one on, as homed pages.
@@ -49,7 +48,7 @@ impl PageUser {
         let cached = &self.blocks[&block];
         let ownership = &cached.ownership;
         let homed = !(ownership.owned | ownership.claiming);
-        if cx.outlives_workers() || cached.writers() != PageSet::ALL || ownership.reclaims >= MOST_RECLAIMS {
+        if cached.writers() != PageSet::ALL || ownership.reclaims >= MOST_RECLAIMS {
             return;
         }
         let pages = self.same_as_at_home(block, homed);

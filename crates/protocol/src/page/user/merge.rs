@@ -161,11 +161,7 @@ impl PageUser {
             let versions =
                 block.pages(asked).filter_map(|page| Some((page, cached.frames.get(&page)?.version)));
             let have = versions.filter(|&(_, version)| version > Clock::ZERO).collect();
-            let pages = if may_borrow && !cx.outlives_workers() {
-                asked & self.can_borrow(block)
-            } else {
-                PageSet::NONE
-            };
+            let pages = if may_borrow { asked & self.can_borrow(block) } else { PageSet::NONE };
             let cached = self.block(block);
             let (subscribed, is_direct) =
                 (pages & cached.subscription.pages(), cached.borrowed.begin_fetch(asked));

@@ -22,9 +22,8 @@ mod lend;
 mod merge;
 mod publish;
 mod read_ahead;
-mod samples;
+mod scratch;
 mod spill;
-mod streaks;
 mod strides;
 mod subscription;
 mod unpublished;
@@ -65,6 +64,7 @@ pub(crate) struct PageUser {
     charged: VecDeque<Block>,
     charge: usize,
     spill: spill::Spill,
+    pub scratch: scratch::Scratch,
     /// The most barriers in a row that its workers have published for.
     barriers: u64,
     /// The blocks with delegated pages that the next round will make doubtful.
@@ -111,7 +111,6 @@ impl PageUser {
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { notice_batch }));
             }
             ToPageUser::Acknowledged(id, pages) => self.handle_acknowledged(from, block, id, pages, cx),
-            ToPageUser::Inquiry => cx.tell_page_home(block, ToPageHome::Using(self.in_use(block))),
             ToPageUser::Claimed(claimed) => self.handle_claimed(block, &claimed, cx),
             ToPageUser::Recall(pages) => self.surrender(block, pages, cx),
             ToPageUser::Yield(transfer) => self.handle_yield(block, transfer, cx),
@@ -138,14 +137,9 @@ impl PageUser {
         let cached = self.block(block);
         cached.requests -= 1;
         match sent {
-            Sent::Publish { diff, claimable, stepper, .. } => {
-                if let Some(reader) = cached.readers.iter_mut().find(|it| Some(it.worker) == stepper) {
-                    reader.offered = (reader.offered & !diff.pages().collect::<PageSet>()) | pages;
-                }
-                self.claim_homed(block, pages & claimable, cx)
-            }
+            Sent::Publish { .. } => self.claim_homed(block, pages, cx),
             Sent::Surrender(surrender) => cached.ownership.surrendering &= !surrender.pages,
-            Sent::Watch(asked) => self.restart_samples(block, asked & pages, true),
+            Sent::Pin(pinned) => cached.pinned |= pinned,
             Sent::Update(_) => cached.loans.unsubscribe(from, pages),
             Sent::Claim(_) => {}
         }
@@ -206,8 +200,10 @@ impl PageUser {
     /// The pages that this node's workers could write, or may have written, without their home hearing first.
     fn in_use(&self, block: Block) -> PageSet {
         let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
-        let awake = cached.readers.iter().filter(|reader| !self.accounts.is_asleep(reader.worker));
-        let held = awake.fold(cached.writers(), |all, reader| all | reader.granted | reader.lingering);
+        let held = cached
+            .readers
+            .iter()
+            .fold(cached.writers(), |all, reader| all | reader.granted | reader.lingering);
         held | cached.borrowed.pages()
             | cached.valid
             | cached.fetching

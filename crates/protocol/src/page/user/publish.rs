@@ -23,21 +23,11 @@ const HOMED_COST: usize = 4;
 /// What a worker publishes for.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Occasion {
-    /// To arrive at a barrier, having passed so many on seats since the last time.
-    Barrier {
-        passed: u32,
-    },
+    /// To arrive at a barrier.
+    Barrier,
     /// To start a thread, which will probably take over what the worker has written.
     Spawn,
-    /// To end. In a job that outlives its workers, a thread's results must not stay with its node.
-    Exit,
     Other,
-}
-
-impl Occasion {
-    fn sends_pages_home(self, cx: &Context) -> bool {
-        self == Self::Exit && cx.job.mode == Mode::Threads && cx.outlives_workers()
-    }
 }
 
 /// A publication that is under way.
@@ -75,8 +65,7 @@ impl PageUser {
         if let Some(earlier) = account.publication.take().filter(Publication::has_yet_to_compare) {
             within.add(&earlier.within);
         }
-        if let Occasion::Barrier { passed } = occasion {
-            account.streaks.pass_barriers(passed.saturating_add(1));
+        if occasion == Occasion::Barrier {
             self.barriers = self.barriers.max(account.barriers + 1);
             account.barriers = self.barriers;
         }
@@ -112,8 +101,7 @@ impl PageUser {
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
                 // The barrier itself waits for the borrowers, so that their bytes and the arrivals travel together.
                 Stage::AwaitingAcknowledgements(last)
-                    if matches!(occasion, Occasion::Barrier { .. })
-                        && self.in_flight.homes_are_done(*last) =>
+                    if *occasion == Occasion::Barrier && self.in_flight.homes_are_done(*last) =>
                 {
                     return true;
                 }
@@ -139,10 +127,8 @@ impl PageUser {
             blocks.extend(self.accounts.of(member).watched.iter().filter(|&&block| within.contains(block)));
         }
         self.age_skipped(worker, occasion, &blocks, cx);
-        match occasion {
-            Occasion::Spawn => blocks.extend(&self.accounts.of(worker).writing),
-            _ if occasion.sends_pages_home(cx) => blocks.extend(&self.accounts.of(worker).blocks),
-            _ => {}
+        if occasion == Occasion::Spawn {
+            blocks.extend(&self.accounts.of(worker).writing);
         }
         blocks.into_iter().rev().collect()
     }
@@ -183,51 +169,14 @@ impl PageUser {
         }
         self.update_borrowers(block, pages | abandoned, cx);
         self.capture(block, pages, cx);
-        // Where a death ends the job anyway, a claim risks nothing.
-        let step = cx.outlives_workers().then(|| self.count_step(worker, occasion, block)).flatten();
-        let claimable = if cx.outlives_workers() { step.unwrap_or_default() } else { PageSet::ALL };
-        self.send_unpublished(block, claimable, step.map(|_| worker), cx);
-        if occasion.sends_pages_home(cx) {
-            let cached = self.block(block);
-            let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.ever_writable);
-            let owned = written & cached.ownership.owned;
-            self.make_homed(block, owned, cx);
-        }
+        self.send_unpublished(block, cx);
         self.close_idle(worker, occasion, block, cx);
     }
 
-    /// Counts a block's unpublished pages towards a worker's [streaks](super::streaks), if that can be, and gives those
-    /// that it may claim.
-    fn count_step(&mut self, worker: WorkerId, occasion: Occasion, block: Block) -> Option<PageSet> {
-        let reader = self.blocks[&block].find_reader(worker);
-        let (writable, offered) = reader.map_or_else(Default::default, |it| (it.writable, it.offered));
-        let (published, streaks) = (self.unpublished.pages(block), &mut self.accounts.of(worker).streaks);
-        match occasion {
-            Occasion::Barrier { .. } if !streaks.repeats(block, published) => {
-                planted::bug!(OwnedTooSoon => return Some(PageSet::ALL));
-                Some(streaks.note(block, published & writable))
-            }
-            // The home offers a page at the third rewrite that no other node has interrupted, so twice at the fourth.
-            Occasion::Other => {
-                let steady = streaks.note_early(block, published, published & writable)?;
-                planted::bug!(ClaimedBeforeItsBarrier => return Some(PageSet::ALL));
-                Some(steady & offered)
-            }
-            _ => None,
-        }
-    }
-
-    pub(super) fn send_unpublished(
-        &mut self,
-        block: Block,
-        claimable: PageSet,
-        stepper: Option<WorkerId>,
-        cx: &mut Context,
-    ) {
+    pub(super) fn send_unpublished(&mut self, block: Block, cx: &mut Context) {
         if let Some((diff, oldest)) = self.unpublished.take(block) {
             cx.counters.published_bytes += diff.len() as u64;
-            self.restart_samples(block, diff.pages().collect(), false);
-            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest, claimable, stepper }, cx);
+            self.send(block, Sent::Publish { diff: Arc::new(diff), oldest }, cx);
         }
     }
 
@@ -314,28 +263,18 @@ impl PageUser {
         opened: &[Page],
         cx: &mut Context,
     ) -> RequestId {
+        self.pin(opened, cx);
         let mut must_wait = false;
         for &page in opened {
             let (block, pages) = (page.block(), PageSet::of(page));
             self.unpublished.carry(page, lock, changes);
-            if cx.outlives_workers() || changes.get(page).is_some() {
+            if changes.get(page).is_some() {
                 self.make_homed(block, pages, cx);
             }
             self.update_borrowers(block, pages, cx);
             must_wait |= self.block(block).requests > 0;
         }
         if must_wait { self.in_flight.last() } else { RequestId::default() }
-    }
-
-    /// Whether a saved write to these pages could not be lost with this node. A claim may have been granted meanwhile.
-    pub fn are_safe(&self, pages: &[Page], cx: &Context) -> bool {
-        let is_safe = |page: &Page| {
-            self.blocks.get(&page.block()).is_none_or(|cached| {
-                let ownership = &cached.ownership;
-                !(ownership.owned | ownership.claiming | ownership.surrendering).contains(*page)
-            })
-        };
-        !cx.outlives_workers() || pages.iter().all(is_safe)
     }
 
     /// Whether every request through this one is acknowledged. If not, the worker becomes a watcher.

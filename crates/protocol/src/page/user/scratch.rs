@@ -1,0 +1,71 @@
+//! Scratch memory: the only pages that a node may own in a job that outlives its workers.
+//!
+//! An owned page has no second copy, so it dies with its node. A worker accepts that for some of its memory by marking
+//! it as scratch. Its node then comes to own those pages just as it would in any other job.
+//!
+//! Why it is safe. A saved write must outlive its node, and so must the page around it. So a release first *pins* each
+//! scratch page that its section could have stored to: the home recalls the page, and logs that nobody may own it again.
+//! Every node knows which pages to pin, since a mark is answered only after a round, and nothing is claimed before that.
+
+use super::PageUser;
+use super::in_flight::Sent;
+use crate::context::Context;
+use lockclock_memory::{Block, Page, PageSet};
+use rangemap::RangeSet;
+use std::ops::Range;
+
+#[derive(Default)]
+pub(crate) struct Scratch {
+    /// What any worker of the job has marked.
+    anywhere: RangeSet<Page>,
+    /// What this node's workers have marked, and been answered for.
+    here: RangeSet<Page>,
+}
+
+impl Scratch {
+    /// The registry has told of a mark.
+    pub fn handle_fact(&mut self, pages: Range<Page>) {
+        if !pages.is_empty() {
+            self.anywhere.insert(pages);
+        }
+    }
+
+    /// Every node has heard of a mark that was made here.
+    pub fn handle_answer(&mut self, pages: Range<Page>) {
+        self.here.insert(pages);
+    }
+
+    /// The pages of a block that this node may own.
+    pub(super) fn ownable(&self, block: Block, cx: &Context) -> PageSet {
+        planted::bug!(UnmarkedPageOwned => return PageSet::ALL);
+        if !cx.outlives_workers() {
+            return PageSet::ALL;
+        }
+        let (start, end) = (block.start(), block.next().start());
+        let mut ownable = PageSet::NONE;
+        for marked in self.here.overlapping(start..end) {
+            let (first, last) = (marked.start.max(start), marked.end.min(end));
+            ownable |= PageSet::run(first, (last.0 - first.0) as u32);
+        }
+        ownable
+    }
+}
+
+impl PageUser {
+    /// Whether a saved write to this page could yet be lost with some node.
+    pub fn needs_pin(&self, page: Page) -> bool {
+        planted::bug!(SavedPageNotPinned => return false);
+        self.scratch.anywhere.contains(&page)
+            && !self.blocks.get(&page.block()).is_some_and(|cached| cached.pinned.contains(page))
+    }
+
+    /// Asks the homes to pin those of these pages that need it.
+    pub(super) fn pin(&mut self, pages: &[Page], cx: &mut Context) {
+        for near in pages.chunk_by(|one, other| one.block() == other.block()) {
+            let unpinned: PageSet = near.iter().copied().filter(|&page| self.needs_pin(page)).collect();
+            if !unpinned.is_empty() {
+                self.send(near[0].block(), Sent::Pin(unpinned), cx);
+            }
+        }
+    }
+}
