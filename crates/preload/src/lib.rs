@@ -10,7 +10,7 @@
 mod api;
 mod atomics;
 mod base;
-mod files;
+mod duties;
 mod fortran;
 mod heap;
 mod libraries;

@@ -1,12 +1,36 @@
-//! What the other modules must do when the program synchronises.
+//! The one way by which the program synchronises.
+//!
+//! Many parts of the runtime have something to do at that moment, and some of them synchronise in their turn. So none is
+//! named here. [`duties`](crate::duties) lists them all, and hands that list down before the program runs.
 
-use crate::base::context::in_program;
-use crate::base::solitude;
+use crate::base::context::{in_program, is_alone, me};
+use crate::base::{commons, solitude};
 use crate::serial;
-use crate::services::{mappings, output, random, settings, streams, thread_locals};
-use crate::{atomics, heap};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
+use std::sync::OnceLock;
+
+/// What the program's thread must do at each kind of moment.
+pub struct Duties {
+    /// Before a call, and once it has been answered.
+    pub before: fn(&Call),
+    pub after: fn(),
+    /// Before a publication that is made [in passing](publish_in_passing).
+    pub in_passing: fn(),
+    /// Before it sleeps until another process has done something for it.
+    pub before_errand: fn(),
+}
+
+static DUTIES: OnceLock<Duties> = OnceLock::new();
+
+pub fn impose(duties: Duties) {
+    DUTIES.get_or_init(|| duties);
+}
+
+/// Ranks have none, and nor has the runtime's own code.
+fn duties() -> Option<&'static Duties> {
+    if in_program() { DUTIES.get() } else { None }
+}
 
 /// Makes a call by which the program synchronises.
 pub fn synchronise(call: Call) -> Outcome {
@@ -15,32 +39,42 @@ pub fn synchronise(call: Call) -> Outcome {
 
 pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     serial::aside(call, |call| {
-        solitude::elide(&call).unwrap_or_else(|| {
-            before(&call);
-            let outcome = runtime::call_until(call, deadline);
-            after();
-            outcome
-        })
+        if let Some(outcome) = solitude::elide(&call) {
+            return outcome;
+        }
+        let Some(duties) = duties() else { return runtime::call_until(call, deadline) };
+        solitude::take_in_earnest(duties.before);
+        (duties.before)(&call);
+        let outcome = runtime::call_until(call, deadline);
+        (duties.after)();
+        outcome
     })
 }
 
-/// To be told of each call that the program's synchronisation makes, before it is made.
-pub fn before(call: &Call) {
-    if in_program() {
-        atomics::kept::give_up_for(call);
-        output::before(call);
-        settings::post_changes();
-        random::give_back();
-        mappings::transfers::refuse_handlers_writes();
-        heap::before(call);
-        mappings::unsaved::before(call);
-        streams::discard_all();
-        thread_locals::give_back();
-        atomics::spinning::note_progress();
+/// Publishes for a thread that is about to tell another something by a pipe or a signal, perhaps from the middle of libc.
+///
+/// A handler does neither this nor [`refresh`]: it would have to wait for the call that it has interrupted.
+pub fn publish_in_passing() {
+    if !runtime::in_handler() && !solitude::is_solitary() && commons::may_publish() {
+        if let Some(duties) = duties() {
+            (duties.in_passing)();
+        }
+        runtime::call(Call::Publish).expect("a publication is never refused");
     }
 }
 
-/// To be called once such a call has been answered.
-fn after() {
-    settings::follow();
+/// Shows a thread that may have been told something what others have published.
+pub fn refresh() {
+    if !is_alone() && !runtime::in_handler() {
+        let _ = runtime::call(Call::Alive(me()));
+        if let Some(duties) = duties() {
+            (duties.after)();
+        }
+    }
+}
+
+pub fn before_errand() {
+    if let Some(duties) = duties() {
+        (duties.before_errand)();
+    }
 }

@@ -33,26 +33,3 @@ pub(crate) fn deadline(clock: clockid_t, moment: timespec) -> Option<Deadline> {
         _ => None,
     }
 }
-
-/// Defines the four functions that wait for an object (without end, not at all, until a time, and until a
-/// time by a given clock) by one that takes its address and a [`Patience`].
-macro_rules! waits {
-    ($($type:ty => $wait:ident, [$($endless:ident)?], $trying:ident, $timed:ident, $clocked:ident;)*) => {$(
-        $(waits!(@one $type, $wait, $endless(), Patience::Endless);)?
-        waits!(@one $type, $wait, $trying(), Patience::None);
-        waits!(@one $type, $wait, $timed(moment: *const libc::timespec), Patience::until(libc::CLOCK_REALTIME, moment));
-        waits!(
-            @one $type, $wait, $clocked(clock: libc::clockid_t, moment: *const libc::timespec), Patience::until(clock, moment)
-        );
-    )*};
-    (@one $type:ty, $wait:ident, $name:ident($($parameter:ident: $kind:ty),*), $patience:expr) => {
-        #[unsafe(no_mangle)]
-        pub(crate) unsafe extern "C" fn $name(object: *mut $type, $($parameter: $kind),*) -> libc::c_int {
-            let address = $crate::locks::shared_or_libc!(object, $name(object: *mut $type $(, $parameter: $kind)*), taking);
-            #[allow(unused_unsafe)]
-            // SAFETY: the caller's pointer to a time is good.
-            $wait(address, unsafe { $patience })
-        }
-    };
-}
-pub(crate) use waits;

@@ -8,7 +8,6 @@
 
 use super::commons::{Place, Record};
 use super::context::{MAIN, Solo, in_program, me};
-use crate::synchronisation::before;
 use lockclock::runtime;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome};
@@ -52,21 +51,21 @@ pub fn holds(lock: LockId) -> bool {
     is_elided || runtime::inspect(move |worker| worker.holds(lock))
 }
 
-/// The outcome of a call that need not be made. Before any other, the locks that are held are taken in earnest.
-pub fn elide(call: &Call) -> Option<Outcome> {
-    let outcome = is_solitary().then(|| outcome_alone(call)).flatten();
-    if outcome.is_none() && in_program() {
-        runtime::holding_handlers(|| {
-            for lock in ELIDED.with(std::mem::take) {
-                before(&Call::Lock(lock));
-                runtime::call(Call::Lock(lock)).expect("no other thread can have taken it");
-            }
-        });
-    }
-    outcome
+/// To be called before any call that is not elided. Each lock is taken as the program's call would have taken it.
+pub fn take_in_earnest(before: fn(&Call)) {
+    runtime::holding_handlers(|| {
+        for lock in ELIDED.with(std::mem::take) {
+            before(&Call::Lock(lock));
+            runtime::call(Call::Lock(lock)).expect("no other thread can have taken it");
+        }
+    });
 }
 
-fn outcome_alone(call: &Call) -> Option<Outcome> {
+/// The outcome of a call that need not be made.
+pub fn elide(call: &Call) -> Option<Outcome> {
+    if !is_solitary() {
+        return None;
+    }
     match *call {
         Call::Lock(lock) | Call::TryLock(lock) if !holds(lock) => ELIDED.with(|elided| elided.push(lock)),
         Call::Unlock(lock) | Call::UnlockOwn(lock) => ELIDED.with(|elided| {

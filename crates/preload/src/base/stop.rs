@@ -1,7 +1,6 @@
 //! Ending the job with a message that names the thread.
 
 use super::context::me;
-use crate::services::output;
 use lockclock::runtime;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::Ending;
@@ -10,7 +9,6 @@ use std::fmt::Arguments;
 /// Ends the job, because the program has asked for something that cannot work.
 pub fn stop(reason: Arguments) -> ! {
     let reason = Some(format!("{} {reason}", runtime::welcome().job.name_of(me())));
-    output::flush_own();
     let _ = runtime::call(Call::Ask(Question::End { status: Ending::FAILED, reason }));
     unreachable!("the end of the job is never answered")
 }

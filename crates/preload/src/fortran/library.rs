@@ -1,14 +1,12 @@
 //! libgfortran's own functions, and what it takes for a deputy to run them: nothing that they use may be shared.
 
-use super::parameters::Common;
-use crate::base::context::{in_program, is_deputy};
+use crate::base::context::is_deputy;
 use crate::base::{image, program};
+use crate::heap::malloc;
 use libc::{c_char, c_int, locale_t};
 use lockclock::{next, runtime};
 use std::ffi::{CStr, CString};
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 
 /// All that is used here takes at most four integers or pointers.
 pub type Real = unsafe extern "C" fn(usize, usize, usize, usize) -> usize;
@@ -21,7 +19,6 @@ pub struct Function {
 
 /// The library's name, once it is loaded. A wheel's copy has another, and is not in the loader's global scope.
 static LIBRARY: OnceLock<CString> = OnceLock::new();
-static IS_RUNNING: AtomicBool = AtomicBool::new(false);
 
 impl Function {
     pub const fn named(name: &'static str) -> Self {
@@ -33,18 +30,15 @@ impl Function {
     /// # Safety
     /// As the function asks.
     pub unsafe fn call(&self, [first, second, third, fourth]: [usize; 4]) -> usize {
-        let before = in_program().then(|| IS_RUNNING.swap(true, Relaxed));
         // SAFETY: the caller's promise.
-        let result = unsafe { self.get()(first, second, third, fourth) };
-        before.inspect(|&before| IS_RUNNING.store(before, Relaxed));
-        result
+        malloc::unshared(|| unsafe { self.get()(first, second, third, fourth) })
     }
 
     /// The same for one that takes only a block.
     ///
     /// # Safety
     /// As the function asks.
-    pub unsafe fn call_on(&self, block: *mut Common) {
+    pub unsafe fn call_on<T>(&self, block: *mut T) {
         // SAFETY: the caller's promise.
         unsafe { self.call([block.addr(), 0, 0, 0]) };
     }
@@ -84,11 +78,6 @@ pub fn find(name: &str) -> Option<Real> {
             look_up(name).inspect(|&real| found.push((name.into(), real)))
         })
     })
-}
-
-/// Whether the program's thread is in one of the library's functions.
-pub fn is_running() -> bool {
-    IS_RUNNING.load(Relaxed)
 }
 
 /// Flushes every unit, as the library would have done had this process called `exit`.

@@ -12,14 +12,14 @@ mod parameters;
 mod random;
 mod transfers;
 
-pub use library::{flush_units, is_running};
+pub use library::flush_units;
 pub use options::Options;
 
 use crate::base::commons::{Place, Record};
 use crate::base::context::{MAIN, in_program, me};
 use crate::base::stop;
+use crate::remote::mapped;
 use crate::remote::{self, Errand};
-use crate::services::mappings;
 use libc::c_int;
 use library::Function;
 use parameters::{Block, Common, Form, Parameters, Results};
@@ -68,9 +68,9 @@ fn ask<E: Errand<Outcome = Option<T>>, T>(errand: &E) -> T {
 
 /// To be called before a statement on this unit is made in `main`.
 fn refuse_if_mapped(unit: c_int, may_write: bool) {
-    if mappings::transfers::are_any() {
+    if mapped::are_any() {
         let errand = Intrinsic { function: "_gfortran_fnum_i4".into(), arguments: vec![Some(unit as u64)] };
-        mappings::transfers::refuse_deputy(ask(&errand).0 as c_int, may_write, "main's Fortran unit");
+        mapped::refuse_deputy(ask(&errand).0 as c_int, may_write, "main's Fortran unit");
     }
 }
 

@@ -2,13 +2,9 @@
 //! come from the shared heap.
 
 use crate::base::variadic::variadic;
-use crate::services::streams::while_locked;
-use libc::{FILE, c_char, c_int, c_void};
+use libc::{c_char, c_int, c_void};
 use lockclock::next;
 use std::cell::Cell;
-
-/// The size that `getline` gives a buffer at first.
-const FIRST_LINE_BYTES: usize = 120;
 
 type Text = *const c_char;
 type Pointer = *mut c_void;
@@ -59,36 +55,4 @@ handed! {
 variadic! {
     fn asprintf = vasprintf, 2, "rdx";
     fn __asprintf_chk = __vasprintf_chk, 3, "rcx";
-}
-
-/// Only the line is the program's, not the stream's buffer. libc's `realloc` leaves it shared.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __getdelim(
-    line: *mut Pointer,
-    room: *mut usize,
-    end: c_int,
-    stream: *mut FILE,
-) -> isize {
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe {
-        if let Some((line, room)) = line.as_mut().zip(room.as_mut())
-            && (line.is_null() || *room == 0)
-        {
-            (*line, *room) = (libc::malloc(FIRST_LINE_BYTES), FIRST_LINE_BYTES);
-        }
-        let real = next!(fn __getdelim(*mut Pointer, *mut usize, c_int, *mut FILE) -> isize);
-        while_locked(stream, || real(line, room, end, stream))
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn getdelim(line: *mut Pointer, room: *mut usize, end: c_int, stream: *mut FILE) -> isize {
-    // SAFETY: it asks the same of its caller.
-    unsafe { __getdelim(line, room, end, stream) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn getline(line: *mut Pointer, room: *mut usize, stream: *mut FILE) -> isize {
-    // SAFETY: it asks the same of its caller.
-    unsafe { __getdelim(line, room, b'\n'.into(), stream) }
 }

@@ -8,15 +8,13 @@ use crate::base::layout::{self, LIBC_BYTES};
 use crate::base::{plots, stop};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
-use std::ops::Range;
 use std::sync::Mutex;
 
 /// Block sizes are powers of two from this one, each with an equal share of the area.
 const SMALLEST: usize = 16;
 const SIZES: usize = 13;
 const SHARE_BYTES: usize = LIBC_BYTES / SIZES.next_power_of_two();
-/// The rest of the area is for streams.
-pub const STREAM_AREA: Range<usize> = SIZES * SHARE_BYTES..LIBC_BYTES;
+const _: () = assert!(SIZES * SHARE_BYTES <= pages::STREAM_AREA.start);
 
 struct Share {
     dealt: usize,

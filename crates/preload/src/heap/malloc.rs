@@ -4,7 +4,6 @@ use super::{ALIGNMENT, handed, libcs};
 use crate::base::context::{in_program, is_deputy};
 use crate::base::image;
 use crate::base::layout::{self, Plot};
-use crate::fortran;
 use libc::{c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::next;
@@ -13,6 +12,7 @@ use std::arch::naked_asm;
 use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 unsafe extern "C" {
     safe fn __libc_malloc(size: usize) -> *mut c_void;
@@ -38,6 +38,18 @@ struct Callers {
 }
 
 static CALLERS: OnceLock<Callers> = OnceLock::new();
+static IS_UNSHARED: AtomicBool = AtomicBool::new(false);
+
+/// Runs a function of a library's so that what it allocates is private to the process.
+pub fn unshared<R>(work: impl FnOnce() -> R) -> R {
+    if !in_program() {
+        return work();
+    }
+    let before = IS_UNSHARED.swap(true, Relaxed);
+    let result = work();
+    IS_UNSHARED.store(before, Relaxed);
+    result
+}
 
 pub fn start() {
     libcs::start();
@@ -51,7 +63,9 @@ impl Heap {
     fn for_caller(caller: usize) -> Self {
         match CALLERS.get() {
             // The loader comes first: it may be making room for the thread-local data that the rest looks at.
-            Some(callers) if !callers.loader.contains(&caller) && in_program() && !fortran::is_running() => {
+            Some(callers)
+                if !callers.loader.contains(&caller) && in_program() && !IS_UNSHARED.load(Relaxed) =>
+            {
                 if callers.libc.contains(&caller) && !handed::is_handing() {
                     Self::Libcs
                 } else {

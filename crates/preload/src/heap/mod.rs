@@ -9,8 +9,6 @@ pub mod malloc;
 pub mod pages;
 mod unshared;
 
-pub use libcs::STREAM_AREA;
-
 use crate::base::context::Solo;
 use crate::base::stop;
 use cache::{Cache, Contents};

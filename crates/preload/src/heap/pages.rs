@@ -1,6 +1,5 @@
 //! Where `FILE`s lie. libc takes each from `malloc`, which is ours, and is told beforehand what to answer.
 
-use super::STREAM_AREA;
 use crate::base::layout::{self, LIBC_BYTES, Plot};
 use crate::base::plots;
 use libc::FILE;
@@ -8,7 +7,11 @@ use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Mutex;
+
+/// The part of libc's area of a plot that is for streams.
+pub const STREAM_AREA: Range<usize> = LIBC_BYTES / 16 * 13..LIBC_BYTES;
 
 /// The pages that hold this worker's streams, and those that have held one.
 struct Pages {

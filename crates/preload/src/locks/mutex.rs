@@ -3,9 +3,10 @@
 //! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
 //! when it matters: when its holder locks it again.
 
+use super::waits;
 use super::{any_lock, shared_or_libc};
 use crate::base::errors::status;
-use crate::base::patience::{Patience, waits};
+use crate::base::patience::Patience;
 use crate::base::solitude::holds;
 use crate::base::stores::settle;
 use crate::restart::owners::kind_of;

@@ -6,9 +6,10 @@
 //! and its writes discarded. The lock's own bytes hold only the number of seats.
 
 use super::mutex::acquire;
+use super::waits;
 use super::{any_lock, shared_or_libc};
 use crate::base::errors::status;
-use crate::base::patience::{Patience, waits};
+use crate::base::patience::Patience;
 use crate::base::solitude;
 use crate::base::stores::settle;
 use crate::synchronisation::synchronise;

@@ -1,7 +1,8 @@
 //! Unnamed semaphores in shared memory: a count, under a lock and a condition variable at its own address.
 
 use super::shared_or_libc;
-use crate::base::patience::{Patience, waits};
+use super::waits;
+use crate::base::patience::Patience;
 use crate::base::stores::rewrite;
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, c_uint, sem_t};

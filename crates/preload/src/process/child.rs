@@ -3,14 +3,14 @@
 //! It is no worker, and cannot fetch pages. So it closes all shared memory, and asks its parent for each page
 //! that it touches. The parent does nothing else until the child has gone, and so gives it memory as of the `fork`.
 
-use super::handler::start;
 use crate::base::actions::change_action;
 use crate::base::context::IS_CHILD;
 use crate::base::program::strings;
 use crate::base::signature::Argument;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall, vectors};
-use crate::files::descriptors;
+use crate::remote::descriptors;
+use crate::trap::dispatch;
 use libc::{c_char, c_int, c_void};
 use lockclock::interpose::Use;
 use lockclock::runtime;
@@ -58,7 +58,7 @@ pub fn begin(parent: OwnedFd, shared: Vec<Range<usize>>) {
             mmap_anonymous(range.start as *mut c_void, range.len(), ProtFlags::empty(), flags)
         };
     }
-    start().expect("it worked in the parent");
+    dispatch::start().expect("it worked in the parent");
 }
 
 /// Answers a child until it has called `exec`, and stops the job if it goes elsewhere.

@@ -7,7 +7,7 @@ use super::child;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{ACTIVE, in_program, is_alone, me, program_or_libc};
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::files::descriptors;
+use crate::remote::descriptors;
 use crate::services::{mappings, output};
 use crate::stdlib::spawn_texts::{PrivateTexts, Texts, running_shell};
 use crate::trap::{forward, pointers};

@@ -4,12 +4,12 @@
 //! lock that a caller takes on a stream or a unit is an ordinary lock, held by a thread. One more thread receives
 //! the requests and deals them out.
 
-use super::handler;
 use crate::base::context::IS_DEPUTY;
-use crate::files::descriptors;
+use crate::base::signals;
+use crate::remote::descriptors;
 use crate::remote::pieces::{Piece, Pieces};
 use crate::remote::{INTERRUPT, Runner};
-use crate::trap::signals;
+use crate::trap::dispatch;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
 use std::collections::BTreeMap;
@@ -71,9 +71,9 @@ impl Deputy {
         spawn(move || {
             IS_DEPUTY.set(true);
             own.get_or_init(signals::own_thread);
-            handler::watch_thread();
+            dispatch::watch_thread();
             serve(queue);
-            handler::stop_watching();
+            dispatch::stop_watching();
         });
         Self { pieces, thread }
     }

@@ -9,54 +9,25 @@
 use super::checkpoint::rank;
 use super::{child, children, masks, stubs};
 use crate::atomics::{self, spinning};
-use crate::base::actions::{change_action, keep_signal, restorer};
 use crate::base::context::{is_alone, is_child, is_rank, me};
-use crate::base::signal_set::Signals;
 use crate::base::signature::Signature;
+use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::base::{image, stop};
-use crate::files::descriptors;
-use crate::files::opens::Opens;
 use crate::libraries::loader;
-use crate::restart::{files, is_active};
+use crate::restart::files;
 use crate::serial;
 use crate::services::output::{self, write_output};
 use crate::services::{mappings, settings, streams};
-use crate::trap::{attachments, channels, forward, pointers, signals};
+use crate::synchronisation;
+use crate::trap::dispatch::is_watched;
+use crate::trap::opens::Opens;
+use crate::trap::{attachments, channels, delivery, forward, numbers, pointers};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
-use std::cell::Cell;
-use std::io;
-use std::sync::OnceLock;
 
-const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
-const PR_SYS_DISPATCH_ON: usize = 1;
 const SYS_USER_DISPATCH: c_int = 2;
 
-/// Traps the calling thread's system calls from now on.
-pub fn start() -> io::Result<()> {
-    static OWN_CODE: OnceLock<std::ops::Range<usize>> = OnceLock::new();
-    let own_code = OWN_CODE.get_or_init(|| image::code_around((restorer as *const ()).addr()));
-    keep_signal(libc::SIGSYS, handle, libc::SA_NODEFER);
-    // Returning from a fault is a system call too, and need not be seen.
-    change_action(libc::SIGBUS, |_| ());
-    change_action(libc::SIGSEGV, |_| ());
-    Signals::blocked().without(libc::SIGSYS).block();
-    let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len(), 0, 0];
-    // SAFETY: the handler is in place.
-    Ok(unsafe { SystemCall { number: libc::SYS_prctl, arguments }.make() }.map(drop)?)
-}
-
-/// Lets the calling thread's system calls through again.
-pub fn stop_watching() {
-    // SAFETY: it takes no pointer.
-    _ = unsafe {
-        SystemCall { number: libc::SYS_prctl, arguments: [PR_SET_SYSCALL_USER_DISPATCH, 0, 0, 0, 0, 0] }
-            .make()
-    };
-}
-
-extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
+pub extern "C" fn handle(_: c_int, info: &libc::siginfo_t, context: &mut ucontext_t) {
     if info.si_code != SYS_USER_DISPATCH {
         return;
     }
@@ -122,7 +93,7 @@ unsafe fn make_for_program(call: SystemCall, signature: Signature) -> Emulated {
     unsafe {
         emulate(call)
             .or_else(|| forward::if_foreign(call, signature))
-            .or_else(|| descriptors::guard(call))
+            .or_else(|| numbers::guard(call))
             .or_else(|| attachments::attach(call))
             .or_else(|| make_here(call, signature))
     }
@@ -146,15 +117,19 @@ unsafe fn make_here(call: SystemCall, signature: Signature) -> Emulated {
         let hears = channels::before(call);
         // In a stub, another thread's interrupt would end the wait.
         let may_wait = || !is_alone() && channels::may_wait(call);
-        (opens.is_some() || mapped.is_some() || hears || needs_making(call, signature) || may_wait()).then(
-            || {
-                let result = pointers::make(call, signature);
-                hears.then(channels::refresh);
-                let result = result?;
-                mapped.into_iter().for_each(|mapped| mappings::transfers::after(call, mapped, result));
-                opens.map_or(Ok(result), |opens| opens.renumber(me(), result))
-            },
-        )
+        if !(opens.is_some() || mapped.is_some() || hears || needs_making(call, signature) || may_wait()) {
+            return None;
+        }
+        let result = pointers::make(call, signature);
+        if hears {
+            synchronisation::refresh();
+        }
+        Some(result.and_then(|result| {
+            if let Some(mapped) = mapped {
+                mappings::transfers::after(call, mapped, result);
+            }
+            opens.map_or(Ok(result), |opens| opens.renumber(me(), result))
+        }))
     }
 }
 
@@ -199,8 +174,8 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
         }
         // SAFETY: as above.
         libc::SYS_kill | libc::SYS_rt_sigqueueinfo => unsafe {
-            signals::send_to_program(call)
-                .or_else(|| signals::make_on_own_process(call))
+            delivery::send_to_program(call)
+                .or_else(|| delivery::make_on_own_process(call))
                 .or_else(|| children::signal(call))
         },
         libc::SYS_tgkill
@@ -211,10 +186,10 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
         | libc::SYS_sched_getaffinity
         | libc::SYS_sched_setaffinity => {
             // SAFETY: as above.
-            unsafe { signals::make_on_own_process(call) }
+            unsafe { delivery::make_on_own_process(call) }
         }
         // SAFETY: as above.
-        libc::SYS_rt_sigtimedwait => unsafe { signals::wait_in_main(call) },
+        libc::SYS_rt_sigtimedwait => unsafe { delivery::wait_in_main(call) },
         // SAFETY: as above.
         libc::SYS_wait4 | libc::SYS_waitid => unsafe { children::wait(call) },
         libc::SYS_nanosleep | libc::SYS_clock_nanosleep | libc::SYS_sched_yield => {
@@ -230,25 +205,4 @@ unsafe fn emulate(call: SystemCall) -> Emulated {
         }
         _ => None,
     }
-}
-
-thread_local! {
-    static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
-}
-
-/// Traps the calls of a thread that is not the program's, if the job restarts.
-pub fn watch_thread() {
-    IS_WATCHED.set(is_active());
-    watch_again();
-}
-
-pub fn watch_again() {
-    if IS_WATCHED.get() {
-        start().expect("the program's thread could be watched");
-    }
-}
-
-/// Whether the calling thread's calls are trapped only for [`make`].
-pub fn is_watched() -> bool {
-    IS_WATCHED.get()
 }

@@ -1,27 +1,49 @@
-//! A thread's life: its run in a worker of its own, and its end.
+//! A thread's life: its creation, its run in a worker of its own, and its end.
 
-use super::{checkpoint, children, deputy, handler};
-use crate::base::context::{IS_PROGRAMS, MAIN, me};
+use super::{checkpoint, children, deputy};
+use crate::base::context::{IS_PROGRAMS, MAIN, is_rank, me, program_or_libc};
 use crate::base::program::Routine;
 use crate::base::signal_set::Signals;
+use crate::base::signals;
 use crate::base::{plots, stack, stop};
-use crate::files::descriptors;
 use crate::locks::stalled;
-use crate::services::{mappings, output, random, settings, streams};
+use crate::remote::descriptors;
+use crate::services::{mappings, output, streams};
 use crate::synchronisation::synchronise;
-use crate::threads::creation::Launch;
+use crate::threads::creation::{self, Launch};
 use crate::threads::{handles, join};
-use crate::trap::signals;
-use crate::{atomics, heap, restart};
+use crate::trap::dispatch;
+use crate::{atomics, duties, heap, restart};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::call::{Call, Refusal};
+use lockclock_protocol::call::{Call, Question, Refusal};
 use lockclock_sys::process::JOB_ENDED;
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use std::arch::naked_asm;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_create(
+    thread: *mut pthread_t,
+    attributes: *const pthread_attr_t,
+    routine: Routine,
+    argument: *mut c_void,
+) -> c_int {
+    if is_rank() && runtime::joined() {
+        let real =
+            next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int);
+        // SAFETY: our caller has promised what libc's function asks.
+        let create = |routine, argument| unsafe { real(thread, attributes, routine, argument) };
+        return checkpoint::rank::create_thread(routine, argument, create);
+    }
+    program_or_libc!(pthread_create(
+        thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void
+    ) -> c_int);
+    // SAFETY: as above.
+    unsafe { creation::create_for_program(thread, attributes, routine, argument) }
+}
 
 /// Runs the program's thread to its end. It is a real thread, so libc itself unwinds it for `pthread_exit`,
 /// and destroys its thread-local data.
@@ -101,7 +123,7 @@ extern "C" fn prepare(launch: &Launch, entry: &mut MaybeUninit<Entry>) {
 /// Makes the calling thread the program's.
 fn adopt_thread() {
     IS_PROGRAMS.set(true);
-    if let Err(error) = runtime::adopt_thread().and_then(|()| handler::start()) {
+    if let Err(error) = runtime::adopt_thread().and_then(|()| dispatch::start()) {
         stop(format_args!(
             "cannot watch its system calls ({error}); threads programs need Linux 5.11 or later, but ranks do not"
         ));
@@ -111,20 +133,15 @@ fn adopt_thread() {
 /// Makes the calling thread the runtime's again.
 pub fn disown_thread() {
     IS_PROGRAMS.set(false);
-    handler::stop_watching();
-    handler::watch_thread();
+    dispatch::stop_watching();
+    dispatch::watch_thread();
 }
 
 /// The process stays for as long as other threads may use its files, or wait for its children.
 fn leave(value: u64) -> ! {
     // What is left in the streams is written as the program would write it, since some of it must go to `main`.
     adopt_thread();
-    settings::post_changes();
-    random::give_back();
-    mappings::transfers::refuse_handlers_writes();
-    streams::discard_all();
-    output::flush_streams();
-    output::flush_own();
+    duties::before(&Call::Ask(Question::Leave { value }));
     streams::flush_own();
     disown_thread();
     stalled::note_held();

@@ -4,7 +4,7 @@ use crate::base::actions::Action;
 use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::restart;
-use crate::trap::signals;
+use crate::trap::delivery;
 use libc::{c_int, ucontext_t};
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
@@ -26,7 +26,7 @@ pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated 
         libc::SYS_rt_sigaction if second != 0 => second + std::mem::offset_of!(Action, blocked),
         libc::SYS_rt_sigsuspend if first != 0 => {
             // SAFETY: the caller's promise.
-            signals::before_unblocking(Signals(Signals::blocked().0 & !unsafe { *(first as *const u64) }));
+            delivery::before_unblocking(Signals(Signals::blocked().0 & !unsafe { *(first as *const u64) }));
             first
         }
         // A wait for every signal would swallow the one that asks for a pause.
@@ -66,7 +66,7 @@ unsafe fn change(
             (Some(set), libc::SIG_SETMASK) => *set,
             _ => return Err(Errno::INVAL),
         });
-        signals::before_unblocking(Signals(before & !*mask));
+        delivery::before_unblocking(Signals(before & !*mask));
         if let Some(old) = old.as_mut() {
             *old = before;
         }

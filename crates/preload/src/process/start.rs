@@ -1,14 +1,15 @@
 //! How a process becomes `main`, or a thread.
 
 use super::checkpoint::{self, rank};
-use super::{children, exit, lifecycle};
+use super::{children, exit, handler, lifecycle};
 use crate::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
 use crate::base::{cores, layout, plots, stack, stop};
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
-use crate::{atomics, heap, libraries};
+use crate::trap::dispatch;
+use crate::{atomics, duties, heap, libraries, synchronisation};
 use libc::{c_char, c_int, c_void};
 use lockclock::{next, runtime};
 use lockclock_sys::process::THREADS_VARIABLE;
@@ -30,6 +31,7 @@ unsafe extern "C" fn __libc_start_main(
     let has_threads = env::var_os(THREADS_VARIABLE).is_some();
     if has_threads || env::var_os(lockclock_sys::warden::VARIABLE).is_some() {
         Program::record(main, (count, arguments.addr()), libraries::startup::constructors(), construct);
+        dispatch::choose(handler::handle);
         main = if has_threads { become_worker } else { rank::main };
         construct = Some(nothing);
     }
@@ -56,6 +58,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     hide_from_children();
     cores::undo_binding();
     size_pythons_teams();
+    synchronisation::impose(duties::ALL);
     output::start();
     streams::note_jobs_files();
     exit::start();

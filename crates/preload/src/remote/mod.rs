@@ -4,11 +4,16 @@
 //! whether that process's own thread is computing, blocked or gone. A deputy never touches shared memory: an errand
 //! carries all that it needs. Every worker has this library at one address, so an errand names its code by a pointer.
 
+pub mod descriptors;
+pub mod identity;
+pub mod mapped;
+pub mod opened;
 pub mod pieces;
+pub mod renumbering;
 
 use crate::base::context::{MAIN, Solo};
 use crate::base::signal_set::Signals;
-use crate::files::descriptors;
+use crate::synchronisation;
 use libc::c_int;
 use lockclock::runtime::{self, Deadline, mail};
 use lockclock_protocol::call::{Answer, Call, Question};
@@ -77,7 +82,7 @@ pub fn is_restarted() -> bool {
 }
 
 fn exchange<E: Errand>(worker: WorkerId, errand: &E, interrupts: &dyn Fn() -> bool) -> Option<E::Outcome> {
-    crate::atomics::kept::give_up_quietly();
+    synchronisation::before_errand();
     let exchange = || {
         let runner = (run_encoded::<E> as Runner as usize).to_ne_bytes().to_vec();
         let request = postcard::to_extend(errand, runner).expect("an errand can be encoded");

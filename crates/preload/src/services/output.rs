@@ -8,10 +8,12 @@
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
 use crate::base::context::{MAIN, in_program, is_alone, is_rank, me};
+use crate::base::signals;
+use crate::base::stream_fields::{__fpending, buffered, note_failure};
 use crate::base::system_call::{Emulated, SystemCall, vectors};
 use crate::base::{iostreams, stop};
 use crate::remote::{self, Errand};
-use crate::trap::signals;
+use crate::restart::files;
 use libc::{FILE, c_int, c_void};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -29,7 +31,6 @@ const MAX_LINE: usize = 1 << 20;
 unsafe extern "C" {
     static mut stdout: *mut FILE;
     static mut stderr: *mut FILE;
-    fn __fpending(stream: *mut FILE) -> usize;
     fn __fbufsize(stream: *mut FILE) -> usize;
     fn __flbf(stream: *mut FILE) -> c_int;
     fn __fpurge(stream: *mut FILE);
@@ -206,7 +207,7 @@ pub fn note_unlocked(stream: *mut FILE) {
 /// If the first part of some call is held back, the rest is in libc's buffer. They go together.
 fn end_call(stream: *mut FILE) {
     // SAFETY: the standard streams last as long as the process, and libc is not using this one.
-    let buffered = unsafe { super::streams::buffered(stream) };
+    let buffered = unsafe { buffered(stream) };
     let is_due = |[line, _]: &mut [Line; 2]| {
         !line.text.is_empty() && (sends_lines() || line.is_due(buffered.last().or(line.text.last())))
     };
@@ -214,7 +215,7 @@ fn end_call(stream: *mut FILE) {
         // SAFETY: as above.
         unsafe { libc::fflush(stream) };
         if send(0, |line| line.text.len()).is_err() {
-            super::streams::note_failure(stream);
+            note_failure(stream);
         }
     }
     CALLS.fetch_sub(1, Relaxed);
@@ -258,7 +259,7 @@ pub fn before_use(descriptor: c_int) {
 
 /// Another program that a thread starts writes to that thread's own stream. Says so, if that is not where `main` writes.
 pub fn before_spawn() {
-    crate::restart::files::before(lockclock_sys::warden::Change::Spawn);
+    files::before(lockclock_sys::warden::Change::Spawn);
     static HAS_WARNED: AtomicBool = AtomicBool::new(false);
     flush_own();
     if me() != MAIN && remote::try_ask(MAIN, &IsRedirected) == Some(true) && !HAS_WARNED.swap(true, Relaxed) {
@@ -348,7 +349,7 @@ impl Print {
         let stream = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO + self.index as c_int) };
         let mut rest = &self.text[..];
         while !rest.is_empty() {
-            crate::restart::files::before_write(libc::STDOUT_FILENO + self.index as c_int, None, rest.len());
+            files::before_write(libc::STDOUT_FILENO + self.index as c_int, None, rest.len());
             match rustix::io::write(stream, rest) {
                 Ok(count) => rest = &rest[count..],
                 Err(Errno::INTR) => {}

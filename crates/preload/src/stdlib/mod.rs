@@ -4,3 +4,4 @@ pub mod spawn_texts;
 pub mod stdio;
 mod system;
 mod tokens;
+mod whole_calls;

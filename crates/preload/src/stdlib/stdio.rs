@@ -1,5 +1,7 @@
 //! Streams. For large transfers libc hands the caller's buffer straight to the kernel, so these need staging.
 
+use super::spawn_texts::running_shell;
+use super::whole_calls::{flockfile, funlockfile, while_locked};
 use crate::services::streams;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
@@ -10,35 +12,6 @@ use lockclock::runtime::{is_shared, overlaps_shared};
 const PIECE_BYTES: usize = 1 << 20;
 
 type Transfer = unsafe extern "C" fn(*mut c_void, usize, usize, *mut FILE) -> usize;
-
-pub(crate) fn standard_output() -> *mut FILE {
-    // SAFETY: libc has set it, and only the program changes it.
-    unsafe { stdout }
-}
-
-/// Stands in for functions that write a string to a stream.
-macro_rules! puts {
-    ($(fn $name:ident($($parameter:ident: $type:ty)?) on $stream:expr;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(text: *const c_char $(, $parameter: $type)?) -> c_int {
-            let real = next!(fn $name(*const c_char $(, $type)?) -> c_int);
-            let mut stage = Stage::default();
-            // SAFETY: our caller has promised what libc's function asks.
-            unsafe {
-                let text = stage.lend(text as _, Use::Text);
-                let result = streams::while_locked($stream, || real(text.cast() $(, $parameter)?));
-                stage.finish(0);
-                result
-            }
-        }
-    )*};
-}
-
-puts! {
-    fn puts() on standard_output();
-    fn fputs(stream: *mut FILE) on stream;
-    fn fputs_unlocked(stream: *mut FILE) on stream;
-}
 
 /// Stands in for functions that open a stream by a path. Each has `$around` call libc's.
 macro_rules! opens {
@@ -58,10 +31,14 @@ macro_rules! opens {
     )*};
 }
 
+fn piping(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
+    streams::opening(|| running_shell(open))
+}
+
 opens! {
     fn fopen() by streams::opening;
     fn fopen64() by streams::opening;
-    fn popen() by streams::piping;
+    fn popen() by piping;
     fn freopen(stream: *mut FILE) by streams::reopening;
     fn freopen64(stream: *mut FILE) by streams::reopening;
 }
@@ -113,7 +90,7 @@ macro_rules! transfers {
             let real = next!(fn $name(*mut c_void, usize, usize, *mut FILE) -> usize);
             // SAFETY: our caller has promised what libc's function asks.
             let work = || unsafe { transfer(real, Use::$usage, buffer, size, count, stream) };
-            if matches!(Use::$usage(0), Use::Reads(_)) { streams::while_locked(stream, work) } else { work() }
+            if matches!(Use::$usage(0), Use::Reads(_)) { while_locked(stream, work) } else { work() }
         }
 
         $(#[unsafe(no_mangle)]
@@ -129,8 +106,6 @@ macro_rules! transfers {
 
 unsafe extern "C" {
     static mut stdout: *mut FILE;
-    fn flockfile(stream: *mut FILE);
-    fn funlockfile(stream: *mut FILE);
     /// Reports a buffer overflow that `_FORTIFY_SOURCE` has caught.
     safe fn __chk_fail() -> !;
 }

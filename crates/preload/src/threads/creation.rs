@@ -1,17 +1,15 @@
 //! `pthread_create`: what a new thread's worker is told, and the call that starts it.
 
-use crate::base::context::{THREADED, is_rank, program_or_libc};
+use crate::base::context::THREADED;
 use crate::base::image::Identity;
 use crate::base::program::{Routine, program};
 use crate::base::signal_set::Signals;
 use crate::base::{layout, solitude, stack, stop};
-use crate::process::checkpoint::rank;
 use crate::synchronisation::synchronise;
 use crate::threads::surroundings::Surroundings;
 use crate::threads::{handles, join};
 use crate::{atomics, libraries};
 use libc::{c_int, c_void, pthread_attr_t, pthread_t};
-use lockclock::{next, runtime};
 use lockclock_protocol::call::{Call, Question, Refusal, Start};
 use lockclock_protocol::job::Place;
 use rustix::process::{Resource, getrlimit};
@@ -86,23 +84,16 @@ unsafe fn read_attributes(attributes: *const pthread_attr_t) -> (usize, bool) {
     (stack_bytes, state == libc::PTHREAD_CREATE_DETACHED)
 }
 
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn pthread_create(
+/// `pthread_create`, in a threads program.
+///
+/// # Safety
+/// As libc asks.
+pub unsafe fn create_for_program(
     thread: *mut pthread_t,
     attributes: *const pthread_attr_t,
     routine: Routine,
     argument: *mut c_void,
 ) -> c_int {
-    if is_rank() && runtime::joined() {
-        let real =
-            next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int);
-        // SAFETY: our caller has promised what libc's function asks.
-        let create = |routine, argument| unsafe { real(thread, attributes, routine, argument) };
-        return rank::create_thread(routine, argument, create);
-    }
-    program_or_libc!(pthread_create(
-        thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void
-    ) -> c_int);
     // SAFETY: the caller's pointer is null or good.
     let (stack_bytes, detached) = unsafe { read_attributes(attributes) };
     libraries::refuse_private_routine(routine as usize);

@@ -4,7 +4,8 @@
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
 use crate::base::context::{MAIN, in_program, me, program_or_libc};
-use crate::trap::signals::{self, Sent};
+use crate::base::signals::Sent;
+use crate::trap::delivery;
 use libc::{c_char, c_int, c_void, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
@@ -149,7 +150,7 @@ fn send(thread: pthread_t, sent: Sent) -> c_int {
         _ if !(0..=libc::SIGRTMAX()).contains(&sent.signal) => return libc::EINVAL,
         None => return libc::ESRCH,
         Some(_) if sent.signal == 0 => {}
-        Some(worker) => signals::send_to(worker, sent),
+        Some(worker) => delivery::send_to(worker, sent),
     }
     0
 }

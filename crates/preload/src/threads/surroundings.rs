@@ -3,10 +3,10 @@
 
 use crate::base::context::in_program;
 use crate::base::program::program;
+use crate::base::signals;
 use crate::fortran;
 use crate::services::output;
 use crate::services::settings::Settings;
-use crate::trap::signals;
 use libc::{c_int, c_long};
 use lockclock::next;
 use serde::{Deserialize, Serialize};

@@ -1,16 +1,12 @@
 //! Threads may hand work over through a pipe, a socket, an `eventfd` or a signal, and leave the data in memory. So
 //! what tells another thread something publishes first, and what may have been told something then looks for news.
 
-use crate::base::context::{in_program, is_alone, me};
+use crate::base::context::is_alone;
 use crate::base::system_call::SystemCall;
-use crate::base::{commons, solitude};
-use crate::heap;
-use crate::services::{output, random, settings};
+use crate::remote::descriptors::{is_channel, kind_of};
+use crate::synchronisation::publish_in_passing;
 use libc::*;
-use lockclock::runtime;
-use lockclock_protocol::call::Call;
-use rustix::fs::{FileType, fstat};
-use std::os::fd::BorrowedFd;
+use rustix::fs::FileType;
 
 const TELLS: [i64; 8] =
     [SYS_write, SYS_writev, SYS_sendto, SYS_sendmsg, SYS_sendmmsg, SYS_close, SYS_shutdown, SYS_connect];
@@ -44,19 +40,6 @@ const SLEEPS: [i64; 13] = [
     SYS_mq_timedsend,
 ];
 
-/// `None` unless the descriptor is open in this worker.
-fn kind_of(descriptor: c_int) -> Option<FileType> {
-    // SAFETY: asking about a descriptor that is closed only fails.
-    let status = move || fstat(unsafe { BorrowedFd::borrow_raw(descriptor) });
-    Some(FileType::from_raw_mode(runtime::on_private_stack(status).ok()?.st_mode))
-}
-
-/// Whether another thread could be waiting at the other end.
-pub fn is_channel(descriptor: c_int) -> bool {
-    descriptor > STDERR_FILENO
-        && matches!(kind_of(descriptor), Some(FileType::Fifo | FileType::Socket | FileType::Unknown))
-}
-
 /// Whether a call could last for as long as another thread, or the user, does nothing.
 pub fn may_wait(call: SystemCall) -> bool {
     let (descriptor, command) = (call.arguments[0] as c_int, call.arguments[1] as c_int);
@@ -67,13 +50,13 @@ pub fn may_wait(call: SystemCall) -> bool {
     is(&WAITS) || is(&SLEEPS) || locks_file || is_transfer && is_no_file()
 }
 
-/// To be told of a call that is made here. True if it must be followed by [`refresh`].
+/// To be told of a call that is made here. True if it must be followed by a [refresh](crate::synchronisation::refresh).
 pub fn before(call: SystemCall) -> bool {
     let is = |kinds: &[i64]| kinds.contains(&call.number) && is_channel(call.arguments[0] as c_int);
     if is_alone() {
         return false;
     } else if is(&TELLS) {
-        publish();
+        publish_in_passing();
     }
     WAITS.contains(&call.number) || is(&READS)
 }
@@ -81,27 +64,6 @@ pub fn before(call: SystemCall) -> bool {
 /// The same for a call on another thread's descriptor, of which it is not known whether it is a channel.
 pub fn before_foreign(call: SystemCall) {
     if TELLS.contains(&call.number) && call.arguments[0] as c_int > STDERR_FILENO {
-        publish();
-    }
-}
-
-/// A handler does neither this nor [`refresh`]: it would have to wait for the call that it has interrupted.
-pub fn publish() {
-    if !runtime::in_handler() && !solitude::is_solitary() && commons::may_publish() {
-        if in_program() {
-            output::before(&Call::Publish);
-            settings::post_changes();
-            random::give_back();
-            heap::before(&Call::Publish);
-        }
-        runtime::call(Call::Publish).expect("a publication is never refused");
-    }
-}
-
-/// Drops the pages that others' publications have made stale.
-pub fn refresh() {
-    if !is_alone() && !runtime::in_handler() {
-        let _ = runtime::call(Call::Alive(me()));
-        settings::follow();
+        publish_in_passing();
     }
 }

@@ -3,7 +3,11 @@
 
 pub mod attachments;
 pub mod channels;
+pub mod delivery;
+pub mod dispatch;
 pub mod forward;
+mod forwarded;
+pub mod numbers;
+pub mod opens;
 pub mod pointers;
 mod polling;
-pub mod signals;

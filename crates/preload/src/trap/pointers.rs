@@ -25,8 +25,6 @@ impl SystemCall {
     }
 }
 
-pub use crate::base::system_call::vectors;
-
 /// Whether the call may use shared memory, and so must be made by [`make`].
 pub fn may_be_shared(call: SystemCall, signature: Signature) -> bool {
     signature.into_iter().zip(call.arguments).any(|(argument, value)| match argument {

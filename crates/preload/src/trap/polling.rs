@@ -1,10 +1,10 @@
 //! `poll` and `select` on descriptors of other threads. No one process can sleep on them all, so each owner is asked
 //! in turn, with a short sleep on the caller's own between the rounds.
 
-use super::channels;
-use super::forward::Forwarded;
+use super::forwarded::Forwarded;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::files::descriptors;
+use crate::remote::descriptors;
+use crate::synchronisation;
 use libc::*;
 use lockclock::runtime::Deadline;
 use lockclock_protocol::WorkerId;
@@ -30,11 +30,6 @@ struct Wait {
 /// Whether a handler always makes this call fail with `EINTR`.
 pub fn is_never_restarted(call: SystemCall) -> bool {
     [SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2].contains(&call.number)
-}
-
-/// Whether this argument would change the mask of the thread that makes the call.
-pub fn is_signal_mask(call: SystemCall, argument: usize) -> bool {
-    [SYS_epoll_pwait, SYS_epoll_pwait2].contains(&call.number) && argument == 4
 }
 
 /// Does the call, if it waits for another thread's descriptor. The outer `None` is for an owner that has changed.
@@ -127,7 +122,7 @@ impl Wait {
             // SAFETY: the caller's promise.
             let slept = unsafe { self.look(None, &own, span, self.mask) }?;
             if self.ready() > 0 || slept.is_err() || left.is_zero() {
-                channels::refresh();
+                synchronisation::refresh();
                 return Some(Some(if self.ready() > 0 { Ok(self.ready()) } else { slept }));
             }
             sleep = LONGEST_SLEEP.min(2 * sleep);

@@ -1,8 +1,8 @@
 //! A worker's open files, as a copy of it opens them again. Their contents have been put back by then.
 
 use crate::base::context::is_rank;
-use crate::files::descriptors;
-use crate::files::identity::Identity;
+use crate::remote::descriptors;
+use crate::remote::identity::Identity;
 use crate::restart::borrow;
 use crate::restart::inherited::{self, identity, open_files};
 use lockclock_sys::descriptor::FIRST_PRIVATE;

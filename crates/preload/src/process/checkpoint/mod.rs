@@ -6,14 +6,14 @@
 //! on from the middle of [`stand_still`]. Meanwhile, the warden hears of each change to [`files`] before it is made.
 //! All this holds for a `rank` too.
 
-use super::handler;
 use crate::base::actions;
 use crate::base::context::{in_program, is_rank};
 use crate::base::signal_set::Signals;
+use crate::base::signals;
 use crate::restart::{
     CONTROL, DOOR, IS_ACTIVE, REQUESTS, ask, ask_control, borrow, connect, files, is_active,
 };
-use crate::trap::signals;
+use crate::trap::dispatch;
 use crate::{atomics, remote};
 use descriptors::Descriptors;
 use libc::{c_int, siginfo_t, ucontext_t};
@@ -168,7 +168,7 @@ fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     *DOOR.lock().expect("never poisoned") = door;
     CONTROL.store(numbers.pop().expect("it was added"), Relaxed);
     files::forget_socket();
-    handler::start().expect("it could be started before");
+    dispatch::start().expect("it could be started before");
     numbers.iter().map(RawFd::to_string).collect::<Vec<_>>().join(",")
 }
 pub mod descriptors;

@@ -6,12 +6,12 @@
 use crate::base::context::IS_RANK;
 use crate::base::program::{Routine, Strings, environ, hide_from_children, program};
 use crate::base::signal_set::Signals;
+use crate::base::signals;
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
-use crate::process::handler;
 use crate::restart::{borrow, files};
 use crate::services::output;
-use crate::trap::signals;
+use crate::trap::dispatch;
 use libc::*;
 use lockclock::runtime::{self, Deadline, pause};
 use lockclock_sys::descendants::numbered;
@@ -47,7 +47,7 @@ pub unsafe extern "C" fn main(count: c_int, arguments: Strings, _: Strings) -> c
     signals::start();
     runtime::at_exit(end);
     IS_RANK.store(true, SeqCst);
-    if let Err(error) = handler::start() {
+    if let Err(error) = dispatch::start() {
         stop(format_args!("cannot watch its system calls ({error}); checkpoints need Linux 5.11 or later"));
     }
     super::start();
@@ -93,7 +93,7 @@ pub fn create_thread(
     unsafe extern "C" fn enter(work: *mut c_void) -> *mut c_void {
         // SAFETY: the box was made for this thread.
         let (routine, argument) = *unsafe { Box::from_raw(work.cast::<(Routine, *mut c_void)>()) };
-        handler::watch_thread();
+        dispatch::watch_thread();
         Signals::blocked().without(PAUSE_SIGNAL).block();
         // The request stays, so that any call or fault of this thread's comes to `take_pause`.
         pause::forbidden(pause::request);

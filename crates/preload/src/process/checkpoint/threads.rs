@@ -4,8 +4,8 @@
 //! registers on its stack. All that is left to keep is a stack pointer, and where its thread-local data is.
 
 use crate::base::image;
-use crate::process::handler;
-use crate::trap::signals;
+use crate::base::signals;
+use crate::trap::dispatch;
 use lockclock::next;
 use lockclock::runtime::Deadline;
 use lockclock_sys::warden::PAUSE_SIGNAL;
@@ -170,7 +170,7 @@ pub fn halt() {
     };
     if round % 2 == 1 && suspend(&mut wait) {
         wait();
-        handler::watch_again();
+        dispatch::watch_again();
     }
 }
 

@@ -13,18 +13,16 @@ use super::unsaved::{self, Foreign};
 use super::{PIECE_BYTES, bytes, copy_changed, read_in, status};
 use crate::base::context::{Solo, is_alone, me};
 use crate::base::{commons, stop};
-use crate::files::identity::Identity;
+use crate::remote::identity::Identity;
 use crate::restart;
+use crate::synchronisation::synchronise;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
-use lockclock_protocol::WorkerId;
 use lockclock_protocol::call::Call;
 use lockclock_sys::descriptor::out_of_the_way;
-use rustix::fs::OFlags;
 use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use std::collections::BTreeMap;
-use std::ffi::{CStr, CString};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
@@ -35,20 +33,6 @@ const STORES_PER_LEASE_CHECK: usize = 256;
 /// It follows the file through `rename` and `unlink`.
 static KEPT: Solo<BTreeMap<usize, OwnedFd>> = Solo::new(BTreeMap::new());
 
-/// Which file a mapping shows, and the ways to find it.
-#[repr(C)]
-pub struct SharedFile {
-    offset: u64,
-    pub identity: Identity,
-    /// The worker that made the mapping.
-    opener: WorkerId,
-    /// Whether the file had a name, when the opener last looked.
-    is_linked: bool,
-    /// The name of the opener's descriptor, for workers on its machine.
-    link: [u8; 48],
-    path: [u8; PAGE_SIZE - 128],
-}
-
 /// Why a part of a mapping is written back.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Occasion {
@@ -58,33 +42,6 @@ pub enum Occasion {
     Syncing,
     /// Nobody will use the mapping again, nor the file, unless it has a name.
     Exiting,
-}
-
-fn text(bytes: &[u8]) -> CString {
-    CStr::from_bytes_until_nul(bytes).unwrap_or_default().to_owned()
-}
-
-/// Leaves an empty string if there is no room.
-fn set_text(place: &mut [u8], text: &[u8]) {
-    let text = if text.len() < place.len() { text } else { &[] };
-    place[..text.len()].copy_from_slice(text);
-    place[text.len()] = 0;
-}
-
-impl SharedFile {
-    fn note_names(&mut self, kept: BorrowedFd) -> Result<(), Errno> {
-        let link = format!("/proc/{}/fd/{}", std::process::id(), kept.as_raw_fd());
-        set_text(&mut self.link, link.as_bytes());
-        let path = runtime::on_private_stack(move || rustix::fs::readlink(link, Vec::new()));
-        set_text(&mut self.path, path.unwrap_or_default().as_bytes());
-        self.is_linked = status(kept)?.st_nlink > 0;
-        Ok(())
-    }
-
-    fn find(&self) -> Option<OwnedFd> {
-        let open = |name| crate::files::opened::find(name, self.identity, OFlags::RDWR | OFlags::CLOEXEC);
-        [text(&self.link), text(&self.path)].into_iter().find_map(open)
-    }
 }
 
 impl Header {
@@ -139,7 +96,7 @@ impl Header {
         let keeps_twin = matches!(occasion, Occasion::Reading | Occasion::Syncing);
         if !is_alone() {
             let call = if commons::may_publish() { Call::Publish } else { Call::PublishAroundSections };
-            crate::synchronisation::synchronise(call).expect("a publication is never refused");
+            synchronise(call).expect("a publication is never refused");
         }
         let written = self.locked(|header| {
             let foreign = unsaved::foreign(&part);
@@ -172,7 +129,7 @@ impl Header {
             stop(format_args!(
                 "cannot write a mapping back to {:?} ({error}). Every machine needs that file, and once it is renamed \
                  or deleted only the thread that mapped it can reach it; call msync before that",
-                text(&self.file.path)
+                self.file.path()
             ));
         }
     }

@@ -1,7 +1,7 @@
 //! How a mapping lies in its block of the shared heap: a page that describes it, its contents, a count for each
 //! page of how many times it is mapped, and last a twin, if stores are to reach a file.
 
-use super::file::SharedFile;
+use super::shared_file::SharedFile;
 use crate::base::commons;
 use crate::heap;
 use lockclock_memory::PAGE_SIZE;

@@ -6,6 +6,7 @@
 
 mod file;
 mod header;
+mod shared_file;
 pub mod transfers;
 pub mod unsaved;
 mod writers;
@@ -14,18 +15,19 @@ pub use file::before_leaving;
 
 use crate::base::context::{in_program, is_alone};
 use crate::base::{commons, layout, stop};
-use crate::files::descriptors;
-use crate::files::opened::{Opened, Reopened};
 use crate::heap;
+use crate::remote::descriptors;
+use crate::remote::identity::status;
+use crate::remote::opened::{Opened, Reopened};
+use crate::synchronisation::synchronise;
 use file::Occasion;
 use header::{Header, Kind};
 use libc::{MAP_FAILED, c_int, c_void, off_t};
 use lockclock::interpose::fail;
 use lockclock::next;
-use lockclock::runtime::on_private_stack;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
-use rustix::fs::{FileType, OFlags, Stat, fcntl_getfl, fstat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl};
 use rustix::io::{Errno, pread};
 use std::ops::Range;
 use std::os::fd::BorrowedFd;
@@ -43,10 +45,6 @@ type Source<'a> = (BorrowedFd<'a>, u64);
 unsafe fn bytes<'a>(range: Range<usize>) -> &'a mut [u8] {
     // SAFETY: the caller's promise.
     unsafe { std::slice::from_raw_parts_mut(range.start as *mut u8, range.len()) }
-}
-
-pub fn status(file: BorrowedFd) -> Result<Stat, Errno> {
-    on_private_stack(move || fstat(file))
 }
 
 /// Leaves pages that are zero already unwritten.
@@ -125,7 +123,7 @@ fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno
 /// that must stay whole it goes with the locks.
 fn publish_contents() {
     if commons::may_publish() {
-        crate::synchronisation::synchronise(Call::Publish).expect("a publication is never refused");
+        synchronise(Call::Publish).expect("a publication is never refused");
     }
 }
 

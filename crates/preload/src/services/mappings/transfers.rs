@@ -4,14 +4,14 @@
 use super::file::Occasion;
 use super::header::Header;
 use super::{Source, status, writers};
-use crate::base::commons::{self, List, Place, Record};
+use crate::base::commons;
 use crate::base::context::{Solo, is_alone};
 use crate::base::stop;
-use crate::base::system_call::SystemCall;
-use crate::files::descriptors;
-use crate::files::identity::Identity;
-use crate::files::opened::{Opened, Reopened};
-use crate::trap::pointers;
+use crate::base::system_call::{SystemCall, vectors};
+use crate::remote::descriptors;
+use crate::remote::identity::Identity;
+use crate::remote::mapped::{MAPPED, Mapped, foreign, seems_mapped, with_list_locked};
+use crate::remote::opened::{Opened, Reopened};
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
@@ -22,21 +22,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-/// More than Linux lets one process have.
-const MAX_MAPPINGS: usize = 1 << 16;
 const WHOLE_FILE: Range<u64> = 0..u64::MAX;
-
-#[derive(Clone, Copy, PartialEq)]
-struct Mapped {
-    file: Identity,
-    start: usize,
-    is_writable: bool,
-    /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
-    is_joinable: bool,
-}
-
-// SAFETY: zeroes are an empty list.
-static MAPPED: Record<List<Mapped, MAX_MAPPINGS>> = unsafe { Record::at(Place::MappedFiles) };
 
 /// The inodes of files that signal handlers have written to, without being sure that they were not mapped.
 static HANDLERS_FILES: Solo<BTreeSet<u64>> = Solo::new(BTreeSet::new());
@@ -47,11 +33,6 @@ pub fn list(header: &Header) -> Result<(), Errno> {
     let (start, is_writable) = (header.range().start, header.twin_of(0..0).is_some());
     let mapped = Mapped { file: header.file.identity, start, is_writable, is_joinable: false };
     MAPPED.with(|list| list.push(mapped)).map(drop).ok_or(Errno::NOMEM)
-}
-
-/// Runs `work` where no mapping can be listed meanwhile. Afterwards a glance shows all that had been.
-pub fn with_list_locked<R>(work: impl FnOnce() -> R) -> R {
-    MAPPED.with(|_| work())
 }
 
 pub fn unlist(header: &Header) {
@@ -134,11 +115,6 @@ pub fn before_spawn() {
     }
 }
 
-/// Whether the program has a shared mapping of any file.
-pub fn are_any() -> bool {
-    !MAPPED.seems_empty()
-}
-
 /// An open file that has shared mappings.
 pub struct MappedFile {
     file: BorrowedFd<'static>,
@@ -155,30 +131,6 @@ fn regular(descriptor: c_int) -> Option<(BorrowedFd<'static>, Stat)> {
     Some((file, status(file).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?))
 }
 
-fn seems_mapped(inode: u64) -> bool {
-    MAPPED.seems_to_have(|mapped| mapped.file.inode == inode).is_some()
-}
-
-/// The file of another thread's descriptor, if it has shared mappings.
-fn foreign(descriptor: c_int) -> Option<Opened> {
-    let may_be = !runtime::in_handler() && !MAPPED.seems_empty();
-    may_be.then(|| Opened::of(descriptor))?.filter(|opened| seems_mapped(opened.identity.inode))
-}
-
-/// Stops the job if a mapping and another thread's descriptor could disagree, once a deputy has used that for `what`.
-/// A deputy cannot look at the mapping.
-pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) {
-    let is_at_odds = |opened: Opened| {
-        let is_its = |mapped: &Mapped| mapped.file.inode == opened.identity.inode;
-        MAPPED.seems_to_have(|mapped| is_its(mapped) && (may_write || mapped.is_writable)).is_some()
-    };
-    if foreign(descriptor).is_some_and(is_at_odds) {
-        stop(format_args!(
-            "used {what} of a file that is also mapped. That works only in the thread that has it open"
-        ));
-    }
-}
-
 impl MappedFile {
     /// Takes no lock. For a pipe or a socket, to which signal handlers write, it touches no shared memory either.
     pub fn of(descriptor: c_int) -> Option<Self> {
@@ -191,7 +143,9 @@ impl MappedFile {
     /// The same for a descriptor that is open in this process.
     pub fn here(descriptor: c_int) -> Option<Self> {
         let (file, status) = regular(descriptor)?;
-        seems_mapped(status.st_ino).then_some(())?;
+        if !seems_mapped(status.st_ino) {
+            return None;
+        }
         Some(Self { file, reopened: None, identity: Identity::of(file).ok()?, size: status.st_size as u64 })
     }
 
@@ -293,7 +247,7 @@ unsafe fn write_back_for(call: SystemCall) -> Option<MappedFile> {
             third
         } else {
             // SAFETY: the caller's promise.
-            unsafe { pointers::vectors(second, third) }.map(|piece| piece.iov_len).sum()
+            unsafe { vectors(second, third) }.map(|piece| piece.iov_len).sum()
         };
         mapped.write_back(start..start.saturating_add(length as u64));
         Some(mapped)

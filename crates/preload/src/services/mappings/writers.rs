@@ -4,10 +4,10 @@
 //! later strikes all threads off, and only then looks at the file again. So a write either comes before that look, or its
 //! thread finds itself struck off when the write is done, enrols again, and sees the mapping.
 
-use super::transfers;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{is_alone, me};
 use crate::base::stop;
+use crate::remote::mapped;
 use crate::remote::{self, Errand};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
@@ -50,7 +50,7 @@ pub fn enrol() -> bool {
         writers.have_been_any = true;
         writers.enrolled.push(me())
     };
-    if is_new && transfers::with_list_locked(|| WRITERS.with(add)).is_none() {
+    if is_new && mapped::with_list_locked(|| WRITERS.with(add)).is_none() {
         stop(format_args!("is one of more than {MAX_WRITERS} threads that have written to files"));
     }
     is_new
@@ -64,5 +64,5 @@ pub fn strike_off_all() -> bool {
         }
         writers.have_been_any
     };
-    !is_alone() && transfers::with_list_locked(|| WRITERS.with(strike_off))
+    !is_alone() && mapped::with_list_locked(|| WRITERS.with(strike_off))
 }

@@ -3,7 +3,7 @@
 use crate::base::context::{Solo, in_program};
 use crate::base::layout::{self, Plot};
 use crate::base::{plots, stop};
-use crate::files::descriptors;
+use crate::remote::descriptors;
 use crate::remote::{self, Errand};
 use libc::{DIR, c_int, c_long, dirent64};
 use lockclock::interpose::fail;

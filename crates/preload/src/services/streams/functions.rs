@@ -1,19 +1,14 @@
-//! The functions of libc that a proxy alone would not serve: those that open, lock, flush or close a stream, and
-//! those that must read or write under one hold of its lock.
+//! The functions of libc that a proxy alone would not serve: those that open, lock, flush or close a stream.
 
 use super::proxy::{self, is_foreign};
 use super::visit::{FlushAll, Open, Operation};
 use super::{AT_END, FAILED, fields, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
 use crate::base::stop;
-use crate::base::variadic::variadic;
-use crate::files::descriptors;
 use crate::heap::pages;
 use crate::remote;
-use crate::services::output;
-use crate::stdlib::spawn_texts;
-use crate::stdlib::stdio::standard_output;
-use libc::{FILE, c_char, c_int, c_void};
+use crate::remote::descriptors;
+use libc::{FILE, c_char, c_int};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
 use std::ffi::CStr;
@@ -33,11 +28,6 @@ pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
         (stream, is_used) => return if is_used { stream } else { (pages::free(page), stream).1 },
     }
     page as _
-}
-
-/// The same for `popen`.
-pub fn piping(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
-    opening(|| spawn_texts::running_shell(open))
 }
 
 /// Runs `freopen`, which can replace only a stream that is here.
@@ -78,31 +68,18 @@ extern "C" fn tmpfile64() -> *mut FILE {
     tmpfile()
 }
 
-/// Runs `work` as one step against other threads' use of a stream.
-pub fn while_locked<R>(stream: *mut FILE, work: impl FnOnce() -> R) -> R {
-    if !is_foreign(stream) {
-        return output::keeping_whole(stream, work);
-    }
-    lock(stream);
-    let result = work();
-    unlock(stream);
-    result
-}
-
 /// The real lock is taken by the first errand that follows.
-fn lock(stream: *mut FILE) -> c_int {
+pub fn lock(stream: *mut FILE) {
     proxy::with(stream.addr(), |proxy| proxy.depth += 1);
-    0
 }
 
-fn unlock(stream: *mut FILE) -> c_int {
+pub fn unlock(stream: *mut FILE) {
     proxy::with(stream.addr(), |proxy| {
         proxy.depth = proxy.depth.saturating_sub(1);
         if proxy.depth == 0 && proxy.is_locked() {
             proxy.settle();
         }
     });
-    0
 }
 
 /// `fread` of a foreign stream, in bytes.
@@ -129,7 +106,13 @@ pub unsafe fn read_foreign(stream: *mut FILE, buffer: *mut u8, count: usize) -> 
         }
         done
     };
-    if count > PIECE_BYTES { while_locked(stream, read_all) } else { read_all() }
+    if count <= PIECE_BYTES {
+        return read_all();
+    }
+    lock(stream);
+    let done = read_all();
+    unlock(stream);
+    done
 }
 
 pub(super) fn visit(stream: *mut FILE, operation: Operation) -> Result<i64, c_int> {
@@ -170,8 +153,6 @@ macro_rules! on_stream {
 }
 
 on_stream! {
-    fn [flockfile, ftrylockfile] lock, else output::note_locked;
-    fn [funlockfile] unlock, else output::note_unlocked;
     fn [fflush, fflush_unlocked] flush, else flush_others;
     fn [fclose] |stream| close(stream, Operation::Close), else |stream| pages::unlist(stream.addr());
     fn [pclose] |stream| close(stream, Operation::ClosePipe), else |stream| pages::unlist(stream.addr());
@@ -186,44 +167,4 @@ fn flush_others(stream: *mut FILE) {
             remote::try_ask(owner, &FlushAll);
         }
     }
-}
-
-macro_rules! locked {
-    ($(fn [$($name:ident),+] $parameters:tt -> $result:ty, on $stream:expr;)*) => {
-        $($(locked!(@one $name $parameters $result, $stream);)+)*
-    };
-    (@one $name:ident ($($parameter:ident: $type:ty),*) $result:ty, $stream:expr) => {
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($parameter: $type),*) -> $result {
-            let real = next!(fn $name($($type),*) -> $result);
-            // SAFETY: our caller has promised what libc's function asks.
-            while_locked($stream, || unsafe { real($($parameter),*) })
-        }
-    };
-}
-
-locked! {
-    fn [fgets, fgets_unlocked](line: Text, room: c_int, stream: *mut FILE) -> Text, on stream;
-    fn [__fgets_chk, __fgets_unlocked_chk](line: Text, size: usize, room: c_int, stream: *mut FILE) -> Text, on stream;
-    fn [vfscanf, __isoc99_vfscanf, __isoc23_vfscanf](stream: *mut FILE, format: Text, places: *mut c_void) -> c_int, on stream;
-    fn [vscanf, __isoc99_vscanf, __isoc23_vscanf](format: Text, places: *mut c_void) -> c_int, on standard_input() as _;
-    fn [vfprintf](stream: *mut FILE, format: Text, values: *mut c_void) -> c_int, on stream;
-    fn [__vfprintf_chk](stream: *mut FILE, level: c_int, format: Text, values: *mut c_void) -> c_int, on stream;
-    fn [vprintf](format: Text, values: *mut c_void) -> c_int, on standard_output();
-    fn [__vprintf_chk](level: c_int, format: Text, values: *mut c_void) -> c_int, on standard_output();
-    fn [fputc, putc](byte: c_int, stream: *mut FILE) -> c_int, on stream;
-    fn [putchar](byte: c_int) -> c_int, on standard_output();
-}
-
-variadic! {
-    fn fprintf = vfprintf, 2, "rdx";
-    fn __fprintf_chk = __vfprintf_chk, 3, "rcx";
-    fn printf = vprintf, 1, "rsi";
-    fn __printf_chk = __vprintf_chk, 2, "rdx";
-    fn fscanf = vfscanf, 2, "rdx";
-    fn __isoc99_fscanf = __isoc99_vfscanf, 2, "rdx";
-    fn __isoc23_fscanf = __isoc23_vfscanf, 2, "rdx";
-    fn scanf = vscanf, 1, "rsi";
-    fn __isoc99_scanf = __isoc99_vscanf, 1, "rsi";
-    fn __isoc23_scanf = __isoc23_vscanf, 1, "rsi";
 }

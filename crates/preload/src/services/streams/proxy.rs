@@ -3,10 +3,11 @@
 use super::visit::{Describe, Description, Operation, Report, Visit};
 use super::*;
 use crate::base::context::{MAIN, Solo, in_program, me};
+use crate::base::signals;
 use crate::base::{layout, plots, stop};
 use crate::remote;
-use crate::services::mappings::transfers;
-use crate::trap::{channels, signals};
+use crate::remote::mapped;
+use crate::synchronisation;
 use libc::{c_char, c_void, off_t};
 use lockclock::interpose::fail;
 use lockclock::{next, runtime};
@@ -89,7 +90,7 @@ fn build(stream: usize) {
     let Some(real) = remote::ask(owner, &Describe(stream)).unwrap_or(Some(lost)) else {
         stop(format_args!("used a FILE at {stream:#x}, which has been closed"));
     };
-    transfers::refuse_deputy(real.descriptor, real.flags & NO_WRITES == 0, "another thread's FILE");
+    mapped::refuse_deputy(real.descriptor, real.flags & NO_WRITES == 0, "another thread's FILE");
     if real.orientation > 0 {
         stop(format_args!(
             "used another thread's FILE that is of wide characters. That works only in the thread that opened it"
@@ -223,7 +224,7 @@ impl Proxy {
     pub fn visit(&mut self, operation: Operation) -> Report {
         let reads = matches!(operation, Operation::Read(_) | Operation::ReadAhead);
         if self.real.is_channel && !reads {
-            channels::publish();
+            synchronisation::publish_in_passing();
         }
         let visit = self.pack(operation, *self.flags());
         let report = remote::ask_until(self.owner, &visit, remote::is_signalled);
@@ -235,7 +236,7 @@ impl Proxy {
             signals::raise(libc::SIGPIPE);
         }
         if self.real.is_channel && reads {
-            channels::refresh();
+            synchronisation::refresh();
         }
         report
     }

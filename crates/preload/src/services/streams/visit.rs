@@ -2,8 +2,8 @@
 
 use super::*;
 use crate::base::iostreams;
+use crate::remote::descriptors;
 use crate::remote::{self, Errand};
-use crate::trap::channels;
 use lockclock::interpose::fail;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -102,7 +102,7 @@ impl Errand for Describe {
         let &mut Fields { flags, descriptor, orientation, .. } =
             exists(self.0).then(|| unsafe { fields(self.0) })?;
         let is_read_ahead_by_cin = self.0 == standard_input() && iostreams::is_input_private();
-        let is_channel = channels::is_channel(descriptor);
+        let is_channel = descriptors::is_channel(descriptor);
         Some(Description { flags, descriptor, orientation, is_channel, is_read_ahead_by_cin })
     }
 }

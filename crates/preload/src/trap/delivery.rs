@@ -3,14 +3,15 @@
 //! A signal for one thread is an errand to its process. One for the whole program is pending in `main`'s process, as
 //! those from outside are, and a thread that waits for it or unblocks it takes it from there.
 
-use super::forward::Forwarded;
-use super::{channels, pointers};
-use crate::base::context::{MAIN, in_program, is_alone, is_child, me};
+use super::forwarded::Forwarded;
+use super::pointers;
+use crate::base::context::{MAIN, in_program, is_alone, me};
 use crate::base::dispositions::Disposition;
 use crate::base::signal_set::{SIGNALS, Signals};
+use crate::base::signals::{Sent, mains_process, own_process, own_thread, programs_thread, raise};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::{self, Errand};
-use crate::restart;
+use crate::{restart, synchronisation};
 use libc::{c_int, pid_t};
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
@@ -18,19 +19,7 @@ use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::AtomicI32;
 use std::sync::atomic::Ordering::Relaxed;
-
-/// The kernel's names for the program's thread in this process, and for `main`'s process.
-static PROGRAMS_THREAD: AtomicI32 = AtomicI32::new(0);
-static MAINS_PROCESS: AtomicI32 = AtomicI32::new(0);
-
-/// A signal, and the value that `sigqueue` sends with it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Sent {
-    pub signal: c_int,
-    pub value: Option<usize>,
-}
 
 #[derive(Serialize, Deserialize)]
 enum Delivery {
@@ -45,44 +34,7 @@ enum Delivery {
 #[derive(Serialize, Deserialize)]
 struct Take(Signals);
 
-pub fn own_thread() -> pid_t {
-    rustix::thread::gettid().as_raw_pid()
-}
-
-fn own_process() -> pid_t {
-    rustix::process::getpid().as_raw_pid()
-}
-
-/// To be called by the program's thread, before it runs.
-pub fn start() {
-    PROGRAMS_THREAD.store(own_thread(), Relaxed);
-    MAINS_PROCESS.store(own_process(), Relaxed);
-}
-
-/// To be called by the program's thread, in a copy of its process.
-pub fn note_moved() {
-    PROGRAMS_THREAD.store(own_thread(), Relaxed);
-}
-
-pub fn is_programs_thread() -> bool {
-    PROGRAMS_THREAD.load(Relaxed) == own_thread()
-}
-
-pub fn mains_process() -> pid_t {
-    MAINS_PROCESS.load(Relaxed)
-}
-
-pub fn set_mains_process(process: pid_t) {
-    MAINS_PROCESS.store(process, Relaxed);
-}
-
-/// All threads give the number that `main`'s process had at first, so a file that is named after it has one name.
-#[unsafe(no_mangle)]
-extern "C" fn getpid() -> pid_t {
-    if in_program() && !is_child() { mains_process() } else { own_process() }
-}
-
-/// Makes a call that names the program by [`getpid`] on this process. Here that number may well be a stranger's.
+/// Makes a call that names the program by `getpid` on this process. Here that number may well be a stranger's.
 ///
 /// # Safety
 /// The call's pointers must be null or good.
@@ -95,42 +47,12 @@ pub unsafe fn make_on_own_process(mut call: SystemCall) -> Emulated {
     Some(unsafe { pointers::make(call, call.signature()) })
 }
 
-/// Signals a thread of this process.
-pub fn send_here(thread: pid_t, signal: c_int) {
-    Sent { signal, value: None }.deliver(Some(thread));
-}
-
-pub fn raise(signal: c_int) {
-    send_here(own_thread(), signal);
-}
-
 /// `pthread_kill`. A thread that has ended takes no signal, and that is no error.
 pub fn send_to(thread: WorkerId, sent: Sent) {
     if thread != me() {
-        channels::publish();
+        synchronisation::publish_in_passing();
     }
     deliver(thread, Delivery::ToThread(sent, Disposition::of(sent.signal)));
-}
-
-impl Sent {
-    /// Sends it to a thread of this process, or to the whole of it.
-    fn deliver(self, thread: Option<pid_t>) {
-        let (process, signal) = (own_process() as usize, self.signal as usize);
-        let sender = process | (rustix::process::getuid().as_raw() as usize) << 32;
-        let mut info = [0; size_of::<libc::siginfo_t>() / size_of::<usize>()];
-        info[..4].copy_from_slice(&[signal, libc::SI_QUEUE as u32 as usize, sender, self.value.unwrap_or(0)]);
-        let info = info.as_ptr().addr();
-        let (number, arguments) = match (thread, self.value) {
-            (None, None) => (libc::SYS_kill, [process, signal, 0, 0, 0, 0]),
-            (None, Some(_)) => (libc::SYS_rt_sigqueueinfo, [process, signal, info, 0, 0, 0]),
-            (Some(thread), None) => (libc::SYS_tgkill, [process, thread as usize, signal, 0, 0, 0]),
-            (Some(thread), Some(_)) => {
-                (libc::SYS_rt_tgsigqueueinfo, [process, thread as usize, signal, info, 0, 0])
-            }
-        };
-        // SAFETY: the information is whole, and private.
-        _ = unsafe { SystemCall { number, arguments }.make() };
-    }
 }
 
 impl Errand for Delivery {
@@ -140,7 +62,7 @@ impl Errand for Delivery {
         match self {
             Self::ToThread(sent, disposition) => {
                 disposition.adopt();
-                sent.deliver(Some(PROGRAMS_THREAD.load(Relaxed)));
+                sent.deliver(Some(programs_thread()));
             }
             Self::ToProcess(sent, disposition) => {
                 disposition.adopt();
@@ -186,7 +108,7 @@ pub unsafe fn send_to_program(call: SystemCall) -> Emulated {
         sent.deliver(Some(own_thread()));
         return Some(Ok(0));
     }
-    channels::publish();
+    synchronisation::publish_in_passing();
     if deliver(MAIN, Delivery::ToProcess(sent, Disposition::of(signal))) && !runtime::in_handler() {
         offer_round(signal);
     }
@@ -258,15 +180,14 @@ pub unsafe fn wait_in_main(call: SystemCall) -> Emulated {
             result
         };
         let result = restart::files::outlast_pauses(call, wait);
-        channels::refresh();
+        synchronisation::refresh();
         result.filter(|&result| result != Err(Errno::INTR) || !has_own())
     }
 }
 
 /// Those that the program's thread has blocked, as another thread can see them. `None` once it has ended.
 fn blocked_by_program() -> Option<Signals> {
-    let status =
-        std::fs::read_to_string(format!("/proc/self/task/{}/status", PROGRAMS_THREAD.load(Relaxed))).ok()?;
+    let status = std::fs::read_to_string(format!("/proc/self/task/{}/status", programs_thread())).ok()?;
     let blocked = status.lines().find_map(|line| line.strip_prefix("SigBlk:"))?;
     u64::from_str_radix(blocked.trim(), 16).ok().map(Signals)
 }

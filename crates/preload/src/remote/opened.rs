@@ -1,10 +1,9 @@
 //! A file that another thread has open. To map it, a thread must open it again for itself.
 
 use super::descriptors;
-use super::identity::Identity;
+use super::identity::{Identity, status};
 use crate::base::stop;
 use crate::remote::{self, Errand};
-use crate::services::mappings::status;
 use libc::c_int;
 use lockclock::runtime;
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, readlink, stat, tell};

@@ -8,16 +8,14 @@
 //! A worker whose thread has ended stays until the last of its descriptors is closed.
 
 use crate::base::commons::{Place, Record};
-use crate::base::context::{MAIN, Solo, is_alone, me};
+use crate::base::context::{MAIN, Solo, me};
 use crate::base::stop;
-use crate::base::system_call::{Emulated, SystemCall};
-use crate::remote::{self, Errand};
-use crate::services::output;
+use crate::base::system_call::SystemCall;
 use libc::c_int;
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
+use rustix::fs::{FileType, fstat};
 use rustix::io::{Errno, FdFlags, fcntl_getfd};
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::BorrowedFd;
 use std::sync::{Condvar, Mutex};
@@ -67,7 +65,7 @@ pub fn is_own(number: c_int) -> bool {
     }
 }
 
-fn flags_of(number: c_int) -> Result<FdFlags, Errno> {
+pub(super) fn flags_of(number: c_int) -> Result<FdFlags, Errno> {
     // SAFETY: asking about a descriptor that is closed only fails.
     fcntl_getfd(unsafe { BorrowedFd::borrow_raw(number) })
 }
@@ -149,9 +147,11 @@ pub fn release(numbers: &[c_int]) {
 /// Gives up the numbers that are closed, if this worker's thread has ended. The caller must [`release`] them.
 pub fn take_released() -> Vec<c_int> {
     with_leased(|Leased { numbers, has_thread_ended }| {
-        has_thread_ended
-            .then(|| numbers.extract_if(.., |&number| !is_open(number)).collect())
-            .unwrap_or_default()
+        if *has_thread_ended {
+            numbers.extract_if(.., |&number| !is_open(number)).collect()
+        } else {
+            Vec::new()
+        }
     })
 }
 
@@ -175,112 +175,46 @@ pub fn end_if_all_closed() {
     }
 }
 
-/// Does the calls on this worker's descriptors that must spare the runtime's, and sees those that choose a number.
-pub fn guard(call: SystemCall) -> Emulated {
-    let [first, second, third, ..] = call.arguments.map(|argument| argument as c_int);
-    match call.number {
-        libc::SYS_close if !is_own(first) => return Some(Err(Errno::BADF)),
-        libc::SYS_close => output::before_redirect(first),
-        libc::SYS_close_range if third == 0 => return Some(close_own(first as u32..=second as u32)),
-        libc::SYS_dup2 | libc::SYS_dup3 if first != second => claim(second),
-        _ => {}
-    }
-    None
+/// `None` unless the descriptor is open in this worker.
+pub fn kind_of(descriptor: c_int) -> Option<FileType> {
+    // SAFETY: asking about a descriptor that is closed only fails.
+    let status = move || fstat(unsafe { BorrowedFd::borrow_raw(descriptor) });
+    Some(FileType::from_raw_mode(runtime::on_private_stack(status).ok()?.st_mode))
 }
 
-fn close_own(numbers: std::ops::RangeInclusive<u32>) -> Result<usize, Errno> {
-    if numbers.is_empty() {
-        return Err(Errno::INVAL);
-    } else if !is_alone() {
-        stop(format_args!(
-            "closed a whole range of descriptors, which other threads may have opened; close them one by one"
-        ));
-    }
-    let own = (0..FIRST_LEASED).chain(with_leased(|leased| leased.numbers.clone()));
-    for number in own.filter(|&number| numbers.contains(&(number as u32))) {
-        output::before_redirect(number);
-        _ = plain_call(libc::SYS_close, [number, 0, 0]);
-    }
-    Ok(0)
-}
-
-/// Makes a number that the program has chosen for itself this worker's.
-fn claim(number: c_int) {
-    output::before_redirect(number);
-    if is_own(number) {
-        return;
-    } else if number >= FIRST_LEASED && lease(me(), number..=number, |number| !is_open(number)).is_some() {
-        return with_leased(|leased| _ = leased.numbers.insert(number));
-    }
-    refuse_others(number, "put a file of its own in the place of");
-    if is_open(number) {
-        stop(format_args!("replaced descriptor {number}, which lockclock uses; choose a lower number"));
-    }
-}
-
-/// Moves a descriptor that has just been opened to a number that its worker has leased.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Renumber {
-    opened: c_int,
-    least: c_int,
-    /// A number that has just been leased for this, or -1 if there is none left.
-    leased: Option<c_int>,
-}
-
-impl Errand for Renumber {
-    /// The new number, or -1. `None` if another must be leased first.
-    type Outcome = Option<c_int>;
-
-    fn run(self) -> Self::Outcome {
-        let Self { opened, least, leased } = self;
-        if leased.is_none() && is_own(opened) {
-            return Some(opened);
-        }
-        let is_closed_at_exec = flags_of(opened).is_ok_and(|flags| flags.contains(FdFlags::CLOEXEC));
-        let duplicate = if is_closed_at_exec { libc::F_DUPFD_CLOEXEC } else { libc::F_DUPFD };
-        let moved = with_leased(|Leased { numbers, .. }| {
-            // The runtime's own descriptors are open, and must not become the program's.
-            numbers.extend(leased.filter(|&number| number == opened || number >= 0 && !is_open(number)));
-            let spare = numbers.range(least..).copied().find(|&number| !is_open(number));
-            match spare {
-                _ if numbers.contains(&opened) => Some(opened),
-                Some(spare) => Some(copy_to(spare, opened, duplicate)),
-                None => leased.filter(|&number| number < 0),
-            }
-        })?;
-        if moved != opened {
-            _ = plain_call(libc::SYS_close, [opened, 0, 0]);
-        }
-        Some(moved)
-    }
-}
-
-/// Unlike `dup2`, this cannot replace what another thread of the process has opened meanwhile. It gives -1 instead.
-fn copy_to(number: c_int, opened: c_int, duplicate: c_int) -> c_int {
-    match plain_call(libc::SYS_fcntl, [opened, duplicate, number]) {
-        Ok(copy) if copy as c_int == number => number,
-        Ok(copy) => plain_call(libc::SYS_close, [copy as c_int, 0, 0]).map_or(-1, |_| -1),
-        Err(_) => -1,
-    }
-}
-
-/// Gives a descriptor that has just been opened in `owner`'s process a number of that worker's.
-pub fn renumber(owner: WorkerId, opened: c_int, least: c_int) -> Result<c_int, Errno> {
-    let mut errand = Renumber { opened, least, leased: None };
-    loop {
-        match if owner == me() { errand.run() } else { remote::ask(owner, &errand).ok_or(Errno::BADF)? } {
-            Some(number) => return if number < 0 { Err(Errno::MFILE) } else { Ok(number) },
-            None => {
-                let will_do = |number| owner != me() || number == opened || !is_open(number);
-                errand.leased = lease(owner, least.max(FIRST_LEASED)..NUMBERS as c_int, will_do).or(Some(-1));
-            }
-        }
-    }
+/// Whether another thread could be waiting at the other end.
+pub fn is_channel(descriptor: c_int) -> bool {
+    descriptor > libc::STDERR_FILENO
+        && matches!(kind_of(descriptor), Some(FileType::Fifo | FileType::Socket | FileType::Unknown))
 }
 
 /// Makes a call that takes no pointer.
-fn plain_call(number: i64, arguments: [c_int; 3]) -> Result<usize, Errno> {
+pub fn plain_call(number: i64, arguments: [c_int; 3]) -> Result<usize, Errno> {
     let [first, second, third] = arguments.map(|argument| argument as usize);
     // SAFETY: the callers close and copy only the program's descriptors, on its behalf.
     unsafe { SystemCall { number, arguments: [first, second, third, 0, 0, 0] }.make() }
+}
+
+/// The numbers that may be this worker's.
+pub fn own_numbers() -> impl Iterator<Item = c_int> {
+    (0..FIRST_LEASED).chain(with_leased(|leased| leased.numbers.clone()))
+}
+
+/// Leases a number that the program has chosen for itself. False if it is not to be had.
+pub fn lease_chosen(number: c_int) -> bool {
+    let is_leased =
+        number >= FIRST_LEASED && lease(me(), number..=number, |number| !is_open(number)).is_some();
+    if is_leased {
+        with_own_leases(|numbers| numbers.insert(number));
+    }
+    is_leased
+}
+
+/// Leases the lowest number from `least` on that is free and that `will_do`.
+pub(super) fn lease_lowest(owner: WorkerId, least: c_int, will_do: impl Fn(c_int) -> bool) -> Option<c_int> {
+    lease(owner, least.max(FIRST_LEASED)..NUMBERS as c_int, will_do)
+}
+
+pub(super) fn with_own_leases<R>(work: impl FnOnce(&mut BTreeSet<c_int>) -> R) -> R {
+    with_leased(|leased| work(&mut leased.numbers))
 }

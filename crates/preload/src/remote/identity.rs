@@ -3,9 +3,9 @@
 //! A device's number differs between the machines that mount one file system, and machines that were cloned from
 //! one image give the same inode numbers to different files. The kernel's handle of a file has neither fault.
 
-use crate::services::mappings::status;
 use lockclock::runtime;
 use rustc_hash::FxBuildHasher;
+use rustix::fs::{Stat, fstat};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::hash::BuildHasher;
@@ -50,4 +50,8 @@ impl Identity {
         let handle = runtime::on_private_stack(move || runtime::privately(ask));
         Ok(Self { inode: status.st_ino, handle: handle.unwrap_or(status.st_dev) })
     }
+}
+
+pub fn status(file: BorrowedFd) -> Result<Stat, Errno> {
+    runtime::on_private_stack(move || fstat(file))
 }

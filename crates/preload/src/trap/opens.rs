@@ -1,7 +1,7 @@
 //! The system calls that open descriptors, each of which must then be given a number of its worker's.
 
-use super::descriptors::renumber;
 use crate::base::system_call::SystemCall;
+use crate::remote::renumbering::renumber;
 use libc::c_int;
 use lockclock_protocol::WorkerId;
 use rustix::io::Errno;

@@ -1,0 +1,90 @@
+//! The kernel's names for this process and its threads, and signals to them.
+
+use super::context::{in_program, is_child};
+use super::system_call::SystemCall;
+use libc::{c_int, pid_t};
+use serde::{Deserialize, Serialize};
+use std::sync::atomic::AtomicI32;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// The kernel's names for the program's thread in this process, and for `main`'s process.
+static PROGRAMS_THREAD: AtomicI32 = AtomicI32::new(0);
+static MAINS_PROCESS: AtomicI32 = AtomicI32::new(0);
+
+/// A signal, and the value that `sigqueue` sends with it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Sent {
+    pub signal: c_int,
+    pub value: Option<usize>,
+}
+
+pub fn own_thread() -> pid_t {
+    rustix::thread::gettid().as_raw_pid()
+}
+
+pub fn own_process() -> pid_t {
+    rustix::process::getpid().as_raw_pid()
+}
+
+/// To be called by the program's thread, before it runs.
+pub fn start() {
+    PROGRAMS_THREAD.store(own_thread(), Relaxed);
+    MAINS_PROCESS.store(own_process(), Relaxed);
+}
+
+/// To be called by the program's thread, in a copy of its process.
+pub fn note_moved() {
+    PROGRAMS_THREAD.store(own_thread(), Relaxed);
+}
+
+pub fn programs_thread() -> pid_t {
+    PROGRAMS_THREAD.load(Relaxed)
+}
+
+pub fn is_programs_thread() -> bool {
+    programs_thread() == own_thread()
+}
+
+pub fn mains_process() -> pid_t {
+    MAINS_PROCESS.load(Relaxed)
+}
+
+pub fn set_mains_process(process: pid_t) {
+    MAINS_PROCESS.store(process, Relaxed);
+}
+
+/// All threads give the number that `main`'s process had at first, so a file that is named after it has one name.
+#[unsafe(no_mangle)]
+extern "C" fn getpid() -> pid_t {
+    if in_program() && !is_child() { mains_process() } else { own_process() }
+}
+
+/// Signals a thread of this process.
+pub fn send_here(thread: pid_t, signal: c_int) {
+    Sent { signal, value: None }.deliver(Some(thread));
+}
+
+pub fn raise(signal: c_int) {
+    send_here(own_thread(), signal);
+}
+
+impl Sent {
+    /// Sends it to a thread of this process, or to the whole of it.
+    pub fn deliver(self, thread: Option<pid_t>) {
+        let (process, signal) = (own_process() as usize, self.signal as usize);
+        let sender = process | (rustix::process::getuid().as_raw() as usize) << 32;
+        let mut info = [0; size_of::<libc::siginfo_t>() / size_of::<usize>()];
+        info[..4].copy_from_slice(&[signal, libc::SI_QUEUE as u32 as usize, sender, self.value.unwrap_or(0)]);
+        let info = info.as_ptr().addr();
+        let (number, arguments) = match (thread, self.value) {
+            (None, None) => (libc::SYS_kill, [process, signal, 0, 0, 0, 0]),
+            (None, Some(_)) => (libc::SYS_rt_sigqueueinfo, [process, signal, info, 0, 0, 0]),
+            (Some(thread), None) => (libc::SYS_tgkill, [process, thread as usize, signal, 0, 0, 0]),
+            (Some(thread), Some(_)) => {
+                (libc::SYS_rt_tgsigqueueinfo, [process, thread as usize, signal, info, 0, 0])
+            }
+        };
+        // SAFETY: the information is whole, and private.
+        _ = unsafe { SystemCall { number, arguments }.make() };
+    }
+}

@@ -1,0 +1,64 @@
+//! The inside of a `FILE`.
+
+use libc::{FILE, c_int};
+
+unsafe extern "C" {
+    pub fn __fpending(stream: *mut FILE) -> usize;
+}
+
+/// The bits of a `FILE`'s flags that say what it allows and what has happened to it.
+pub const UNBUFFERED: c_int = 0x2;
+pub const NO_READS: c_int = 0x4;
+pub const NO_WRITES: c_int = 0x8;
+pub const AT_END: c_int = 0x10;
+pub const FAILED: c_int = 0x20;
+pub const HAS_PUSHBACK: c_int = 0x100;
+pub const LINE_BUFFERED: c_int = 0x200;
+
+/// A `FILE`, as glibc's headers declare it.
+#[repr(C)]
+pub struct Fields {
+    pub flags: c_int,
+    pub next_unread: *const u8,
+    pub end_of_unread: *const u8,
+    _start_of_read: usize,
+    start_of_unwritten: *const u8,
+    _pointers: [usize; 9],
+    pub descriptor: c_int,
+    _positions: [usize; 5],
+    pub wide_data: usize,
+    _links: [usize; 3],
+    /// Negative for bytes, positive for wide characters, and 0 until the first use.
+    pub orientation: c_int,
+    _unused: [u8; 20],
+}
+
+const _: () = assert!(size_of::<Fields>() == 216);
+
+/// # Safety
+/// It must be a stream that is open, and libc must not use it while the result is in use.
+pub unsafe fn fields<'a>(stream: usize) -> &'a mut Fields {
+    // SAFETY: the caller's promise.
+    unsafe { &mut *(stream as *mut Fields) }
+}
+
+/// The output that libc has yet to write.
+///
+/// # Safety
+/// It must be an open stream, and libc must not use it while the result is in use.
+pub unsafe fn buffered<'a>(stream: *mut FILE) -> &'a [u8] {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let Fields { start_of_unwritten, orientation, .. } = *fields(stream.addr());
+        match __fpending(stream) {
+            count @ 1.. if orientation < 0 => std::slice::from_raw_parts(start_of_unwritten, count),
+            _ => &[],
+        }
+    }
+}
+
+/// Marks one of this thread's streams as `ferror` would find it after a failed write.
+pub fn note_failure(stream: *mut FILE) {
+    // SAFETY: the program has just used it, and is not using it now.
+    unsafe { fields(stream.addr()).flags |= FAILED };
+}

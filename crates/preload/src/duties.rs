@@ -1,0 +1,34 @@
+//! All that a thread does when it synchronises, in order.
+//!
+//! Between synchronisations each service holds something back, which no other thread can know of yet. It is told here to
+//! give that up, so no service needs to know of another.
+
+use crate::services::{mappings, output, random, settings, streams, thread_locals};
+use crate::synchronisation::Duties;
+use crate::{atomics, heap};
+use lockclock_protocol::call::Call;
+
+pub const ALL: Duties = Duties {
+    before,
+    after: settings::follow,
+    in_passing: || hand_over(&Call::Publish),
+    before_errand: atomics::kept::give_up_quietly,
+};
+
+pub fn before(call: &Call) {
+    atomics::kept::give_up_for(call);
+    hand_over(call);
+    mappings::unsaved::before(call);
+    streams::discard_all();
+    thread_locals::give_back();
+    atomics::spinning::note_progress();
+}
+
+/// The part that can be done in the middle of a function on a stream.
+fn hand_over(call: &Call) {
+    output::before(call);
+    settings::post_changes();
+    random::give_back();
+    mappings::transfers::refuse_handlers_writes();
+    heap::before(call);
+}

@@ -1,0 +1,59 @@
+//! The job's list of shared mappings of files. A call on such a file must keep it and its mappings in agreement.
+
+use super::identity::Identity;
+use super::opened::Opened;
+use crate::base::commons::{List, Place, Record};
+use crate::base::stop;
+use libc::c_int;
+use lockclock::runtime;
+
+/// More than Linux lets one process have.
+const MAX_MAPPINGS: usize = 1 << 16;
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Mapped {
+    pub file: Identity,
+    pub start: usize,
+    pub is_writable: bool,
+    /// Whether it is writable and its contents have been published, so that later mappings can share its memory.
+    pub is_joinable: bool,
+}
+
+// SAFETY: zeroes are an empty list.
+pub static MAPPED: Record<List<Mapped, MAX_MAPPINGS>> = unsafe { Record::at(Place::MappedFiles) };
+
+/// Runs `work` where no mapping can be listed meanwhile. Afterwards a glance shows all that had been.
+pub fn with_list_locked<R>(work: impl FnOnce() -> R) -> R {
+    MAPPED.with(|_| work())
+}
+
+/// Whether the program has a shared mapping of any file.
+pub fn are_any() -> bool {
+    !MAPPED.seems_empty()
+}
+
+pub fn seems_mapped(inode: u64) -> bool {
+    MAPPED.seems_to_have(|mapped| mapped.file.inode == inode).is_some()
+}
+
+/// The file of another thread's descriptor, if it has shared mappings.
+pub fn foreign(descriptor: c_int) -> Option<Opened> {
+    if runtime::in_handler() || !are_any() {
+        return None;
+    }
+    Opened::of(descriptor).filter(|opened| seems_mapped(opened.identity.inode))
+}
+
+/// Stops the job if a mapping and another thread's descriptor could disagree, once a deputy has used that for `what`.
+/// A deputy cannot look at the mapping.
+pub fn refuse_deputy(descriptor: c_int, may_write: bool, what: &str) {
+    let is_at_odds = |opened: Opened| {
+        let is_its = |mapped: &Mapped| mapped.file.inode == opened.identity.inode;
+        MAPPED.seems_to_have(|mapped| is_its(mapped) && (may_write || mapped.is_writable)).is_some()
+    };
+    if foreign(descriptor).is_some_and(is_at_odds) {
+        stop(format_args!(
+            "used {what} of a file that is also mapped. That works only in the thread that has it open"
+        ));
+    }
+}

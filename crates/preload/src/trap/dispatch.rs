@@ -1,0 +1,67 @@
+//! Linux's *syscall user dispatch*, which turns each of a thread's system calls from outside this library into a `SIGSYS`.
+
+use crate::base::actions::{change_action, keep_signal, restorer};
+use crate::base::image;
+use crate::base::signal_set::Signals;
+use crate::base::system_call::SystemCall;
+use crate::restart::is_active;
+use libc::{c_int, siginfo_t, ucontext_t};
+use std::cell::Cell;
+use std::io;
+use std::sync::OnceLock;
+
+const PR_SET_SYSCALL_USER_DISPATCH: usize = 59;
+const PR_SYS_DISPATCH_ON: usize = 1;
+
+type Handler = extern "C" fn(c_int, &siginfo_t, &mut ucontext_t);
+
+static HANDLER: OnceLock<Handler> = OnceLock::new();
+
+/// Says what is to see the calls that are trapped.
+pub fn choose(handler: Handler) {
+    HANDLER.get_or_init(|| handler);
+}
+
+/// Traps the calling thread's system calls from now on.
+pub fn start() -> io::Result<()> {
+    static OWN_CODE: OnceLock<std::ops::Range<usize>> = OnceLock::new();
+    let own_code = OWN_CODE.get_or_init(|| image::code_around((restorer as *const ()).addr()));
+    keep_signal(libc::SIGSYS, *HANDLER.get().expect("it is chosen first"), libc::SA_NODEFER);
+    // Returning from a fault is a system call too, and need not be seen.
+    change_action(libc::SIGBUS, |_| ());
+    change_action(libc::SIGSEGV, |_| ());
+    Signals::blocked().without(libc::SIGSYS).block();
+    let arguments = [PR_SET_SYSCALL_USER_DISPATCH, PR_SYS_DISPATCH_ON, own_code.start, own_code.len(), 0, 0];
+    // SAFETY: the handler is in place.
+    Ok(unsafe { SystemCall { number: libc::SYS_prctl, arguments }.make() }.map(drop)?)
+}
+
+/// Lets the calling thread's system calls through again.
+pub fn stop_watching() {
+    // SAFETY: it takes no pointer.
+    _ = unsafe {
+        SystemCall { number: libc::SYS_prctl, arguments: [PR_SET_SYSCALL_USER_DISPATCH, 0, 0, 0, 0, 0] }
+            .make()
+    };
+}
+
+thread_local! {
+    static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Traps the calls of a thread that is not the program's, if the job restarts.
+pub fn watch_thread() {
+    IS_WATCHED.set(is_active());
+    watch_again();
+}
+
+pub fn watch_again() {
+    if IS_WATCHED.get() {
+        start().expect("the program's thread could be watched");
+    }
+}
+
+/// Whether the calling thread's calls are trapped only so that the warden hears of changes to files.
+pub fn is_watched() -> bool {
+    IS_WATCHED.get()
+}
