@@ -12,8 +12,6 @@ pub enum Bug {
     UnmarkedPageOwned,
     /// A scratch page may stay with its node although it holds a saved write.
     SavedPageNotPinned,
-    /// A node finishes its part of a round before it has checked the delegated pages that its workers keep.
-    RoundEndsBeforeItsChecks,
     /// A node keeps a page through a write-back, though it has only older bytes of that lock.
     OlderBytesKeepAPage,
     /// A round that has already begun counts as writing back what is saved now.
@@ -92,12 +90,6 @@ pub enum Bug {
     GrantOneClockShort,
     /// A node serves its workers whether or not it holds its lease.
     LeaseIgnored,
-    /// A delegated page's old stamps are merged, though older writes are still to come.
-    DelegatedPageCollapsed,
-    /// A delegation ends, and the lock forgets the page's bytes without writing them back.
-    DelegationEndsWithoutBytes,
-    /// A round does not make delegated pages doubtful.
-    DelegationNeverDoubted,
     /// A page's home acknowledges a write before the nodes that cache the page have had their notices.
     NoticeNotAwaited,
     /// A refusal also counts for tries that began after it was asked for.
@@ -110,7 +102,7 @@ pub enum Bug {
     SavedBeforeBackup,
     /// A lazy grant names only one changed page of each block.
     SieveForgetsAPage,
-    /// Recovery does not write back a nested release of a page or two, as if those were delegated.
+    /// Recovery does not write back a nested release of a page or two.
     SmallNestedReleaseDirty,
     /// A merge takes every byte that it is given, whatever the stamps say.
     StampIgnored,

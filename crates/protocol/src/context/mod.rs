@@ -133,7 +133,7 @@ pub(crate) struct Context {
     pub image: Box<dyn Image>,
     /// Past every stamp that this node has shown to a worker.
     pub time: Stamp,
-    /// Every write earlier than this is at its page's home, unless the page is delegated, and every cache of it has had a notice.
+    /// Every write earlier than this is at its page's home, and every cache of it has had a notice.
     pub low_watermark: Stamp,
     pub rounds: Rounds,
     pub counters: Counters,

@@ -36,25 +36,3 @@ impl Scratch {
         }
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::LockId;
-    use crate::store::{PageWrite, Source};
-    use lockclock_memory::Stamp;
-
-    /// Without it, replay would merge the page's stamps over bytes that the lock has yet to write back.
-    #[test]
-    fn a_delegation_that_changes_no_byte_is_kept() {
-        let page = Page(1);
-        let delegation = PageWrite {
-            block: page.block(),
-            changes: Default::default(),
-            source: Source::WriteBack,
-            delegates: vec![(page, Some(LockId(page.start())))],
-            low_watermark: Stamp::ZERO,
-        };
-        assert!(!Scratch::default().covers(&Op::Write(delegation)));
-    }
-}

@@ -163,7 +163,7 @@ impl Locks {
                 line.early.push((release_batch, from));
                 line.log(lock, chains, cx);
             }
-            ToLockHome::Await(_) | ToLockHome::Read { .. } | ToLockHome::Check { .. } => {
+            ToLockHome::Await(_) | ToLockHome::Read { .. } => {
                 line.answer_once_saved(from, lock, message, chains, cx)
             }
         }
@@ -222,15 +222,6 @@ impl Line {
                 let (changes, others) = lock_state.read(block, pages, since);
                 let covers = (since, saved);
                 cx.tell_lock_user(from, lock, ToLockUser::Bytes { block, pages, changes, others, covers });
-            }
-            ToLockHome::Check { page, round, through: Clock::ZERO } if !self.unsaved.is_empty() => {
-                self.awaiting.push((from, ToLockHome::Check { page, round, through: self.logged(saved) }));
-                chains.hurry(shard, cx);
-            }
-            ToLockHome::Check { page, round, through } if through <= saved => {
-                let changes =
-                    lock_state.changes().get(page).map(|diff| (page, diff.clone())).into_iter().collect();
-                cx.tell_lock_user(from, lock, ToLockUser::Checked(page, round, changes));
             }
             _ => {
                 self.awaiting.push((from, message));

@@ -1,8 +1,8 @@
 //! The coordinator: the registry's primary, which runs rounds and gives out facts and answers.
 //!
 //! Why it is safe. If a waiter at a barrier may know of saved writes that are not in their pages, all are answered only
-//! after a round that began after that one arrived. In a round every lock writes back what it has saved, or has its
-//! delegated pages doubted. Nor are they answered before every borrower of the pages that they wrote has heard. A death
+//! after a round that began after that one arrived. In a round every lock writes back what it has saved.
+//! Nor are they answered before every borrower of the pages that they wrote has heard. A death
 //! is logged only after a round too. The coordinator keeps nothing that matters: a new epoch has a new one, and agents
 //! ask again.
 

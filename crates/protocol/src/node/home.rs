@@ -8,7 +8,6 @@ use crate::context::Context;
 use crate::disk::{AfterSync, Kept, LogWriter};
 use crate::lock::Conds;
 use crate::lock::Locks;
-use crate::page::delegations;
 use crate::page::home::Pages;
 use crate::page::write_back::{Occasion, WriteBacks};
 use crate::replication::chain::{Applied, Chains, Then};
@@ -72,9 +71,8 @@ impl Home {
         self.chains.enter(cx);
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
-        self.write_backs.enter(previous, cx);
         (self.coordinator, self.round_finished) = (Coordinator::new(cx), false);
-        (self.conds, self.early_write_backs) = Default::default();
+        (self.conds, self.write_backs, self.early_write_backs) = Default::default();
     }
 
     pub fn is_serving(&self) -> bool {
@@ -86,9 +84,7 @@ impl Home {
         match message {
             Message::Reported { .. } => matches!(self.stage, Stage::Gathering(_)),
             Message::LockHome(lock, message) => self.locks.expects(from, *lock, message),
-            Message::PageUser(_, ToPageUser::WrittenBack(delegated)) => {
-                self.write_backs.expects_answer(delegated)
-            }
+            Message::PageUser(_, ToPageUser::WrittenBack) => self.write_backs.expects_answer(),
             Message::PageHome(block, ToPageHome::Yielded { transfer, .. }) => {
                 self.pages.awaits(*block, transfer)
             }
@@ -176,13 +172,8 @@ impl Home {
         }
     }
 
-    pub fn handle_written_back(&mut self, delegated: &[(Page, LockId)]) {
-        self.write_backs.handle_acknowledged(delegated);
-    }
-
-    pub fn handle_delegable(&mut self, lock: LockId, cx: &Context) {
-        self.write_backs
-            .handle_delegable(lock, self.chains.store(cx.view.shard_of_lock(lock)).lock_state(lock).clock());
+    pub fn handle_written_back(&mut self) {
+        self.write_backs.handle_acknowledged();
     }
 
     pub fn begin_round(&mut self) {
@@ -273,7 +264,6 @@ impl Home {
         match occasion {
             Occasion::Publisher(node, request_id, _) => cx.send(node, Message::Done(request_id)),
             Occasion::Round => self.round_finished = true,
-            Occasion::Delegation(_) => {}
             Occasion::Recovery => self.stage = Stage::Noticing(self.pages.notice_batches.last()),
         }
     }
@@ -286,14 +276,12 @@ impl Home {
             return self.pages.handle_owned((block, pages, owner), then, &mut self.chains, cx);
         }
         match (then, self.stage) {
-            (Some(Then::Send(node, message)), _) => cx.send(node, message),
-            (Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(&[]),
+            (Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(),
             (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1),
             _ => {}
         }
         match (op, effect) {
-            (Op::Save(lock, release_batch, _), _) => {
-                delegations::announce(lock, &release_batch, self.chains.store(shard), cx);
+            (Op::Save(lock, ..), _) => {
                 self.locks.handle_saved(lock, &mut self.chains, cx);
             }
             // What is inherited is not given out: its askers ask again, once the coordinator knows them all.

@@ -4,7 +4,6 @@
 //! readers, and needs no twin while it has none. Any other page is *homed*: its block's `home` keeps it, and merges the
 //! stamped diffs of any number of writers. Every node is a `user` of both kinds.
 
-pub(crate) mod delegations;
 pub(crate) mod home;
 mod user;
 pub(crate) mod write_back;

@@ -1,7 +1,7 @@
 //! A block's stored state: its published bytes, and which of its pages a node owns.
 
 use super::op::{PageWrite, Seq, Source};
-use crate::{Limits, LockId, NodeId};
+use crate::{Limits, NodeId};
 use lockclock_memory::{
     Address, Block, Clock, EncodedDiff, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp,
 };
@@ -19,13 +19,11 @@ pub struct HomeBlock {
     /// Counts the changes at this copy. It means nothing at another.
     version: Clock,
     pages: BTreeMap<Page, PageDiff>,
-    /// Pages that hold a saved write or have been pinned or delegated, and so are never owned.
+    /// Pages that hold a saved write or have been pinned, and so are never owned.
     saved: PageSet,
     /// Each page's last change of owner. While a page is owned, its bytes here are its twin.
     owners: BTreeMap<Page, (Seq, Option<NodeId>)>,
     owned: PageSet,
-    /// Each page's last change of delegate. A delegated page lacks writes below the low watermark.
-    delegates: BTreeMap<Page, (Seq, Option<LockId>)>,
 }
 
 impl HomeBlock {
@@ -71,10 +69,6 @@ impl HomeBlock {
         self.pages.values().map(PageDiff::latest).fold(Stamp::ZERO, Stamp::max).next(0)
     }
 
-    pub(crate) fn delegate(&self, page: Page) -> Option<LockId> {
-        self.delegates.get(&page)?.1
-    }
-
     pub(crate) fn diffs(&self) -> impl Iterator<Item = (Page, &PageDiff)> {
         self.pages.iter().map(|(&page, diff)| (page, diff))
     }
@@ -108,27 +102,18 @@ impl HomeBlock {
         let mut changed = PageSet::NONE;
         write.changes.for_each(|page, diff| {
             self.pages.get(&page.next()).inspect(|next| next.prefetch());
-            let is_delegated = self.delegate(page).is_some();
-            planted::bug!(DelegatedPageCollapsed => let is_delegated = false);
             let stored = self.pages.entry(page).or_default();
-            if whole && !is_delegated && stored.layers() > limits.stamps_per_page {
+            if whole && stored.layers() > limits.stamps_per_page {
                 stored.collapse(write.low_watermark);
             }
             if stored.merge_at(diff, self.version) {
                 changed |= PageSet::of(page);
             }
         });
-        for &(page, delegate) in &write.delegates {
-            if self.delegate(page) != delegate {
-                changed |= PageSet::of(page);
-            }
-            self.note_delegate(page, seq, delegate);
-        }
         match write.source {
             Source::Publication(_) => {}
             Source::WriteBack => {
-                let delegated = write.delegates.iter().map(|&(page, _)| page);
-                self.saved |= write.changes.pages().chain(delegated).collect();
+                self.saved |= write.changes.pages().collect();
             }
             Source::Pin(pages) => self.saved |= pages,
             Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None),
@@ -138,12 +123,6 @@ impl HomeBlock {
 
     pub(super) fn set_owner(&mut self, seq: Seq, block: Block, pages: PageSet, owner: Option<NodeId>) {
         block.pages(pages).for_each(|page| self.note_owner(page, seq, owner));
-    }
-
-    fn note_delegate(&mut self, page: Page, seq: Seq, delegate: Option<LockId>) {
-        if self.delegates.get(&page).is_none_or(|&(known, _)| known <= seq) {
-            self.delegates.insert(page, (seq, delegate));
-        }
     }
 
     fn note_owner(&mut self, page: Page, seq: Seq, owner: Option<NodeId>) {
@@ -167,7 +146,6 @@ impl HomeBlock {
         self.pages.retain(|&page, _| kept.contains(page));
         self.owners.retain(|&page, _| kept.contains(page));
         self.owned &= kept;
-        self.delegates.clear();
         self.owners.values_mut().flat_map(|(_, owner)| owner).for_each(|owner| *owner = BYGONE);
         !(self.pages.is_empty() && self.owners.is_empty())
     }
@@ -179,9 +157,6 @@ impl HomeBlock {
             self.pages.entry(page).or_default().merge_at(diff, self.version);
         }
         self.saved |= other.saved;
-        for (&page, &(seq, delegate)) in &other.delegates {
-            self.note_delegate(page, seq, delegate);
-        }
         for (&page, &(seq, owner)) in &other.owners {
             self.note_owner(page, seq, owner);
         }

@@ -3,7 +3,7 @@
 use super::lock_update::ReleaseBatch;
 use crate::registry::Ask;
 use crate::{LockId, NodeId};
-use lockclock_memory::{Block, Clock, EncodedDiff, Page, PageSet, Stamp};
+use lockclock_memory::{Block, Clock, EncodedDiff, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -37,8 +37,6 @@ pub struct PageWrite {
     pub changes: Arc<EncodedDiff>,
     /// Where they come from.
     pub source: Source,
-    /// Pages that are delegated to a lock from now on, or no longer.
-    pub delegates: Vec<(Page, Option<LockId>)>,
     /// Stamps before this one need no longer be told apart.
     pub low_watermark: Stamp,
 }
@@ -57,13 +55,13 @@ pub enum Source {
 }
 
 impl PageWrite {
-    /// The pages that it has bytes for, pins, or changes the owner or the delegate of.
+    /// The pages that it has bytes for, pins, or changes the owner of.
     pub(crate) fn pages(&self) -> PageSet {
         let named = match self.source {
             Source::Surrender(pages) | Source::Pin(pages) => pages,
             Source::Publication(_) | Source::WriteBack => PageSet::NONE,
         };
-        named | self.changes.pages().chain(self.delegates.iter().map(|&(page, _)| page)).collect()
+        named | self.changes.pages().collect()
     }
 }
 

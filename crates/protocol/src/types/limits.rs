@@ -3,7 +3,6 @@
 //! A limit belongs here if a small program would never reach it. The simulator then runs with it shrunk, so that
 //! its programs take the paths meant for large ones. No promise may depend on a limit's value.
 
-use lockclock_memory::Clock;
 use serde::{Deserialize, Serialize};
 
 /// Declares each limit once, as `name: type = usual, shrunk;`.
@@ -51,13 +50,6 @@ limits! {
     pushed_half_sections: usize = 4, 1;
     /// Bytes that a lock's home writes back before it awaits their acknowledgements.
     write_back_window_bytes: usize = 4 << 20, 64;
-    /// The release at which a lock asks for its pages. Until then, its neighbours can say that they write them.
-    delegation_asks_at: Clock = Clock(32), Clock(3);
-    /// Rounds after which a lock writes back and asks again, so that a delegation ends once the lock is idle or
-    /// the page is shared. If it is neither halfway through, the term starts afresh.
-    delegation_rounds: u64 = 64, 3;
-    /// Delegated pages that a node checks as part of each round, so that its workers can keep them.
-    rechecked_pages: usize = 8, 1;
 
     // Pages.
 

@@ -43,7 +43,6 @@ impl WellFormed for ToLockHome {
             Self::Return(.., past) => past.is_well_formed(),
             Self::Holding { since, .. } => since.is_well_formed(),
             Self::Read { block, .. } => block.is_well_formed(),
-            Self::Check { page, .. } => page.is_well_formed(),
             _ => true,
         }
     }
@@ -55,7 +54,6 @@ impl WellFormed for ToLockUser {
             Self::Token { lock_update, past, .. } => lock_update.is_well_formed() && past.is_well_formed(),
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
             Self::Expect(pages) => pages.iter().all(Page::is_well_formed),
-            Self::Checked(page, _, changes) => page.is_well_formed() && changes.is_well_formed(),
             Self::Bytes { block, changes, .. } => block.is_well_formed() && changes.is_well_formed(),
             _ => true,
         }
@@ -75,12 +73,9 @@ impl ToPageHome {
     fn stays_in(&self, block: Block) -> bool {
         match self {
             Self::Publish(_, changes) => is_of(block, changes),
-            Self::WriteBack(changes, wishes, origins) => {
-                let pages =
-                    wishes.iter().map(|wish| wish.0).chain(origins.iter().map(|(_, origin)| origin.page));
-                is_of(block, changes) && pages.into_iter().all(|page| page.block() == block)
+            Self::WriteBack(changes, origins) => {
+                is_of(block, changes) && origins.iter().all(|(_, origin)| origin.page.block() == block)
             }
-            Self::Written { page, .. } => page.block() == block,
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
             Self::Yielded { transfer, given, .. } => (*given & !transfer.pages).is_empty(),
             _ => true,
@@ -95,10 +90,7 @@ impl ToPageUser {
             Self::Lent(lent) => lent.contents.is_sound() && lent.time.is_well_formed(),
             Self::Update(update) => update.contents.is_sound(),
             Self::Claimed(claimed) => claimed.time.is_well_formed(),
-            Self::Fetched(Fetched { changes, delegates, .. }) => {
-                is_of(block, changes) && delegates.iter().all(|(page, _)| page.block() == block)
-            }
-            Self::WrittenBack(delegates) => delegates.iter().all(|(page, _)| page.block() == block),
+            Self::Fetched(Fetched { changes, .. }) => is_of(block, changes),
             Self::Lost { page, .. } => page.block() == block,
             _ => true,
         }

@@ -70,15 +70,6 @@ pub enum ToLockHome {
         /// The clock since which I can pass the lock's bytes on.
         since: Clock,
     },
-    /// Send me all that is logged of the lock's bytes on a page that is delegated to it.
-    Check {
-        /// The page.
-        page: Page,
-        /// Rounds that I have heard of, and that the answer is good for.
-        round: u64,
-        /// Zero. The home puts the clock here that its answer has to wait for.
-        through: Clock,
-    },
     /// Send me the lock's bytes on some pages, which a lazy grant left out.
     Read {
         /// Their block.
@@ -116,8 +107,6 @@ pub enum ToLockUser {
     Busy(Visit),
     /// Every release through this clock is on all copies.
     Saved(Clock),
-    /// The answer to [`ToLockHome::Check`], with its page and round.
-    Checked(Page, u64, Changes),
     /// The answer to [`ToLockHome::Read`].
     Bytes {
         /// The block.

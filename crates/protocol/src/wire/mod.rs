@@ -209,11 +209,11 @@ pub enum FromCoordinator {
     },
     /// Answers to the receiver's workers, each with the number of its question.
     Answers(Vec<(WorkerId, u64, Outcome)>),
-    /// Write back every lock, doubt every delegated page, and say when that is done.
+    /// Write back every lock and say when that is done.
     Round {
         /// The latest time of any node in the round before.
         time: Stamp,
-        /// Every write earlier than this is at its page's home, unless the page is delegated.
+        /// Every write earlier than this is at its page's home.
         low_watermark: Stamp,
     },
     /// Every node has recovered, so locks that dead nodes held may be granted again.

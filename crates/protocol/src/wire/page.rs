@@ -23,17 +23,8 @@ pub enum ToPageHome {
     /// Keep these unlocked writes. The acknowledgement offers pages that may now be claimed.
     Publish(RequestId, Arc<EncodedDiff>),
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
-    /// Each lock named wants the page beside it delegated to it, or does not. The nodes named probably have these bytes.
-    WriteBack(Arc<EncodedDiff>, Vec<(Page, LockId, bool)>, Vec<(NodeId, Origin)>),
-    /// This lock writes this page. If it asks, and no other lock does, answer [`ToPageUser::Delegable`].
-    Written {
-        /// The page.
-        page: Page,
-        /// The lock.
-        lock: LockId,
-        /// Whether it asks.
-        asks: bool,
-    },
+    /// The nodes named probably have these bytes.
+    WriteBack(Arc<EncodedDiff>, Vec<(NodeId, Origin)>),
     /// Make me the owner of these pages. Answered by [`ToPageUser::Claimed`], and then acknowledged.
     Claim(RequestId, Claim),
     /// The answer to [`ToPageUser::Yield`].
@@ -87,10 +78,8 @@ pub enum ToPageUser {
     /// From the home: the request is on all copies, and every other node that had its pages has had a notice.
     /// From a borrower: it has the update, and wants only notices of these pages from now on.
     Acknowledged(RequestId, PageSet),
-    /// The same for a write-back, with the delegations granted.
-    WrittenBack(Vec<(Page, LockId)>),
-    /// This lock may have its page delegated to it, or keep it.
-    Delegable(LockId),
+    /// The same for a write-back.
+    WrittenBack,
     /// The answer to [`ToPageHome::Claim`].
     Claimed(Claimed),
     /// Surrender these pages.
@@ -129,8 +118,6 @@ pub struct Fetched {
     pub version: Clock,
     /// What the asker lacked.
     pub changes: EncodedDiff,
-    /// Those that are delegated to a lock, which may have newer bytes.
-    pub delegates: Vec<(Page, LockId)>,
 }
 
 /// A wish to read pages that another node owns.

@@ -62,8 +62,8 @@ impl Message {
             Self::LockHome(_, ToLockHome::Submit(_) | ToLockHome::Await(_))
             | Self::Witness { .. }
             | Self::LockUser(_, ToLockUser::Saved(_) | ToLockUser::Witnessed(_)) => Purpose::Releases,
-            Self::LockHome(_, ToLockHome::Read { .. } | ToLockHome::Check { .. })
-            | Self::LockUser(_, ToLockUser::Bytes { .. } | ToLockUser::Checked(..))
+            Self::LockHome(_, ToLockHome::Read { .. })
+            | Self::LockUser(_, ToLockUser::Bytes { .. })
             | Self::PageHome(_, ToPageHome::Fetch { .. } | ToPageHome::Surrender(..))
             | Self::PageUser(
                 _,

@@ -10,7 +10,7 @@ impl Message {
         let is_home = |&lock: &LockId| view.primary(view.shard_of_lock(lock)) == to;
         match self {
             _ if self.is_timeless() => true,
-            Self::LockHome(lock, _) | Self::PageUser(_, ToPageUser::Delegable(lock)) => is_home(lock),
+            Self::LockHome(lock, _) => is_home(lock),
             Self::WriteBack(_, locks) => locks.iter().all(|(lock, _)| is_home(lock)),
             Self::PageHome(block, _) => view.primary(view.shard_of_block(*block)) == to,
             Self::PageUser(

@@ -1,4 +1,4 @@
-//! A page that one lock alone writes, step after step, so that it is delegated to that lock.
+//! A page that is written step after step, both under one lock and under none, so that its stamps pile up.
 
 use super::arena::Arena;
 use super::mix::Mix;
@@ -20,7 +20,7 @@ pub struct Pot {
 }
 
 impl Pot {
-    /// Some are left idle for longer than a delegation lasts.
+    /// Some are left idle for many rounds, so that the low watermark passes their bytes.
     pub fn draw(arena: &mut Arena, dice: &mut Dice) -> Self {
         let mut steps: Vec<u32> = (0..dice.roll(4..=12)).map(|_| dice.pick(&[0, 50, 100])).collect();
         if dice.chance(10) {

@@ -3,7 +3,6 @@
 mod ahead;
 mod conditions;
 mod deferred;
-mod delegations;
 mod detours;
 mod failures;
 mod found;

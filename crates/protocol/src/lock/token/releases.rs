@@ -59,13 +59,11 @@ impl Token {
         through
     }
 
-    /// Whether the releases that have gathered should go now. Those that nobody waits for gather until they are many, or
-    /// until the one at which the home asks for a delegation.
+    /// Whether the releases that have gathered should go now. Those that nobody waits for gather until they are many.
     fn is_due(&self, cx: &Context) -> bool {
         if cx.job.run_ahead || self.is_with_witness(self.clock()) {
             let is_large = |batch: &ReleaseBatch| batch.changes.len() >= cx.job.limits.unsaved_bytes;
-            let is_ready = self.is_saved(self.awaited) && self.gathered.as_ref().is_some_and(is_large);
-            return is_ready || self.clock() == cx.job.limits.delegation_asks_at;
+            return self.is_saved(self.awaited) && self.gathered.as_ref().is_some_and(is_large);
         }
         (self.is_saved(self.awaited) && !self.is_rushed(cx)) || self.waiters.is_empty()
     }

@@ -43,8 +43,6 @@ pub(crate) enum LockEvent {
     Expected(Vec<Page>),
     /// These workers' tries have failed.
     Refused(Vec<WorkerId>),
-    /// All the lock's bytes on a page that is delegated to it, good for so many rounds.
-    Checked { page: Page, round: u64, changes: Changes },
     /// Bytes that a lazy grant left out. The fields are those of [`ToLockUser::Bytes`].
     Read { block: Block, pages: PageSet, changes: Changes, others: PageSet, covers: (Clock, Clock) },
 }
@@ -170,7 +168,6 @@ impl LockUser {
             ToLockUser::Follow(visit, successor) => token.handle_follow(visit, successor),
             ToLockUser::Busy(visit) => return LockEvent::Refused(token.handle_busy(visit)),
             ToLockUser::Expect(pages) => return LockEvent::Expected(pages),
-            ToLockUser::Checked(page, round, changes) => return LockEvent::Checked { page, round, changes },
             ToLockUser::Bytes { block, pages, changes, others, covers } => {
                 return LockEvent::Read { block, pages, changes, others, covers };
             }

@@ -21,8 +21,6 @@ pub(super) enum Task {
     Rewrite {
         range: Range<Address>,
         after: Stamp,
-        /// The rounds that had begun when it was asked for.
-        round: u64,
     },
     /// For a round, before this request can be begun.
     Round(RoundNumber, Box<Request>),

@@ -30,14 +30,6 @@ impl Agent {
                 self.pages.make_ready(pages.into_iter().chain([lock.0.page()]), cx);
             }
             LockEvent::Refused(workers) => self.refuse(workers, cx),
-            LockEvent::Checked { page, round, changes } => {
-                cx.counters.received_bytes += changes.len() as u64;
-                self.pages.merge(&changes, lock, cx);
-                if self.pages.handle_checked(page, lock, round, cx) {
-                    self.revoke_biases(cx);
-                }
-                return self.retry_faults(page.block(), cx);
-            }
             LockEvent::Read { block, pages, changes, others, covers } => {
                 cx.counters.received_bytes += changes.len() as u64;
                 self.pages.merge(&changes, lock, cx);
@@ -101,7 +93,7 @@ impl Agent {
             return;
         };
         self.pages.withhold(holder, self.locks.published_before(lock), cx);
-        let pages = self.pages.begin_section(holder, lock, &predicted, cx);
+        let pages = self.pages.begin_section(holder, &predicted, cx);
         let bias = if publishing { None } else { self.grant_bias(holder, lock, cx) };
         self.reply(holder, Ok(Answer::Done), Done { predicted, bias, awaited, publishing, ..pages }, cx);
         for worker in self.locks.coming_up(lock) {

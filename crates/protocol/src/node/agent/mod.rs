@@ -225,15 +225,15 @@ impl Agent {
         {
             return Break(Some(task));
         }
-        if let Task::Rewrite { range, after, round } = &mut task {
-            self.pages.rewrite(worker, range, *after, *round, cx);
+        if let Task::Rewrite { range, after } = &mut task {
+            self.pages.rewrite(worker, range, *after, cx);
         }
         let (outcome, done) = match task {
             Task::Round(round, request) if self.await_round(round, cx) => {
                 self.begin_task(worker, *request, cx);
                 return Continue(std::mem::take(&mut self.client(worker).task));
             }
-            Task::Fault(ref fault) => match self.pages.fault(worker, fault, self.locks.held_by(worker), cx) {
+            Task::Fault(ref fault) => match self.pages.fault(worker, fault, cx) {
                 Some(done) => (Ok(Answer::Done), done),
                 None => return Break(Some(task)),
             },

@@ -18,14 +18,6 @@ impl Agent {
         self.facts
     }
 
-    pub fn begin_round(&mut self, cx: &mut Context) {
-        self.pages.doubt_delegations(cx);
-    }
-
-    pub fn holds_up_round(&self) -> bool {
-        self.pages.is_rechecking()
-    }
-
     /// Tells the coordinator that this node's home has written back its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
         cx.tell_coordinator(ToCoordinator::RoundDone { floor: self.floor().min(cx.time), time: cx.time });

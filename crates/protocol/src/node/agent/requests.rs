@@ -67,7 +67,6 @@ impl Agent {
         let publish = |occasion, write_back, sequel| {
             Task::Publish(Publication { occasion, write_back, within: Within::Anywhere, sequel })
         };
-        let round = cx.counters.rounds;
         match request {
             Request::Fetch { page, access } => {
                 cx.counters.faults += 1;
@@ -76,10 +75,10 @@ impl Agent {
                 } else {
                     Need::Unlocked(access)
                 };
-                client.task = Task::Fault(Fault { page, need, round });
+                client.task = Task::Fault(Fault { page, need });
                 self.sweep_if_due(worker, cx);
             }
-            Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after, round },
+            Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }

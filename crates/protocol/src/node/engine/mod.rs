@@ -258,7 +258,7 @@ impl Engine {
                 let lost = self.home.lost_page(&self.cx);
                 self.cx.tell_coordinator(ToCoordinator::Recovered { lost });
             }
-            if !self.agent.holds_up_round() && self.home.take_finished_round() {
+            if self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
             }
             self.agent.advance_meshes(&mut self.cx);
@@ -307,8 +307,7 @@ impl Engine {
             Message::WriteBack(request_id, locks) => home.handle_write_back(from, request_id, locks, cx),
             Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
             Message::Coordinator(message) => home.handle_coordinator(message, cx),
-            Message::PageUser(_, ToPageUser::WrittenBack(delegated)) => home.handle_written_back(&delegated),
-            Message::PageUser(_, ToPageUser::Delegable(lock)) => home.handle_delegable(lock, cx),
+            Message::PageUser(_, ToPageUser::WrittenBack) => home.handle_written_back(),
             Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
             Message::Witness { lock, release, saved } => {
                 agent.handle_witness(from, (lock, release), saved, cx)
@@ -344,7 +343,6 @@ impl Engine {
                 cx.low_watermark = cx.low_watermark.max(low_watermark);
                 cx.counters.rounds += 1;
                 cx.rounds.begun = cx.rounds.begun.next();
-                agent.begin_round(cx);
                 home.begin_round();
             }
             FromCoordinator::RoundOver(round) => agent.handle_round_over(round, cx),

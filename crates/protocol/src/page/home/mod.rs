@@ -10,7 +10,6 @@ mod copyset;
 mod notice_batches;
 mod owners;
 
-use super::delegations::Writers;
 use crate::NodeId;
 use crate::context::Context;
 use crate::replication::chain::{Chains, Then};
@@ -49,7 +48,6 @@ struct Coming {
 pub(crate) struct Pages {
     directory: FxHashMap<Block, DirectoryEntry>,
     pub notice_batches: NoticeBatches,
-    writers: Writers,
 }
 
 fn acknowledgement(block: Block, id: RequestId, offer: PageSet) -> Message {
@@ -183,9 +181,7 @@ impl Pages {
             return entry.handovers.recall(block, need, ahead, stored, cx);
         }
         let low_watermark = cx.low_watermark;
-        let write = |changes, source, delegates| {
-            Op::Write(PageWrite { block, changes, source, delegates, low_watermark })
-        };
+        let write = |changes, source| Op::Write(PageWrite { block, changes, source, low_watermark });
         let (op, then) = match message {
             ToPageHome::Fetch { have, .. } => {
                 return entry.fetch(from, block, need | ahead, &have, stored, cx);
@@ -194,33 +190,20 @@ impl Pages {
                 let shared = self.begin_notice_batch(block, need, Some(from), &[], cx);
                 self.entry(block).coming.push_back(Coming { shared, fetches: Vec::new() });
                 self.notice_batches.advance(shard, cx);
-                (write(changes, Source::Publication(from), Vec::new()), Then::Published(from, id))
+                (write(changes, Source::Publication(from)), Then::Published(from, id))
             }
-            ToPageHome::WriteBack(changes, wishes, mut origins) => {
-                let delegates =
-                    self.writers.decide(&wishes, stored, entry.away(stored), chains.unconfirmed(shard));
-                let delegated =
-                    delegates.iter().filter_map(|&(page, delegate)| Some((page, delegate?))).collect();
-                let answer = Message::PageUser(block, ToPageUser::WrittenBack(delegated));
-                origins.retain(|(_, origin)| delegates.iter().all(|&(page, _)| page != origin.page));
-                (write(changes, Source::WriteBack, delegates), Then::WrittenBack(from, answer, origins))
+            ToPageHome::WriteBack(changes, origins) => {
+                (write(changes, Source::WriteBack), Then::WrittenBack(from, origins))
             }
             ToPageHome::Pin(id, pages) => {
-                let op = write(Arc::default(), Source::Pin(pages), Vec::new());
-                (op, Then::Send(from, acknowledgement(block, id, PageSet::NONE)))
-            }
-            ToPageHome::Written { page, lock, asks } => {
-                let is_free = stored.delegate(page).is_none_or(|delegate| delegate == lock);
-                if self.writers.is_alone(page, lock) && asks && is_free {
-                    cx.tell_page_user(from, block, ToPageUser::Delegable(lock));
-                }
-                return;
+                let op = write(Arc::default(), Source::Pin(pages));
+                (op, Then::Acknowledge(from, id))
             }
             ToPageHome::Surrender(id, surrender) => {
                 let (pages, changes) = entry.handovers.handle_surrender(block, &surrender, from, stored);
                 entry.copyset.list_borrowers(&surrender.borrowers, pages, cx);
-                let op = write(Arc::new((&changes).into()), Source::Surrender(pages), Vec::new());
-                (op, Then::Send(from, acknowledgement(block, id, PageSet::NONE)))
+                let op = write(Arc::new((&changes).into()), Source::Surrender(pages));
+                (op, Then::Acknowledge(from, id))
             }
             _ => unreachable!("nothing else waits for a page"),
         };
@@ -239,7 +222,7 @@ impl Pages {
         let (block, shard) = (write.block, cx.view.shard_of_block(write.block));
         let writer = if let Source::Publication(node) = write.source { Some(node) } else { None };
         let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
-        let origins = if let Some(Then::WrittenBack(.., origins)) = &then { &origins[..] } else { &[] };
+        let origins = if let Some(Then::WrittenBack(_, origins)) = &then { &origins[..] } else { &[] };
         self.begin_notice_batch(block, changed | returned, writer, origins, cx);
         let answer = match then {
             Some(Then::Published(node, id)) => {
@@ -249,8 +232,11 @@ impl Pages {
                 let offer = entry.copyset.count_publication(node, changed & !saved, write.changes.is_whole());
                 Some((node, acknowledgement(block, id, offer), came.fetches))
             }
-            Some(Then::Send(node, message) | Then::WrittenBack(node, message, _)) => {
-                Some((node, message, Vec::new()))
+            Some(Then::Acknowledge(node, id)) => {
+                Some((node, acknowledgement(block, id, PageSet::NONE), Vec::new()))
+            }
+            Some(Then::WrittenBack(node, _)) => {
+                Some((node, Message::PageUser(block, ToPageUser::WrittenBack), Vec::new()))
             }
             _ => None,
         };
@@ -325,11 +311,6 @@ impl DirectoryEntry {
         let given = asked & !self.away(stored);
         self.copyset.list(from, given);
         let (version, changes) = (stored.version(), stored.read(block, given, have));
-        let delegates = block.pages(given).filter_map(|page| Some((page, stored.delegate(page)?))).collect();
-        cx.tell_page_user(
-            from,
-            block,
-            ToPageUser::Fetched(Fetched { asked, given, version, changes, delegates }),
-        );
+        cx.tell_page_user(from, block, ToPageUser::Fetched(Fetched { asked, given, version, changes }));
     }
 }

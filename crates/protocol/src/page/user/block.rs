@@ -2,7 +2,6 @@
 
 use super::borrow::Borrowed;
 use super::claim::Ownership;
-use super::delegations::Delegations;
 use super::lend::Loans;
 use super::subscription::Subscription;
 use crate::wire::Origin;
@@ -113,7 +112,6 @@ pub(super) struct CachedBlock {
     pub resident: PageSet,
     pub fetching: PageSet,
     pub gaps: SmallVec<[Gap; 1]>,
-    pub delegations: Delegations,
     pub ownership: Ownership,
     /// Scratch pages that nobody will own again.
     pub pinned: PageSet,
@@ -188,7 +186,7 @@ impl CachedBlock {
     }
 
     pub fn ready(&self) -> PageSet {
-        self.plain() | (self.whole() & !self.delegations.doubtful())
+        self.plain() | self.whole()
     }
 
     /// The values of a homed page, as the node last knew them.
@@ -239,7 +237,6 @@ impl CachedBlock {
     pub fn enter(&mut self) {
         self.fetching = PageSet::NONE;
         self.waiters.clear();
-        self.delegations.forget_checks();
         self.gaps.iter_mut().for_each(|gap| gap.reading = PageSet::NONE);
         self.ownership.enter();
         (self.loans, self.borrowed) = Default::default();

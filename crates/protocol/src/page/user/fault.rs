@@ -3,10 +3,10 @@
 use super::PageUser;
 use super::block::CachedBlock;
 use super::read_ahead::Stream;
+use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::wire::request::Done;
-use crate::{LockId, WorkerId};
 use lockclock_memory::{Address, Block, Page, PageDiff, PageMap, PageSet, Stamp};
 use std::ops::Range;
 
@@ -23,8 +23,6 @@ pub(crate) enum Need {
 pub(crate) struct Fault {
     pub page: Page,
     pub need: Need,
-    /// The rounds that had begun when it was made.
-    pub round: u64,
 }
 
 impl Fault {
@@ -41,26 +39,19 @@ impl Fault {
     /// The pages of a block that could be granted for it now.
     fn can_have(&self, cached: &CachedBlock) -> PageSet {
         let plain = if self.access() == Access::Write { cached.ownership.owned } else { cached.plain() };
-        plain | (cached.whole() & !cached.delegations.doubtful_for(self.round))
+        plain | cached.whole()
     }
 }
 
 impl PageUser {
     /// The answer to a fault, unless it must wait. If memory is short it may only make the worker free some,
-    /// and ask again. `held` are the locks that the worker holds.
-    pub fn fault(
-        &mut self,
-        worker: WorkerId,
-        fault: &Fault,
-        held: impl Iterator<Item = LockId>,
-        cx: &mut Context,
-    ) -> Option<Done> {
+    /// and ask again.
+    pub fn fault(&mut self, worker: WorkerId, fault: &Fault, cx: &mut Context) -> Option<Done> {
         if !self.has_room_for(worker, cx) {
             // Spilled pages are freed only once the worker has let go of them.
             let done = self.take_back(worker, false, cx);
             return (!done.stale.is_empty() || !done.closed.is_empty()).then_some(done);
         }
-        held.for_each(|lock| self.vouch(fault.page, lock));
         let mut done = self.take_back(worker, false, cx);
         let stream = self.stream(worker, fault, cx);
         let may_interleave = fault.access() == Access::Write && stream.is_short();
@@ -153,11 +144,6 @@ impl PageUser {
             if fault.access() == Access::Write {
                 self.claim_borrowed(block, need | ahead, cx);
             }
-            if let Need::Unlocked(_) = fault.need {
-                let cached = self.block(block);
-                let doubtful = ahead & cached.valid & cached.delegations.doubtful_for(fault.round);
-                cached.delegations.check(doubtful, cx);
-            }
         }
     }
 
@@ -243,14 +229,7 @@ impl PageUser {
     }
 
     /// The pages' part of the answer to an acquire: what the worker must give up, and what it is `predicted` to write.
-    pub fn begin_section(
-        &mut self,
-        worker: WorkerId,
-        lock: LockId,
-        predicted: &[Page],
-        cx: &mut Context,
-    ) -> Done {
-        predicted.iter().for_each(|&page| self.vouch(page, lock));
+    pub fn begin_section(&mut self, worker: WorkerId, predicted: &[Page], cx: &mut Context) -> Done {
         let mut done = self.take_back(worker, true, cx);
         for &page in predicted {
             self.prefetch(page, cx);
@@ -265,21 +244,14 @@ impl PageUser {
     /// Counts bytes as written, later than `after`, and takes them off `range`. It stops at a page that it must wait for.
     ///
     /// A page that no other node has ever had needs nothing: nobody can have an older write to it on its way.
-    pub fn rewrite(
-        &mut self,
-        worker: WorkerId,
-        range: &mut Range<Address>,
-        after: Stamp,
-        round: u64,
-        cx: &mut Context,
-    ) {
+    pub fn rewrite(&mut self, worker: WorkerId, range: &mut Range<Address>, after: Stamp, cx: &mut Context) {
         cx.time = cx.time.max(after);
         let stamp = cx.next_stamp();
         while !range.is_empty() {
             let (page, block) = (range.start.page(), range.start.page().block());
             let end = range.end.min(page.next().start());
             let cached = self.block(block);
-            if (cached.whole() & !cached.delegations.doubtful_for(round)).contains(page) {
+            if cached.whole().contains(page) {
                 self.rewrite_within_page(range.start..end, stamp, cx);
             } else if !cached.ownership.private.contains(page) {
                 let rest = (Address(range.end.0 - 1).page().0 - page.0).min(u64::from(u32::MAX) - 1) as u32;

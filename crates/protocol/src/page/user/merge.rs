@@ -58,7 +58,7 @@ impl CachedBlock {
         change: impl FnOnce(&mut PageDiff) -> T,
         cx: &mut Context,
     ) -> T {
-        let is_settled = (self.valid & !self.delegations.delegated).contains(page);
+        let is_settled = self.valid.contains(page);
         let frame = self.frames.entry(page).or_default();
         if is_settled && frame.bytes.layers() > cx.job.limits.stamps_per_page {
             frame.bytes.collapse(cx.low_watermark);
@@ -172,8 +172,6 @@ impl PageUser {
                 ToPageHome::Fetch { need: needed, ahead: asked & !needed, have, borrowing },
             );
         }
-        let cached = self.block(block);
-        cached.delegations.check(need & cached.valid, cx);
         self.read_gaps(block, need, ahead, cx);
     }
 
@@ -212,7 +210,6 @@ impl PageUser {
             .for_each(|(_, frame)| frame.version = fetched.version);
         cached.valid |= given;
         cached.ownership.settle(given);
-        cached.delegations.handle_fetched(given, &fetched.delegates);
         cx.counters.pages_fetched += given.len() as u64;
         self.end_fetch(block, fetched.asked, cx);
     }

@@ -1,8 +1,8 @@
 //! A node as the user of pages: what its image holds, and what its workers may do with that.
 //!
 //! Why it is safe. A page is granted only while it is *ready*: owned here; or borrowed, with no notice since; or
-//! fetched from its home with no notice since, no *gap* that a lazy grant or an eviction left, and no doubt about a lock
-//! that it is delegated to. Whatever ends that marks the page in the account of every worker that has it, and a worker
+//! fetched from its home with no notice since, and no *gap* that a lazy grant or an eviction left.
+//! Whatever ends that marks the page in the account of every worker that has it, and a worker
 //! gives up such pages before any acquire or barrier returns. A publication ends only when every node that has the
 //! pages has had their new bytes or a notice. So nothing has to be carried from one worker to the next, however long
 //! the chain of them.
@@ -11,7 +11,6 @@ mod accounts;
 mod block;
 mod borrow;
 mod claim;
-mod delegations;
 mod evict;
 mod fault;
 mod forget;
@@ -40,7 +39,6 @@ use block::CachedBlock;
 use in_flight::{InFlight, Sent};
 use lockclock_memory::{Block, Clock, Page, PageBytes, PageSet};
 use rustc_hash::FxHashMap;
-use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 use unpublished::Unpublished;
 
@@ -67,10 +65,6 @@ pub(crate) struct PageUser {
     pub scratch: scratch::Scratch,
     /// The most barriers in a row that its workers have published for.
     barriers: u64,
-    /// The blocks with delegated pages that the next round will make doubtful.
-    vouched: Vec<Block>,
-    /// The doubtful pages that workers still have, and that the round waits for.
-    rechecking: BTreeSet<Page>,
     /// The last few pages of which workers were given glimpses.
     glimpsed: VecDeque<Page>,
     /// For pages that are copied out of the image.
@@ -118,7 +112,7 @@ impl PageUser {
             ToPageUser::Relay(reader, pages) => self.handle_relay(block, from, reader, pages, cx),
             ToPageUser::Lent(lent) => self.handle_lent(from, block, &lent, cx),
             ToPageUser::Update(update) => self.handle_update(from, block, &update, cx),
-            ToPageUser::WrittenBack(_) | ToPageUser::Delegable(_) => {
+            ToPageUser::WrittenBack => {
                 unreachable!("write-backs are the home's")
             }
         }
@@ -175,7 +169,6 @@ impl PageUser {
 
     /// Requests of the last epoch are void, and so are loans. A new primary does not know who uses its pages.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
-        std::mem::take(&mut self.rechecking).into_iter().for_each(|page| self.outdate_unless_ready(page));
         let mut blocks: Vec<Block> = self.blocks.keys().copied().collect();
         blocks.sort_unstable();
         for block in blocks {

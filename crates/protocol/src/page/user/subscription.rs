@@ -29,10 +29,6 @@ impl Subscription {
         self.pages
     }
 
-    pub fn used(&self) -> PageSet {
-        self.used
-    }
-
     pub fn unproven(&self) -> PageSet {
         self.unproven
     }

@@ -20,14 +20,14 @@ use tracing::debug;
 
 /// What the primary does when a change is confirmed. It is dropped with its epoch.
 pub(crate) enum Then {
-    Send(NodeId, Message),
+    Acknowledge(NodeId, RequestId),
     Published(NodeId, RequestId),
     Claimed {
         id: RequestId,
         private: lockclock_memory::PageSet,
     },
-    /// With the answer to a write-back, and the nodes that probably have its bytes.
-    WrittenBack(NodeId, Message, Vec<(NodeId, crate::wire::Origin)>),
+    /// With the sender of a write-back, and the nodes that probably have its bytes.
+    WrittenBack(NodeId, Vec<(NodeId, crate::wire::Origin)>),
     WriteBack,
     Recover,
 }
