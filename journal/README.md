@@ -119,7 +119,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Errands in another thread's process](105-errands.md)
 - [Streams, units and mappings that threads share](106-streams-units-and-mappings.md)
 - [Handing data over from inside another lock](77-inner-mutexes.md)
-- [A race that one machine forgives](160-serial-sections.md)
+- [A race that one machine forgives](160-serial-sections.md) (undone in [201](201-plain-mutexes.md))
 - [Saying what happened, and no more](78-deaths-and-warnings.md)
 - [Numbers that come round again](79-wrap-arounds.md)
 - [Two known traps, judged against the memory model](55-two-traps.md)

@@ -197,7 +197,7 @@ static inline void release(struct worker *me, pthread_mutex_t *lock) {
     REQUIRE(me, !pthread_mutex_unlock(lock), "1 an unlock returned an error");
 }
 
-/* Under `auto`, sections that take a publishing mutex are serial from then on. */
+/* Under `auto`, all three publish from then on. */
 static inline void signal_under_three_mutexes(void) {
     static pthread_mutex_t locks[3];
     static pthread_cond_t handed_over;

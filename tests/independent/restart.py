@@ -34,11 +34,11 @@ LOADS = {
     "moves": {"client": chores(only="rt"), "workers": 11, "per_node": 2},
     "rumours": {"client": rumours(ways="lmsbae", mortal=0), "workers": 24, "per_node": 4},
     "rumours-spread": {"client": rumours(ways="lms", team=4, mortal=0), "workers": 12, "per_node": 2},
-    "rumours-serial": {
-        "client": rumours(ways="lms", consistency="serial", mortal=0),
+    "rumours-release": {
+        "client": rumours(ways="lms", consistency="release", mortal=0),
         "workers": 12,
         "per_node": 2,
-        "options": (*OFTEN, "--consistency", "serial"),
+        "options": (*OFTEN, "--consistency", "release"),
     },
     "children": {"client": chores(only="ct"), "workers": 5, "options": (*OFTEN, "--rerun-children")},
     "ranks-ledger": {"client": ledger(), **RANKS},

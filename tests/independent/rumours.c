@@ -30,7 +30,6 @@ static struct stage {
     pthread_mutex_t anchors;
     pthread_cond_t changed;
     sem_t set;
-    uint64_t total, shares[MOST]; /* under any mutex if that is `serial`, or any that publishes after a `handover` */
     struct team {
         pthread_barrier_t barrier, bridge;
         pthread_mutex_t lock, post_lock, mail_lock;
@@ -46,7 +45,7 @@ static struct stage {
     } desks[MOST];
 } *stage;
 
-static int team, teams, reach, publishing, serial, handover;
+static int team, teams, reach, publishing, handover;
 static const char *ways;
 
 static struct team *own_team(struct teller *me) { return &stage->teams[me->worker.index / team]; }
@@ -67,17 +66,9 @@ static void swap_letters(struct teller *me, struct letter *letter) {
     write_letter(me, letter, 1);
 }
 
-static void count_serially(struct teller *me) {
-    uint64_t sum = 0;
-    for (int at = 0; at < workers; at++) sum += stage->shares[at];
-    REQUIRE(&me->worker, sum == stage->total, "serial the shares add up to %lu, not %lu", sum, stage->total);
-    stage->total++, stage->shares[me->worker.index]++;
-}
-
 static void by_lock(struct teller *me) {
     struct team *near = near_team(me);
     acquire(&me->worker, &near->post_lock);
-    if (serial) count_serially(me);
     glance(me);
     if (publishing) read_letter(me, &near->post.letter, 0);
     else hear(me, &near->post.letter);
@@ -88,7 +79,6 @@ static void by_lock(struct teller *me) {
 static void by_mail(struct teller *me) {
     struct team *near = near_team(me);
     acquire(&me->worker, &near->mail_lock);
-    if (handover) count_serially(me);
     swap_letters(me, &near->mail.letter);
     release(&me->worker, &near->mail_lock);
 }
@@ -280,7 +270,7 @@ int main(int count, char **arguments) {
     team = atoi(setting("team", "2")), teams = workers / team, reach = atoi(setting("reach", "2"));
     ways = setting("ways", RANKS ? "llmsb" : "lllmsbpage"), shy = atoi(setting("shy", "8")), boast = setting("boast", "");
     interleaved = atoi(setting("interleaved", "0")), mortal = atoi(setting("mortal", "1"));
-    publishing = strcmp(setting("consistency", "auto"), "auto"), serial = !strcmp(setting("consistency", ""), "serial");
+    publishing = strcmp(setting("consistency", "auto"), "auto");
     handover = atoi(setting("handover", "0"));
     if (workers > MOST || workers % team || team < 2 || (!RANKS && strchr(ways, 'p') && letter_bytes() > PAGE))
         return fputs("the teams do not fit\n", stderr), 2;

@@ -255,9 +255,9 @@ for number, (name, (settings, job)) in enumerate(RUMOURS.items()):
         FULL.append(Scenario(f"{name}-{mode}-storm", seed + 2 + turn, **storm, client=immortal, **job))
     ending = {"on_failure": "stop", "fatal": ENDINGS[number % len(ENDINGS)], "timeout_s": 3, "options": AHEAD}
     FULL.append(Scenario(f"{name}-ahead-fatal", seed + 5, (CALM,) * 3, **ending, client=immortal, **job))
-for number, (consistency, ahead) in enumerate(itertools.product(("release", "serial"), ((), AHEAD))):
-    name, options = f"rumours-{consistency}{'-ahead' * bool(ahead)}", ("--consistency", consistency, *ahead)
-    load = {"client": rumours(consistency=consistency, mortal=0), "workers": 12, "per_node": 2, "threads": True}
+for number, ahead in enumerate(((), AHEAD)):
+    name, options = f"rumours-release{'-ahead' * bool(ahead)}", ("--consistency", "release", *ahead)
+    load = {"client": rumours(consistency="release", mortal=0), "workers": 12, "per_node": 2, "threads": True}
     FULL.append(Scenario(name, 810 + number, **SQUALL, **load, options=options))
 TEAMS = {"workers": 24, "per_node": 4}
 FULL += [
@@ -322,7 +322,7 @@ NESTING = {"node": 2, "ways": "bhknnnce", "plain": 2, "mortal": 0}  # A section 
 CROWDED = {"workers": 48, "per_node": 8, "own_cores": 2}  # more teams than cores
 STORMS = {
     "chains-release": {"client": chains(node=2, plain=0, mortal=0), "options": ("--consistency", "release"), **THREADED},
-    "chains-serial": {"client": chains(**NESTING), "options": ("--consistency", "serial"), **THREADED},
+    "chains-nested": {"client": chains(**NESTING), "options": ("--consistency", "release"), **THREADED},
     "chains-handover": {"client": chains(**NESTING, handover=1), **THREADED},
     "rumours-handover": {"client": rumours(ways="lmmsb", handover=1, mortal=0), **THREADED},
     "rumours-crowded": {"client": rumours(mortal=0), **CROWDED},

@@ -174,7 +174,6 @@ def wrong_rumours(build, folder):
     trials += [
         ("entry", ["ways=m"], "promise (publication|safety|changing-lock|teams)"),
         ("auto", ["ways=l", "consistency=release"], "promise (publication|safety|teams)"),
-        ("release", ["ways=l", "consistency=serial"], "promise serial"),
     ]
     for at, (consistency, settings, wanted) in enumerate(trials):
         records = folder / str(at)
@@ -251,14 +250,6 @@ def wrong_gates_and_drawers(build, folder):
         subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
         said = objection(judge_complaints, records)
         require(wanted in said if wanted else not said, f"{program}: the checker said: {said}")
-
-
-def ignored_handover(build, folder):
-    """Under `release` a hand-over makes no section serial, and that is noticed."""
-    program = [build / "rumours_threads", f"folder={folder}", "threads=6", "mortal=0", "ways=m", "handover=1"]
-    command = [LOCKCLOCK, "run", "--consistency", "release", "--", *program]
-    subprocess.run(command, timeout=HANG_S, capture_output=True, check=False)
-    require("promise serial" in objection(judge_complaints, folder), "the overlap was not noticed")
 
 
 def too_many_losses(build, folder):
@@ -457,7 +448,7 @@ def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
     short += (wrong_rumours,)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
-    long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, ignored_handover, too_many_losses)
+    long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, too_many_losses)
     long += (wrong_folios, wrong_gates_and_drawers)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)

@@ -224,31 +224,6 @@ fn a_job_that_outlives_its_threads_holds_such_writes_back_and_names_both_locks()
 }
 
 #[test]
-fn serial_sections_see_in_order_what_was_written_under_other_mutexes() {
-    let program = Program::new("two_mutexes.c");
-    for options in ["", "--workers-per-node 3", "--run-ahead"] {
-        program.compare(&format!("--consistency serial {options}"), "").success();
-    }
-    let complaint = program.run("--consistency serial --on-failure continue", "").failure();
-    assert!(complaint.contains("cannot go with --on-failure continue"), "{complaint}");
-}
-
-#[test]
-fn sections_become_serial_once_work_is_handed_between_mutexes_and_no_wait_then_blocks_others() {
-    let program = Program::new("handover.c");
-    for options in ["", "--workers-per-node 3", "--run-ahead", "--consistency serial"] {
-        program.compare(options, "").success();
-    }
-}
-
-#[test]
-fn programs_cannot_tell_that_their_sections_are_serial() {
-    for source in ["locks.c", "queue.c", "rwlock.c", "heap.c", "once_and_keys.c"] {
-        Program::new(source).compare_under(&["serial"], "");
-    }
-}
-
-#[test]
 fn mappings_are_shared_and_reach_their_files() {
     let program = Program::new("mappings.c");
     program.run("", "").success();

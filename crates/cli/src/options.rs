@@ -136,8 +136,6 @@ pub enum Consistency {
     Auto,
     /// All, which is plain POSIX and slower
     Release,
-    /// All, and one thread at a time runs under them: for data that is written under one mutex and read under another
-    Serial,
 }
 
 /// The values of `--on-failure`.
@@ -192,11 +190,6 @@ impl RunOptions {
             !self.resume || self.ranks.is_some() || self.on_failure == OnFailure::Restart,
             "--resume needs --ranks: a threads program cannot be resumed, since its threads' stacks are not saved, unless it runs with --on-failure restart"
         );
-        ensure!(
-            self.consistency != Consistency::Serial
-                || self.ranks.is_none() && self.on_failure != OnFailure::Continue,
-            "--consistency serial saves a section in pieces, and is only for threads; it cannot go with --on-failure continue or --ranks"
-        );
         ensure!(self.memory <= MAX_MEMORY, "--memory can be at most {}T", MAX_MEMORY >> 40);
         ensure!(
             failure_timeout >= MIN_FAILURE_TIMEOUT,
@@ -213,7 +206,6 @@ impl RunOptions {
                 Consistency::Entry => job::Consistency::Entry,
                 Consistency::Auto => job::Consistency::Auto,
                 Consistency::Release => job::Consistency::Release,
-                Consistency::Serial => job::Consistency::Serial,
             },
             on_failure,
             run_ahead: self.run_ahead || self.on_failure == OnFailure::Restart,

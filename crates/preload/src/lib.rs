@@ -19,7 +19,6 @@ mod openmp;
 mod process;
 mod remote;
 mod restart;
-mod serial;
 mod services;
 mod stdlib;
 mod synchronisation;

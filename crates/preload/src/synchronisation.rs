@@ -5,7 +5,6 @@
 
 use crate::base::context::{in_program, is_alone, me};
 use crate::base::{commons, solitude};
-use crate::serial;
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::{Call, Outcome};
 use std::sync::OnceLock;
@@ -38,17 +37,15 @@ pub fn synchronise(call: Call) -> Outcome {
 }
 
 pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
-    serial::aside(call, |call| {
-        if let Some(outcome) = solitude::elide(&call) {
-            return outcome;
-        }
-        let Some(duties) = duties() else { return runtime::call_until(call, deadline) };
-        solitude::take_in_earnest(duties.before);
-        (duties.before)(&call);
-        let outcome = runtime::call_until(call, deadline);
-        (duties.after)();
-        outcome
-    })
+    if let Some(outcome) = solitude::elide(&call) {
+        return outcome;
+    }
+    let Some(duties) = duties() else { return runtime::call_until(call, deadline) };
+    solitude::take_in_earnest(duties.before);
+    (duties.before)(&call);
+    let outcome = runtime::call_until(call, deadline);
+    (duties.after)();
+    outcome
 }
 
 /// Publishes for a thread that is about to tell another something by a pipe or a signal, perhaps from the middle of libc.

@@ -69,16 +69,6 @@ fn an_asynchronous_fortran_unit_stops_the_job() {
     }
 }
 
-/// It writes a word under one mutex and reads it under another.
-#[test]
-fn sort_gives_the_same_bytes() {
-    let script = "seq 270000 | rev > text; sort text > native
-        for consistency in auto serial; do
-            ./lockclock run --consistency $consistency -- sort --parallel=4 text > job; cmp native job
-        done";
-    Sandbox::new().shell(script).finish().success();
-}
-
 #[test]
 fn programs_whose_threads_share_files_give_the_same_bytes() {
     let sandbox = Sandbox::new();

@@ -10,7 +10,7 @@
 use super::{is_worker, kept, refresh, runs, sites};
 use crate::base::context::{Solo, in_program, is_alone, me};
 use crate::base::{actions, commons, image, stop};
-use crate::{heap, restart, serial};
+use crate::{heap, restart};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
 use lockclock_protocol::call::Call;
@@ -171,9 +171,6 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     }
     kept::tick();
     if WATCH.with(|watch| watch.has_seen(state_of(context))) {
-        if serial::holds_others_up() {
-            serial::resting(|| ());
-        }
         pass_on_stores();
         refresh();
         IS_POLLING.store(true, Relaxed);

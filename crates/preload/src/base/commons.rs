@@ -37,7 +37,6 @@ pub enum Place {
     /// Only a lock, like the next.
     Atomics,
     Loading,
-    Turn,
     UnsavedStores,
     FileWriters,
     Settings,

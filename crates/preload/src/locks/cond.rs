@@ -5,7 +5,6 @@ use super::{any_lock, shared, shared_or_libc};
 use crate::base::errors::status;
 use crate::base::patience::deadline;
 use crate::base::stores::settle;
-use crate::serial;
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
 use lockclock::next;
@@ -29,9 +28,7 @@ unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Dead
     };
     if let Some(mutex) = shared(mutex) {
         any_lock::before_using(cond);
-        let result = wait(LockId(mutex), true);
-        serial::resume(LockId(mutex));
-        return result;
+        return wait(LockId(mutex), true);
     }
     // A private mutex keeps no other worker out, so the variable's own address stands in as the lock.
     let lock = LockId(cond);
@@ -49,7 +46,6 @@ unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Dead
 
 fn signal(cond: Address, all: bool) -> c_int {
     any_lock::before_using(cond);
-    serial::before_signal();
     status(synchronise(Call::Signal { cond: CondId(cond), all, publishes: true }))
 }
 

@@ -10,7 +10,6 @@ use crate::base::patience::Patience;
 use crate::base::solitude::holds;
 use crate::base::stores::settle;
 use crate::restart::owners::kind_of;
-use crate::serial;
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
 use lockclock::next;
@@ -49,7 +48,6 @@ fn lock(address: Address, patience: Patience) -> c_int {
             let error = acquire(lock, patience);
             if error == 0 {
                 any_lock::note_lock(lock);
-                serial::enter(lock);
             }
             error
         }
@@ -101,7 +99,7 @@ fn unlock(lock: LockId) -> c_int {
     any_lock::note_unlock(lock);
     status(
         synchronise(Call::Unlock(lock))
-            .map(|_| serial::leave())
+            .map(drop)
             .or_else(|refusal| super::stalled::revive(lock).then_some(()).ok_or(refusal)),
     )
 }

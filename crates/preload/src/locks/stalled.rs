@@ -17,7 +17,7 @@ static STALLED: Record<List<LockId, MAX_STALLED>> = unsafe { Record::at(Place::S
 /// Records the locks that this thread holds as it ends. Its last publication passes that on.
 pub fn note_held() {
     let held = runtime::inspect(|worker| worker.held().collect::<Vec<_>>());
-    for lock in held.into_iter().filter(|&lock| lock != Place::Turn.lock()) {
+    for lock in held {
         runtime::warn(format_args!(
             "{} ended while it held the lock at {:#x}, so what it wrote under that lock is discarded; unlock it first",
             runtime::welcome().job.name_of(me()),

@@ -15,7 +15,6 @@ use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::libraries::loader;
 use crate::restart::files;
-use crate::serial;
 use crate::services::output::{self, write_output};
 use crate::services::{mappings, settings, streams};
 use crate::synchronisation;
@@ -78,11 +77,6 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         pointers::refuse_others(call, signature);
         if !only_allocates(call) {
             streams::send_held_back();
-        }
-        if serial::holds_others_up() && channels::may_wait(call) {
-            let make =
-                || make_for_program(call, signature).unwrap_or_else(|| pointers::make(call, signature));
-            return Some(serial::resting(make));
         }
         make_for_program(call, signature)
     }

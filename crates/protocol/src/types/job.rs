@@ -133,15 +133,6 @@ pub enum Consistency {
     Auto,
     /// All.
     Release,
-    /// All, and a threads program's runtime lets only one thread at a time run under them.
-    Serial,
-}
-
-impl Consistency {
-    /// Whether every mutex publishes.
-    pub fn always_publishes(self) -> bool {
-        matches!(self, Self::Release | Self::Serial)
-    }
 }
 
 /// What a worker's death does to the job.

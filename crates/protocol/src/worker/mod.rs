@@ -188,11 +188,6 @@ impl Worker {
         self.writes.sections.iter().any(|section| section.lock == lock)
     }
 
-    /// Whether it holds `mutex`, and that publishes.
-    pub fn holds_publishing(&self, mutex: LockId) -> bool {
-        self.writes.sections.iter().any(|section| section.lock == mutex && section.publishing)
-    }
-
     /// The locks that the worker holds.
     pub fn held(&self) -> impl Iterator<Item = LockId> {
         self.writes.sections.iter().map(|section| section.lock)

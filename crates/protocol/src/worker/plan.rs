@@ -159,7 +159,7 @@ impl Worker {
     /// What the unlock of a publishing mutex will pass on can go now, while others still have their turns. A page that
     /// was still open then would have to be looked at again, at the acquire and at the unlock.
     fn plan_lock(&mut self, lock: LockId) {
-        let publishes = self.consistency.always_publishes() || self.publishing.contains(&lock);
+        let publishes = self.consistency == Consistency::Release || self.publishing.contains(&lock);
         self.plan_comparison();
         if publishes && !self.writes.in_section() {
             self.steps.extend([Step::Close, Step::Publish(Some(lock))]);

@@ -15,6 +15,7 @@ mod write_back;
 use super::sections::Sections;
 use super::token::{NewBytes, Token};
 use crate::context::Context;
+use crate::types::job::Consistency;
 use crate::types::past::DirtyRanges;
 use crate::wire::ToLockUser;
 use crate::{LockId, WorkerId};
@@ -125,8 +126,8 @@ impl LockUser {
         self.tokens[&lock].coming_up()
     }
 
-    pub fn is_publishing(&self, lock: LockId) -> bool {
-        self.publishing.contains(&lock)
+    pub fn is_publishing(&self, lock: LockId, cx: &Context) -> bool {
+        cx.job.consistency == Consistency::Release || self.publishing.contains(&lock)
     }
 
     pub fn make_publishing(&mut self, lock: LockId) {
@@ -211,7 +212,7 @@ impl LockUser {
 
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<Grant> {
-        let publishing = cx.job.consistency.always_publishes() || self.is_publishing(lock);
+        let publishing = self.is_publishing(lock, cx);
         let token = self.token(lock);
         let holder = token.advance(lock, cx);
         token.resume_probes(lock, cx);

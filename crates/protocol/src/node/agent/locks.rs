@@ -67,7 +67,7 @@ impl Agent {
         if wait {
             // What the release would wait for, with the lock held, is begun while the token is on its way.
             let predicted: SmallVec<[Page; 2]> = predicted.into();
-            if !cx.job.consistency.always_publishes() && !self.locks.is_publishing(lock) {
+            if !self.locks.is_publishing(lock, cx) {
                 let lies_beneath = |other| predicted.iter().any(|&page| self.pages.has_bytes_of(page, other));
                 self.locks.write_back_handovers(worker, lock, lies_beneath, cx);
             }

@@ -96,7 +96,7 @@ impl Agent {
                     Unlocked::Withheld => {
                         self.warnings.note_withheld(worker, lock);
                         // A signal made just after an unlock can find the next section begun.
-                        if self.locks.is_publishing(lock) {
+                        if self.locks.is_publishing(lock, cx) {
                             self.warnings.handle_publishing(lock, cx);
                         }
                     }
