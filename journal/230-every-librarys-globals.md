@@ -41,6 +41,7 @@ when their routine lies in a private library that is no runtime. `OPENBLAS_NUM_T
 | `getpid` in a thread | Its own process's number | `main`'s. The system calls that programs make on that number are turned back to the caller's process, since on another machine it may be a stranger's |
 | A mapping made with `PROT_EXEC`, which is private | Another thread found nothing there, or something else | It gets addresses of its own, so that another thread's use faults and can be explained |
 | `std::locale::global` | Other threads kept the classic locale | A warning. Stopping would refuse the many programs whose threads format nothing |
+| `dlclose`, a new build, and `dlopen` again | The old code | The job stops |
 | `malloc` and `free` of 300 MB, again and again | Null at turn 32,768, since such blocks never got their addresses back | One that no other thread has known of is dealt again. If others use up the addresses, the job stops |
 
 `getpid` is a stand-in for the function, and not for the system call, because libc's own `raise` and `abort` need the true number.

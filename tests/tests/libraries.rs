@@ -44,6 +44,15 @@ fn so_does_one_from_an_older_linker() {
 }
 
 #[test]
+fn loading_a_changed_library_again_stops_the_job() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("tests/programs/libraries/base.c", &["-shared", "-fPIC"]);
+    sandbox.compile("tests/programs/libraries/reloaded.c", &["-ldl"]);
+    let complaint = sandbox.run("run -- ./reloaded").failure();
+    assert!(complaint.contains("loaded twice") && complaint.contains("after it had changed"), "{complaint}");
+}
+
+#[test]
 fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;

@@ -124,6 +124,9 @@ unsafe extern "C" fn open(name: *const c_char, mode: c_int, _: usize, caller: us
 fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize {
     let earlier =
         HANDLES.with(|handles| handles.iter().find(|(_, known)| **known == handle).map(|(&index, _)| index));
+    if let Some(index) = earlier {
+        catalogue::get(index).files.iter().take(1).for_each(catalogue::File::refuse_if_changed);
+    }
     if let Some(index) = earlier.filter(|_| request.mode & libc::RTLD_GLOBAL == 0) {
         return index;
     }

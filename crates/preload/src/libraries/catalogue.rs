@@ -6,10 +6,12 @@ use crate::base::context::Solo;
 use crate::base::{layout, stop};
 use crate::heap;
 use crate::synchronisation::synchronise;
+use lockclock::runtime;
 use lockclock_protocol::call::Call;
 use serde::{Deserialize, Serialize};
-use std::ffi::{CStr, CString};
+use std::ffi::{CStr, CString, OsStr};
 use std::ops::Range;
+use std::os::unix::ffi::OsStrExt;
 
 const MAX_LOADS: usize = 1 << 20;
 /// Each file's addresses start at a multiple of this, which is the most that linkers ask for.
@@ -131,6 +133,19 @@ pub fn file_at(path: &CStr, real_path: Option<&CStr>) -> Option<(usize, File)> {
             .enumerate()
             .find_map(|(index, load)| Some((index, load.files.iter().find(is_it)?.clone())))
     })
+}
+
+impl File {
+    /// Nothing is ever unloaded, so a program that has built a library anew would go on with the old code.
+    pub fn refuse_if_changed(&self) {
+        let read = || std::fs::read(OsStr::from_bytes(self.path.to_bytes()));
+        if runtime::privately(|| read().is_ok_and(|now| !now.starts_with(self.contents.bytes()))) {
+            stop(format_args!(
+                "loaded {:?} again after it had changed, but a library is never unloaded; give each build its own name",
+                self.path
+            ));
+        }
+    }
 }
 
 impl Load {
