@@ -6,6 +6,7 @@ use clap::{Args, ValueEnum, value_parser};
 use lockclock_node::emulation::LinkSpeed;
 use lockclock_protocol::Limits;
 use lockclock_protocol::job::{self, Job, Mode};
+use std::io::IsTerminal;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -96,6 +97,9 @@ pub struct RunOptions {
     /// At exit, write sections, waits, bytes by purpose and failures to FILE, as JSON
     #[arg(long, value_name = "FILE")]
     pub report: Option<PathBuf>,
+    /// At exit, show which lines of the program the time went to, and why
+    #[arg(long)]
+    pub profile: bool,
     /// Write a timeline of every worker and node to FILE, which Perfetto opens; FILE.I where machine I has a
     /// launcher of its own
     #[arg(long, value_name = "FILE")]
@@ -150,6 +154,11 @@ pub enum OnFailure {
 }
 
 impl RunOptions {
+    /// Whether a summary is to be shown at exit.
+    pub fn wants_summary(&self) -> bool {
+        self.summary || (!self.quiet && std::io::stderr().is_terminal())
+    }
+
     fn check_restart(&self) -> anyhow::Result<()> {
         let restarts = self.on_failure == OnFailure::Restart;
         ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");

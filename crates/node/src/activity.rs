@@ -36,6 +36,8 @@ impl Wait {
 pub struct Activity {
     started: Time,
     holds: Vec<LockId>,
+    /// Its latest grant: of which lock, to which place in the program, and when.
+    grant: Option<(LockId, i32, Time)>,
     waits: Option<(Wait, Time)>,
     /// The condition variable whose queue it joined last.
     queue: Option<CondId>,
@@ -51,6 +53,7 @@ impl Activity {
         Self {
             started,
             holds: Vec::new(),
+            grant: None,
             waits: None,
             queue: None,
             releasing: None,
@@ -115,9 +118,15 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Counts a section that ends without an answer.
-    pub fn handle_request(&mut self, request: &Request) {
-        if let Request::Release { changes, is_posted: true, .. } = request {
+    /// Counts the time for which a lock was held, and a section that ends without an answer.
+    pub fn handle_request(&mut self, worker: &mut Activity, request: &Request, now: Time) {
+        let Request::Release { lock, changes, is_posted, .. } = request else { return };
+        if let Some((_, site, since)) = worker.grant.take_if(|grant| grant.0 == *lock)
+            && let Some(usage) = self.locks.get_mut(lock)
+        {
+            usage.vote(site, now - since);
+        }
+        if *is_posted {
             self.sections += 1;
             self.changed_bytes += changes.len() as u64;
         }
@@ -129,6 +138,7 @@ impl Tally {
         match (wait, outcome, worker.releasing.take()) {
             (Wait::Lock(lock), Ok(_), _) => {
                 worker.holds.push(lock);
+                worker.grant = Some((lock, site, now));
                 self.count_grant(lock, site, now - since);
             }
             (Wait::Save(_), Ok(_), Some(bytes)) => {
@@ -149,9 +159,8 @@ impl Tally {
             self.locks.clear();
             self.locks.extend(kept.into_iter().map(|usage| (usage.lock, usage)));
         }
-        let usage =
-            self.locks.entry(lock).or_insert(LockUse { lock, site, grants: 0, waited: Duration::ZERO });
-        usage.site = if site == 0 { usage.site } else { site };
+        let usage = self.locks.entry(lock).or_insert(LockUse::new(lock));
+        usage.vote(site, Duration::ZERO);
         usage.grants += 1;
         usage.waited += waited;
     }

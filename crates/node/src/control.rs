@@ -5,6 +5,7 @@
 
 use crate::net::frames;
 use crate::plan::Plan;
+use crate::profile::Update;
 use crate::snapshot::Snapshot;
 use crate::trace::Sample;
 use lockclock_protocol::job::{Death, Ending, Exit};
@@ -80,6 +81,8 @@ pub enum Notice {
     Snapshot(Box<Snapshot>),
     /// With `--trace`: what it and its workers have done lately.
     Sample(Box<Sample>),
+    /// With `--profile`: its own update, or another node's.
+    Profile(Box<Update>),
     /// For the user, about the job.
     Warning(String),
     /// For the user, about something on this machine.

@@ -15,6 +15,7 @@ mod launcher;
 pub mod net;
 pub mod out_of_band;
 pub mod plan;
+pub mod profile;
 pub mod program;
 mod room;
 pub mod seal;
@@ -30,6 +31,7 @@ use daemon::Daemon;
 use disk::{DataFolder, Disk};
 use launcher::Launcher;
 use lockclock_protocol::Slot;
+use lockclock_sys::channel::Wanted;
 use lockclock_sys::descendants::{adopt_orphans, end_descendants};
 use mio::{Poll, Waker};
 use net::Network;
@@ -63,8 +65,8 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     }
     let image = lockclock_sys::image::ImageFile::create()?;
     let mut workers = Workers::new(program, &image, room, poll.registry(), waker)?;
-    if plan.trace {
-        workers.trace();
+    if plan.trace || plan.profile {
+        workers.record(if plan.profile { Wanted::Sites } else { Wanted::States });
     }
     let mut daemon = Daemon::new(slot, plan, image, network, workers, disk, &launcher);
     let outcome = daemon.run(poll);

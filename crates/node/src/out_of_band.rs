@@ -2,6 +2,7 @@
 //!
 //! Nothing here is needed for a right answer, and any of it may be lost.
 
+use crate::profile::Update;
 use crate::snapshot::Snapshot;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::node::Status;
@@ -20,8 +21,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 pub enum OutOfBand {
     /// Send me a snapshot for this round of my launcher's.
     Ask(u64),
-    /// The answer, or a last word.
-    Tell(Box<Snapshot>),
+    /// The answer, or a last word. With `--profile`, that brings the sender's last update.
+    Tell(Box<Snapshot>, Option<Box<Update>>),
+    /// For your launcher, which makes the whole job's profile.
+    Profile(Box<Update>),
     /// Your last word has come.
     Thanks,
     /// My launcher has ended the job. I am this member, or none yet.

@@ -34,6 +34,8 @@ pub struct Plan {
     pub apart: bool,
     /// Whether the launcher wants samples for `--trace`.
     pub trace: bool,
+    /// With `--profile`.
+    pub profile: bool,
     /// With `--data`.
     pub data: Option<Data>,
 }

@@ -83,10 +83,31 @@ pub enum Wait {
 pub struct LockUse {
     /// Which lock.
     pub lock: LockId,
-    /// The latest known place in the program that took it, counted from the entry point, or zero.
+    /// The place in the program that has held it most, counted from the entry point, or zero.
     pub site: i32,
+    /// How much longer that place has held it than all others, at least.
+    pub lead: Duration,
     /// Times that it was granted.
     pub grants: u64,
     /// The sum of the waits for it.
     pub waited: Duration,
+}
+
+impl LockUse {
+    /// A lock that has not been used.
+    pub fn new(lock: LockId) -> Self {
+        Self { lock, site: 0, lead: Duration::ZERO, grants: 0, waited: Duration::ZERO }
+    }
+
+    /// Counts the time for which a place has held the lock. This is Boyer and Moore's majority vote.
+    pub fn vote(&mut self, site: i32, held: Duration) {
+        if site == self.site {
+            self.lead += held;
+        } else if site != 0 {
+            if held >= self.lead {
+                self.site = site;
+            }
+            self.lead = self.lead.abs_diff(held);
+        }
+    }
 }

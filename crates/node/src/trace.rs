@@ -1,4 +1,4 @@
-//! A node's part of `--trace`: every few milliseconds it sends its launcher its traffic and its workers' marks.
+//! Every few milliseconds a node samples its traffic and its workers' marks. With `--trace`, it sends its launcher those.
 //!
 //! Nothing here grows without bound. While the launcher is behind, marks stay in the workers' rings, and a worker
 //! whose ring is full leaves a gap in its timeline and goes on.
@@ -6,7 +6,7 @@
 use crate::clock;
 use lockclock_protocol::node::Traffic;
 use lockclock_protocol::{Time, WorkerId};
-use lockclock_sys::channel::{Mark, State};
+use lockclock_sys::channel::{Change, Flow, Mark, State};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, SystemTime};
 
@@ -22,6 +22,8 @@ pub struct Sample {
     pub clock_offset: u64,
     /// When it was taken.
     pub time: u64,
+    /// As in a [`Mark`].
+    pub flow: Flow,
     /// All that the node has sent so far.
     pub traffic: Traffic,
     /// Each worker's marks, in order.
@@ -34,12 +36,20 @@ pub(crate) struct Recorder {
     due: Time,
     marks: Vec<(WorkerId, Vec<Mark>)>,
     count: usize,
+    /// What the node has sent and received so far.
+    pub flow: Flow,
 }
 
 impl Recorder {
     pub fn new() -> Self {
         let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
-        Self { clock_offset: date.saturating_sub(Mark::clock()), due: Time(0), marks: Vec::new(), count: 0 }
+        Self {
+            clock_offset: date.saturating_sub(Mark::clock()),
+            due: Time(0),
+            marks: Vec::new(),
+            count: 0,
+            flow: Flow::default(),
+        }
     }
 
     /// How long the node may sleep before the next sample.
@@ -63,15 +73,15 @@ impl Recorder {
 
     /// Notes a change that only the node can see: a worker's start or end.
     pub fn mark(&mut self, worker: WorkerId, state: State) {
-        self.add(worker, vec![Mark::now(state)]);
+        self.add(worker, vec![Mark::now(state, self.flow)]);
     }
 
     /// Notes a worker's own marks. Beyond the limit, only a gap is noted.
     pub fn add_own(&mut self, worker: WorkerId, marks: Vec<Mark>) {
         match marks.first() {
             None => {}
-            Some(&first) if self.is_full() => {
-                self.add(worker, vec![Mark { state: State::Unrecorded, ..first }])
+            Some(first) if self.is_full() => {
+                self.add(worker, vec![Mark { change: Change::State(State::Unrecorded, None), ..*first }])
             }
             Some(_) => self.add(worker, marks),
         }
@@ -85,6 +95,6 @@ impl Recorder {
     pub fn take_sample(&mut self, traffic: Traffic) -> Sample {
         self.count = 0;
         let marks = std::mem::take(&mut self.marks);
-        Sample { clock_offset: self.clock_offset, time: Mark::clock(), traffic, marks }
+        Sample { clock_offset: self.clock_offset, time: Mark::clock(), flow: self.flow, traffic, marks }
     }
 }

@@ -13,7 +13,7 @@ use lockclock_protocol::node::Traffic;
 use lockclock_protocol::request::{Done, Reply, Request};
 use lockclock_protocol::worker::Seat;
 use lockclock_protocol::{Time, WorkerId};
-use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard};
+use lockclock_sys::channel::{Garbled, LineId, Plug, State, Switchboard, Wanted};
 use lockclock_sys::descendants::reap_orphans;
 use lockclock_sys::image::ImageFile;
 use lockclock_sys::process::Process;
@@ -104,7 +104,7 @@ pub struct Workers {
     stopping: Option<Stop>,
     next_sweep: Time,
     tally: Tally,
-    /// With `--trace`.
+    /// With `--trace` or `--profile`.
     pub recorder: Option<Recorder>,
 }
 
@@ -159,9 +159,18 @@ impl Workers {
     }
 
     /// Records what all later workers do, for [`Self::sample`].
-    pub fn trace(&mut self) {
-        self.switchboard.ask_for_marks();
+    pub fn record(&mut self, wanted: Wanted) {
+        self.switchboard.ask_for_marks(wanted);
         self.recorder = Some(Recorder::new());
+    }
+
+    /// Counts bytes that the node has sent or received, for the workers' marks.
+    pub fn count_bytes(&mut self, sent: usize, received: usize) {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.flow.sent += sent as u64;
+            recorder.flow.received += received as u64;
+            self.switchboard.show_flow(recorder.flow);
+        }
     }
 
     /// What the workers have done since the last sample, if they are traced.
@@ -249,7 +258,7 @@ impl Workers {
                 self.last_heard = clock::now();
                 self.waiting.extend(request.is_answered().then_some(id));
                 worker.activity.handle_request(request, self.last_heard);
-                self.tally.handle_request(request);
+                self.tally.handle_request(&mut worker.activity, request, self.last_heard);
                 self.computing.note(self.workers.len() - self.waiting.len(), self.last_heard);
             }
             Err(Garbled) => worker.kill(),

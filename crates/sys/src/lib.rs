@@ -3,6 +3,7 @@
 //! Whatever a worker uses goes straight to the kernel and not through libc, whose functions
 //! `liblockclock.so` replaces and whose `errno` belongs to the program.
 
+pub mod caller;
 pub mod channel;
 pub mod descendants;
 pub mod descriptor;

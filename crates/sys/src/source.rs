@@ -17,14 +17,20 @@ impl Lines {
 
     /// The source line, or else the function, of the code at this address in the file.
     pub fn at(&self, address: u64) -> Option<String> {
-        let mut frames = self.0.find_frames(address).ok()?;
+        self.inlined_at(address).into_iter().next()
+    }
+
+    /// The same, followed by the lines into which that one was inlined.
+    pub fn inlined_at(&self, address: u64) -> Vec<String> {
+        let mut frames = self.0.find_frames(address).ok();
         // Locks and atomics are often used through several inlined functions of the system's.
-        let own = std::iter::from_fn(|| frames.next().ok()?).find_map(|frame| {
+        let own = std::iter::from_fn(|| frames.as_mut()?.next().ok()?).filter_map(|frame| {
             let location = frame.location?;
             let file = location.file.filter(|file| !SYSTEM_SOURCES.iter().any(|it| file.starts_with(it)))?;
             Some(format!("{}:{}", Path::new(file).file_name()?.display(), location.line?))
         });
-        own.or_else(|| self.0.find_symbol(address).map(demangled))
+        let lines: Vec<_> = own.collect();
+        if lines.is_empty() { Vec::from_iter(self.0.find_symbol(address).map(demangled)) } else { lines }
     }
 }
 

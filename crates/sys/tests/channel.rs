@@ -1,6 +1,6 @@
 //! Both ends of the channel in one process, each asleep whenever it may be: a lost wake-up hangs.
 
-use lockclock_sys::channel::{Garbled, Line, LineId, Mark, State, Switchboard};
+use lockclock_sys::channel::{Change, Garbled, Line, LineId, State, Switchboard, Wanted};
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Serialize, de::DeserializeOwned};
 use std::os::fd::IntoRawFd;
@@ -87,14 +87,15 @@ fn marks_that_nobody_takes_leave_a_gap_and_hold_up_nothing() {
     const MANY: u64 = 1 << 20;
     let mut switchboard = Switchboard::new(&lockclock_sys::image::ImageFile::create().unwrap()).unwrap();
     let (id, mut line) = connect(&mut switchboard);
-    assert!(!line.wants_marks());
-    switchboard.ask_for_marks();
-    assert!(line.wants_marks());
-    (0..MANY).for_each(|lock| line.mark(State::Acquire(lock)));
-    let states = Vec::from_iter(switchboard.take_marks(id).into_iter().map(|mark| mark.state));
-    let gap = states.iter().position(|&state| state == State::Unrecorded).unwrap();
-    assert!(states[..gap].iter().copied().eq((0..gap as u64).map(State::Acquire)));
-    assert!(states[gap..].iter().all(|&state| state == State::Unrecorded));
-    line.mark(State::Barrier);
-    assert!(matches!(switchboard.take_marks(id)[..], [Mark { state: State::Barrier, .. }]));
+    assert_eq!(line.wanted_marks(), Wanted::Nothing);
+    switchboard.ask_for_marks(Wanted::States);
+    assert_eq!(line.wanted_marks(), Wanted::States);
+    let to = |state| Change::State(state, None);
+    (0..MANY).for_each(|lock| line.mark(to(State::Acquire(lock))));
+    let states = Vec::from_iter(switchboard.take_marks(id).into_iter().map(|mark| mark.change));
+    let gap = states.iter().position(|state| *state == to(State::Unrecorded)).unwrap();
+    assert!(states[..gap].iter().cloned().eq((0..gap as u64).map(State::Acquire).map(to)));
+    assert!(states[gap..].iter().all(|state| *state == to(State::Unrecorded)));
+    line.mark(to(State::Join));
+    assert!(switchboard.take_marks(id).into_iter().map(|mark| mark.change).eq([to(State::Join)]));
 }

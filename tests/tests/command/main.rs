@@ -6,6 +6,7 @@ mod hosts;
 mod install;
 mod link;
 mod placement;
+mod profile;
 mod refusals;
 mod slurm;
 mod ssh;

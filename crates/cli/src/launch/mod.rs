@@ -1,14 +1,15 @@
 //! Starts a job, and stays with it to its end.
 //!
 //! The launcher is on the path of no lock and no page. It settles the job (`setting`), starts its `nodes`, gets
-//! them listening (`startup`), answers `status` until the job ends (`supervisor`), and leaves a `report`
-//! and perhaps a `trace`.
+//! them listening (`startup`), answers `status` until the job ends (`supervisor`), and leaves a `report`,
+//! and perhaps a `profile` and a `trace`.
 
 pub mod cluster;
 mod event;
 mod names;
 pub mod nodes;
 mod preflight;
+mod profile;
 mod report;
 pub mod restart;
 pub mod setting;
@@ -62,7 +63,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
         Ok(path) if setting.checkpoints.is_some() => drop(preflight::read_loadable(&path)?),
         _ => {}
     }
-    let report = Report::prepare(options, &setting)?;
+    let report = Arc::new(Report::prepare(options, &setting)?);
     if setting.checkpoints.is_some() {
         return restart::run(setting, report);
     }
@@ -72,7 +73,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     forward_signals(sender.clone())?;
     let queries = sender.clone();
     let socket = socket::listen(&setting.name, move |stream| drop(queries.send(Event::Query(stream))))?;
-    let mut nodes = nodes::start(options, &setting, &socket, sender, trace.clone())?;
+    let mut nodes = nodes::start(options, &setting, &socket, sender, trace.clone(), report.clone())?;
     let plan = match startup::start(&setting, &mut *nodes, &events, options.quiet) {
         Ok(plan) => plan,
         Err(error) => return error.downcast().map(|signal: Interrupted| signal.status() as u8),
@@ -80,7 +81,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     let (ending, picture) = Supervisor::new(&setting, plan.addresses, nodes).run(&events);
     info!(status = ending.status, "no process of the job is left here");
     trace.finish();
-    report.deliver(&ending, picture)?;
+    report.deliver(&ending, Some(picture))?;
     Ok(ending.status as u8)
 }
 

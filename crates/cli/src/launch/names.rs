@@ -8,6 +8,7 @@ use object::{Object, ObjectKind, ObjectSymbol, ReadCache, SymbolKind};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 /// Where Linux loads a position-independent program when addresses are not randomised.
@@ -45,11 +46,20 @@ impl Names {
 
     /// As in `queue_lock`, `tiles+640` or `0x200000001040`.
     pub fn of(&self, Address(address): Address) -> String {
-        match self.shares_globals.then(|| self.symbols().variables.range(..=address).next_back()).flatten() {
-            Some((&start, (_, name))) if address == start => name.clone(),
-            Some((&start, (size, name))) if address - start < *size => format!("{name}+{}", address - start),
-            _ => format!("{address:#x}"),
+        match self.variable_at(address) {
+            Some((name, range)) if address == range.start => name.into(),
+            Some((name, range)) => format!("{name}+{}", address - range.start),
+            None => format!("{address:#x}"),
         }
+    }
+
+    /// The name and the addresses of the global that has this one.
+    pub fn variable_at(&self, address: u64) -> Option<(&str, Range<u64>)> {
+        if !self.shares_globals {
+            return None;
+        }
+        let (&start, (size, name)) = self.symbols().variables.range(..=address).next_back()?;
+        (address - start < *size).then_some((name, start..start + size))
     }
 
     /// A node's message, with names for the addresses in it: `at 0x555555558040` becomes `queue_lock`.

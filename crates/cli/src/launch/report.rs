@@ -1,41 +1,43 @@
-//! What is left of a job: the JSON of `--report`, and a few lines on where time and bytes went.
+//! What is left of a job: the JSON of `--report`, a few lines on where time and bytes went, and the profile.
 
 use super::cluster::Role;
+use super::event::Interrupted;
+use super::profile::{Gatherer, Table};
 use super::setting::Setting;
 use crate::options::RunOptions;
 use crate::status::picture::Picture;
 use crate::terminal::say;
 use crate::units::{show_count, show_size, show_time};
 use anyhow::Context;
+use lockclock_node::profile::Update;
 use lockclock_protocol::job::Ending;
 use rustix::fs::{Access, access};
-use serde::Serialize;
-use std::io::{self, IsTerminal};
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 /// The share of the workers' time above which one lock is said to dominate.
 const DOMINANT_LOCK: f64 = 0.25;
-/// The same for all unlocks together.
-const DOMINANT_UNLOCKS: f64 = 0.25;
-/// The share of the bytes above which pages are said to dominate.
-const DOMINANT_PAGES: f64 = 0.3;
 /// Shares below this are not worth a word.
 const NEGLIGIBLE: f64 = 0.01;
 
-/// What the user has asked to be told at exit.
+/// What the user has asked to be told at exit, and what has been gathered for it. Any thread may add to that.
 pub struct Report {
+    setting: Setting,
     file: Option<PathBuf>,
     summary: bool,
-    saving: Saving,
+    profile: Gatherer,
+    /// The latest picture, as JSON, for a job that leaves no last one.
+    picture: Mutex<Option<String>>,
 }
 
-/// Whether the job's unlocks wait for their saves.
-#[derive(Clone, Copy, PartialEq)]
-enum Saving {
-    /// They must, since the job outlives its workers.
-    Needed,
-    Awaited,
-    Ahead,
+/// What a report hears while the job runs.
+#[derive(Serialize, Deserialize)]
+pub enum Progress {
+    Profile(Box<Update>),
+    /// As JSON.
+    Picture(String),
 }
 
 #[derive(Serialize)]
@@ -44,19 +46,17 @@ struct Contents<'a> {
     reason: &'a Option<String>,
     #[serde(flatten)]
     picture: &'a Picture,
+    profile: Option<Table>,
 }
 
 impl Report {
     /// Checks now, and not after hours, that the file can be written.
     pub fn prepare(options: &RunOptions, setting: &Setting) -> anyhow::Result<Self> {
-        let saving = match &setting.job {
-            job if job.run_ahead => Saving::Ahead,
-            job if job.outlives_workers(options.data.is_some()) => Saving::Needed,
-            _ => Saving::Awaited,
-        };
+        let (profile, picture) = (Gatherer::new(), Mutex::default());
+        let silent = Self { setting: setting.clone(), file: None, summary: false, profile, picture };
         // A step's tasks share their files and their terminal, and the first has the whole job's figures.
         if matches!(&setting.cluster.role, Role::Task(step) if step.machine != 0) {
-            return Ok(Self { file: None, summary: false, saving });
+            return Ok(silent);
         }
         if let Some(file) = &options.report {
             anyhow::ensure!(!file.is_dir(), "--report takes a file, and {} is a directory", file.display());
@@ -64,18 +64,36 @@ impl Report {
             let checked = access(if file.exists() { file } else { directory }, Access::WRITE_OK);
             checked.with_context(|| format!("cannot write the report {}", file.display()))?;
         }
-        let summary = options.summary || (!options.quiet && io::stderr().is_terminal());
-        Ok(Self { file: options.report.clone(), summary, saving })
+        Ok(Self { file: options.report.clone(), summary: options.wants_summary(), ..silent })
     }
 
-    pub fn deliver(self, ending: &Ending, picture: Picture) -> anyhow::Result<()> {
-        if self.summary && picture.wire_bytes > 0 && ending.status == 0 {
-            summary(&picture, self.saving).iter().for_each(say);
+    pub fn hear(&self, progress: Progress) {
+        match progress {
+            Progress::Profile(update) => self.profile.hear(*update),
+            Progress::Picture(json) => *self.picture.lock().expect("a panic aborts") = Some(json),
         }
-        let Some(file) = self.file else { return Ok(()) };
-        let contents = Contents { exit_status: ending.status, reason: &ending.reason, picture: &picture };
+    }
+
+    pub fn deliver(&self, ending: &Ending, last: Option<Picture>) -> anyhow::Result<()> {
+        let latest = self.picture.lock().expect("a panic aborts").take();
+        let picture = last.or_else(|| serde_json::from_str(&latest?).ok());
+        let profile = self.profile.finish(&self.setting);
+        let was_interrupted = [SIGINT, SIGTERM].map(|it| Interrupted(it).status()).contains(&ending.status);
+        if let Some(picture) = &picture
+            && self.summary
+            && (ending.status == 0 || was_interrupted)
+            && picture.wire_bytes > 0
+        {
+            summary(picture).iter().for_each(say);
+            if profile.is_none() {
+                say("--profile shows which lines of the program the time goes to");
+            }
+        }
+        profile.iter().for_each(say);
+        let (Some(file), Some(picture)) = (&self.file, &picture) else { return Ok(()) };
+        let contents = Contents { exit_status: ending.status, reason: &ending.reason, picture, profile };
         let json = serde_json::to_string(&contents)? + "\n";
-        std::fs::write(&file, json).with_context(|| format!("cannot write the report {}", file.display()))
+        std::fs::write(file, json).with_context(|| format!("cannot write the report {}", file.display()))
     }
 }
 
@@ -90,7 +108,7 @@ fn shares<'a>(parts: impl Iterator<Item = (&'a str, f64)>, whole: f64) -> String
         .join(", ")
 }
 
-fn summary(picture: &Picture, saving: Saving) -> Vec<String> {
+fn summary(picture: &Picture) -> Vec<String> {
     let Picture { elapsed_s, worker_s, .. } = *picture;
     let (sections, wire_bytes) = (picture.sections as f64, picture.wire_bytes as f64);
     let waits = picture.waits.iter().map(|(kind, waits)| (kind.as_str(), waits.total_s));
@@ -102,39 +120,11 @@ fn summary(picture: &Picture, saving: Saving) -> Vec<String> {
         format!("workers' time: {}", shares(waits.chain([("running", computing)]), worker_s)),
         format!("{} on the wire: {}", show_size(wire_bytes), shares(purposes, wire_bytes)),
     ];
-    lines.extend(advice(picture, saving));
-    lines
-}
-
-/// The likely remedy, if one cause dominates.
-fn advice(picture: &Picture, saving: Saving) -> Option<String> {
-    let hottest = picture.busiest_locks.first();
-    if let Some(lock) = hottest.filter(|lock| lock.waited_s > DOMINANT_LOCK * picture.worker_s) {
-        let (share, name) = (100.0 * lock.waited_s / picture.worker_s, &lock.name);
+    if let Some(lock) = picture.busiest_locks.first().filter(|lock| lock.waited_s > DOMINANT_LOCK * worker_s)
+    {
+        let (share, name) = (100.0 * lock.waited_s / worker_s, &lock.name);
         let line = lock.taken_at.as_ref().map_or(String::new(), |line| format!(" ({line})"));
-        return Some(format!(
-            "{share:.0}% of the workers' time went in waiting for lock {name}{line}: \
-             split its data over several locks, or gather changes privately and take it less often"
-        ));
+        lines.push(format!("{share:.0}% of the workers' time went in waiting for lock {name}{line}"));
     }
-    let unlocking = picture.waits.get("unlock").map_or(0.0, |waits| waits.total_s) / picture.worker_s;
-    if unlocking > DOMINANT_UNLOCKS && saving != Saving::Ahead {
-        let flag = if saving == Saving::Awaited { "use --run-ahead, which does not wait, or " } else { "" };
-        return Some(format!(
-            "{:.0}% of the workers' time went in waiting for unlocks to be saved: {flag}run several threads to a \
-             core, so that some compute while others wait",
-            100.0 * unlocking
-        ));
-    }
-    // Most writes were made under locks and written back, yet far more was fetched than was ever changed.
-    let count = |name: &str| picture.counters.get(name).copied().unwrap_or(0);
-    let fetched = picture.bytes_by_purpose.get("fetches").copied().unwrap_or(0);
-    let crowded = count("folded_bytes") > count("published_bytes")
-        && fetched > 2 * picture.changed_bytes
-        && fetched as f64 > DOMINANT_PAGES * picture.wire_bytes as f64;
-    crowded.then(|| {
-        "many bytes went in fetching other locks' changes after barriers, as happens when many locks share \
-         a page: give each lock's data pages of its own, or use fewer barriers"
-            .into()
-    })
+    lines
 }

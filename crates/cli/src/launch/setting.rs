@@ -37,6 +37,8 @@ pub struct Setting {
     pub job: Job,
     pub program: Vec<OsString>,
     pub allow_deadlock: bool,
+    /// Whether the first machine must always know all nodes' figures, since it is to show them even if it is interrupted.
+    pub is_watched: bool,
     /// With `--on-failure restart`.
     pub checkpoints: Option<Checkpoints>,
     /// In a job that restarts: the files from and to which the command's own streams are redirected.
@@ -55,6 +57,7 @@ pub struct Setting {
     random_addresses: bool,
     keep_free: Option<u64>,
     trace: bool,
+    profile: bool,
     pub data: Option<Data>,
 }
 
@@ -99,6 +102,7 @@ impl Setting {
             job,
             program: program.into(),
             allow_deadlock: options.allow_deadlock,
+            is_watched: options.wants_summary() || options.profile,
             key,
             port,
             mtu,
@@ -108,6 +112,7 @@ impl Setting {
             // A checkpoint counts on its pages staying in the image.
             keep_free: if options.on_failure == OnFailure::Restart { Some(0) } else { options.keep_free },
             trace: options.trace.is_some(),
+            profile: options.profile,
             data,
         })
     }
@@ -149,6 +154,7 @@ impl Setting {
             keep_free: self.keep_free,
             apart: self.is_apart(),
             trace: self.trace,
+            profile: self.profile,
             data: self.data.clone(),
         })
     }

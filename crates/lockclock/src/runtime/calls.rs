@@ -1,8 +1,9 @@
 //! Sees a call through, for the program or for one of the runtime's handlers.
 
 use super::driver::{Progress, Turn};
+use super::marks::{self, Origin};
 use super::state::{on_private_stack, runtime, with_driver};
-use super::{pause, signals};
+use super::{pause, signals, site};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Answer, Call, Outcome, Question, Refusal};
@@ -18,20 +19,29 @@ const REACH_TIME: Duration = Duration::from_secs(1);
 static FRONTIER: AtomicU64 = AtomicU64::new(SHARED_BASE.0);
 
 pub(super) fn make(call: Call, deadline: Option<Deadline>) -> Outcome {
+    let size = match call {
+        Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
+        _ => 0,
+    };
+    let outcome = make_from(site::origin_of(&call), call, deadline);
+    if let Ok(Answer::Address(start)) = outcome {
+        FRONTIER.fetch_max(start.0 + size, Relaxed);
+        marks::note_allocation(start.0 as usize..(start.0 + size) as usize);
+    }
+    outcome
+}
+
+/// `origin` is for a profile.
+pub(super) fn make_from(origin: Option<Origin>, call: Call, deadline: Option<Deadline>) -> Outcome {
     signals::refuse_unsafe_handler();
     on_private_stack(move || {
-        let size = match call {
-            Call::Ask(Question::Region { bytes, .. } | Question::Scratch { bytes, .. }) => bytes,
-            _ => 0,
-        };
-        let outcome = match (call, deadline) {
+        if let Some(origin) = origin {
+            with_driver(|driver| driver.marks().map(|(marks, _)| marks.expect(origin)));
+        }
+        match (call, deadline) {
             (Call::Lock(lock), Some(deadline)) if deadline.left() < REACH_TIME => lock_soon(lock, deadline),
             (call, _) => see_through(Turn::Waiting(call, deadline)),
-        };
-        if let Ok(Answer::Address(start)) = outcome {
-            FRONTIER.fetch_max(start.0 + size, Relaxed);
         }
-        outcome
     })
 }
 

@@ -1,9 +1,10 @@
 //! The fault handler: tells a touch of shared memory from a real fault, and makes the first a call.
 
 use super::fatal::fatal;
+use super::marks::Origin;
 use super::space::is_shared;
 use super::state::may_fault;
-use super::{calls, signals};
+use super::{calls, signals, site};
 use libc::{SIGSEGV, c_int, c_void, siginfo_t, ucontext_t};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Access, Call};
@@ -63,7 +64,10 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     let page = Address(address.addr() as u64).page();
     if calls::is_dealt(page.start()) {
         let began = Mark::clock();
-        calls::make(Call::Touch { page, access }, None).expect("a touch is never refused");
+        // SAFETY: as above.
+        let code = || site::locate(instruction(unsafe { &*context.cast() }));
+        let origin = site::is_wanted().then(|| Origin { code: code(), address: Some(address.addr() as u64) });
+        calls::make_from(origin, Call::Touch { page, access }, None).expect("a touch is never refused");
         FAULTING_NANOSECONDS.fetch_add(Mark::clock().saturating_sub(began), Relaxed);
         return;
     }
@@ -73,6 +77,14 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     }
     (info.si_signo, info.si_code) = (SIGSEGV, SEGV_MAPERR);
     signals::pass_on_fault(SIGSEGV, info, context);
+}
+
+/// The address of the faulting instruction.
+fn instruction(context: &ucontext_t) -> usize {
+    #[cfg(target_arch = "x86_64")]
+    return context.uc_mcontext.gregs[libc::REG_RIP as usize] as usize;
+    #[cfg(target_arch = "aarch64")]
+    return context.uc_mcontext.pc as usize;
 }
 
 /// What the faulting instruction needed. `None` if it was itself fetched from there, which is never allowed.

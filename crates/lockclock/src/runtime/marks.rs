@@ -1,46 +1,139 @@
-//! What a worker is doing, in the words of `--trace`: each call's beginning and end is a mark on its timeline.
+//! What a worker is doing, for `--trace` and `--profile`: each call's beginning and end is a mark on its timeline.
 
-use lockclock_protocol::call::{Access, Call, Outcome, Question};
-use lockclock_sys::channel::State;
+use super::site;
+use super::state::{on_private_stack, with_driver};
+use lockclock_protocol::call::{Access, Barrier, Call, Outcome, Question};
+use lockclock_protocol::job::{Mode, Welcome};
+use lockclock_sys::caller::Code;
+use lockclock_sys::channel::{Change, Line, Note, Site, State};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::ops::Range;
+
+/// Smaller allocations are not named in a profile, since finding their line would cost more than making them.
+const LEAST_NAMED_BYTES: usize = 16 << 10;
+
+/// Leaves a note that names the sites of some code.
+fn note_at<const N: usize>(code: [Option<Code>; N], note: impl FnOnce([Option<Site>; N]) -> Note) {
+    on_private_stack(move || {
+        with_driver(move |driver| {
+            if let Some((marks, line)) = driver.marks() {
+                let sites = code.map(|code| marks.site_of(code, line));
+                line.mark(Change::Note(note(sites)));
+            }
+        })
+    });
+}
+
+/// Tells a profile of something that has no place in the program.
+pub fn note(note: Note) {
+    if site::is_wanted() {
+        note_at([], move |[]| note);
+    }
+}
+
+/// Tells a profile that this thread begins the OpenMP region whose body is the function at that address.
+pub fn note_region(body: usize, is_leader: bool) {
+    if site::is_wanted() {
+        note_at([site::locate(body)], move |[site]| Note::Region { site, is_leader });
+    }
+}
+
+/// Tells a profile that the program is being given these bytes, so that it can name them by the line that asked.
+pub fn note_allocation(Range { start, end }: Range<usize>) {
+    if site::is_wanted() && end - start >= LEAST_NAMED_BYTES {
+        note_at(site::callers(), move |sites| Note::Allocation { sites, range: start as u64..end as u64 });
+    }
+}
+
+/// Where a call comes from.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Origin {
+    pub code: Option<Code>,
+    /// The byte that a fault wants.
+    pub address: Option<u64>,
+}
 
 /// Follows one worker's calls.
 #[derive(Default)]
 pub(super) struct Marks {
+    /// Of the call that is about to begin.
+    origin: Origin,
     /// The state of the latest call.
     call: Option<State>,
     held_locks: u32,
+    ranks: u32,
+    passes: BTreeMap<Barrier, u64>,
+    /// The files whose paths the node has been told.
+    files: BTreeSet<u32>,
 }
 
 impl Marks {
-    /// The state that the worker enters with this call.
-    pub fn begin(&mut self, call: &Call) -> State {
-        *self.call.insert(state_in(call))
+    pub fn new(welcome: &Welcome, line: &mut Line) -> Self {
+        line.mark(Change::State(State::Computing, None));
+        let ranks = if let Mode::Ranks(ranks) = welcome.job.mode { ranks } else { 0 };
+        Self { ranks, ..Self::default() }
     }
 
-    /// The state that it enters when its latest call has ended thus.
-    pub fn end(&mut self, outcome: &Outcome) -> State {
+    pub fn expect(&mut self, origin: Origin) {
+        self.origin = origin;
+    }
+
+    pub fn begin(&mut self, call: &Call, line: &mut Line) {
+        let Origin { code, address } = std::mem::take(&mut self.origin);
+        let (state, site) = (self.state_in(call, address), self.site_of(code, line));
+        self.call = Some(state);
+        line.mark(Change::State(state, site));
+    }
+
+    pub fn end(&mut self, outcome: &Outcome, line: &mut Line) {
         match (self.call.take(), outcome) {
             (Some(State::Acquire(_)), Ok(_)) => self.held_locks += 1,
             (Some(State::Unlock(_)), Ok(_)) => self.held_locks = self.held_locks.saturating_sub(1),
             _ => {}
         }
-        if self.held_locks == 0 { State::Computing } else { State::InSection }
+        let state = if self.held_locks == 0 { State::Computing } else { State::InSection(self.held_locks) };
+        line.mark(Change::State(state, None));
+    }
+
+    /// Numbers the file of some code, and tells the node its path the first time.
+    fn site_of(&mut self, code: Option<Code>, line: &mut Line) -> Option<Site> {
+        let Code { file: name, offset } = code?;
+        let file = hash(name) as u32;
+        if self.files.insert(file) {
+            let path = if name.is_empty() { "/proc/self/exe".into() } else { name.to_string_lossy() };
+            let path = std::fs::canonicalize(&*path).unwrap_or_default().to_string_lossy().into_owned();
+            line.mark(Change::Note(Note::File { file, path }));
+        }
+        Some(Site { file, offset })
+    }
+
+    fn state_in(&mut self, call: &Call, address: Option<u64>) -> State {
+        match call {
+            Call::Touch { page, access: Access::Read } => State::ReadFault(address.unwrap_or(page.start().0)),
+            Call::Touch { page, access: Access::Write } => {
+                State::WriteFault(address.unwrap_or(page.start().0))
+            }
+            Call::Lock(lock) | Call::TryLock(lock) => State::Acquire(lock.0.0),
+            Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
+            Call::Wait { cond, .. } => State::Wait(cond.0.0),
+            Call::Signal { cond, .. } => State::Signal(cond.0.0),
+            Call::Publish | Call::PublishAroundSections | Call::PublishSection(_) => State::Publish,
+            Call::Ask(Question::Barrier(barrier)) => {
+                let passes = self.passes.entry(*barrier).or_default();
+                *passes += 1;
+                let members = if let Barrier::At { count, .. } = *barrier { count } else { self.ranks };
+                State::Barrier { episode: hash(barrier).wrapping_add(*passes), members }
+            }
+            Call::Ask(Question::Spawn { .. }) => State::Create,
+            Call::Ask(Question::Join(_)) => State::Join,
+            Call::Ask(Question::Leave { .. } | Question::End { .. }) => State::Leave,
+            _ => State::OtherCall,
+        }
     }
 }
 
-fn state_in(call: &Call) -> State {
-    match call {
-        Call::Touch { page, access: Access::Read } => State::ReadFault(page.start().0),
-        Call::Touch { page, access: Access::Write } => State::WriteFault(page.start().0),
-        Call::Lock(lock) | Call::TryLock(lock) => State::Acquire(lock.0.0),
-        Call::Unlock(lock) | Call::UnlockOwn(lock) => State::Unlock(lock.0.0),
-        Call::Wait { cond, .. } => State::Wait(cond.0.0),
-        Call::Signal { cond, .. } => State::Signal(cond.0.0),
-        Call::Publish | Call::PublishAroundSections | Call::PublishSection(_) => State::Publish,
-        Call::Ask(Question::Barrier(_)) => State::Barrier,
-        Call::Ask(Question::Spawn { .. }) => State::Create,
-        Call::Ask(Question::Join(_)) => State::Join,
-        Call::Ask(Question::Leave { .. } | Question::End { .. }) => State::Leave,
-        _ => State::OtherCall,
-    }
+/// The same in every worker.
+fn hash(value: impl Hash) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::new().hash_one(value)
 }

@@ -4,7 +4,9 @@
 //! is held there, so nothing refers to the line or to the image, and both can be replaced.
 
 use super::inside::inside;
+use super::marks::note;
 use super::state::{on_private_stack, runtime, with_driver};
+use lockclock_sys::channel::Note;
 use lockclock_sys::futex::Deadline;
 use lockclock_sys::warden::{Standing, Tally};
 use std::cell::Cell;
@@ -61,7 +63,9 @@ pub(super) fn within<T>(depth: u32, work: impl FnOnce() -> T) -> T {
 
 pub(super) fn take_chance() {
     if IS_WANTED.get() && DEPTH.get() == 1 {
+        note(Note::Paused(true));
         ON_PAUSE.get().inspect(|stand_still| forbidden(stand_still));
+        note(Note::Paused(false));
         IS_WANTED.set(false);
     }
 }

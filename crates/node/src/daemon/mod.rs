@@ -10,6 +10,7 @@ use crate::launcher::Launcher;
 use crate::net::Network;
 use crate::out_of_band::{Farewell, OutOfBand};
 use crate::plan::Plan;
+use crate::profile::{Profiler, Update};
 use crate::seal::{Lane, random};
 use crate::shortage::Gauge;
 use crate::source::Source;
@@ -67,6 +68,10 @@ pub struct Daemon<'a> {
     disk: Option<Disk>,
     launcher: &'a Launcher,
     farewell: Farewell,
+    /// With `--profile`, until the job ends.
+    profiler: Option<Profiler>,
+    /// What goes with this node's last word.
+    last_update: Option<Box<Update>>,
     phase: Phase,
     spinner: Spinner,
     gauge: Gauge,
@@ -98,6 +103,8 @@ impl<'a> Daemon<'a> {
         }
         Self {
             slot,
+            profiler: plan.profile.then(|| Profiler::new(slot, &plan, boot)),
+            last_update: None,
             gauge: Gauge::new(plan.keep_free),
             plan,
             node,
@@ -221,7 +228,10 @@ impl<'a> Daemon<'a> {
     fn receive_packets(&mut self) {
         let mut out_of_band_packets = Vec::new();
         self.network.receive(now(), |lane, from, bytes| match lane {
-            Lane::Link => self.node.handle_packet(from, bytes, now()),
+            Lane::Link => {
+                self.workers.count_bytes(0, bytes.len());
+                self.node.handle_packet(from, bytes, now());
+            }
             Lane::OutOfBand => {
                 out_of_band_packets.extend(postcard::from_bytes(bytes).map(|out_of_band| (from, out_of_band)))
             }
@@ -275,6 +285,7 @@ impl<'a> Daemon<'a> {
             }
             let now = now();
             while let Some(transmit) = self.node.poll_transmit(now) {
+                self.workers.count_bytes(transmit.bytes.len(), 0);
                 self.network.send(transmit.to, Lane::Link, transmit.bytes, now);
             }
             match self.node.poll_event(now) {
@@ -283,7 +294,7 @@ impl<'a> Daemon<'a> {
             }
         }
         if let Some(gatherer) = self.farewell.poll_due(now()) {
-            self.send_out_of_band(gatherer, &OutOfBand::Tell(self.snapshot(None)));
+            self.send_out_of_band(gatherer, &OutOfBand::Tell(self.snapshot(None), self.last_update.clone()));
         }
         // Packets before wake-ups: they have further to go, and a worker that wakes may take this core.
         self.workers.post();
@@ -337,6 +348,7 @@ impl<'a> Daemon<'a> {
             Event::Ended(_) if self.phase != Phase::Running => {}
             Event::Ended(ending) => {
                 self.phase = Phase::Ended;
+                self.end_profile();
                 self.launcher.tell(Notice::Snapshot(self.snapshot(None)));
                 self.launcher.tell(Notice::Ended(ending));
                 self.workers.stop(match self.plan.job.mode {

@@ -6,6 +6,7 @@ use crate::control::Notice;
 use crate::disk::Disk;
 use crate::net::{Contact, MAX_PACKET};
 use crate::out_of_band::OutOfBand;
+use crate::profile::Profiler;
 use crate::seal::Lane;
 use crate::snapshot::Snapshot;
 use crate::trace::Recorder;
@@ -46,16 +47,18 @@ impl Daemon<'_> {
     pub(super) fn handle_out_of_band(&mut self, from: Slot, out_of_band: OutOfBand) {
         match out_of_band {
             OutOfBand::Ask(round) => {
-                self.send_out_of_band(from, &OutOfBand::Tell(self.snapshot(Some(round))))
+                self.send_out_of_band(from, &OutOfBand::Tell(self.snapshot(Some(round)), None))
             }
-            OutOfBand::Tell(snapshot) if snapshot.slot == from => {
+            OutOfBand::Tell(snapshot, update) if snapshot.slot == from => {
+                update.into_iter().for_each(|update| self.launcher.tell(Notice::Profile(update)));
                 if snapshot.round.is_none() {
                     self.farewell.handle_answer(from);
                     self.send_out_of_band(from, &OutOfBand::Thanks);
                 }
                 self.launcher.tell(Notice::Snapshot(snapshot));
             }
-            OutOfBand::Tell(_) => {}
+            OutOfBand::Tell(..) => {}
+            OutOfBand::Profile(update) => self.launcher.tell(Notice::Profile(update)),
             // A node that has been dropped, or cannot get back in, has no say over a running job.
             OutOfBand::Stop(sender, ending) => {
                 if self.node.view().is_none_or(|view| sender.is_some_and(|sender| view.has(sender))) {
@@ -76,12 +79,39 @@ impl Daemon<'_> {
     pub(super) fn sample_if_due(&mut self) {
         if self.workers.recorder.as_mut().is_some_and(Recorder::poll_due) && !self.launcher.is_behind() {
             self.sample();
+            if let Some(update) = self.profiler.as_mut().filter(|it| it.is_due()).map(Profiler::take_update) {
+                match self.gatherer() {
+                    Some(gatherer) => self.send_out_of_band(gatherer, &OutOfBand::Profile(update)),
+                    None => self.launcher.tell(Notice::Profile(update)),
+                }
+            }
         }
     }
 
-    /// Sends the launcher the next piece of the trace, if there is one.
+    /// Makes the profile's last update, before the workers are stopped.
+    pub(super) fn end_profile(&mut self) {
+        self.sample();
+        let Some(update) = self.profiler.take().map(|mut it| it.take_update()) else { return };
+        match self.gatherer() {
+            Some(_) => self.last_update = Some(update),
+            None => self.launcher.tell(Notice::Profile(update)),
+        }
+    }
+
+    /// The job's first living node, if this one's launcher is another.
+    fn gatherer(&self) -> Option<Slot> {
+        let first = self.node.status().nodes.iter().map(|node| node.slot).min()?;
+        let machines = [first, self.slot].map(|slot| self.plan.job.machine_of(slot));
+        (self.plan.apart && machines[0] != machines[1]).then_some(first)
+    }
+
+    /// Takes the workers' marks for the profile, and sends the launcher the next piece of the trace.
     pub(super) fn sample(&mut self) {
-        if let Some(sample) = self.workers.sample(self.node.traffic().clone()) {
+        let Some(sample) = self.workers.sample(self.node.traffic().clone()) else { return };
+        if let Some(profiler) = &mut self.profiler {
+            profiler.add(&sample);
+        }
+        if self.plan.trace {
             self.launcher.tell(Notice::Sample(Box::new(sample)));
         }
     }

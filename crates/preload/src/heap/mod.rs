@@ -31,6 +31,7 @@ pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
         }
         None => None,
     })?;
+    runtime::note_allocation(block..block + size);
     if zeroed && contents != Contents::Zeroes {
         for part in written(block..block + size) {
             // SAFETY: the block is ours, and at least that long.

@@ -36,6 +36,10 @@ pub fn call_site() -> usize {
     CALL_SITE.load(Relaxed)
 }
 
+pub fn set_call_site(return_address: usize) {
+    CALL_SITE.store(return_address, Relaxed);
+}
+
 /// One name of the interface.
 pub struct Export {
     name: &'static CStr,
@@ -103,6 +107,6 @@ extern "C" fn choose(export: &Export, ours: *mut c_void, caller: usize) -> *mut 
     if !in_program() {
         return export.original();
     }
-    CALL_SITE.store(caller, Relaxed);
+    set_call_site(caller);
     ours
 }

@@ -11,7 +11,7 @@ use crate::base::stop;
 use crate::heap;
 use crate::threads::creation;
 use libc::c_void;
-use lockclock::runtime;
+use lockclock::runtime::{self, Note};
 use lockclock_protocol::job::{OnFailure, Place, Welcome};
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
@@ -105,6 +105,7 @@ unsafe extern "C" fn serve(argument: *mut c_void) -> *mut c_void {
     let (mut whole, place) = unsafe { argument.cast::<(Team, Option<Place>)>().read() };
     GIVEN_PLACE.get_or_init(|| place);
     loop {
+        runtime::note(Note::Idle);
         match whole.receive() {
             Order::Run(region) if whole.number < region.team.size => {
                 region.take_part(whole.number, region.team.size == whole.size)

@@ -1,7 +1,7 @@
 //! `parallel` regions: one barrier to begin, which carries what is to be done, and one to end.
 
 use super::dealer::Names;
-use super::exports::exports;
+use super::exports::{exports, set_call_site};
 use super::lineage::Lineage;
 use super::loops::{self, Plan};
 use super::settings::Settings;
@@ -14,7 +14,7 @@ use crate::libraries::refuse_private_routine;
 use crate::restart;
 use crate::services::settings;
 use libc::c_void;
-use lockclock::runtime;
+use lockclock::runtime::{self, Note};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use std::hint::black_box;
@@ -56,22 +56,29 @@ impl Region {
             return self.take_part(0, false);
         }
         refuse_private_routine(self.body.0 as usize);
+        runtime::note_region(self.body.0 as usize, true);
         further_down(|| {
             solitude::in_company(|| {
                 pool::fork(self, self.lineage.active_level);
                 self.take_part(0, false);
             })
         });
+        runtime::note(Note::RegionEnd);
     }
 
     /// A thread `stays` if it will next wait for its orders at this team's barrier. The region's end and the next one's
     /// beginning then take one hop to the leader's machine, and one back.
     pub fn take_part(&self, number: u32, stays: bool) {
         let team = self.team.seen_by(number);
+        if number > 0 {
+            runtime::note_region(self.body.0 as usize, false);
+        }
         let task = Task::new(self.settings, self.lineage.within(team), team, self.reductions);
         Task { loop_names: Names::new(self.body.0 as usize), ..task }.run(|| {
             self.first_loop.inspect(|&plan| loops::begin(plan));
             self.body.run();
+            // The last barrier has no call of its own, and is named as if by one at the body's first byte.
+            set_call_site(self.body.0 as usize + 1);
             if stays && !restart::is_active() {
                 runtime::call(Call::Stay).expect("a promise is never refused");
                 return settings::putting_off(|| team.barrier());

@@ -4,8 +4,10 @@
 //! goes with a barrier is written to one of two mailboxes, in turn, before it, and read before the next. A
 //! mailbox is therefore never written again until all have read it.
 
+use super::exports::call_site;
 use super::{allocate, call, dealer, ordered};
 use crate::base::context::Solo;
+use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
 use lockclock_protocol::{CondId, LockId};
@@ -113,6 +115,7 @@ impl Team {
     }
 
     fn wait(self) {
+        runtime::called_from(call_site());
         // A record is never freed, so no other barrier will have its address.
         call(Call::Ask(Question::Barrier(Barrier::At {
             address: self.address(),

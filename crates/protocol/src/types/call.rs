@@ -133,7 +133,7 @@ pub struct Start {
 }
 
 /// Which barrier.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Barrier {
     /// The one of all living ranks.
     All,

@@ -28,7 +28,7 @@ pub(super) struct Wires {
     pub site: AtomicU32,
     pub to_node: Ring,
     pub to_worker: Ring,
-    /// The worker's marks. It is never touched unless the job is traced.
+    /// The worker's marks. It is never touched unless the job is traced or profiled.
     pub marks: Ring,
 }
 
@@ -39,8 +39,11 @@ pub(super) struct Board {
     pub asleep: AtomicU32,
     /// How the workers may wait: the number of a [`crate::spin::Manner`].
     pub manner: AtomicU32,
-    /// Not zero if workers are to leave marks.
-    pub wants_marks: AtomicU32,
+    /// The number of a [`super::Wanted`].
+    pub wanted_marks: AtomicU32,
+    /// What the node has sent and received so far, if it wants marks.
+    pub sent: AtomicU64,
+    pub received: AtomicU64,
     /// A bit for each line that wants attention.
     pub calling: [AtomicU64; MAX_LINES / 64],
 }

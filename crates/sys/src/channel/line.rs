@@ -3,7 +3,7 @@
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::marks::Marker;
-use super::{Garbled, Hints, Interrupt, State};
+use super::{Change, Flow, Garbled, Hints, Interrupt, Wanted};
 use crate::descriptor::out_of_the_way;
 use crate::futex::Event;
 use crate::image::ImageFile;
@@ -94,14 +94,16 @@ impl Line {
         self.wires.site.store(hints.site as u32, Relaxed);
     }
 
-    /// Whether the node wants to be told of each change of [`State`].
-    pub fn wants_marks(&self) -> bool {
-        self.board.wants_marks.load(Relaxed) != 0
+    /// Which marks the node wants.
+    pub fn wanted_marks(&self) -> Wanted {
+        let number = self.board.wanted_marks.load(Relaxed);
+        [Wanted::States, Wanted::Sites].into_iter().find(|&it| it as u32 == number).unwrap_or(Wanted::Nothing)
     }
 
-    /// Says what the worker does from now on. If the ring of marks is full or overwritten, this is lost.
-    pub fn mark(&mut self, state: State) {
-        let _ = self.marker.mark(&self.wires.marks, state);
+    /// Leaves a mark. If the ring of marks is full or overwritten, this is lost.
+    pub fn mark(&mut self, change: Change) {
+        let flow = Flow { sent: self.board.sent.load(Relaxed), received: self.board.received.load(Relaxed) };
+        let _ = self.marker.mark(&self.wires.marks, change, flow);
     }
 
     /// Queues a message until the next [`Line::flush`].

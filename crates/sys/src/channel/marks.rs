@@ -1,4 +1,4 @@
-//! What a worker tells its node of how it spends its time, for `--trace`.
+//! What a worker tells its node of how it spends its time, for `--trace` and `--profile`.
 //!
 //! Marks have a ring of their own, which the node empties when it likes. They wake nobody, a worker never waits
 //! for room there, and those of a worker that is killed can still be read.
@@ -8,18 +8,32 @@ use super::frames::Outbox;
 use super::ring::Ring;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::time::Duration;
 
-/// More than the longest mark takes in a ring.
-const MARK_BYTES: usize = 64;
+/// More than the longest mark takes in a ring, which is one with a path.
+const MARK_BYTES: usize = 4200;
 
-/// From this moment until its next mark, a worker is in this state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Which marks a node wants of its workers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wanted {
+    /// None.
+    Nothing,
+    /// Their states.
+    States,
+    /// Also their sites and notes.
+    Sites,
+}
+
+/// Something that has happened to a worker.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     /// In nanoseconds, by [`Mark::clock`].
     pub time: u64,
-    /// What it begins to do.
-    pub state: State,
+    /// What the node has sent and received so far.
+    pub flow: Flow,
+    /// What has happened.
+    pub change: Change,
 }
 
 impl Mark {
@@ -29,23 +43,82 @@ impl Mark {
     }
 
     /// A mark for a state that begins now.
-    pub fn now(state: State) -> Self {
-        Self { time: Self::clock(), state }
+    pub fn now(state: State, flow: Flow) -> Self {
+        Self { time: Self::clock(), flow, change: Change::State(state, None) }
     }
 }
 
-/// What a worker is doing. Locks, condition variables and pages are named by their addresses.
+/// Bytes that a node has exchanged with others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flow {
+    /// Before sealing.
+    pub sent: u64,
+    /// Likewise.
+    pub received: u64,
+}
+
+/// What a mark says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// The worker is in this state until the next, because of that place in the program.
+    State(State, Option<Site>),
+    /// Its state is as it was.
+    Note(Note),
+}
+
+/// An instruction of the program. It is the same in every worker, wherever the file is loaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Site {
+    /// As in a [`Note::File`].
+    pub file: u32,
+    /// Its address, as the file counts them.
+    pub offset: u32,
+}
+
+/// What a profile must know besides a worker's states.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// The worker begins an OpenMP region.
+    Region {
+        /// The region's body.
+        site: Option<Site>,
+        /// If so, it has yet to pass the barrier that sets the others going.
+        is_leader: bool,
+    },
+    /// The region that it led is over.
+    RegionEnd,
+    /// It is an OpenMP thread that waits for a region.
+    Idle,
+    /// It begins or ceases to stand still for a checkpoint.
+    Paused(bool),
+    /// The program is given some memory.
+    Allocation {
+        /// Where it asked, and from where that function was called, since many programs wrap `malloc`.
+        sites: [Option<Site>; 2],
+        /// The addresses.
+        range: Range<u64>,
+    },
+    /// Names an executable or a library.
+    File {
+        /// Its number in sites.
+        file: u32,
+        /// Its path.
+        path: String,
+    },
+}
+
+/// What a worker is doing. Locks and condition variables are named by their addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
     /// Its process is starting, and has not yet joined the job.
     Starting,
     /// It runs the program's code, and holds no lock.
     Computing,
-    /// It runs the program's code, and holds a lock.
-    InSection,
-    /// A load from this page has faulted.
+    /// It runs the program's code, and holds so many locks.
+    InSection(u32),
+    /// A load from this address has faulted.
     ReadFault(u64),
-    /// A store to this page has faulted.
+    /// A store to this address has faulted.
     WriteFault(u64),
     /// It waits for this lock, or tries it.
     Acquire(u64),
@@ -56,7 +129,12 @@ pub enum State {
     /// It signals this condition variable.
     Signal(u64),
     /// It is at a barrier.
-    Barrier,
+    Barrier {
+        /// The same for all members of this meeting, and one more at their next.
+        episode: u64,
+        /// How many they are.
+        members: u32,
+    },
     /// It passes on its unlocked writes.
     Publish,
     /// It creates a thread.
@@ -81,13 +159,13 @@ pub(super) struct Marker {
 
 impl Marker {
     /// The last room in the ring goes to a mark which says that the following ones are missing.
-    pub fn mark(&mut self, ring: &Ring, state: State) -> Result<(), Garbled> {
-        let state = match self.outbox.room(ring)? / MARK_BYTES {
+    pub fn mark(&mut self, ring: &Ring, change: Change, flow: Flow) -> Result<(), Garbled> {
+        let change = match self.outbox.room(ring)? / MARK_BYTES {
             0 => return Ok(()),
-            1 => State::Unrecorded,
-            _ => state,
+            1 => Change::State(State::Unrecorded, None),
+            _ => change,
         };
-        self.outbox.push(&Mark::now(state));
+        self.outbox.push(&Mark { time: Mark::clock(), flow, change });
         self.outbox.flush(ring).map(drop)
     }
 }

@@ -19,7 +19,7 @@ mod wake_thread;
 pub use interrupt::{INTERRUPT_SIGNAL, Interrupt};
 pub use layout::MAX_LINES;
 pub use line::Line;
-pub use marks::{Mark, State};
+pub use marks::{Change, Flow, Mark, Note, Site, State, Wanted};
 pub use switchboard::{LineId, Plug, Switchboard};
 
 /// The environment variable that names a worker's inherited descriptors.

@@ -3,7 +3,7 @@
 use super::frames::{Inbox, Outbox};
 use super::layout::{Board, MAX_LINES, Mapped, Wires};
 use super::wake_thread::WakeThread;
-use super::{Garbled, Hints, LINE_VARIABLE, Mark};
+use super::{Flow, Garbled, Hints, LINE_VARIABLE, Mark, Wanted};
 use crate::image::ImageFile;
 use crate::spin::Manner;
 use rustix::event::{EventfdFlags, eventfd};
@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 /// One worker's line. The number is used again after [`Switchboard::disconnect`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -259,8 +259,14 @@ impl Switchboard {
     }
 
     /// Has the workers that start from now on leave marks.
-    pub fn ask_for_marks(&mut self) {
-        self.board.wants_marks.store(1, SeqCst);
+    pub fn ask_for_marks(&mut self, wanted: Wanted) {
+        self.board.wanted_marks.store(wanted as u32, SeqCst);
+    }
+
+    /// Says how many bytes the node has sent and received, for the marks that are made from now on.
+    pub fn show_flow(&self, flow: Flow) {
+        self.board.sent.store(flow.sent, Relaxed);
+        self.board.received.store(flow.received, Relaxed);
     }
 
     /// The marks that a worker has left since this was last asked: at most one ring's worth.

@@ -8,6 +8,7 @@ pub mod ssh;
 
 use super::cluster::Role;
 use super::event::{Event, News};
+use super::report::{Progress, Report};
 use super::setting::Setting;
 use super::trace::Trace;
 use crate::options::RunOptions;
@@ -47,13 +48,14 @@ pub fn start(
     socket: &str,
     events: Sender<Event>,
     trace: Arc<Trace>,
+    report: Arc<Report>,
 ) -> anyhow::Result<Box<dyn Nodes>> {
     let style = Style {
         whole_lines: matches!(setting.job.mode, Mode::Ranks(2..)),
         tagged: options.tag_output,
         merged: console::is_one_place(),
     };
-    let audience = Arc::new(Here { console: Console::new(events.clone()), events, trace });
+    let audience = Arc::new(Here { console: Console::new(events.clone()), events, trace, report });
     let mut environment = environment(setting);
     environment.push((socket::VARIABLE.into(), socket.into()));
     environment.extend(options.tag_output.then(|| (TAGGED_VARIABLE.into(), "1".into())));
@@ -97,6 +99,7 @@ struct Here {
     events: Sender<Event>,
     console: Console,
     trace: Arc<Trace>,
+    report: Arc<Report>,
 }
 
 impl Sink for Here {
@@ -104,8 +107,10 @@ impl Sink for Here {
         if let News::Notice(notice) = &news {
             self.trace.hear(slot, notice);
         }
-        if !matches!(news, News::Notice(Notice::Sample(_))) {
-            let _ = self.events.send(Event::News(slot, news));
+        match news {
+            News::Notice(Notice::Sample(_)) => {}
+            News::Notice(Notice::Profile(update)) => self.report.hear(Progress::Profile(update)),
+            news => drop(self.events.send(Event::News(slot, news))),
         }
     }
 

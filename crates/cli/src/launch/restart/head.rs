@@ -10,6 +10,7 @@ use crate::launch::event::Interrupted;
 use crate::launch::nodes::console::write_output;
 use crate::launch::nodes::relay::GREETING;
 use crate::launch::nodes::{self, ssh};
+use crate::launch::report::Report;
 use crate::launch::setting::Setting;
 use crate::status::picture::Picture;
 use anyhow::{Context, bail};
@@ -50,7 +51,7 @@ enum Event {
 }
 
 /// Runs the job to its end.
-pub fn run(setting: &Setting) -> anyhow::Result<(Ending, Option<Picture>)> {
+pub fn run(setting: &Setting, report: &Report) -> anyhow::Result<(Ending, Option<Picture>)> {
     adopt_orphans();
     let (strangers, (sender, events)) = (children(), mpsc::channel());
     let (mut signals, signalled) = (Signals::new([SIGINT, SIGTERM])?, sender.clone());
@@ -58,7 +59,7 @@ pub fn run(setting: &Setting) -> anyhow::Result<(Ending, Option<Picture>)> {
     let wardens = (0..setting.job.machines).map(|machine| start(setting, machine, sender.clone()));
     let outcome = wardens
         .collect::<anyhow::Result<Vec<_>>>()
-        .and_then(|wardens| follow(wardens, &events, setting.data.is_some()));
+        .and_then(|wardens| follow(wardens, &events, report, setting.data.is_some()));
     end_descendants(&strangers);
     outcome
 }
@@ -66,6 +67,7 @@ pub fn run(setting: &Setting) -> anyhow::Result<(Ending, Option<Picture>)> {
 fn follow(
     wardens: Vec<Sender<Down>>,
     events: &mpsc::Receiver<Event>,
+    report: &Report,
     has_data: bool,
 ) -> anyhow::Result<(Ending, Option<Picture>)> {
     let (mut shown, mut living, wardens) = (0, wardens.len(), Arc::new(wardens));
@@ -92,6 +94,7 @@ fn follow(
                 shown = shown.max(offset + bytes.len() as u64);
                 tell_all(&wardens, Down::Shown(shown));
             }
+            Event::Up(Up::Progress(progress)) => report.hear(progress),
             Event::Up(Up::Ended(ending, json)) => {
                 let pictures = json.and_then(|json| serde_json::from_str(&json).ok()).into_iter();
                 let (ending, other) = end.take().unwrap_or((ending, None));
@@ -148,7 +151,8 @@ pub fn serve() -> anyhow::Result<u8> {
         format!("the working directory must exist on every machine, and {} does not", directory.display())
     })?;
     crate::logging::start(format!("warden {}", setting.cluster.own_machine().unwrap_or(0)))?;
-    let (ending, picture) = warden::run(setting.with_environment(environment), Streams::Heads)?;
+    let report = Box::new(|progress| tell(&Up::Progress(progress)));
+    let (ending, picture) = warden::run(setting.with_environment(environment), Streams::Heads, report)?;
     tell(&Up::Ended(ending, picture.map(|picture| serde_json::to_string(&picture)).transpose()?));
     Ok(0)
 }

@@ -29,19 +29,43 @@ pub mod warden;
 mod workers;
 
 use super::cluster::Role;
+use super::event::Interrupted;
 use super::report::Report;
 use super::setting::Setting;
 use crate::terminal::say;
+use lockclock_protocol::job::Ending;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use std::sync::Arc;
 
 /// Runs a job that restarts, and gives its exit status.
-pub fn run(mut setting: Setting, report: Report) -> anyhow::Result<u8> {
+pub fn run(mut setting: Setting, report: Arc<Report>) -> anyhow::Result<u8> {
     setting.fix_port()?;
     (setting.input, setting.outputs) = (input::InputFile::own(), streams::output_files());
     let (ending, picture) = match setting.cluster.role {
-        Role::Posing | Role::Head => head::run(&setting)?,
-        Role::Member(_) | Role::Task(_) => warden::run(setting, streams::Streams::Own)?,
+        Role::Posing | Role::Head => head::run(&setting, &report)?,
+        Role::Member(_) | Role::Task(_) => {
+            if setting.is_watched {
+                report_if_interrupted(report.clone(), &setting)?;
+            }
+            let report = report.clone();
+            warden::run(setting, streams::Streams::Own, Box::new(move |progress| report.hear(progress)))?
+        }
     };
     ending.reason.iter().for_each(say);
-    picture.map(|picture| report.deliver(&ending, picture)).transpose()?;
+    report.deliver(&ending, picture)?;
     Ok(ending.status as u8)
+}
+
+/// A warden with no head dies of a signal, as its machine might. With `--data`, SIGTERM ends the job in good order instead.
+fn report_if_interrupted(report: Arc<Report>, setting: &Setting) -> std::io::Result<()> {
+    let mut signals = Signals::new(if setting.data.is_some() { &[SIGINT][..] } else { &[SIGINT, SIGTERM] })?;
+    std::thread::spawn(move || {
+        if let Some(signal) = signals.forever().next() {
+            let ending = Ending { status: Interrupted(signal).status(), reason: None };
+            report.deliver(&ending, None).unwrap_or_else(say);
+            let _ = signal_hook::low_level::emulate_default_handler(signal);
+        }
+    });
+    Ok(())
 }

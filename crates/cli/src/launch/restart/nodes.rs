@@ -11,6 +11,7 @@ use crate::launch::event::{Event, News};
 use crate::launch::nodes::local::{Local, Sink};
 use crate::launch::nodes::output::{Stream, Style};
 use crate::launch::nodes::{self, Nodes};
+use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::launch::startup;
 use crate::launch::supervisor::Supervisor;
@@ -71,7 +72,11 @@ impl Running {
         let (own, borrowed, watched) = (setting.clone(), Borrowed(local.clone()), term.clone());
         let supervisor = Some(thread::spawn(move || {
             let supervisor = Supervisor::new(&own, plan.addresses, Box::new(borrowed));
-            let (ending, picture) = supervisor.restarting(&|| restarts(&watched)).run(&events);
+            let watch = |picture| {
+                let json = serde_json::to_string(&picture).expect("a picture can be encoded");
+                (watched.warden.report)(Progress::Picture(json));
+            };
+            let (ending, picture) = supervisor.restarting(&|| restarts(&watched), &watch).run(&events);
             let _ = watched.with(|state| {
                 state.logic.run.ending.get_or_insert(ending);
                 state.run.nodes.is_gone = true;
@@ -199,6 +204,9 @@ impl Tap {
 
 impl Sink for Tap {
     fn hear(&self, slot: Slot, news: News) {
+        if let News::Notice(Notice::Profile(update)) = news {
+            return (self.term.warden.report)(Progress::Profile(update));
+        }
         let failure = self.term.with(|state| {
             let nodes = &mut state.run.nodes;
             match &news {

@@ -9,6 +9,7 @@ use super::run::Run;
 use super::streams::{PIECE_BYTES, Streams, Up, tell};
 use crate::launch::event::Interrupted;
 use crate::launch::nodes::console::write_output;
+use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::terminal::say;
 use crate::units::show_time;
@@ -21,12 +22,16 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
+/// Passes on what the job's report must hear.
+pub type Reporter = Box<dyn Fn(Progress) + Send + Sync>;
+
 /// One machine's warden.
 pub struct Warden {
     pub setting: Setting,
     pub me: Peer,
     pub network: Network,
     pub streams: Streams,
+    pub report: Reporter,
     /// With `--data`.
     pub folder: Option<Folder>,
     started: Instant,
@@ -53,12 +58,13 @@ impl Warden {
         me: Peer,
         network: Network,
         streams: Streams,
+        report: Reporter,
         folder: Option<Folder>,
     ) -> Self {
         let saved = folder.as_ref().filter(|_| setting.data.as_ref().is_some_and(|it| it.resume));
         let logic = restart::State::new(me, &setting.job, saved.map(Folder::saved));
         let (state, changed) = (Mutex::new(State { logic, run: Run::default() }), Condvar::new());
-        Self { setting, me, network, streams, folder, started: Instant::now(), state, changed }
+        Self { setting, me, network, streams, report, folder, started: Instant::now(), state, changed }
     }
 
     pub fn now(&self) -> Duration {

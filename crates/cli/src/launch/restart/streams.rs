@@ -1,6 +1,7 @@
 //! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
 //! over each warden's own.
 
+use crate::launch::report::Progress;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::Rest;
@@ -34,6 +35,7 @@ pub enum Down {
 pub enum Up {
     /// Output, from this offset on.
     Output(u64, ByteBuf),
+    Progress(Progress),
     /// With the job's last picture, as JSON.
     Ended(Ending, Option<String>),
 }

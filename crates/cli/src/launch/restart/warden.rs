@@ -5,7 +5,7 @@
 use super::folder::Folder;
 use super::label::Label;
 use super::network::{Message, Network};
-use super::state::{Term, Warden};
+use super::state::{Reporter, Term, Warden};
 use super::streams::{Down, Streams, Up, tell};
 use super::{budget, host, input, nodes};
 use crate::launch::setting::Setting;
@@ -38,8 +38,12 @@ const LAST_BEAT_TIME: Duration = Duration::from_millis(20);
 const PORT_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Serves until the job has ended. Gives how, and the last picture of it that was taken here.
-pub fn run(setting: Setting, streams: Streams) -> anyhow::Result<(Ending, Option<Picture>)> {
-    let warden = start(setting, streams)?;
+pub fn run(
+    setting: Setting,
+    streams: Streams,
+    report: Reporter,
+) -> anyhow::Result<(Ending, Option<Picture>)> {
+    let warden = start(setting, streams, report)?;
     let (mut served, mut picture) = (None, None);
     let status = nodes::listen_for_status(&warden)?;
     let ending = loop {
@@ -68,7 +72,7 @@ pub fn run(setting: Setting, streams: Streams) -> anyhow::Result<(Ending, Option
     Ok((ending, picture))
 }
 
-fn start(setting: Setting, streams: Streams) -> anyhow::Result<Arc<Warden>> {
+fn start(setting: Setting, streams: Streams, report: Reporter) -> anyhow::Result<Arc<Warden>> {
     let machine = setting.cluster.own_machine().expect("a warden is one machine's");
     let plan = setting.plan()?;
     let (addresses, timeout) = (setting.wardens_addresses()?, setting.job.failure_timeout);
@@ -85,6 +89,7 @@ fn start(setting: Setting, streams: Streams) -> anyhow::Result<Arc<Warden>> {
         me,
         Network { addresses, key: plan.key, identity, timeout, link },
         streams,
+        report,
         folder,
     ));
     let listen = || {

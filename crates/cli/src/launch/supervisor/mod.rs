@@ -71,6 +71,8 @@ pub struct Supervisor<'a> {
     hurried: bool,
     /// In one incarnation of a job that restarts: what to add to each picture. The warden says how the job ends.
     restarts: Option<&'a dyn Fn() -> Restarts>,
+    /// There too: who is shown each second's picture, in case the job is interrupted.
+    watcher: Option<&'a dyn Fn(Picture)>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -96,13 +98,14 @@ impl<'a> Supervisor<'a> {
             unflushed: None,
             hurried: false,
             restarts: None,
+            watcher: None,
         }
     }
 
     /// For one incarnation of a job that restarts.
     #[must_use]
-    pub fn restarting(self, restarts: &'a dyn Fn() -> Restarts) -> Self {
-        Self { restarts: Some(restarts), ..self }
+    pub fn restarting(self, restarts: &'a dyn Fn() -> Restarts, watcher: &'a dyn Fn(Picture)) -> Self {
+        Self { restarts: Some(restarts), watcher: Some(watcher), ..self }
     }
 
     fn paint(&self) -> Picture {
@@ -243,7 +246,7 @@ impl<'a> Supervisor<'a> {
             }
             Notice::Left(how) => self.handle_loss(slot, how),
             Notice::Bound | Notice::Unbound { .. } | Notice::Finished => {}
-            Notice::Sample(_) | Notice::ChoreDone(..) => {}
+            Notice::Sample(_) | Notice::Profile(_) | Notice::ChoreDone(..) => {}
         }
     }
 
@@ -354,11 +357,20 @@ impl<'a> Supervisor<'a> {
         self.end(ending);
     }
 
+    fn watches_all(&self) -> bool {
+        self.setting.is_watched && self.setting.own_slots().start == 0
+    }
+
     fn advance_survey(&mut self) {
         let mut orders = self.survey.poll_retry();
         if let Some(wide) = self.survey.poll_finished() {
             if !self.served.is_empty() {
                 socket::answer(std::mem::take(&mut self.served), &self.paint());
+            }
+            if let Some(watcher) = self.watcher
+                && self.watches_all()
+            {
+                watcher(self.paint());
             }
             if self.ending.is_none() {
                 self.examine(wide);
@@ -369,7 +381,7 @@ impl<'a> Supervisor<'a> {
             self.checked = Instant::now();
             self.served = std::mem::take(&mut self.queued);
             let worried = if self.formed { self.stillness.is_suspected() } else { self.forming.is_late() };
-            orders = self.survey.begin(worried || !self.served.is_empty());
+            orders = self.survey.begin(worried || self.watches_all() || !self.served.is_empty());
         }
         orders.iter().for_each(|(slot, order)| self.nodes.order(*slot, order));
     }

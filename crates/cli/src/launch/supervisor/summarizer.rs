@@ -10,7 +10,7 @@ use lockclock_protocol::{LockId, Slot, WorkerId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 /// Locks that a picture names as the busiest.
 const BUSIEST_LOCKS: usize = 10;
@@ -143,14 +143,14 @@ impl<'a> Summarizer<'a> {
     fn busiest<'s>(&self, nodes: impl Iterator<Item = &'s Snapshot>) -> Vec<LockPicture> {
         let mut sums = BTreeMap::<LockId, LockUse>::new();
         for usage in nodes.flat_map(|node| &node.busiest) {
-            let sum =
-                sums.entry(usage.lock).or_insert(LockUse { grants: 0, waited: Duration::ZERO, ..*usage });
+            let sum = sums.entry(usage.lock).or_insert(LockUse::new(usage.lock));
+            sum.vote(usage.site, usage.lead);
             sum.grants += usage.grants;
             sum.waited += usage.waited;
         }
         let mut sums: Vec<_> = sums.into_values().collect();
         sums.sort_by_key(|sum| Reverse(sum.waited));
-        let picture = |LockUse { lock: LockId(address), site, grants, waited }| LockPicture {
+        let picture = |LockUse { lock: LockId(address), site, grants, waited, .. }| LockPicture {
             name: self.names.of(address),
             address: address.0,
             taken_at: self.names.source_line(site),

@@ -6,7 +6,7 @@ use crate::launch::setting::Setting;
 use lockclock_memory::Address;
 use lockclock_node::trace::Sample;
 use lockclock_protocol::{Slot, WorkerId};
-use lockclock_sys::channel::{Mark, State};
+use lockclock_sys::channel::{Change, State};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The low bits of a track's number order a node's rows: the node's own, its workers', and then its graphs.
@@ -60,8 +60,10 @@ impl Timeline {
         });
         for (worker, marks) in &sample.marks {
             for mark in marks {
-                let mark = Mark { time: mark.time.saturating_add(sample.clock_offset), ..*mark };
-                self.add_mark(slot, &mut node, *worker, mark, out);
+                if let Change::State(state, _) = mark.change {
+                    let time = mark.time.saturating_add(sample.clock_offset);
+                    self.add_state(slot, &mut node, *worker, (time, state), out);
+                }
             }
         }
         node.add_traffic(slot, sample, time, out);
@@ -69,18 +71,25 @@ impl Timeline {
         self.nodes.insert(slot, node);
     }
 
-    fn add_mark(&mut self, slot: Slot, node: &mut NodeRows, worker: WorkerId, mark: Mark, out: &mut Packets) {
+    fn add_state(
+        &mut self,
+        slot: Slot,
+        node: &mut NodeRows,
+        worker: WorkerId,
+        (time, state): (u64, State),
+        out: &mut Packets,
+    ) {
         let row = worker_track(slot, worker);
-        match node.workers.insert(worker, mark.state) {
-            Some(before) if before == mark.state => return,
-            Some(_) => out.end(row, mark.time),
+        match node.workers.insert(worker, state) {
+            Some(before) if before == state => return,
+            Some(_) => out.end(row, time),
             None => out.describe(row, Some(track(slot, 0)), self.setting.worker(worker), None),
         }
-        self.gaps += u64::from(mark.state == State::Unrecorded);
-        match label(mark.state) {
+        self.gaps += u64::from(state == State::Unrecorded);
+        match label(state) {
             Some((name, subject)) => {
                 let detail = subject.map(|(what, address)| (what, self.names.of(Address(address))));
-                out.begin(row, mark.time, name, detail);
+                out.begin(row, time, name, detail);
             }
             None => drop(node.workers.remove(&worker)),
         }
@@ -127,14 +136,14 @@ fn label(state: State) -> Option<(&'static str, Option<(&'static str, u64)>)> {
     Some(match state {
         State::Starting => ("starting", None),
         State::Computing => ("computing", None),
-        State::InSection => ("critical section", None),
-        State::ReadFault(page) => ("read fault", Some(("page", page))),
-        State::WriteFault(page) => ("write fault", Some(("page", page))),
+        State::InSection(_) => ("critical section", None),
+        State::ReadFault(address) => ("read fault", Some(("address", address))),
+        State::WriteFault(address) => ("write fault", Some(("address", address))),
         State::Acquire(lock) => ("acquire", Some(("lock", lock))),
         State::Unlock(lock) => ("unlock", Some(("lock", lock))),
         State::Wait(cond) => ("condition wait", Some(("condition", cond))),
         State::Signal(cond) => ("signal", Some(("condition", cond))),
-        State::Barrier => ("barrier", None),
+        State::Barrier { .. } => ("barrier", None),
         State::Publish => ("publication", None),
         State::Create => ("thread create", None),
         State::Join => ("join", None),

@@ -18,7 +18,7 @@ use lockclock_protocol::job::Welcome;
 use lockclock_protocol::request::{Reply, Request};
 use lockclock_protocol::restart;
 use lockclock_protocol::worker::{Arrival, Worker};
-use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, State};
+use lockclock_sys::channel::{Garbled, Hints, Interrupt, Line, Wanted};
 use lockclock_sys::futex::{Deadline, Event, Ticket};
 use lockclock_sys::spin::{Manner, Spinner};
 use lockclock_sys::warden::BarrierName;
@@ -59,7 +59,7 @@ pub(super) struct Driver {
     /// When the last lock was asked for with handlers held back.
     asked_for_lock: Option<Instant>,
     spinner: Spinner,
-    /// With `--trace`.
+    /// With `--trace` or `--profile`.
     marks: Option<Marks>,
 }
 
@@ -98,10 +98,8 @@ pub(super) enum Progress {
 impl Driver {
     pub fn new(welcome: &Welcome, mut line: Line, memory: SharedMemory) -> Self {
         let worker = Worker::new(welcome.worker, &welcome.job, welcome.outlives_workers);
-        let marks = line.wants_marks().then(Marks::default);
-        if marks.is_some() {
-            line.mark(State::Computing);
-        }
+        let marks = (line.wanted_marks() != Wanted::Nothing).then(|| Marks::new(welcome, &mut line));
+        site::set_wanted(line.wanted_marks() == Wanted::Sites);
         Self {
             worker,
             memory,
@@ -129,6 +127,11 @@ impl Driver {
 
     pub fn is_in_call(&self) -> bool {
         self.current.is_some()
+    }
+
+    /// The worker's marks, if it leaves any, and the line on which it does.
+    pub fn marks(&mut self) -> Option<(&mut Marks, &mut Line)> {
+        Some((self.marks.as_mut()?, &mut self.line))
     }
 
     /// Takes a call as far as it can go without sleeping.
@@ -225,7 +228,7 @@ impl Driver {
             unreachable!("a call begins once");
         };
         if let Some(marks) = &mut self.marks {
-            self.line.mark(marks.begin(&call));
+            marks.begin(&call, &mut self.line);
         }
         self.line.show(Hints { has_deadline: deadline.is_some(), site: site::take() });
         self.current = Some(Current {
@@ -321,7 +324,7 @@ impl Driver {
         }
         if let Some(outcome) = self.worker.poll_outcome() {
             if let Some(marks) = &mut self.marks {
-                self.line.mark(marks.end(&outcome));
+                marks.end(&outcome, &mut self.line);
             }
             if let Some(barrier) = self.current.take().and_then(|call| call.barrier) {
                 restart::note_pass(&mut self.passes, barrier);

@@ -1,0 +1,166 @@
+//! One episode of a barrier, and the rule by which its time is charged.
+//!
+//! The member that was busy for longest held up the others, so the episode's time goes to whatever that one did. What it
+//! computed beyond the members' mean is imbalance. The time that is left over is the barrier's own.
+
+use super::Measure::{Barrier, Bytes, Computing, Faults, Imbalance, Passes, Span};
+use super::{Cost, Fault, Kind, Place, Profile};
+use lockclock_protocol::Slot;
+use serde::{Deserialize, Serialize};
+
+/// What one worker did from one barrier to the next.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Phase {
+    /// From leaving the last barrier to leaving the next.
+    pub duration: u64,
+    /// The part of that before it came to the next.
+    pub busy: u64,
+    /// What its node sent and received in the whole duration.
+    pub bytes: u64,
+    /// The bytes that its barrier brought `main` unasked, because `main` keeps reading them alone at that place.
+    pub pushed: Option<(Place, u64)>,
+    /// What belongs to the place where the phase ends.
+    own: Charge,
+    /// What belongs to the sections and other calls on the way.
+    others: Vec<(Place, Charge)>,
+}
+
+/// A phase's part of a row.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Charge {
+    pub cost: Cost,
+    /// One of its faults, drawn in proportion to their times.
+    pub fault: Fault,
+}
+
+impl Phase {
+    /// What the phase has charged to a place, or else to its own.
+    pub fn charge(&mut self, place: Option<Place>) -> &mut Charge {
+        let Some(place) = place else { return &mut self.own };
+        let index = self.others.iter().position(|(other, _)| *other == place).unwrap_or_else(|| {
+            self.others.push((place, Charge::default()));
+            self.others.len() - 1
+        });
+        &mut self.others[index].1
+    }
+
+    /// Where `main` has waited longest for pages, in a phase in which it ran alone.
+    pub fn worst_reader(&self) -> Option<Place> {
+        let readers = self.others.iter().filter(|(place, _)| place.kind == Kind::SerialFault);
+        readers.max_by_key(|(_, charge)| charge.cost[Faults]).map(|&(place, _)| place)
+    }
+
+    fn computing(&self) -> u64 {
+        self.own.cost[Computing] + self.others.iter().map(|(_, charge)| charge.cost[Computing]).sum::<u64>()
+    }
+}
+
+/// The phases of some of an episode's members.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Episode {
+    members: u32,
+    arrived: u32,
+    /// The busiest member's phase, the place where that ended, and its node.
+    last: (Phase, Place, Slot),
+    total_duration: u64,
+    total_computing: u64,
+    most_computing: u64,
+    /// `main`'s phase, if nothing but this episode's members runs meanwhile.
+    mains: Option<Phase>,
+}
+
+impl Episode {
+    /// One member's part.
+    pub fn new(phase: Phase, place: Place, slot: Slot, members: u32, is_whole_job: bool) -> Self {
+        Self {
+            members,
+            arrived: 1,
+            total_duration: phase.duration,
+            total_computing: phase.computing(),
+            most_computing: phase.computing(),
+            mains: is_whole_job.then(|| Phase { own: Charge::default(), others: Vec::new(), ..phase }),
+            last: (phase, place, slot),
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.arrived += other.arrived;
+        self.total_duration += other.total_duration;
+        self.total_computing += other.total_computing;
+        self.most_computing = self.most_computing.max(other.most_computing);
+        self.mains = self.mains.take().or(other.mains);
+        if other.last.0.busy > self.last.0.busy {
+            self.last = other.last;
+        }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.arrived >= self.members
+    }
+
+    /// Adds the episode to the rows.
+    pub fn settle(self, profile: &mut Profile) {
+        let ((phase, place, slot), arrived) = (self.last, u64::from(self.arrived));
+        // The others may have been kept at an OpenMP region's end until the next began, so `main` keeps the time.
+        let (duration, bytes, pushed) = match &self.mains {
+            Some(mains) => (mains.duration, mains.bytes, mains.pushed),
+            None => (self.total_duration / arrived, phase.bytes, None),
+        };
+        let excess = phase.computing().saturating_sub(self.total_computing / arrived);
+        let Phase { mut own, others, busy, .. } = phase;
+        let imbalance = excess.min(own.cost[Computing]);
+        own.cost[Computing] -= imbalance;
+        own.cost[Imbalance] += imbalance;
+        own.cost[Barrier] = duration.saturating_sub(busy);
+        own.cost[Span] = self.most_computing;
+        own.cost[Bytes] =
+            own.cost[Bytes].max(bytes.saturating_sub(others.iter().map(|it| it.1.cost[Bytes]).sum()));
+        if let Some((reader, pushed)) = pushed {
+            let pushed = pushed.min(own.cost[Bytes]);
+            let time = (own.cost[Barrier] as f64 * pushed as f64 / own.cost[Bytes].max(1) as f64) as u64;
+            for (measure, amount) in [(Barrier, time.min(own.cost[Barrier])), (Bytes, pushed)] {
+                own.cost[measure] -= amount;
+                profile.row(reader).of_job[measure] += amount;
+            }
+            profile.row(reader).of_job[Passes] += 1;
+        }
+        profile.work += self.total_computing;
+        *profile.row(place).laggards.entry(slot).or_default() += imbalance;
+        for (place, Charge { cost, fault }) in others.into_iter().chain([(place, own)]) {
+            let row = profile.row(place);
+            match self.mains {
+                Some(_) => row.of_job.add(&cost, 1),
+                None => row.of_workers.add(&cost, arrived),
+            }
+            if cost[Faults] > 0 {
+                row.add_faults(fault, cost[Faults]);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PLACE: Place = Place { kind: Kind::Barrier, site: None };
+
+    /// A member of a team of two that leaves its barrier after 100 ns.
+    fn member(slot: u16, computing: u64, faults: u64) -> Profile {
+        let mut phase = Phase { duration: 100, busy: computing + faults, ..Phase::default() };
+        (phase.own.cost[Computing], phase.own.cost[Faults]) = (computing, faults);
+        let mut profile = Profile::default();
+        profile.add_arrivals(7, Episode::new(phase, PLACE, Slot(slot), 2, slot == 0));
+        profile
+    }
+
+    #[test]
+    fn time_at_a_barrier_belongs_to_what_held_up_the_last_member() {
+        let mut profile = member(0, 10, 5);
+        assert!(profile.rows.is_empty());
+        profile.merge(member(1, 30, 60));
+        let row = &profile.rows[&PLACE];
+        assert_eq!([Computing, Imbalance, Faults, Barrier].map(|it| row.of_job[it]), [20, 10, 60, 10]);
+        assert_eq!((profile.work, row.laggards[&Slot(1)]), (40, 10));
+    }
+}
