@@ -233,6 +233,12 @@ impl Worker {
             }
             Step::AgeCopies => self.age_copies(memory),
             Step::StoreUnlocked => return self.store_unlocked(memory),
+            // An answer has taken back a copy that a signal handler had written. Left for later, those bytes would
+            // overwrite the section's.
+            Step::Acquire { .. } if !self.writes.unlocked.is_empty() => {
+                self.steps.push_front(step.clone());
+                self.steps.push_front(Step::StoreUnlocked);
+            }
             Step::Acquire { lock, wait, .. } => return self.acquire(lock, wait, memory),
             Step::Release { lock, ending } => return self.release(lock, ending, memory),
             Step::Rest => self.rest(memory),

@@ -121,6 +121,15 @@ impl World {
         self.processes[&id].memory.has(page)
     }
 
+    /// A signal handler stores a byte while its worker is in a call, to a page that is open.
+    pub fn store_in_handler(&mut self, id: WorkerId, at: Address, value: u8) {
+        assert!(self.oracle.borrow_mut().store(id, at, value), "the store would race");
+        let memory = &mut self.process(id).memory;
+        let mut page = memory.reach(at.page(), Access::Write).expect("the page is open");
+        page[at.offset()] = value;
+        memory.put_back(at.page(), &page);
+    }
+
     /// Gives an idle worker something to do.
     pub fn assign(&mut self, id: WorkerId, task: impl FnOnce(Thread) -> Task) {
         assert!(self.is_idle(id), "{id:?} is busy");

@@ -1,7 +1,9 @@
 //! Bugs that random seeds found. A seed's meaning changes with the protocol, so each is kept as a story.
 
 use crate::story::{Story, TIMEOUT, after, barrier_of, read, write};
+use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::{Call, Question, Refusal};
+use lockclock_protocol::job::Consistency;
 use lockclock_protocol::{Epoch, WorkerId};
 use lockclock_sim::program::Thread;
 use std::time::Duration;
@@ -104,4 +106,27 @@ fn a_broken_barrier_waits_for_all_its_survivors_though_an_outsider_died_too() {
     for errand in early.into_iter().chain([last]) {
         assert_eq!(story.finishes(errand), (Err(Refusal::OwnerDead), 7));
     }
+}
+
+/// Found on real processes. The answer to the publication took back the copy, and the handler's byte was kept for later.
+#[test]
+fn a_handlers_store_just_before_a_section_does_not_overwrite_it() {
+    let mut story = Story::with(4, 8, |setup| {
+        (setup.job.consistency, setup.job.cache) = (Consistency::Release, Some(2 * PAGE_SIZE as u64));
+        setup.job.limits.least_blocks = 1;
+    });
+    let (tally, other) = (story.page_at(&[1, 2]), story.page_at(&[3]));
+    let lock = story.lock_at(&[1, 2], tally);
+    (1..=8).for_each(|value| story.writes(0, lock, tally, value));
+    story.sets(0, other, 1);
+    story.cut(0, 3);
+    let section = story.blocks(0, async move |t| write(&t, lock, tally, 10).await);
+    story.world.store_in_handler(WorkerId(0), tally, 9);
+    for chain in [[0, 1], [0, 2], [1, 0], [2, 0], [2, 1]] {
+        story.gets(4, story.page_at(&chain));
+    }
+
+    story.world.mend();
+    story.finishes(section);
+    assert_eq!(story.reads(0, lock, tally), 10);
 }
