@@ -33,6 +33,18 @@ installed. That includes the copy in NumPy's wheel, which used to be shared.
 A private library cannot have threads, since they would look for their work in their own globals. So `pthread_create` and OpenMP's regions stop the job
 when their routine lies in a private library that is no runtime. `OPENBLAS_NUM_THREADS` is now 1 whatever the user has set, as job scripts often set it.
 
+## TBB is refused
+
+With shared globals, TBB's `parallel_for` stopped at a pointer into another thread's stack, and we took that for enough. In twenty more runs, 17 stopped so, and
+3 jumped into the heap; an earlier one had crashed. Its threads hand tasks over with release stores, which are plain here, so we suppose that those ran a task
+that they had seen only half of. That might as well have given a wrong sum, so the job now stops when TBB first starts a thread.
+
+## Other people's programs
+
+Under the default options, on three nodes and on four of two workers, each gave the native bytes in four runs of four: x264 with 8 threads on 30 small frames, and PARSEC's
+`dedup` with 4 threads a stage on 11 MB. They took 39 to 75 s, on an overloaded machine, where x264 natively takes under one. So they are right, and of no use on a cluster.
+FFTW's threads, in its POSIX and its OpenMP build, plans made under `critical`, and the HDF5 program above were right too.
+
 ## What the runtimes still keep
 
 | | Before | Now |

@@ -65,3 +65,13 @@ fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() 
     let complaint = sandbox.run("run --nodes 4 -- ./installed 2").failure();
     assert!(complaint.contains("do not call openblas_set_num_threads"), "{complaint}");
 }
+
+#[test]
+fn the_threads_of_tbb_stop_the_job() {
+    if installed(&["c++"]) && has_libraries(&["tbb"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/libraries/stealing.cpp", &["-ltbb"]);
+        let complaint = sandbox.run("run -- ./stealing").failure();
+        assert!(complaint.contains("had TBB start threads"), "{complaint}");
+    }
+}

@@ -96,7 +96,7 @@ pub unsafe fn create_for_program(
 ) -> c_int {
     // SAFETY: the caller's pointer is null or good.
     let (stack_bytes, detached) = unsafe { read_attributes(attributes) };
-    libraries::refuse_private_routine(routine as usize);
+    libraries::refuse_thread(routine as usize);
     solitude::end();
     let handle = handles::next();
     // SAFETY: the caller's pointer is good.
