@@ -234,7 +234,6 @@ static inline int meet(struct worker *me, pthread_barrier_t *barrier, long numbe
 
 #ifdef THREADS
 void lockclock_handles_deaths(void) __attribute__((weak));
-void lockclock_mark_scratch(const void *start, size_t bytes) __attribute__((weak));
 
 /* The checkers judge what a client does about its threads' deaths. */
 static __attribute__((constructor)) void handle_deaths(void) {

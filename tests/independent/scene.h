@@ -19,6 +19,8 @@
 #include <lockclock.h>
 #endif
 
+void lockclock_mark_scratch(const void *start, size_t bytes) __attribute__((weak));
+
 enum { ROLES = 3, LOCKS = 16, WORDS = 16, PAGE = 4096, BULK = 1 << 22 };
 
 static struct shared {

@@ -156,6 +156,7 @@ SCENE(steps_outlive_two_machines) {
 
 /* Either the newest bytes, or the job stops. */
 SCENE(owned_page_dies_with_its_machine) {
+    if (role == 1 && lockclock_mark_scratch) lockclock_mark_scratch(s->bulk + 8 * PAGE, PAGE);
     for (int turn = 1; turn <= 300; turn++) {
         if (role == 1) memset(s->bulk + 8 * PAGE, turn, PAGE);
         meet();

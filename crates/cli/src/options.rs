@@ -5,7 +5,7 @@ use anyhow::ensure;
 use clap::{Args, ValueEnum, value_parser};
 use lockclock_node::emulation::LinkSpeed;
 use lockclock_protocol::Limits;
-use lockclock_protocol::job::{self, Job, Mode};
+use lockclock_protocol::job::{self, Job, Mode, Regime};
 use std::io::IsTerminal;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
@@ -55,7 +55,7 @@ pub struct RunOptions {
     /// What a worker's death does to the job
     #[arg(long, value_enum, default_value_t = OnFailure::Stop)]
     pub on_failure: OnFailure,
-    /// Let an unlock return while its save is still on the way; only where a worker's death ends the job anyway
+    /// Keep no second copies, and let an unlock return at once; any machine's death then ends the job
     #[arg(long)]
     pub run_ahead: bool,
     /// Silence after which a machine is given up [default: 1s with continue, 5s with restart, 60s with stop]
@@ -177,34 +177,52 @@ impl RunOptions {
         }
     }
 
+    /// Refuses the combinations of options that belong to none of the regimes.
+    fn regime(&self) -> anyhow::Result<Regime> {
+        let on_failure = match self.on_failure {
+            OnFailure::Stop => job::OnFailure::Stop,
+            OnFailure::Continue => job::OnFailure::Continue,
+            // A death ends the incarnation that it happens in, and `--data` is only for checkpoints.
+            OnFailure::Restart => return Ok(Regime::RunAhead),
+        };
+        ensure!(
+            self.data.is_none() || self.ranks.is_some(),
+            "--data needs --ranks: a threads program cannot be resumed, since its threads' stacks are not saved, unless it runs with --on-failure restart"
+        );
+        if on_failure == job::OnFailure::Stop && self.data.is_none() {
+            return Ok(if self.run_ahead { Regime::RunAhead } else { Regime::Stop });
+        }
+        ensure!(
+            !self.run_ahead,
+            "--run-ahead lets an unlock return before it is saved, so it cannot go with --on-failure continue, or \
+             with --ranks and --data, which rely on what was saved; leave one of them out"
+        );
+        Ok(Regime::OutliveWorkers(on_failure))
+    }
+
     /// The settings of a job on this many machines.
     pub fn job(&self, machines: usize) -> anyhow::Result<Job> {
-        let (on_failure, patience) = match self.on_failure {
-            OnFailure::Stop => (job::OnFailure::Stop, Duration::from_secs(60)),
-            OnFailure::Continue => (job::OnFailure::Continue, Duration::from_secs(1)),
-            // A death ends the incarnation that it happens in.
-            OnFailure::Restart => (job::OnFailure::Stop, Duration::from_secs(5)),
+        let patience = match self.on_failure {
+            OnFailure::Stop => Duration::from_secs(60),
+            OnFailure::Continue => Duration::from_secs(1),
+            OnFailure::Restart => Duration::from_secs(5),
         };
         self.check_restart()?;
         let failure_timeout = self.failure_timeout.unwrap_or(patience);
         let slots = machines * usize::from(self.nodes_per_host);
         ensure!(slots <= MAX_SLOTS, "a job has at most {MAX_SLOTS} nodes, and this one would have {slots}");
         ensure!(
-            machines >= usize::from(self.copies),
+            machines >= usize::from(self.copies) || (self.run_ahead && self.on_failure == OnFailure::Stop),
             "{copies} copies of each write need {copies} machines, and the job has {machines}; \
              add machines, or use --copies {machines}",
             copies = self.copies
-        );
-        ensure!(
-            !self.resume || self.ranks.is_some() || self.on_failure == OnFailure::Restart,
-            "--resume needs --ranks: a threads program cannot be resumed, since its threads' stacks are not saved, unless it runs with --on-failure restart"
         );
         ensure!(self.memory <= MAX_MEMORY, "--memory can be at most {}T", MAX_MEMORY >> 40);
         ensure!(
             failure_timeout >= MIN_FAILURE_TIMEOUT,
             "--failure-timeout must be at least {MIN_FAILURE_TIMEOUT:?}"
         );
-        let job = Job {
+        Ok(Job {
             machines: machines as u16,
             nodes_per_host: self.nodes_per_host,
             workers_per_node: self.workers_per_node.unwrap_or(NonZeroU16::MIN),
@@ -216,19 +234,11 @@ impl RunOptions {
                 Consistency::Auto => job::Consistency::Auto,
                 Consistency::Release => job::Consistency::Release,
             },
-            on_failure,
-            run_ahead: self.run_ahead || self.on_failure == OnFailure::Restart,
+            regime: self.regime()?,
             failure_timeout,
             memory: self.memory.next_multiple_of(4096),
             cache: self.cache,
             limits: if self.shrunk_limits { Limits::SHRUNK } else { Limits::USUAL },
-        };
-        ensure!(
-            !(job.run_ahead
-                && job.outlives_workers(self.data.is_some() && self.on_failure != OnFailure::Restart)),
-            "--run-ahead lets an unlock return before it is saved, so it cannot go with --on-failure continue, or \
-             with --ranks and --data, which rely on what was saved; leave one of them out"
-        );
-        Ok(job)
+        })
     }
 }

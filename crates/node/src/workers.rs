@@ -452,8 +452,7 @@ mod tests {
             copies: 1,
             mode: Mode::Ranks(1),
             consistency: Consistency::Auto,
-            on_failure: OnFailure::Stop,
-            run_ahead: false,
+            regime: OnFailure::Stop.into(),
             failure_timeout: Duration::from_secs(1),
             memory: 1 << 30,
             cache: None,
@@ -470,7 +469,7 @@ mod tests {
             waker,
         )
         .unwrap();
-        workers.start(&Welcome { worker, job, outlives_workers: false, start: Vec::new() }).unwrap();
+        workers.start(&Welcome { worker, job, start: Vec::new() }).unwrap();
         workers.stop(Stop::AfterFlush);
         await_some(|| workers.poll_started()).1.unwrap();
         assert_eq!(await_some(|| workers.reap(worker)).exit, Exit::Signal(JOB_ENDED));

@@ -170,8 +170,6 @@ pub enum Bug {
     RoundMissesReleasesAhead,
     /// A lock's home writes back before the releases that were named have come.
     WriteBackOvertakesRelease,
-    /// With `--run-ahead`, a dead node's locks are granted again while the job is being stopped.
-    GoesOnWithoutReleases,
     /// A token that is passed on leaves out all that is saved, and not only what is written back.
     PassForgetsSavedBytes,
     /// A worker takes a biased lock though it has unlocked writes that its node must stamp first.

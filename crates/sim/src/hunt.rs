@@ -17,7 +17,6 @@ const VARIATIONS: u64 = 300;
 /// Bugs that take hundreds of seeds, and that do no harm until something fails. Their hunts leave out the other kinds.
 const NEED_FAULTS: &[Bug] = &[
     Bug::DebtDiesWithItsWorker,
-    Bug::GoesOnWithoutReleases,
     Bug::LeaseIgnored,
     Bug::ReleaseBeforeItsCauses,
     Bug::SavedPageNotPinned,

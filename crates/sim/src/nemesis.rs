@@ -126,7 +126,8 @@ impl<'a> Nemesis<'a> {
         else {
             return;
         };
-        let (spare_voters, spare_copies) = ((voters - 1) / 2, usize::from(self.world.job().copies) - 1);
+        let (spare_voters, spare_copies) =
+            ((voters - 1) / 2, usize::from(self.world.job().chain_length()) - 1);
         let mut victims = self.machines_up();
         self.dice.shuffle(&mut victims);
         let bearable = spare_voters.min(spare_copies).max(1);

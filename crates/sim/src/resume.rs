@@ -6,7 +6,7 @@ use crate::trial::{draw_setup, draw_workers, play, run_while_alive};
 use crate::world::Data;
 use crate::{Dice, Oracle, Setup, Tally, Trial, World};
 use lockclock_protocol::Limits;
-use lockclock_protocol::job::{Mode, OnFailure};
+use lockclock_protocol::job::{Mode, Regime};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -31,7 +31,8 @@ struct Saga {
 pub fn run(limits: Limits, mut dice: Dice) -> Tally {
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, Trial::Disks, limits, &mut dice);
-    (setup.job.mode, setup.job.on_failure) = (Mode::Ranks(workers), OnFailure::Continue);
+    (setup.job.mode, setup.job.regime) =
+        (Mode::Ranks(workers), Regime::OutliveWorkers(setup.job.on_failure()));
     tracing::info!("{setup:?}");
     let mut program = RandomProgram::draw(setup.job.mode, workers, &mut dice);
     program.begin_with_marks();

@@ -59,7 +59,7 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
         (setup.job.copies, setup.job.cache) = (2, None);
         program.begin_with_steps(&mut dice);
     }
-    if setup.job.outlives_workers(false) {
+    if setup.job.outlives_workers() {
         program.begin_with_marks();
     }
     let program = Rc::new(program);

@@ -4,7 +4,7 @@ use crate::nemesis::{Excuses, Nemesis};
 use crate::program::RandomProgram;
 use crate::{Dice, Setup, Tally, Weather, World};
 use lockclock_memory::PAGE_SIZE;
-use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure};
+use lockclock_protocol::job::{Consistency, Job, Mode, OnFailure, Regime};
 use lockclock_protocol::{Limits, WorkerId};
 use std::num::NonZeroU16;
 use std::time::Duration;
@@ -65,7 +65,8 @@ pub(crate) fn run_while_alive(world: &mut World, done: impl Fn(&World) -> bool) 
 fn judge_ending(world: &World, excuses: Excuses) -> Tally {
     let (job, oracle, ending) = (world.job(), world.oracle(), world.ending().expect("the job has ended"));
     let fatal = |id| {
-        oracle.is_dead(id) && (job.on_failure == OnFailure::Stop || (job.mode == Mode::Threads && id.0 == 0))
+        oracle.is_dead(id)
+            && (job.on_failure() == OnFailure::Stop || (job.mode == Mode::Threads && id.0 == 0))
     };
     let excused = excuses.may_lose_data
         || ending.reason.as_ref().is_some_and(|reason| world.wanted_lost_page(reason))
@@ -74,7 +75,7 @@ fn judge_ending(world: &World, excuses: Excuses) -> Tally {
         || oracle.workers().any(fatal)
         || (!oracle.handles_deaths() && oracle.workers().any(|id| oracle.may_be_dead(id)))
         || oracle.workers().all(|id| oracle.is_dead(id))
-        || (job.on_failure == OnFailure::Stop && job.mode == Mode::Threads && world.has_suspects());
+        || (job.on_failure() == OnFailure::Stop && job.mode == Mode::Threads && world.has_suspects());
     if ending.status == 0 {
         let done = if job.mode == Mode::Threads { oracle.has_left(WorkerId(0)) } else { oracle.all_done() };
         assert!(done, "the job ended well before its program did{}", world.describe());
@@ -95,10 +96,12 @@ pub(crate) fn draw_workers(dice: &mut Dice) -> u32 {
 pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut Dice) -> Setup {
     let machines =
         dice.pick(if trial == Trial::Noise { &[1, 2, 3, 3, 4, 6] } else { &[3, 3, 3, 4, 4, 5, 5, 7] });
-    let on_failure = if dice.chance(if trial == Trial::Noise { 60 } else { 20 }) {
-        OnFailure::Stop
+    let regime = if !dice.chance(if trial == Trial::Noise { 60 } else { 20 }) {
+        Regime::OutliveWorkers(OnFailure::Continue)
+    } else if dice.chance(40) {
+        Regime::Stop
     } else {
-        OnFailure::Continue
+        Regime::RunAhead
     };
     let job = Job {
         machines,
@@ -113,8 +116,7 @@ pub(crate) fn draw_setup(workers: u32, trial: Trial, limits: Limits, dice: &mut 
             Consistency::Auto,
             Consistency::Release,
         ]),
-        on_failure,
-        run_ahead: on_failure == OnFailure::Stop && trial != Trial::Disks && dice.chance(60),
+        regime,
         failure_timeout: Duration::from_secs(1),
         memory: 1 << 36,
         cache: dice.pick(&[None, None, Some(2), Some(16)]).map(|pages| pages * PAGE_SIZE as u64),

@@ -30,10 +30,9 @@ fn a_job_of_another_shape_is_not_resumed() {
 }
 
 #[test]
-fn a_threads_program_saves_to_disk_but_is_not_resumed() {
-    let bank = Bank::new();
-    bank.sandbox.run("run --data data -- true").success();
-    assert_refused(&bank, "--resume --ranks 3", "that of a threads program");
+fn a_threads_program_has_nothing_to_save_to_disk() {
+    let complaint = Bank::new().sandbox.run("run --data data -- true").failure();
+    assert!(complaint.contains("--data needs --ranks"), "{complaint}");
 }
 
 #[test]

@@ -58,7 +58,7 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     // A machine without the program says so itself, when its node starts.
     match find_program(&program[0]) {
         Ok(path) if setting.job.mode == Mode::Threads => {
-            preflight::inspect(&path, setting.job.on_failure)?;
+            preflight::inspect(&path, setting.job.on_failure())?;
         }
         Ok(path) if setting.checkpoints.is_some() => drop(preflight::read_loadable(&path)?),
         _ => {}

@@ -332,8 +332,7 @@ impl<'a> Daemon<'a> {
             }
             Event::Start { worker, start } if self.phase == Phase::Running => {
                 let job = self.node.job().clone();
-                let outlives_workers = job.outlives_workers(self.plan.data.is_some());
-                if let Err(error) = self.workers.start(&Welcome { worker, job, outlives_workers, start }) {
+                if let Err(error) = self.workers.start(&Welcome { worker, job, start }) {
                     self.fail_to_start(worker, &error);
                 }
             }

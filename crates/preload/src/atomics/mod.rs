@@ -194,5 +194,6 @@ fn refresh() {
 fn may_save() -> bool {
     let is_programs =
         |LockId(Address(name))| name.is_multiple_of(2) && !layout::COMMONS.contains(&(name as usize));
-    !(runtime::welcome().outlives_workers && runtime::inspect(move |worker| worker.held().any(is_programs)))
+    !(runtime::welcome().job.outlives_workers()
+        && runtime::inspect(move |worker| worker.held().any(is_programs)))
 }

@@ -131,7 +131,7 @@ pub fn is_in_programs_section() -> bool {
 
 /// A publication saves the open sections so far, which a job that outlives its workers must never do unasked.
 pub fn may_publish() -> bool {
-    !(is_alone() || runtime::welcome().outlives_workers && is_in_programs_section())
+    !(is_alone() || runtime::welcome().job.outlives_workers() && is_in_programs_section())
 }
 
 /// Runs `work` under the runtime's own lock of this name, as [`Record::with`] does.

@@ -144,7 +144,7 @@ impl Cache {
     fn has_sound_ends(&mut self, bytes: Range<usize>) -> bool {
         let ends = [(bytes.start, bytes.start), (bytes.end, bytes.end - 1)];
         let mut shared = ends.into_iter().filter(|(edge, _)| !edge.is_multiple_of(PAGE_SIZE));
-        runtime::welcome().job.on_failure == OnFailure::Stop
+        runtime::welcome().job.on_failure() == OnFailure::Stop
             || shared.all(|(_, byte)| {
                 let is_known =
                     !self.lost.contains(&Address(byte as u64).page()) && self.mark(byte | (PAGE_SIZE - 1));

@@ -88,7 +88,7 @@ fn place_for(team: Team, depth: usize, settings: &Settings) -> Option<Place> {
 }
 
 fn recruit(whole: Team, depth: usize, settings: &Settings) {
-    if runtime::welcome().job.on_failure == OnFailure::Continue {
+    if runtime::welcome().job.on_failure() == OnFailure::Continue {
         stop(format_args!(
             "began an OpenMP region, whose team cannot go on without one of its threads; run it without \
              --on-failure continue"

@@ -71,7 +71,7 @@ impl Founder {
             Barrier::All => cx.job.mode != Mode::Threads,
             Barrier::At { count, .. } => team.len() == count as usize,
         };
-        if cx.outlives_workers() || !is_whole || team.iter().all(|(node, _)| *node == team[0].0) {
+        if cx.job.outlives_workers() || !is_whole || team.iter().all(|(node, _)| *node == team[0].0) {
             return;
         }
         if self.histories.len() >= REMEMBERED_BARRIERS {

@@ -7,7 +7,7 @@ use crate::registry::Ask;
 use crate::store::BYGONE;
 use crate::transport::piggybacks::Piggybacks;
 use crate::types::bias::BiasWord;
-use crate::types::job::{Death, Ending, Job, OnFailure};
+use crate::types::job::{Death, Ending, Job};
 use crate::types::past::Rounds;
 use crate::types::view::View;
 use crate::wire::request::Reply;
@@ -254,7 +254,7 @@ impl Context {
             "a node of an earlier job kept its only copy; memory that is marked as scratch is not saved, so take it \
              from lockclock_scratch"
                 .to_owned()
-        } else if self.outlives_workers() {
+        } else if self.job.outlives_workers() {
             format!(
                 "node {} kept its only copy and has died; memory that a worker has marked as scratch stays \
                  with its node, so use fresh memory after its death",
@@ -275,14 +275,9 @@ impl Context {
         self.log_writer.as_mut().expect("the job has --data")
     }
 
-    /// Whether the job's data is still wanted after a worker's death: by the others, or by a later job.
-    pub fn outlives_workers(&self) -> bool {
-        self.job.on_failure == OnFailure::Continue || self.log_writer.is_some()
-    }
-
     /// Whether a witness may stand for a lock's home. What it keeps is not on disk, nor within `--cache`.
     pub fn has_witnesses(&self) -> bool {
-        self.outlives_workers()
+        self.job.outlives_workers()
             && self.log_writer.is_none()
             && self.job.copies == 2
             && self.job.cache.is_none()
@@ -290,7 +285,7 @@ impl Context {
 
     /// Whether unlocks can return before their lock's home has the release, so that a round must begin with a flush.
     pub fn flushes(&self) -> bool {
-        self.job.run_ahead || self.has_witnesses()
+        self.job.runs_ahead() || self.has_witnesses()
     }
 
     /// Tells the driver that a new copy is whole. Witnessed releases must be home first, or the job would count as

@@ -9,7 +9,7 @@
 use super::image::Image;
 use super::record::{Label, Lineage, Metadata, Run};
 use crate::store::Seq;
-use crate::types::job::{Job, Mode};
+use crate::types::job::Job;
 use crate::types::view::{Chain, Copy};
 use crate::{Epoch, NodeId, ShardId, Slot};
 use lockclock_memory::Address;
@@ -70,8 +70,6 @@ pub enum Refusal {
     Foreign(String),
     #[error("the data folder of node {0} was written by node {1}; put each folder back under its own name")]
     Misplaced(u16, u16),
-    #[error("the data is that of a threads program, which cannot be resumed; give --data another folder")]
-    Threads,
     #[error(
         "the data was saved by {machines} machines with --nodes-per-host {nodes_per_host} and --memory \
          {memory}; resume with the same machines and nodes, and at least that memory"
@@ -173,12 +171,12 @@ impl Census<'_> {
     }
 
     fn check_shape(&self, earlier: &Job) -> Result<(), Refusal> {
-        let &Job { machines, nodes_per_host, memory, mode, .. } = earlier;
+        let &Job { machines, nodes_per_host, memory, .. } = earlier;
         let is_alike = (machines, nodes_per_host) == (self.job.machines, self.job.nodes_per_host);
-        match mode {
-            Mode::Threads => Err(Refusal::Threads),
-            Mode::Ranks(_) if is_alike && memory <= self.job.memory => Ok(()),
-            Mode::Ranks(_) => Err(Refusal::Shape { machines, nodes_per_host, memory }),
+        if is_alike && memory <= self.job.memory {
+            Ok(())
+        } else {
+            Err(Refusal::Shape { machines, nodes_per_host, memory })
         }
     }
 

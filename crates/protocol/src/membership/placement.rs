@@ -34,9 +34,12 @@ impl Duty {
 impl Placement {
     /// Gives each node an equal share, and spreads the backups of each machine's shards over all the other machines.
     pub fn first(job: &Job) -> Self {
-        assert!((1..=job.machines).contains(&job.copies.into()), "each copy needs a machine of its own");
+        assert!(
+            (1..=job.machines).contains(&job.chain_length().into()),
+            "each copy needs a machine of its own"
+        );
         let [slots, machines, per_host] = [job.slots(), job.machines, job.nodes_per_host].map(usize::from);
-        let backups = usize::from(job.copies) - 1;
+        let backups = usize::from(job.chain_length()) - 1;
         let rounds = job
             .limits
             .fewest_shards
@@ -86,7 +89,7 @@ impl Placement {
 
     /// Shards with fewer filled copies than the job asks for.
     pub fn under_replicated(&self) -> usize {
-        self.chains.iter().filter(|chain| filled(chain).count() < self.job.copies.into()).count()
+        self.chains.iter().filter(|chain| filled(chain).count() < self.job.chain_length().into()).count()
     }
 
     pub fn is_all_filled(&self) -> bool {
@@ -111,7 +114,7 @@ impl Placement {
                 None => chain.copies.clear(),
             }
         }
-        self.leaving.retain(|&shard, _| self.chains[shard].copies.len() > self.job.copies.into());
+        self.leaving.retain(|&shard, _| self.chains[shard].copies.len() > self.job.chain_length().into());
         self.replenish(members);
     }
 
@@ -137,7 +140,7 @@ impl Placement {
     fn replenish(&mut self, members: &[NodeId]) {
         let mut loads = self.loads(members, |_| true);
         for shard in 0..self.chains.len() {
-            while (1..self.job.copies.into()).contains(&self.chains[shard].copies.len()) {
+            while (1..self.job.chain_length().into()).contains(&self.chains[shard].copies.len()) {
                 let (before, after) = members.split_at(shard % members.len());
                 let fitting = after.iter().chain(before).filter(|&&node| self.fits(shard, node));
                 let Some(&node) = fitting.min_by_key(|node| loads[node]) else { break };

@@ -293,9 +293,6 @@ impl Coordinator {
                 page.start().0
             )));
         }
-        if may_have_lost_releases(registry, cx) {
-            return;
-        }
         // A team may have deferred a round, and word of that was in the last epoch's tokens.
         self.next.settles = registry.has_had_teams();
         if !self.next.settles {
@@ -333,7 +330,7 @@ impl Coordinator {
         let wanted = self.roundless >= cx.job.limits.barriers_per_round
             || !self.next.is_empty()
             || self.needed > self.begun;
-        if wanted && self.round.is_none() && !registry.ended && !may_have_lost_releases(registry, cx) {
+        if wanted && self.round.is_none() && !registry.ended {
             let waiting = std::mem::take(&mut self.next);
             self.begun = self.begun.next();
             (self.roundless, self.idle_ticks) = (0, 0);
@@ -381,14 +378,6 @@ impl Coordinator {
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Dismiss));
         }
     }
-}
-
-/// Whether unlocks that have returned may have died with their node. The job is then about to end. Until it has, no
-/// round begins and the dead node's locks are not granted, so nobody can see what is missing.
-fn may_have_lost_releases(registry: &Registry, cx: &Context) -> bool {
-    planted::bug!(GoesOnWithoutReleases => return false);
-    cx.job.run_ahead
-        && registry.workers.iter().any(|record| record.life == Life::Living && !cx.view.has(record.node))
 }
 
 fn announce_settled(cx: &mut Context) {

@@ -252,7 +252,7 @@ impl Home {
 
     /// The first page whose owner has been dropped, with that owner. A job that outlives its workers goes on without those.
     pub fn lost_page(&self, cx: &Context) -> Option<(Page, NodeId)> {
-        if cx.outlives_workers() {
+        if cx.job.outlives_workers() {
             return None;
         }
         let shards = cx.view.shards().filter(|&shard| cx.is_primary(shard));

@@ -410,7 +410,7 @@ fn ending_by(death: Death, job: &Job) -> Ending {
         Exit::Signal(signal) => signal.saturating_add(128),
         Exit::MachineLost => Ending::FAILED,
     };
-    if death.exit == Exit::MachineLost && job.on_failure == OnFailure::Stop {
+    if death.exit == Exit::MachineLost && job.on_failure() == OnFailure::Stop {
         reason.push_str("; with --on-failure restart the job would have gone back to a checkpoint");
     }
     Ending { status, reason: Some(reason) }

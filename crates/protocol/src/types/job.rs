@@ -20,16 +20,14 @@ pub struct Job {
     pub workers_per_node: NonZeroU16,
     /// Whether `main` takes the first place among the threads.
     pub count_main: bool,
-    /// Machines that hold each saved write.
+    /// Machines that hold each saved write or, where unlocks run ahead, each checkpoint.
     pub copies: u8,
     /// Ranks or threads.
     pub mode: Mode,
     /// Which mutexes publish.
     pub consistency: Consistency,
-    /// What a worker's death does to the job.
-    pub on_failure: OnFailure,
-    /// Whether an unlock returns while its save is still on the way. Never in a job that outlives its workers.
-    pub run_ahead: bool,
+    /// What has a second copy, and what a death does to the job.
+    pub regime: Regime,
     /// Silence after which a machine is given up.
     pub failure_timeout: Duration,
     /// Bytes of address space from [`SHARED_BASE`] on.
@@ -80,12 +78,30 @@ impl Job {
 
     /// Whether the job cannot go on without this worker.
     pub fn death_ends_job(&self, worker: WorkerId) -> bool {
-        self.on_failure == OnFailure::Stop || (self.mode == Mode::Threads && worker.0 == 0)
+        self.on_failure() == OnFailure::Stop || (self.mode == Mode::Threads && worker.0 == 0)
     }
 
     /// Whether what is saved is still wanted after a worker's death: by the others, or by a job that resumes this one.
-    pub fn outlives_workers(&self, has_data: bool) -> bool {
-        self.on_failure == OnFailure::Continue || (has_data && self.mode != Mode::Threads)
+    pub fn outlives_workers(&self) -> bool {
+        matches!(self.regime, Regime::OutliveWorkers(_))
+    }
+
+    /// Whether an unlock returns while its save is still on the way.
+    pub fn runs_ahead(&self) -> bool {
+        self.regime == Regime::RunAhead
+    }
+
+    /// What a worker's death does to the job.
+    pub fn on_failure(&self) -> OnFailure {
+        match self.regime {
+            Regime::Stop | Regime::RunAhead => OnFailure::Stop,
+            Regime::OutliveWorkers(on_failure) => on_failure,
+        }
+    }
+
+    /// The machines that hold each shard of locks and pages.
+    pub fn chain_length(&self) -> u8 {
+        if self.runs_ahead() { 1 } else { self.copies }
     }
 
     /// What users call a worker.
@@ -109,8 +125,6 @@ pub struct Welcome {
     pub worker: WorkerId,
     /// What it is part of.
     pub job: Job,
-    /// As [`Job::outlives_workers`] says.
-    pub outlives_workers: bool,
     /// What a thread's creator handed over. Empty for ranks and `main`.
     pub start: Vec<u8>,
 }
@@ -133,6 +147,30 @@ pub enum Consistency {
     Auto,
     /// All.
     Release,
+}
+
+/// What has a second copy, and what a death does to the job. The protocol has no other modes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Regime {
+    /// An unlock waits for a second copy, and unlocked writes have none. A machine's death ends the job, unless that
+    /// machine had neither a worker nor the only copy of a page.
+    Stop,
+    /// Nothing has a second copy, an unlock does not wait, and any machine's death ends the job. That is
+    /// `--run-ahead`, and each incarnation of a job with `--on-failure restart`.
+    RunAhead,
+    /// An unlock waits for a second copy, and published writes have one too, but for scratch memory. That is
+    /// `--on-failure continue`, and ranks with `--data`, which a later job can resume even if a death stops this one.
+    OutliveWorkers(OnFailure),
+}
+
+impl From<OnFailure> for Regime {
+    /// The regime of a job with no other option.
+    fn from(on_failure: OnFailure) -> Self {
+        match on_failure {
+            OnFailure::Stop => Self::Stop,
+            OnFailure::Continue => Self::OutliveWorkers(on_failure),
+        }
+    }
 }
 
 /// What a worker's death does to the job.

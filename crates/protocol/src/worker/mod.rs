@@ -83,14 +83,14 @@ pub struct Worker {
 }
 
 impl Worker {
-    /// A worker with no pages, in a job that [outlives its workers](Job::outlives_workers) or does not.
-    pub fn new(id: WorkerId, job: &Job, outlives_workers: bool) -> Self {
+    /// A worker with no pages.
+    pub fn new(id: WorkerId, job: &Job) -> Self {
         Self {
             id,
             consistency: job.consistency,
             limits: job.limits,
             has_cache_limit: job.cache.is_some(),
-            sections_stay_whole: outlives_workers,
+            sections_stay_whole: job.outlives_workers(),
             has_held_back: false,
             has_spawned: false,
             time: Stamp::ZERO,

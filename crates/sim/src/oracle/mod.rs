@@ -130,9 +130,8 @@ impl Oracle {
         let workers = if let Mode::Ranks(ranks) = job.mode { ranks } else { 1 };
         Self {
             consistency: job.consistency,
-            // Every simulated job with disks also has `--on-failure continue`.
-            outlives_workers: job.outlives_workers(false),
-            run_ahead: job.run_ahead,
+            outlives_workers: job.outlives_workers(),
+            run_ahead: job.runs_ahead(),
             history: History::default(),
             workers: (0..workers).map(|_| Worker::default()).collect(),
             locks: BTreeMap::new(),

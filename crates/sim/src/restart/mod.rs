@@ -19,7 +19,7 @@ use files::Recorder;
 use fleet::Fleet;
 use host::Machinery;
 use lockclock_protocol::Limits;
-use lockclock_protocol::job::{Consistency, Ending, Mode, OnFailure};
+use lockclock_protocol::job::{Consistency, Ending, Mode, Regime};
 use lockclock_protocol::restart::{self, Driver, Peer};
 use std::cell::RefCell;
 use std::num::NonZeroU16;
@@ -86,7 +86,7 @@ impl Plan {
     }
 
     fn draw(mut setup: Setup, program: Box<dyn Fn() -> Main>, dice: &mut Dice) -> Self {
-        (setup.job.on_failure, setup.job.run_ahead, setup.job.cache) = (OnFailure::Stop, true, None);
+        (setup.job.regime, setup.job.cache) = (Regime::RunAhead, None);
         (setup.mortal, setup.shortages) = (false, 0);
         let (weather, lag) = (&setup.weather, Duration::from_micros(dice.pick(&[0, 100, 1000, 10_000])));
         let hop = weather.latency + weather.jitter + weather.ring + weather.batch;

@@ -253,7 +253,7 @@ impl World {
     pub fn wanted_lost_page(&self, reason: &str) -> bool {
         let is_named = |page: Page| reason.contains(&format!("the page at {:#x} ", page.start().0));
         let (oracle, mut wanted) = (self.oracle(), self.wanted_at_end.clone());
-        if self.job().outlives_workers(self.disks.is_some()) {
+        if self.job().outlives_workers() {
             wanted.extend(oracle.stored_by_survivors());
         }
         wanted.into_iter().any(|page| is_named(page) && oracle.may_be_lost(page))

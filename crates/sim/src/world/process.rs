@@ -168,7 +168,7 @@ impl World {
                 .expect("only members start workers"),
             paused_until: Duration::ZERO,
             pause: self.pause_of(id),
-            worker: Worker::new(id, self.job(), self.job().outlives_workers(self.disks.is_some())),
+            worker: Worker::new(id, self.job()),
             memory: Pages::new(
                 self.host(slot).image.clone(),
                 self.setup.room,

@@ -5,7 +5,7 @@
 use crate::story::{Story, after, write};
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Call, Refusal};
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::{OnFailure, Regime};
 use lockclock_protocol::{LockId, Machine};
 use lockclock_sim::program::Patience;
 use std::time::Duration;
@@ -15,9 +15,9 @@ const WHILE: Duration = Duration::from_millis(100);
 
 /// Worker 2 has a bias on the lock, which guards the word at the address.
 fn with_a_bias() -> (Story, LockId, Address) {
-    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.run_ahead = true);
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.regime = Regime::RunAhead);
     let x = story.page_at(&[2]);
-    let lock = story.lock_at(&[2, 0], x);
+    let lock = story.lock_at(&[2], x);
     (1..=5).for_each(|value| story.writes(2, lock, x, value));
     story.settle();
     (story, lock, x)
@@ -73,7 +73,7 @@ pub fn an_acquire_of_a_biased_lock_shows_what_has_been_published() {
 #[test]
 pub fn a_round_waits_for_a_posted_release_whose_page_has_yet_to_get_home() {
     let (mut story, lock, x) = with_a_bias();
-    let y = story.page_at(&[3, 4]);
+    let y = story.page_at(&[3]);
     story.sets(2, y, 1);
     story.settle();
     story.writes(2, lock, x, 6);
@@ -96,10 +96,19 @@ fn a_machine_that_dies_with_a_release_stops_the_job_before_its_lock_is_granted()
     assert!(!story.is_done(&reader));
 }
 
+#[test]
+fn the_death_of_a_machine_without_workers_ends_the_job_too() {
+    let mut story = Story::with(4, 2, |setup| setup.job.regime = Regime::RunAhead);
+    assert!(story.view().chains.iter().all(|chain| chain.copies.len() == 1));
+    story.crash(3);
+
+    assert!(story.stops().contains("--on-failure restart"));
+}
+
 /// Eight rows of an array, each with sixteen locks of eight records. Four rows have the same locks.
 #[test]
 fn a_tile_of_a_thousand_sections_waits_for_few_round_trips() {
-    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.run_ahead = true);
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.regime = Regime::RunAhead);
     let locks = story.page_at(&[2]);
     let start = story.world.now();
     story.does(2, async move |t| {

@@ -3,7 +3,7 @@
 use crate::story::{Errand, Story, TIMEOUT, after, write};
 use lockclock_memory::Address;
 use lockclock_protocol::call::Call;
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::Regime;
 use lockclock_protocol::{CondId, LockId, Machine};
 use lockclock_sim::program::Thread;
 
@@ -32,10 +32,10 @@ impl Monitor {
 /// Worker 0 holds a mutex that publishes, and all workers have the page that it guards.
 fn stage(run_ahead: bool) -> (Story, Monitor) {
     let mut story = Story::with(5, 4, |setup| {
-        (setup.job.on_failure, setup.job.run_ahead, setup.mortal) = (OnFailure::Stop, run_ahead, false)
+        (setup.job.regime, setup.mortal) = (if run_ahead { Regime::RunAhead } else { Regime::Stop }, false)
     });
     let x = story.page_at(&[3]);
-    let lock = story.lock_at(&[HOME, 1], x);
+    let lock = story.lock_at(if run_ahead { &[HOME] } else { &[HOME, 1] }, x);
     let monitor = Monitor { lock, cond: CondId(lock.0), x };
     for worker in 0..4 {
         story.does(worker, async move |t| {

@@ -3,12 +3,12 @@
 use crate::story::{Story, read, write};
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::job::Regime;
 
 /// A buffer, and two mutexes with a flag each. Machine 3 is home to the buffer alone.
 fn scene(run_ahead: bool) -> (Story, Address, [(LockId, Address); 2]) {
     let story = Story::with(5, 5, |setup| {
-        (setup.job.on_failure, setup.job.run_ahead, setup.mortal) = (OnFailure::Stop, run_ahead, false);
+        (setup.job.regime, setup.mortal) = (if run_ahead { Regime::RunAhead } else { Regime::Stop }, false);
         // A page that is a private copy is looked at by every release anyway.
         setup.job.limits.copies_between_sections = 0;
     });

@@ -6,8 +6,9 @@ use lockclock_protocol::job::{Consistency, OnFailure};
 
 /// Worker 1 writes under an outer lock and passes an inner one. Gives what worker 2 then finds under the inner.
 fn handed_over(on_failure: OnFailure, consistency: Consistency) -> u64 {
-    let mut story =
-        Story::with(4, 4, |setup| (setup.job.on_failure, setup.job.consistency) = (on_failure, consistency));
+    let mut story = Story::with(4, 4, |setup| {
+        (setup.job.regime, setup.job.consistency) = (on_failure.into(), consistency)
+    });
     let item = story.page_at(&[3, 0]);
     let (outer, inner) = (story.lock_at(&[0], after(item, 4096)), story.lock_at(&[3], after(item, 8192)));
     assert_eq!(story.reads(2, inner, item), 0);

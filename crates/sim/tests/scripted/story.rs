@@ -40,7 +40,7 @@ impl Story {
     pub fn in_pairs_with(on_failure: OnFailure, adjust: impl FnOnce(&mut Setup)) -> Self {
         Self::with(5, 10, |setup| {
             setup.job.workers_per_node = NonZeroU16::new(2).expect("it is not zero");
-            (setup.job.on_failure, setup.mortal) = (on_failure, on_failure == OnFailure::Continue);
+            (setup.job.regime, setup.mortal) = (on_failure.into(), on_failure == OnFailure::Continue);
             adjust(setup);
         })
     }
@@ -54,8 +54,7 @@ impl Story {
             copies: 2,
             mode: Mode::Ranks(ranks),
             consistency: Consistency::Auto,
-            on_failure: OnFailure::Continue,
-            run_ahead: false,
+            regime: OnFailure::Continue.into(),
             failure_timeout: TIMEOUT,
             memory: 1 << 36,
             cache: None,

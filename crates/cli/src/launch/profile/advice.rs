@@ -4,6 +4,7 @@ use super::table::Row;
 use crate::launch::setting::Setting;
 use crate::units::{show_count, show_size, show_time};
 use lockclock_node::profile::{self, Kind};
+use lockclock_protocol::job::Regime;
 
 /// A row gets advice only if it loses this share of the wall time.
 const WORTH_A_WORD: f64 = 0.15;
@@ -75,7 +76,7 @@ fn for_lock(row: &Row, setting: &Setting) -> Option<String> {
     if row.passes < REPEATED {
         return None;
     }
-    let could_run_ahead = !setting.job.run_ahead && !setting.job.outlives_workers(setting.data.is_some());
+    let could_run_ahead = setting.job.regime == Regime::Stop;
     Some(format!(
         "A thread takes {lock} {} times: gather its changes privately and take the lock, or the `critical`, once after the loop{}.",
         show_count(row.passes),

@@ -224,7 +224,7 @@ impl<'a> Supervisor<'a> {
                 self.survey.at(slot).workers.remove(&worker);
                 // Any other signal may be a crash of a thread that `exit` would have ended by now.
                 let is_too_late =
-                    self.ending.is_some() || died && self.setting.job.on_failure == OnFailure::Stop;
+                    self.ending.is_some() || died && self.setting.job.on_failure() == OnFailure::Stop;
                 if exit == Exit::Signal(SIGKILL) && is_too_late {
                     self.note_unflushed(slot, worker, exit);
                 }
@@ -310,7 +310,7 @@ impl<'a> Supervisor<'a> {
         }
         let job = &self.setting.job;
         let fatal = |&worker: &WorkerId| {
-            job.on_failure == OnFailure::Stop || (job.mode, worker) == (Mode::Threads, WorkerId(0))
+            job.on_failure() == OnFailure::Stop || (job.mode, worker) == (Mode::Threads, WorkerId(0))
         };
         let is_news = self.lost.insert(slot);
         if is_news {

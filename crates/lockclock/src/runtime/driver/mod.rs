@@ -97,7 +97,7 @@ pub(super) enum Progress {
 
 impl Driver {
     pub fn new(welcome: &Welcome, mut line: Line, memory: SharedMemory) -> Self {
-        let worker = Worker::new(welcome.worker, &welcome.job, welcome.outlives_workers);
+        let worker = Worker::new(welcome.worker, &welcome.job);
         let marks = (line.wanted_marks() != Wanted::Nothing).then(|| Marks::new(welcome, &mut line));
         site::set_wanted(line.wanted_marks() == Wanted::Sites);
         Self {

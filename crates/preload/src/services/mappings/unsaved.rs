@@ -79,7 +79,7 @@ fn page_of(address: usize) -> usize {
 
 /// In other jobs a write-back saves the open sections first.
 fn applies() -> bool {
-    runtime::welcome().outlives_workers && !is_alone()
+    runtime::welcome().job.outlives_workers() && !is_alone()
 }
 
 /// What others have listed of `part`. This must be asked under the mapping's lock, before its contents are read.

@@ -34,7 +34,7 @@ impl Token {
         let mut ranges = self.dirty.clone();
         ranges.0.iter_mut().for_each(|range| range.round = range.round.min(cx.rounds.covering()));
         ranges.0.retain(|range| range.round > cx.rounds.over && self.written_back < self.clock());
-        if cx.job.run_ahead || self.is_saved(self.clock()) {
+        if cx.job.runs_ahead() || self.is_saved(self.clock()) {
             self.dirty = ranges.clone();
         }
         ranges.0

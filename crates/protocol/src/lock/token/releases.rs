@@ -61,7 +61,7 @@ impl Token {
 
     /// Whether the releases that have gathered should go now. Those that nobody waits for gather until they are many.
     fn is_due(&self, cx: &Context) -> bool {
-        if cx.job.run_ahead || self.is_with_witness(self.clock()) {
+        if cx.job.runs_ahead() || self.is_with_witness(self.clock()) {
             let is_large = |batch: &ReleaseBatch| batch.changes.len() >= cx.job.limits.unsaved_bytes;
             return self.is_saved(self.awaited) && self.gathered.as_ref().is_some_and(is_large);
         }
@@ -97,8 +97,8 @@ impl Token {
     /// Gives a clock that covers every section here whose unlock has returned, and sees that it gets to the home.
     pub fn flush(&mut self, lock: LockId, cx: &mut Context) -> Clock {
         planted::bug!(PublishesOnlyWhatIsSaved => return self.saved());
-        planted::bug!(FlushMissesWitnessed if !cx.job.run_ahead => return self.saved());
-        let returned = if cx.job.run_ahead { self.clock() } else { self.witnessed.max(self.saved()) };
+        planted::bug!(FlushMissesWitnessed if !cx.job.runs_ahead() => return self.saved());
+        let returned = if cx.job.runs_ahead() { self.clock() } else { self.witnessed.max(self.saved()) };
         if !self.is_saved(returned) {
             self.submit(lock, cx);
         }

@@ -2,8 +2,8 @@
 //!
 //! Why it is safe. Such a release goes on with its token like any unsaved one, so the next holder sees it. A publication
 //! names the clocks that it needs written back, and the lock's home waits for those. Before a round, every node
-//! *flushes*: it sees all such releases saved. And a crash that takes one back also ends the job, before the lock is
-//! granted again or a round begins. So no program can tell that its unlocks have not waited.
+//! *flushes*: it sees all such releases saved. And any machine's death ends the job, since each shard
+//! has one copy. So no program can tell that its unlocks have not waited.
 
 use super::LockUser;
 use crate::LockId;
@@ -25,7 +25,9 @@ impl LockUser {
     pub fn may_run_ahead(&self, lock: LockId, cx: &Context) -> bool {
         let limits = &cx.job.limits;
         let gathered = || self.tokens.get(&lock).map_or(0, |token| token.gathered_bytes());
-        cx.job.run_ahead && self.ahead.locks.len() <= limits.locks_ahead && gathered() <= limits.bytes_ahead
+        cx.job.runs_ahead()
+            && self.ahead.locks.len() <= limits.locks_ahead
+            && gathered() <= limits.bytes_ahead
     }
 
     /// Submits all that has run ahead, and tells the coordinator when it is saved.

@@ -248,7 +248,7 @@ impl LockUser {
     /// worker becomes a watcher.
     pub fn await_shown_saved(&mut self, worker: WorkerId, except: Option<LockId>, cx: &mut Context) -> bool {
         planted::bug!(ReleaseBeforeItsCauses if except.is_some() => return true);
-        if cx.job.run_ahead {
+        if cx.job.runs_ahead() {
             return true;
         }
         let held = self.sections.get(&worker).into_iter().flat_map(|sections| &sections.held);
@@ -262,7 +262,7 @@ impl LockUser {
     /// Whether a clock is saved. If not, the worker becomes one of the lock's [watchers](Self::take_watchers).
     pub fn await_saved(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
         let token = self.token(lock);
-        if (token.holder == Some(worker) || cx.job.run_ahead) && token.is_holding_back() {
+        if (token.holder == Some(worker) || cx.job.runs_ahead()) && token.is_holding_back() {
             token.submit(lock, cx);
         }
         if !token.is_saved(clock) && !token.watchers.contains(&worker) {
@@ -302,7 +302,7 @@ impl LockUser {
         if token.is_holding_back() {
             self.holding_back.insert(lock);
         }
-        if is_witnessed || (cx.job.run_ahead && !token.is_saved(clock)) {
+        if is_witnessed || (cx.job.runs_ahead() && !token.is_saved(clock)) {
             self.ahead.locks.insert(lock);
         }
         if !keep && !token.is_biased {

@@ -13,8 +13,8 @@ use crate::{CondId, LockId, WorkerId};
 
 /// With `--run-ahead` or witnesses, an unlock can return before its release has got to the home.
 fn may_tie(cx: &Context) -> bool {
-    planted::bug!(TiedThoughUnlocksRunAhead => return !cx.outlives_workers());
-    !cx.job.run_ahead && !cx.outlives_workers()
+    planted::bug!(TiedThoughUnlocksRunAhead => return !cx.job.outlives_workers());
+    !cx.job.runs_ahead() && !cx.job.outlives_workers()
 }
 
 impl LockUser {

@@ -44,7 +44,7 @@ fn word_of(worker: WorkerId, cx: &mut Context) -> Option<BiasWord> {
 impl Agent {
     /// Biases a lock that does not publish to the worker that has just been granted it, if that is likely to pay.
     pub(super) fn grant_bias(&mut self, worker: WorkerId, lock: LockId, cx: &mut Context) -> Option<Bias> {
-        if !cx.job.run_ahead || self.biases.is_flushing || !self.locks.suits_bias(lock, worker) {
+        if !cx.job.runs_ahead() || self.biases.is_flushing || !self.locks.suits_bias(lock, worker) {
             return None;
         }
         let word = word_of(worker, cx)?;

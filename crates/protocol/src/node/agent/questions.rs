@@ -71,7 +71,7 @@ impl Agent {
                 .get(index as usize)
                 .copied()
                 .map(Answer::Spawned),
-            Question::MarkScratch(ref pages) if pages.is_empty() || !cx.outlives_workers() => {
+            Question::MarkScratch(ref pages) if pages.is_empty() || !cx.job.outlives_workers() => {
                 Some(Answer::Done)
             }
             Question::Join(thread) => self.retired.get(&thread)?.map(Answer::Joined),

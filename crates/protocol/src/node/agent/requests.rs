@@ -203,7 +203,7 @@ impl Agent {
             _ if self.clients[&worker].spawns.unregistered() > 0 => false,
             Request::Ask { question: Question::Spawn { .. }, .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
-            Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.run_ahead => false,
+            Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.runs_ahead() => false,
             Request::Release { lock, .. } => holds(*lock),
             Request::DeferRound => !self.locks.holds_any(worker),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),

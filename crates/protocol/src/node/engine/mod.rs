@@ -15,7 +15,7 @@ pub use crate::context::{Counters, Output, TICK};
 pub use crate::lock::LockStatus;
 use crate::registry::Roster;
 use crate::replication::Startup;
-use crate::types::job::{Ending, Exit, Job};
+use crate::types::job::{Death, Ending, Exit, Job, Mode};
 use crate::types::view::View;
 use crate::wire::request::Request;
 use crate::wire::{
@@ -207,17 +207,26 @@ impl Engine {
     }
 
     fn halt(&mut self, lost: &[ShardId], view: &View) {
-        let gone = self.cx.view.members.iter().filter(|member| !view.has(member.id));
-        let mut machines: Vec<u16> = gone.map(|member| self.cx.job.machine_of(member.slot).0).collect();
+        let job = &self.cx.job;
+        let gone: Vec<NodeId> = self.cx.view.nodes().filter(|&node| !view.has(node)).collect();
+        let mut machines: Vec<u16> = gone.iter().map(|&node| job.machine_of_node(node).0).collect();
         machines.sort_unstable();
         machines.dedup();
-        let reason = format!(
-            "data was lost: every copy of {} of the {} shards of locks and pages{} went with machines {machines:?} \
-             before it could be repaired; use a larger --copies to survive that",
-            lost.len(),
-            view.chains.len(),
-            if lost.contains(&ShardId::REGISTRY) { ", the job's registry among them," } else { "" },
-        );
+        let reason = if job.runs_ahead() {
+            format!(
+                "{}, and a job with --run-ahead has no second copy of anything; with --on-failure restart it would \
+                 have gone back to a checkpoint",
+                describe_loss(&gone, job)
+            )
+        } else {
+            format!(
+                "data was lost: every copy of {} of the {} shards of locks and pages{} went with machines \
+                 {machines:?} before it could be repaired; use a larger --copies to survive that",
+                lost.len(),
+                view.chains.len(),
+                if lost.contains(&ShardId::REGISTRY) { ", the job's registry among them," } else { "" },
+            )
+        };
         warn!(shards = lost.len(), ?machines, "halting, since some shards have no copy left");
         self.halted = true;
         self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
@@ -353,6 +362,18 @@ impl Engine {
             }
             FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
             FromCoordinator::Dismiss => cx.emit(Output::Dismissed),
+        }
+    }
+}
+
+/// Names a worker of the nodes that are gone, if the job began with one there. The registry may be gone with them.
+fn describe_loss(gone: &[NodeId], job: &Job) -> String {
+    match job.first_workers().find(|(_, node)| gone.contains(node)) {
+        Some((worker, node)) => Death { worker, node, exit: Exit::MachineLost }.describe(job),
+        None => {
+            let nodes: Vec<u32> = gone.iter().map(|node| node.0).collect();
+            let threads = if job.mode == Mode::Threads { " and the threads there" } else { "" };
+            format!("nodes {nodes:?}{threads} were lost with their machine")
         }
     }
 }

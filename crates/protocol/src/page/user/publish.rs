@@ -224,7 +224,7 @@ impl PageUser {
             self.blocks.get(&block).is_some_and(|cached| !(pages & cached.ownership.claiming).is_empty())
         };
         if written.iter().map(homed).sum::<usize>() > cx.job.limits.publishing_pages
-            || !cx.outlives_workers() && written.iter().any(is_claiming)
+            || !cx.job.outlives_workers() && written.iter().any(is_claiming)
         {
             return false;
         }
@@ -238,7 +238,7 @@ impl PageUser {
     /// Whoever wants such a page must ask this node. Only `main`'s node does this, since no job outlives that one.
     pub fn keep_private_writes(&mut self, changes: &mut Changes, cx: &mut Context) {
         let has_main = || cx.job.first_workers().all(|(_, node)| node == cx.me);
-        if cx.job.mode != Mode::Threads || cx.outlives_workers() || !has_main() {
+        if cx.job.mode != Mode::Threads || cx.job.outlives_workers() || !has_main() {
             return;
         }
         let is_private = |page: &Page| {

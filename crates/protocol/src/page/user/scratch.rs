@@ -38,7 +38,7 @@ impl Scratch {
     /// The pages of a block that this node may own.
     pub(super) fn ownable(&self, block: Block, cx: &Context) -> PageSet {
         planted::bug!(UnmarkedPageOwned => return PageSet::ALL);
-        if !cx.outlives_workers() {
+        if !cx.job.outlives_workers() {
             return PageSet::ALL;
         }
         let (start, end) = (block.start(), block.next().start());

@@ -75,7 +75,7 @@ fn place(shard: ShardId, cx: &Context) -> Option<Place> {
 
 /// Nothing is confirmed that is on one machine only, unless the job asks for no more.
 fn has_enough_copies(shard: ShardId, cx: &Context) -> bool {
-    cx.view.chain(shard).copies.len() >= usize::from(cx.job.copies.min(2))
+    cx.view.chain(shard).copies.len() >= usize::from(cx.job.chain_length().min(2))
 }
 
 /// At a new copy, which has taken in some pieces.
