@@ -20,7 +20,7 @@ needs "iproute2 and util-linux" "cutting machines off" has ip tc nsenter setpriv
 wants g++ "the C++ library" c++
 wants gfortran "OpenMP in Fortran" gfortran
 wants "a Python with Devito, named by DEVITO_PYTHON" "Devito" "${DEVITO_PYTHON:-DEVITO_PYTHON}"
-wants "lbzip2 and zstd" "their threads' shared files" lbzip2 zstd
+wants "lbzip2, x264, xz-utils and zstd" "packaged programs" lbzip2 x264 xz zstd
 wants nftables "the diagnosis of firewalls" nft
 wants openssh-server "starting over ssh" ssh sshd
 wants pkgconf "make install" pkg-config

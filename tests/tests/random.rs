@@ -2,14 +2,11 @@
 
 use lockclock_tests::{Running, Sandbox};
 
-/// What the system still gets wrong.
-const WITHOUT: &str = "plain-hand-over,atomic-stores,dynamic-loops";
-
 fn run(arguments: &str) {
     let sandbox = Sandbox::new();
     sandbox.install("lockclock-random");
     let mut command = sandbox.command(sandbox.path("lockclock-random"));
-    command.args(arguments.split(' ')).args(["--failures", "1", "--patience", "200", "--without", WITHOUT]);
+    command.args(arguments.split(' ')).args(["--failures", "1", "--patience", "200"]);
     Running::start(&mut command).finish().success();
 }
 

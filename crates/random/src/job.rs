@@ -70,6 +70,9 @@ impl Job {
         if dice.percent(10) && hosts >= 3 && mode != Mode::Restart {
             others.push("--copies 3".into());
         }
+        if dice.percent(12) {
+            others.push(format!("--link {}", dice.pick(&["300us", "1ms,100M"])));
+        }
         let main_works = !is_openmp && dice.percent(40);
         Self { mode, consistency, threads, workers_per_node, main_works, hosts, nodes_per_host, others }
     }

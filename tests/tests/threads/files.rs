@@ -1,7 +1,7 @@
 //! Descriptors, streams, Fortran's units and signals, used by threads that did not open or ask for them.
 
 use super::Program;
-use lockclock_tests::{Sandbox, installed};
+use lockclock_tests::installed;
 use std::fs;
 
 const LAYOUTS: [&str; 2] = ["", "--workers-per-node 3 --consistency entry"];
@@ -66,17 +66,6 @@ fn an_asynchronous_fortran_unit_stops_the_job() {
     for opener in ["main", "other"] {
         program.compare("", &format!("no {opener}")).success();
         program.is_stopped(&format!("Yes {opener}"), "asynchronous='yes'");
-    }
-}
-
-#[test]
-fn programs_whose_threads_share_files_give_the_same_bytes() {
-    let sandbox = Sandbox::new();
-    sandbox.shell("seq 270000 | rev > text").finish().success();
-    let commands = ["zstd -T3 -B512K -c text", "lbzip2 -n3 -1 < text"];
-    for command in commands.into_iter().filter(|command| installed(&[command.split(' ').next().unwrap()])) {
-        let script = format!("{command} > native; ./lockclock run -- {command} > job; cmp native job");
-        sandbox.shell(&script).finish().success();
     }
 }
 

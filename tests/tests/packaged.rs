@@ -1,0 +1,36 @@
+//! Other people's programs, as a distribution installs them. Each must give the bytes of its native run.
+
+use lockclock_tests::{Sandbox, installed};
+
+/// `command` may read `text`, which is 1.8 MB, and writes to standard output.
+fn compare(command: &str) {
+    if !installed(&[command.split(' ').next().unwrap()]) {
+        return;
+    }
+    let sandbox = Sandbox::new();
+    sandbox.shell(&format!("seq 270000 | rev > text; {command} > native; test -s native")).finish().success();
+    for options in ["--nodes 3", "--nodes 2 --workers-per-node 3 --run-ahead"] {
+        let script = format!("./lockclock run {options} -- {command} > job; cmp native job");
+        sandbox.shell(&script).finish().success();
+    }
+}
+
+#[test]
+fn lbzip2() {
+    compare("lbzip2 -n3 -1 < text");
+}
+
+#[test]
+fn x264() {
+    compare("x264 --threads 8 --quiet --demuxer raw --input-res 160x288 --frames 16 --muxer raw -o - text");
+}
+
+#[test]
+fn xz() {
+    compare("xz -T3 -1 --block-size=300K -c text");
+}
+
+#[test]
+fn zstd() {
+    compare("zstd -T3 -B512K -c text");
+}
