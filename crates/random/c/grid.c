@@ -130,6 +130,10 @@ void set_up(void) {
     image = calloc(1, grid.image_bytes);
 }
 
+void mark_arrays_as_scratch(void) {
+    for (int array = 0; array < ARRAYS; array++) mark_scratch(arrays[array] - grid.skew, block_bytes());
+}
+
 void finish(void) {
     model_up_to(grid.steps * loop_count);
     for (int role = 0; role < ARRAYS; role++)

@@ -38,6 +38,7 @@ extern const Loop loops[];
 extern const int loop_count;
 
 void set_up(void);
+void mark_arrays_as_scratch(void);
 bool is_due(int loop, int step);
 
 /* Checks what an iteration reads, and stores what it writes. It gives a weight, which grows with `step` and `i`. */

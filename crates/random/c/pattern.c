@@ -9,6 +9,11 @@ uint8_t *library_arena(void) {
     return arena;
 }
 
+void mark_scratch(const void *start, size_t bytes) {
+    extern void lockclock_mark_scratch(const void *, size_t) __attribute__((weak));
+    if (lockclock_mark_scratch) lockclock_mark_scratch(start, bytes);
+}
+
 static inline uint8_t noise(uint32_t key, uint32_t offset, uint32_t version) {
     uint32_t bits = (offset + key) * 0x2545F491 + version * 0x6C8E9CF5;
     return version ? (bits ^ bits >> 15) * 0x2C1B3C6D >> 24 : 0;

@@ -34,6 +34,9 @@ void store_changes(uint8_t *base, size_t from, size_t to, Pattern pattern, uint3
 /* A megabyte among the globals of this shared library. */
 uint8_t *library_arena(void);
 
+/* Where lockclock runs the program, this lets a job that outlives its workers keep those pages on one machine. */
+void mark_scratch(const void *start, size_t bytes);
+
 #define REQUIRE(condition, ...)                     \
     do {                                            \
         if (!(condition)) {                         \

@@ -50,6 +50,7 @@ static __thread int line_number, prompter;
 VERB(pattern, field, style, pace, _) { patterns[field] = (Pattern){field * 7919, style, pace}; }
 VERB(place, field, arena, offset, _) { fields[field] = arenas[arena] + offset; }
 VERB(allocate, field, length, _, __) { fields[field] = calloc(1, length); }
+VERB(scratch, arena, _, __, ___) { mark_scratch(arenas[arena], arena < HEAP ? SMALL_ARENA : LARGE_ARENA); }
 VERB(team, barrier, size, _, __) { EXPECT(!pthread_barrier_init(&barriers[barrier], NULL, size)); }
 
 VERB(mutex, lock, arena, offset, _) {
@@ -176,7 +177,7 @@ static Line parse(const char *text) {
     } verbs[] = {NAMED(pattern), NAMED(place),   NAMED(allocate),  NAMED(team),    NAMED(mutex),    NAMED(read),
                  NAMED(write),   NAMED(change),  NAMED(add),       NAMED(replace), NAMED(sprinkle), NAMED(lock),
                  NAMED(unlock),  NAMED(grab),    NAMED(drop),      NAMED(meet),    NAMED(send),     NAMED(receive),
-                 NAMED(sleep),   NAMED(create),  NAMED(semaphore), NAMED(join)};
+                 NAMED(sleep),   NAMED(create),  NAMED(semaphore), NAMED(join),    NAMED(scratch)};
     Line line = {0};
     char name[16] = "";
     sscanf(text, "%d %15s %d %d %d %d", &line.thread, name, &line.a, &line.b, &line.c, &line.d);

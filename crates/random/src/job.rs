@@ -3,6 +3,7 @@
 use crate::Feature;
 use crate::dice::Dice;
 use std::fmt::{self, Display};
+use std::time::Duration;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Mode {
@@ -19,6 +20,13 @@ pub enum Consistency {
     Release,
 }
 
+/// A node to be killed, so long after the program has begun.
+#[derive(Clone, Copy, Debug)]
+pub struct Kill {
+    pub node: usize,
+    pub delay: Duration,
+}
+
 /// It is displayed as the options of `lockclock run`.
 pub struct Job {
     pub mode: Mode,
@@ -27,6 +35,9 @@ pub struct Job {
     pub workers_per_node: usize,
     /// Whether `main` is the first of those threads.
     pub main_works: bool,
+    pub has_cache: bool,
+    pub marks_scratch: bool,
+    pub kill: Option<Kill>,
     hosts: usize,
     nodes_per_host: usize,
     /// Options that no program needs to know of.
@@ -55,14 +66,15 @@ impl Job {
             others.push(format!("--checkpoint-every {}ms", dice.pick(&[20, 100, 300])));
         }
         if matches!(mode, Mode::Restart | Mode::Continue) {
-            // Nothing fails here, but the machine may be far too busy for the usual timeout.
+            // The machine may be far too busy for the usual timeout.
             others.push("--failure-timeout 30s".into());
         }
         let is_shrunk = dice.percent(25) && dice.allows(Feature::ShrunkLimits);
         if is_shrunk {
             others.push("--shrunk-limits".into());
         }
-        if dice.percent(20) && mode != Mode::Restart && dice.allows(Feature::Cache) {
+        let has_cache = dice.percent(20) && mode != Mode::Restart && dice.allows(Feature::Cache);
+        if has_cache {
             // Shrunk limits let a cache go down to one block, which several workers would take from each other for minutes.
             let least = if is_shrunk && workers_per_node > 1 { "4M" } else { "1M" };
             others.push(format!("--cache {}", dice.pick(&[least, "4M", "32M"])));
@@ -74,7 +86,25 @@ impl Job {
             others.push(format!("--link {}", dice.pick(&["300us", "1ms,100M"])));
         }
         let main_works = !is_openmp && dice.percent(40);
-        Self { mode, consistency, threads, workers_per_node, main_works, hosts, nodes_per_host, others }
+        let marks_scratch = mode == Mode::Continue && dice.percent(60);
+        let kill = Kill {
+            node: dice.below(hosts * nodes_per_host),
+            delay: Duration::from_millis(dice.up_to_one_of(&[100, 400, 1500]) as u64),
+        };
+        let kills = mode == Mode::Restart && hosts >= 3 && dice.percent(60) && dice.allows(Feature::Kills);
+        Self {
+            mode,
+            consistency,
+            threads,
+            workers_per_node,
+            main_works,
+            has_cache,
+            marks_scratch,
+            kill: kills.then_some(kill),
+            hosts,
+            nodes_per_host,
+            others,
+        }
     }
 }
 

@@ -6,11 +6,13 @@ mod case;
 mod dice;
 mod grid;
 mod job;
+mod running;
 mod threads;
 mod workshop;
 
 use case::Case;
 use clap::{Parser, ValueEnum};
+use running::Outcome;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::PathBuf;
@@ -80,6 +82,8 @@ enum Feature {
     DynamicLoops,
     UserReductions,
     Restart,
+    /// A node that is killed under `restart`
+    Kills,
     Cache,
     ShrunkLimits,
 }
@@ -111,13 +115,20 @@ fn main() -> io::Result<ExitCode> {
     let work = || -> io::Result<()> {
         while let Some((number, seed)) = next() {
             let case = Case::new(seed, &options.without);
-            let failure = workshop.run(&format!("{seed}.{number}"), &case)?;
+            let outcome = workshop.run(&format!("{seed}-{number}"), &case)?;
             let mut tally = tally.lock().unwrap();
-            if let Some(failure) = failure {
-                println!("run {}, seed {seed}, failed: {failure}", number + 1);
-                tally.failures += 1;
-            } else {
-                *tally.passes.entry(format!("{:?} with {:?}", case.kind, case.job.mode)).or_default() += 1;
+            match outcome {
+                Outcome::Wrong(failure) => {
+                    println!("run {}, seed {seed}, failed: {failure}", number + 1);
+                    tally.failures += 1;
+                }
+                Outcome::Right { lost_a_node } => {
+                    let loss = if lost_a_node { " and a kill" } else { "" };
+                    *tally
+                        .passes
+                        .entry(format!("{:?} with {:?}{loss}", case.kind, case.job.mode))
+                        .or_default() += 1;
+                }
             }
         }
         Ok(())

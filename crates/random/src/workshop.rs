@@ -2,12 +2,12 @@
 
 use crate::Kind;
 use crate::case::Case;
-use std::fs::{self, File};
+use crate::running::{Outcome, Run};
+use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
-use std::thread;
-use std::time::{Duration, Instant};
+use std::process::Command;
+use std::time::Duration;
 
 const SOURCES: [(&str, &str); 6] = [
     ("pattern.h", include_str!("../c/pattern.h")),
@@ -52,35 +52,41 @@ impl Workshop {
     }
 
     /// Runs a case in a folder of this name. If it fails, this says how, and how to run it again.
-    pub fn run(&self, name: &str, case: &Case) -> io::Result<Option<String>> {
+    pub fn run(&self, name: &str, case: &Case) -> io::Result<Outcome> {
         let folder = self.folder.join(name);
         fs::create_dir(&folder)?;
         fs::write(folder.join(case.file.0), &case.file.1)?;
         if let Some(arguments) = &case.build {
             self.compile(&folder, arguments)?;
         }
-        let command = match &self.runner {
-            Runner::Lockclock(path, options) => {
-                format!("{} run {} {options}", path.display(), case.job).trim_end().to_owned()
-                    + " -- "
-                    + case.program
-            }
+        let job_name = format!("random-{}-{name}", std::process::id());
+        let (job, start) = match &self.runner {
+            Runner::Lockclock(path, options) => (
+                Some((path.as_path(), job_name.as_str())),
+                format!("{} run {} {options} --name {job_name} --", path.display(), case.job),
+            ),
             Runner::Native => {
                 let reports = u8::from(case.kind != Kind::Openmp);
-                format!(
-                    "env OMP_WAIT_POLICY=passive TSAN_OPTIONS=report_bugs={reports}:detect_deadlocks=0 {}",
-                    case.program
+                (
+                    None,
+                    format!(
+                        "env OMP_WAIT_POLICY=passive TSAN_OPTIONS=report_bugs={reports}:detect_deadlocks=0"
+                    ),
                 )
             }
         };
-        let Some(fault) = self.watch(&folder, &command)? else {
-            return fs::remove_dir_all(folder).map(|()| None);
+        let command = format!("{start} {}", case.program).replace("  ", " ");
+        let run =
+            Run { folder: &folder, command: &command, job, kill: case.job.kill, patience: self.patience };
+        let fault = match run.watch()? {
+            Outcome::Wrong(fault) => fault,
+            right => return fs::remove_dir_all(folder).map(|()| right),
         };
         let build = case.build.as_ref().map_or(String::new(), |arguments| format!("cc -g {arguments}\n"));
         fs::write(folder.join("commands"), format!("{build}{command}\n"))?;
         let errors = String::from_utf8_lossy(&fs::read(folder.join("stderr"))?).into_owned();
         let errors: String = errors.lines().take(8).map(|line| format!("    {line}\n")).collect();
-        Ok(Some(format!("{fault}\n{errors}  cd {} && {command}", folder.display())))
+        Ok(Outcome::Wrong(format!("{fault}\n{errors}  cd {} && {command}", folder.display())))
     }
 
     pub fn remove(self) -> io::Result<()> {
@@ -99,33 +105,5 @@ impl Workshop {
         }
         let errors = String::from_utf8_lossy(&output.stderr);
         Err(io::Error::other(format!("cc {arguments} failed in {}:\n{errors}", folder.display())))
-    }
-
-    /// Runs a command, and says what was wrong with its end.
-    fn watch(&self, folder: &Path, command: &str) -> io::Result<Option<String>> {
-        let mut child = Command::new("sh")
-            .args(["-c", &format!("exec {command}")])
-            .current_dir(folder)
-            .stdin(Stdio::null())
-            .stdout(File::create(folder.join("stdout"))?)
-            .stderr(File::create(folder.join("stderr"))?)
-            .spawn()?;
-        let start = Instant::now();
-        let status = loop {
-            if let Some(status) = child.try_wait()? {
-                break status;
-            }
-            if start.elapsed() > self.patience {
-                child.kill()?;
-                child.wait()?;
-                return Ok(Some(format!("it had not ended after {:?}", self.patience)));
-            }
-            thread::sleep(Duration::from_millis(10));
-        };
-        let output = fs::read_to_string(folder.join("stdout"))?;
-        if status.success() && output == "right\n" {
-            return Ok(None);
-        }
-        Ok(Some(format!("{status}, having printed {output:?}")))
     }
 }

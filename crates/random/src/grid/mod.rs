@@ -74,7 +74,15 @@ struct Solver {
 
 /// Writes a program that is to be linked with `grid.c`.
 pub fn generate(dice: &mut Dice, job: &Job, is_openmp: bool) -> String {
-    let solver = Solver::choose(dice);
+    let mut solver = Solver::choose(dice);
+    if job.has_cache {
+        // A loop over columns goes through its whole array hundreds of times, and would fetch it anew each time.
+        solver
+            .loops
+            .iter_mut()
+            .filter(|it| it.axis == X && it.effect == Effect::Store)
+            .for_each(|it| it.axis = Y);
+    }
     source::write(dice, job, is_openmp, &solver)
 }
 

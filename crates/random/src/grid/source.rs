@@ -109,6 +109,7 @@ pub(super) fn write(dice: &mut Dice, job: &Job, is_openmp: bool, solver: &Solver
     let mut writer = Writer { dice, solver, form, irregular, globals: String::new(), ending: String::new() };
     let step: String = (0..solver.loops.len()).map(|number| writer.stage(number)).collect();
     let steps = format!("for (int step = 0; step < {}; step++) {{\n{step}}}", solver.steps);
+    let marks = if job.marks_scratch { "mark_arrays_as_scratch();\nmeet();\n" } else { "" };
     let (work, run) = match form {
         Form::RegionForEachLoop => (String::new(), format!("omp_init_lock(&lock);\n{steps}")),
         Form::OneRegion => (
@@ -117,7 +118,7 @@ pub(super) fn write(dice: &mut Dice, job: &Job, is_openmp: bool, solver: &Solver
         ),
         Form::Posix => (
             format!(
-                "static void *work(void *number) {{\nlong me = (long)number;\n{steps}\nreturn NULL;\n}}\n\n"
+                "static void *work(void *number) {{\nlong me = (long)number;\n{marks}{steps}\nreturn NULL;\n}}\n\n"
             ),
             format!("run_team(work, {});", job.main_works),
         ),

@@ -3,7 +3,7 @@
 use crate::dice::Dice;
 
 /// The bytes of the arenas of `player.c`: globals, a library's globals, `main`'s stack, a heap block and a mapping.
-const ARENAS: [usize; 5] = [1 << 20, 1 << 20, 1 << 20, 64 << 20, 64 << 20];
+pub const ARENAS: [usize; 5] = [1 << 20, 1 << 20, 1 << 20, 64 << 20, 64 << 20];
 const MUTEX_BYTES: usize = 96;
 const PAGE: usize = 4096;
 

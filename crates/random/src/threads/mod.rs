@@ -13,7 +13,7 @@ use crate::Feature;
 use crate::dice::Dice;
 use crate::job::{Consistency, Job, Mode};
 use incidents::Incident;
-use layout::Layout;
+use layout::{ARENAS, Layout};
 use model::{Field, Passes, Thread};
 use script::{Mutex, Replacement, Script, Waiting};
 
@@ -100,6 +100,9 @@ impl Author<'_> {
         self.crew = if self.job.main_works { vec![MAIN] } else { Vec::new() };
         while self.crew.len() < self.job.threads {
             self.crew.push(self.script.create(MAIN));
+        }
+        for arena in (0..ARENAS.len()).filter(|_| self.job.marks_scratch && self.dice.percent(80)) {
+            self.crew.iter().for_each(|&thread| self.script.mark_scratch(thread, arena));
         }
         for _ in 0..self.dice.between(1, 4) {
             self.era();

@@ -222,6 +222,10 @@ impl Script {
         self.events.push(parent, "join", &[child]);
     }
 
+    pub fn mark_scratch(&mut self, thread: Thread, arena: usize) {
+        self.events.push(thread, "scratch", &[arena]);
+    }
+
     pub fn sleep(&mut self, thread: Thread, microseconds: usize) {
         self.events.push(thread, "sleep", &[microseconds]);
     }
