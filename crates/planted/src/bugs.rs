@@ -26,16 +26,6 @@ pub enum Bug {
     OwnBytesNotPassedOn,
     /// A worker does not pass on what it hears, through a lock, that a barrier on its own node has published.
     NeighboursBarrierNotPassedOn,
-    /// A condition variable's home serves a request before the releases that it follows are logged.
-    CondRequestOvertakesRelease,
-    /// It serves those that have waited in the order of their coming, and not of their sections.
-    CondRequestsServedAsTheyCame,
-    /// A release with no bytes takes no clock, though a wait or a signal is tied to it.
-    TiedReleaseTakesNoClock,
-    /// Waits and signals are tied to releases even where an unlock returns before its release is saved.
-    TiedThoughUnlocksRunAhead,
-    /// A new epoch does not wake a waiter whose enqueue is unanswered.
-    JoiningWaiterSleepsIntoNewEpoch,
     /// A release on other pages makes a worker forget that a publishing mutex has handed it data.
     HandoverEndsUnwritten,
     /// A waiter's next barrier need not show what was saved between its wake-up and the return of its wait.

@@ -3,7 +3,6 @@
 
 enum { MEETINGS = 300 };
 
-/* Within one kilobyte, so that the waits and signals are tied to the mutex's releases. */
 static _Alignas(256) struct { pthread_mutex_t mutex; pthread_cond_t turned; long arrived, turn; } gate = {
     PTHREAD_MUTEX_INITIALIZER, PTHREAD_COND_INITIALIZER, 0, 0};
 

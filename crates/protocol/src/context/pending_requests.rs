@@ -68,7 +68,7 @@ impl Context {
     fn shard_of_request(&self, message: &Message) -> ShardId {
         let of_lock = |&(lock, _): &(LockId, _)| self.view.shard_of_lock(lock);
         match message {
-            Message::Cond(_, request) => self.view.shard_of_cond(request.cond),
+            Message::Cond(_, cond, _) => self.view.shard_of_cond(*cond),
             Message::WriteBack(_, locks) => {
                 locks.first().map(of_lock).expect("a write-back names some locks, all of one shard")
             }

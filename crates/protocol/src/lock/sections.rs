@@ -4,7 +4,6 @@ use super::guesses::Guesses;
 use crate::LockId;
 use crate::types::past::{DirtyRanges, Heard};
 use crate::types::shared::{Shared, change_all};
-use crate::wire::RequestId;
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
 use std::collections::BTreeSet;
@@ -39,17 +38,11 @@ pub(super) struct Sections {
     pub writing_back: Vec<(LockId, Clock)>,
     /// Those are all the locks that it has used.
     is_writing_back_all: bool,
-    /// Its pending requests to condition variables that are each tied to the release of a lock.
-    pub tied: Vec<(RequestId, LockId)>,
 }
 
 impl Sections {
     pub fn holds(&self, lock: LockId) -> bool {
         self.held.iter().any(|held| held.lock == lock)
-    }
-
-    pub fn tied_to(&self, lock: LockId) -> usize {
-        self.tied.iter().filter(|&&(_, other)| other == lock).count()
     }
 
     pub fn begin(&mut self, lock: LockId, shown: Clock, publishing: bool) {

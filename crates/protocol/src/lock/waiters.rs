@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::types::call::{Answer, Outcome, Refusal};
-use crate::wire::{CondRequest, Message, ToCondHome};
+use crate::wire::{Message, ToCondHome};
 use crate::{CondId, WorkerId};
 use rustc_hash::FxHashMap;
 
@@ -62,8 +62,7 @@ impl CondWaiters {
     /// Takes a worker out of its queue, if it is still in it.
     pub fn dequeue(&self, worker: WorkerId, cx: &mut Context) {
         if let Queued::In(cond) | Queued::Joining(cond) = self.get(worker).queued {
-            let request = CondRequest { cond, action: ToCondHome::Dequeue(worker), after: Vec::new() };
-            cx.send_request(worker, |id| Message::Cond(id, request));
+            cx.send_request(worker, |id| Message::Cond(id, cond, ToCondHome::Dequeue(worker)));
         }
     }
 
@@ -80,16 +79,11 @@ impl CondWaiters {
         self.0.values_mut().for_each(|waiter| waiter.alarmed = true);
     }
 
-    /// The homes forget their queues in a new epoch, so all who were in one are woken. One that is joining may have let its
-    /// mutex go already, so a signal could now overtake it. It asks again all the same, and must then be taken out.
+    /// The homes forget their queues in a new epoch, so all who were in one are woken. One that is joining still has its
+    /// mutex, and asks again.
     pub fn enter(&mut self) {
-        for waiter in self.0.values_mut() {
-            planted::bug!(JoiningWaiterSleepsIntoNewEpoch if matches!(waiter.queued, Queued::Joining(_)) => continue);
-            match waiter.queued {
-                Queued::In(_) => waiter.queued = Queued::Woken,
-                Queued::Joining(_) => waiter.alarmed = true,
-                Queued::No | Queued::Woken => {}
-            }
+        for waiter in self.0.values_mut().filter(|waiter| matches!(waiter.queued, Queued::In(_))) {
+            waiter.queued = Queued::Woken;
         }
     }
 

@@ -13,9 +13,9 @@ use crate::page::write_back::{Occasion, WriteBacks};
 use crate::replication::chain::{Applied, Chains, Then};
 use crate::store::Effect;
 use crate::wire::{
-    CondRequest, Message, Op, RequestId, ToCoordinator, ToCopy, ToLockHome, ToPageHome, ToPageUser,
+    Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome, ToPageUser,
 };
-use crate::{Epoch, LockId, NodeId, ShardId};
+use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Clock, Page};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -125,7 +125,6 @@ impl Home {
 
     pub fn handle_lock(&mut self, from: NodeId, lock: LockId, message: ToLockHome, cx: &mut Context) {
         self.locks.handle(from, lock, message, &mut self.chains, cx);
-        self.advance_conds(cx);
         for (from, request_id, locks) in std::mem::take(&mut self.early_write_backs) {
             self.handle_write_back(from, request_id, locks, cx);
         }
@@ -138,20 +137,13 @@ impl Home {
     pub fn handle_cond(
         &mut self,
         from: NodeId,
-        request_id: RequestId,
-        request: CondRequest,
+        id: RequestId,
+        cond: CondId,
+        action: ToCondHome,
         cx: &mut Context,
     ) {
-        self.conds.receive(from, request_id, request);
-        self.advance_conds(cx);
-    }
-
-    /// A request that is sent again in a new epoch may name a lock that has another home by now.
-    fn advance_conds(&mut self, cx: &mut Context) {
-        let is_logged = |lock, clock, cx: &Context| {
-            !cx.is_primary(cx.view.shard_of_lock(lock)) || self.locks.logged(lock, &self.chains, cx) >= clock
-        };
-        self.conds.advance(is_logged, cx);
+        self.conds.handle(from, cond, action, cx);
+        cx.send(from, Message::Done(id));
     }
 
     pub fn handle_write_back(

@@ -63,9 +63,7 @@ impl LockState {
     pub(super) fn save(&mut self, release_batch: &ReleaseBatch) {
         self.merge(&release_batch.changes);
         self.clock = self.clock.max(release_batch.through);
-        if !release_batch.changes.is_empty() {
-            self.section = release_batch.changes.len();
-        }
+        self.section = release_batch.changes.len();
         if release_batch.nested {
             self.nested = self.nested.max(release_batch.through);
         }

@@ -38,8 +38,6 @@ limits! {
     bytes_ahead: usize = 256 << 10, 200;
     /// Releases that a node's witness may keep for it. Beyond it, unlocks wait for their locks' homes.
     witnessed_releases: usize = 4096, 5;
-    /// Waits and signals of one worker that may be tied to its releases and unanswered. Beyond it, they wait for their answers.
-    tied_requests: usize = 16, 2;
     /// A lock that a node takes again within so many of its sections counts as revisited.
     revisit_sections: u64 = 1024, 4;
     /// The most tokens that are asked for ahead of a worker that takes locks at even distances.

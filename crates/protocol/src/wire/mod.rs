@@ -63,7 +63,7 @@ pub enum Message {
     /// To a node that uses a block.
     PageUser(Block, ToPageUser),
     /// To a condition variable's home.
-    Cond(RequestId, CondRequest),
+    Cond(RequestId, CondId, ToCondHome),
     /// A worker has been taken from a condition variable's queue.
     Wake(WorkerId),
     /// To these locks' home: write their bytes back into their pages, through these clocks at least.
@@ -104,18 +104,7 @@ pub enum Message {
     },
 }
 
-/// To a condition variable's home. Each is answered by [`Message::Done`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct CondRequest {
-    /// The variable.
-    pub cond: CondId,
-    /// What is to be done.
-    pub action: ToCondHome,
-    /// Not before these locks, which have the same home, are logged through these clocks.
-    pub after: Vec<(LockId, Clock)>,
-}
-
-/// What a condition variable's home is to do.
+/// What a condition variable's home is to do. Each is answered by [`Message::Done`].
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ToCondHome {
     /// Queue this worker.

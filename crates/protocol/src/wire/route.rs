@@ -21,7 +21,7 @@ impl Message {
                 | ToPageUser::Acknowledged(..),
             ) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
-            Self::Cond(_, request) => view.primary(view.shard_of_cond(request.cond)) == to,
+            Self::Cond(_, cond, _) => view.primary(view.shard_of_cond(*cond)) == to,
             Self::Coordinator(ToCoordinator::WantRound(node) | ToCoordinator::MeshWantsRound(_, node))
                 if *node != from =>
             {

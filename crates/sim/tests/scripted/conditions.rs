@@ -1,10 +1,10 @@
-//! Waits and signals that are tied to their mutex's release: the next holder starts before the variable's home has answered.
+//! Waits and signals whose variable's home is slow to answer, and data that a mutex hands over.
 
-use crate::story::{Errand, Story, TIMEOUT, after, write};
+use crate::story::{Story, TIMEOUT, after, write};
 use lockclock_memory::Address;
 use lockclock_protocol::call::Call;
 use lockclock_protocol::job::Regime;
-use lockclock_protocol::{CondId, LockId, Machine};
+use lockclock_protocol::{CondId, LockId};
 use lockclock_sim::program::Thread;
 
 /// The machine of the mutex and the variable. It has no worker.
@@ -21,6 +21,11 @@ impl Monitor {
     async fn wait_and_unlock(self, t: &Thread) {
         t.just(Call::Wait { cond: self.cond, lock: self.lock, publishes: true }).await;
         t.unlock(self.lock).await;
+    }
+
+    async fn lock_and_signal(self, t: &Thread) {
+        t.lock(self.lock).await;
+        self.signal_and_unlock(t).await;
     }
 
     async fn signal_and_unlock(self, t: &Thread) {
@@ -50,29 +55,18 @@ fn stage(run_ahead: bool) -> (Story, Monitor) {
     (story, monitor)
 }
 
-fn lines_up(story: &mut Story, worker: u32, monitor: Monitor) -> Errand<()> {
-    story.blocks(worker, async move |t| t.lock(monitor.lock).await)
-}
-
-fn has_the_mutex(story: &Story, locker: &Errand<()>) {
-    assert!(story.is_done(locker), "the mutex waited for the variable's home");
-}
-
 #[test]
-pub fn a_signal_does_not_overtake_the_wait_before_it() {
+fn a_signal_does_not_overtake_the_wait_before_it() {
     let (mut story, monitor) = stage(false);
-    let locker = lines_up(&mut story, 1, monitor);
+    story.blocks(1, async move |t| monitor.lock_and_signal(&t).await);
     story.cut(0, HOME);
     let waiter = story.blocks(0, async move |t| monitor.wait_and_unlock(&t).await);
-    has_the_mutex(&story, &locker);
-    story.starts(1, async move |t| monitor.signal_and_unlock(&t).await);
-    story.settle();
     story.world.mend();
     story.finishes(waiter);
 }
 
 #[test]
-pub fn a_signal_after_the_unlock_does_not_overtake_the_wait_before_it() {
+fn a_signal_after_the_unlock_does_not_overtake_the_wait_before_it() {
     for run_ahead in [false, true] {
         let (mut story, monitor) = stage(run_ahead);
         story.blocks(1, async move |t| {
@@ -88,13 +82,14 @@ pub fn a_signal_after_the_unlock_does_not_overtake_the_wait_before_it() {
 }
 
 #[test]
-pub fn a_wait_does_not_overtake_the_signal_before_it() {
+fn a_wait_does_not_overtake_the_signal_before_it() {
     let (mut story, monitor) = stage(false);
-    let locker = lines_up(&mut story, 1, monitor);
+    let waiter = story.blocks(1, async move |t| {
+        t.lock(monitor.lock).await;
+        monitor.wait_and_unlock(&t).await;
+    });
     story.cut(0, HOME);
     let signaller = story.blocks(0, async move |t| monitor.signal_and_unlock(&t).await);
-    has_the_mutex(&story, &locker);
-    let waiter = story.blocks(1, async move |t| monitor.wait_and_unlock(&t).await);
     story.world.mend();
     story.finishes(signaller);
     story.world.run_for(TIMEOUT);
@@ -102,33 +97,11 @@ pub fn a_wait_does_not_overtake_the_signal_before_it() {
 }
 
 #[test]
-pub fn requests_that_wait_for_one_release_are_served_in_the_order_of_their_sections() {
+fn a_wait_that_its_home_never_heard_of_is_made_again_in_the_next_epoch() {
     let (mut story, monitor) = stage(false);
-    let (first, second) = (lines_up(&mut story, 1, monitor), lines_up(&mut story, 2, monitor));
-    story.cut(0, HOME);
-    story.cut(1, HOME);
-    story.blocks(0, async move |t| {
-        t.set(monitor.x, 9).await;
-        t.unlock(monitor.lock).await;
-    });
-    has_the_mutex(&story, &first);
-    let waiter = story.blocks(1, async move |t| monitor.wait_and_unlock(&t).await);
-    has_the_mutex(&story, &second);
-    story.blocks(2, async move |t| monitor.signal_and_unlock(&t).await);
-    story.world.mend_from(Machine(1));
-    story.world.run_for(TIMEOUT / 5);
-    story.world.mend();
-    story.finishes(waiter);
-}
-
-#[test]
-pub fn a_wait_that_its_home_never_heard_of_ends_with_the_epoch() {
-    let (mut story, monitor) = stage(false);
-    let locker = lines_up(&mut story, 1, monitor);
+    story.blocks(1, async move |t| monitor.lock_and_signal(&t).await);
     story.crash(HOME);
     let waiter = story.blocks(0, async move |t| monitor.wait_and_unlock(&t).await);
-    has_the_mutex(&story, &locker);
-    story.blocks(1, async move |t| monitor.signal_and_unlock(&t).await);
     story.finishes(waiter);
 }
 

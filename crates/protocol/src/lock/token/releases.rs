@@ -12,7 +12,7 @@ impl Token {
     pub fn commit(
         &mut self,
         lock: LockId,
-        changes: Changes,
+        mut changes: Changes,
         nested: bool,
         merge: &mut impl FnMut(NewBytes, &mut Context),
         cx: &mut Context,
@@ -22,18 +22,6 @@ impl Token {
             self.await_saved(lock, cx);
             return self.state.clock;
         }
-        self.take_clock(lock, changes, nested, merge, cx)
-    }
-
-    /// The same, with a clock of its own even if there are no changes.
-    pub fn take_clock(
-        &mut self,
-        lock: LockId,
-        mut changes: Changes,
-        nested: bool,
-        merge: &mut impl FnMut(NewBytes, &mut Context),
-        cx: &mut Context,
-    ) -> Clock {
         let (after, through) = (self.state.clock, self.state.clock.next());
         changes.set_clock(through);
         merge(NewBytes::Present { lock, changes: &changes }, cx);
@@ -41,9 +29,7 @@ impl Token {
         self.state.changes.merge(&changes);
         self.state.clock = through;
         self.state.nested |= nested;
-        if !changes.is_empty() {
-            self.section = changes.len();
-        }
+        self.section = changes.len();
         self.predict(&changes);
         match &mut self.gathered {
             Some(batch) => {

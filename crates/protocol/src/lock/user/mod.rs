@@ -8,7 +8,6 @@
 mod ahead;
 mod bias;
 mod past;
-mod ties;
 mod witness;
 mod write_back;
 
@@ -291,14 +290,8 @@ impl LockUser {
             self.token(lock).keep();
         }
         let is_witnessed = !nested && !keep && self.send_to_witness(lock, &changes, cx);
-        let has_ties = self.sections(worker).tied_to(lock) > 0;
-        planted::bug!(TiedReleaseTakesNoClock => let has_ties = false);
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
-        let clock = if has_ties {
-            token.take_clock(lock, changes, nested, &mut merge, cx)
-        } else {
-            token.commit(lock, changes, nested, &mut merge, cx)
-        };
+        let clock = token.commit(lock, changes, nested, &mut merge, cx);
         if token.is_holding_back() {
             self.holding_back.insert(lock);
         }

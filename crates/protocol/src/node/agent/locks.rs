@@ -130,8 +130,7 @@ impl Agent {
         }
         while self.pages.await_requests(worker, release.after) {
             if !release.opened.iter().any(|&page| self.pages.needs_pin(page)) {
-                let tied = self.locks.tied_to_release(worker, release.lock, !release.changes.is_empty());
-                return cx.pending.count(worker) == tied
+                return cx.pending.count(worker) == 0
                     && self.locks.await_shown_saved(worker, Some(release.lock), cx);
             }
             // A page has been marked as scratch while the release waited.

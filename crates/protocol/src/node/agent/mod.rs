@@ -26,7 +26,7 @@ use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Question, Refusal};
 use crate::types::job::Exit;
 use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
-use crate::wire::{CondRequest, Message, RequestId, ToCondHome, ToCoordinator};
+use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
 use crate::{Epoch, WorkerId};
 use client::{Client, Publication, Release, Sequel, Task};
 use rustc_hash::FxHashMap;
@@ -155,8 +155,7 @@ impl Agent {
 
     pub fn handle_done(&mut self, request_id: RequestId, cx: &mut Context) {
         let request = cx.pending.finish(request_id);
-        self.locks.untie(request.worker, request_id);
-        if let Message::Cond(_, CondRequest { cond, action: ToCondHome::Enqueue(_), .. }) = request.message {
+        if let Message::Cond(_, cond, ToCondHome::Enqueue(_)) = request.message {
             self.condvars.handle_enqueued(request.worker, cond);
         }
         self.handle_answered(request.worker, cx);

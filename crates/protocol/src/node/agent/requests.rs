@@ -6,8 +6,8 @@ use crate::context::{Context, Output};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
-use crate::wire::ToCondHome;
 use crate::wire::request::{Done, Request, Unlocked, Within, WriteBack};
+use crate::wire::{Message, ToCondHome};
 use crate::{CondId, WorkerId};
 use tracing::debug;
 
@@ -161,12 +161,8 @@ impl Agent {
     }
 
     fn tell_cond_home(&mut self, worker: WorkerId, cond: CondId, action: ToCondHome, cx: &mut Context) {
-        if self.locks.tell_cond_home(worker, cond, action, cx) {
-            let pages = self.pages.take_back(worker, false, cx);
-            self.reply(worker, Ok(Answer::Done), pages, cx);
-        } else {
-            self.client(worker).task = Task::PendingRequests;
-        }
+        cx.send_request(worker, |id| Message::Cond(id, cond, action));
+        self.client(worker).task = Task::PendingRequests;
     }
 
     fn cancel(&mut self, worker: WorkerId, cx: &mut Context) {

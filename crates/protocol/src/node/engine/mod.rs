@@ -312,7 +312,7 @@ impl Engine {
             }
             Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
             Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
-            Message::Cond(request_id, request) => home.handle_cond(from, request_id, request, cx),
+            Message::Cond(id, cond, action) => home.handle_cond(from, id, cond, action, cx),
             Message::WriteBack(request_id, locks) => home.handle_write_back(from, request_id, locks, cx),
             Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
             Message::Coordinator(message) => home.handle_coordinator(message, cx),
