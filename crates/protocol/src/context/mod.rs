@@ -5,7 +5,6 @@ mod pending_requests;
 use crate::disk::LogWriter;
 use crate::registry::Ask;
 use crate::store::BYGONE;
-use crate::transport::piggybacks::Piggybacks;
 use crate::types::bias::BiasWord;
 use crate::types::job::{Death, Ending, Job};
 use crate::types::past::Rounds;
@@ -144,7 +143,6 @@ pub(crate) struct Context {
     pub outputs: VecDeque<Output>,
     /// Messages from this node to itself.
     pub loopback: VecDeque<Message>,
-    pub piggybacks: Piggybacks,
     /// From the start of an epoch until the job is settled, if it has witnesses.
     pub unreported_fills: Option<Vec<ShardId>>,
     pub pending: PendingRequests,
@@ -167,7 +165,6 @@ impl Context {
             log_writer: None,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
-            piggybacks: Piggybacks::default(),
             unreported_fills: None,
             pending: PendingRequests::default(),
             bias_words: BTreeMap::new(),
@@ -198,16 +195,8 @@ impl Context {
         if to == self.me {
             self.loopback.push_back(message);
         } else if self.view.has(to) {
-            self.outputs.extend(self.piggybacks.board(to).map(|message| Output::Send { to, message }));
             self.emit(Output::Send { to, message });
         }
-    }
-
-    /// Sends the piggybacks that have found no packet to go with.
-    pub fn send_stranded_piggybacks(&mut self) {
-        self.outputs.extend(
-            self.piggybacks.handle_tick().into_iter().map(|(to, message)| Output::Send { to, message }),
-        );
     }
 
     pub fn broadcast(&mut self, message: &Message) {
@@ -222,14 +211,6 @@ impl Context {
 
     pub fn tell_lock_home(&mut self, lock: LockId, message: ToLockHome) {
         self.send_to_primary(self.view.shard_of_lock(lock), Message::LockHome(lock, message));
-    }
-
-    /// The same, for a message that can wait for a packet that goes there anyway.
-    pub fn tell_lock_home_soon(&mut self, lock: LockId, message: ToLockHome) {
-        match self.view.primary(self.view.shard_of_lock(lock)) {
-            home if home == self.me => self.tell_lock_home(lock, message),
-            home => self.piggybacks.add(home, Message::LockHome(lock, message)),
-        }
     }
 
     pub fn tell_lock_user(&mut self, to: NodeId, lock: LockId, message: ToLockUser) {

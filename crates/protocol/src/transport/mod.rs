@@ -11,7 +11,6 @@
 mod framing;
 mod packet;
 mod paths;
-pub(crate) mod piggybacks;
 mod receiver;
 mod rtt_estimator;
 mod sender;

@@ -326,7 +326,7 @@ impl Token {
         (self.whereabouts, self.keep, self.turns) = (Whereabouts::Here, keep, 0);
         if self.is_guessed && !keep {
             self.keep = true;
-            cx.tell_lock_home_soon(lock, ToLockHome::Keeping(self.visit));
+            cx.tell_lock_home(lock, ToLockHome::Keeping(self.visit));
         }
         self.tries.end_asking();
         cx.counters.tokens += 1;

@@ -147,7 +147,6 @@ impl Engine {
         !self.halted
             && (self.agent.wants_tick()
                 || self.home.wants_tick()
-                || !self.cx.piggybacks.is_empty()
                 || self.cx.log_writer.as_ref().is_some_and(|it| it.wants_tick()))
     }
 
@@ -157,7 +156,6 @@ impl Engine {
             self.agent.handle_tick(&mut self.cx);
             self.home.handle_tick(&mut self.cx);
             self.cx.tell_witnesses();
-            self.cx.send_stranded_piggybacks();
             self.run();
         }
     }
@@ -189,7 +187,6 @@ impl Engine {
         }
         info!(epoch = view.epoch.0, members = view.members.len(), "entering an epoch");
         self.cx.view = view;
-        self.cx.piggybacks = Default::default();
         self.cx.rounds.enter(self.cx.view.epoch);
         self.cx.unreported_fills = self.cx.has_witnesses().then(Vec::new);
         self.parked.clear();

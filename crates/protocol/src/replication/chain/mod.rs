@@ -210,9 +210,7 @@ impl Chains {
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         for shard in std::mem::take(&mut self.untold) {
-            self.confirmations(shard, cx)
-                .into_iter()
-                .for_each(|(to, message)| cx.piggybacks.add(to, message));
+            self.confirmations(shard, cx).into_iter().for_each(|(to, message)| cx.send(to, message));
         }
     }
 
