@@ -1,17 +1,17 @@
-//! Plain bytes of pages that only one node writes. Those need no stamps, and no exact account of what changed.
+//! Whole pages without stamps, as their owner sends them. The zeroes at either end of each are left out.
 
-use crate::line::{self, LINE_SIZE};
-use crate::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes, PageSet};
+use crate::line::{self, LINE_SIZE, Line};
+use crate::{Address, BLOCK_PAGES, Block, PAGE_SIZE, Page, PageBytes};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::fmt;
 use std::ops::Range;
 
-/// The offsets from the first line in which two pages differ to the last. Empty if they are equal.
-fn changed_span(old: &PageBytes, new: &PageBytes) -> Range<usize> {
-    let lines = || line::of(old).iter().zip(line::of(new));
-    let Some(first) = lines().position(|(old, new)| old != new) else { return 0..0 };
-    let last = lines().rposition(|(old, new)| old != new).unwrap_or(first);
+/// The offsets from a page's first line that is not zeroes to its last.
+fn used_span(page: &PageBytes) -> Range<usize> {
+    let is_used = |line: &Line| *line != line::BLANK;
+    let Some(first) = line::of(page).iter().position(is_used) else { return 0..0 };
+    let last = line::of(page).iter().rposition(is_used).unwrap_or(first);
     first * LINE_SIZE..(last + 1) * LINE_SIZE
 }
 
@@ -32,12 +32,9 @@ impl Excerpts {
         Self { bytes: ByteBuf::with_capacity(pages * PAGE_SIZE), ..Self::default() }
     }
 
-    /// Adds the part of a page that differs from `base`. Pages must come in order.
-    pub fn add(&mut self, page: Page, base: &PageBytes, now: &PageBytes) {
-        self.add_span(page, changed_span(base, now), now);
-    }
-
-    fn add_span(&mut self, page: Page, span: Range<usize>, now: &PageBytes) {
+    /// Adds a page. Pages must come in order.
+    pub fn add(&mut self, page: Page, now: &PageBytes) {
+        let span = used_span(now);
         let start = ((page.0 % BLOCK_PAGES) as usize * PAGE_SIZE + span.start) as u32;
         match self.runs.last_mut() {
             _ if span.is_empty() => return,
@@ -76,15 +73,6 @@ impl Excerpts {
             let (from, to) = (start.max(low), at.min(high));
             (from < to).then(|| (Address(from), &bytes[(from - start) as usize..(to - start) as usize]))
         })
-    }
-
-    /// The pages that have some bytes.
-    pub fn pages(&self, block: Block) -> PageSet {
-        let spans = self.within(block, block.start()..block.next().start()).map(|(at, bytes)| {
-            let last = Address(at.0 + bytes.len() as u64 - 1).page();
-            PageSet::run(at.page(), (last.0 - at.page().0) as u32 + 1)
-        });
-        spans.fold(PageSet::NONE, |all, pages| all | pages)
     }
 
     /// A whole page, with zeroes where there is no excerpt.

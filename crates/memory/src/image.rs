@@ -23,6 +23,13 @@ pub trait Image {
     /// Stores the bytes of a diff, and touches no others.
     fn store(&mut self, page: Page, diff: &PageDiff);
 
+    /// The same for a page that nobody is storing to, whose other bytes may therefore be stored again as they are.
+    fn blend(&mut self, page: Page, diff: &PageDiff) {
+        let (mut bytes, (offset, span)) = (self.busy_page(page), diff.span());
+        diff.write_to(&mut bytes);
+        self.write(Address(page.start().0 + offset as u64), &bytes[offset..][..span.len()]);
+    }
+
     /// These pages will probably be used soon, so their memory may be made ready. No byte changes.
     fn expect(&mut self, _pages: Range<Page>) {}
 

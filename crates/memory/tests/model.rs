@@ -62,9 +62,7 @@ impl Pair {
         diff.runs().for_each(|(offset, bytes)| page[offset..][..bytes.len()].copy_from_slice(bytes));
         assert_eq!(page, over(0xa5));
         let mut excerpts = Excerpts::default();
-        [Page(65), Page(66), Page(70)]
-            .into_iter()
-            .for_each(|page| excerpts.add(page, &[0; PAGE_SIZE], &over(0)));
+        [Page(65), Page(66), Page(70)].into_iter().for_each(|page| excerpts.add(page, &over(0)));
         assert!(round_trip(&excerpts).is_sound());
         assert_eq!(
             [Page(66), Page(67)].map(|page| round_trip(&excerpts).page(page)),

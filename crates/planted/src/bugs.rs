@@ -144,12 +144,26 @@ pub enum Bug {
     MergeBuriesUnlockedWrite,
     /// An eviction drops the twin of a page that a worker is writing.
     EvictedUnderAWriter,
-    /// An owner gives up a page, and keeps no twin for its workers that are writing it.
-    YieldForgetsItsWriters,
     /// A page's borrowers are not told that its owner has given it up.
     BorrowersNotTold,
-    /// The same, but only those that have yet to hear that their loan has ended.
-    UnawareBorrowerForgotten,
+    /// An owner lends a page while another writer's diff is on its way, and that writer has not heard of the reader.
+    LentWithoutPause,
+    /// A writer says that it has paused while one of its updates is still on its way.
+    PausedWithUpdateOnItsWay,
+    /// A barrier does not wait for a diff that one receiver could overwrite before another has it.
+    ContestedDiffNotAwaited,
+    /// Another node's diff goes into the image but not the twin, and so comes back as this node's own write.
+    DiffMissesTwin,
+    /// A page that is about to go home misses the diffs that its writers sent before they paused.
+    LeavingPageMissesDiff,
+    /// An owner offers a page that its own workers can still write.
+    OfferedUnderAWriter,
+    /// A node takes a page over without its list of sharers.
+    HeirForgetsSharers,
+    /// A home that has recalled a page from its last owner does not ask the new one.
+    RecallMissesMovedPage,
+    /// Unlocked writes to another node's page are not published before the section that follows them.
+    SharersWritesStampedLate,
     /// An owner does not list a reader that it has sent to another reader.
     RelayedReaderUnlisted,
     /// A reader keeps a page from another reader, though the owner's notice came first.

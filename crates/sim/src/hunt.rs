@@ -66,7 +66,6 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::MeshForgetsOtherBorrowers,
     Bug::NeighboursBarrierNotPassedOn,
     Bug::RedoneUnderAllLocks,
-    Bug::UnawareBorrowerForgotten,
     Bug::SealIgnored,
     Bug::UnlockOvertakesUnlockedWrites,
     Bug::WaitHeardOnlyUntilWoken,

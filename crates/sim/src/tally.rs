@@ -41,7 +41,7 @@ tally! {
     /// Barriers that were passed on a mesh.
     mesh_meetings,
     /// Pages that passed from one owner to another.
-    pages_yielded,
+    pages_moved,
     /// Pages that were lent.
     pages_lent,
     /// Pages of zeroes that were freed for lack of memory.

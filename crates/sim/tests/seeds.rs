@@ -22,7 +22,7 @@ fn programs_are_right_under_noise() {
     assert!(tally.sections > 0 && tally.waits > 0 && tally.barriers > 0 && tally.recalls > 0, "{tally:?}");
     assert!(tally.blocks_forgotten > 0 && tally.locks_forgotten > 0, "{tally:?}");
     assert!(
-        tally.meetings > 0 && tally.mesh_meetings > 0 && tally.pages_yielded > 0 && tally.pages_lent > 0,
+        tally.meetings > 0 && tally.mesh_meetings > 0 && tally.pages_moved > 0 && tally.pages_lent > 0,
         "{tally:?}"
     );
 }

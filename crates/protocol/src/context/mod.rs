@@ -11,7 +11,7 @@ use crate::types::past::Rounds;
 use crate::types::view::View;
 use crate::wire::request::Reply;
 use crate::wire::{
-    Message, Peer, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, Visit,
+    Message, Peer, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit,
 };
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Image, Page, Stamp};
@@ -103,8 +103,8 @@ pub struct Counters {
     pub pages_claimed: u64,
     /// Owned pages that it sent home.
     pub pages_surrendered: u64,
-    /// Owned pages that it gave up to other nodes.
-    pub pages_yielded: u64,
+    /// Pages that it took over from other owners.
+    pub pages_moved: u64,
     /// Pages that it sent to their readers, as their owner or as another reader.
     pub pages_lent: u64,
     /// Lent pages that it compared with their twins.
@@ -223,6 +223,10 @@ impl Context {
 
     pub fn tell_page_user(&mut self, to: NodeId, block: Block, message: ToPageUser) {
         self.send(to, Message::PageUser(block, message));
+    }
+
+    pub fn tell_sharer(&mut self, to: NodeId, block: Block, message: ToSharer) {
+        self.tell_page_user(to, block, ToPageUser::Sharing(message));
     }
 
     pub fn tell_coordinator(&mut self, message: ToCoordinator) {

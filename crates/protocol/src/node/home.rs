@@ -85,9 +85,6 @@ impl Home {
             Message::Reported { .. } => matches!(self.stage, Stage::Gathering(_)),
             Message::LockHome(lock, message) => self.locks.expects(from, *lock, message),
             Message::PageUser(_, ToPageUser::WrittenBack) => self.write_backs.expects_answer(),
-            Message::PageHome(block, ToPageHome::Yielded { transfer, .. }) => {
-                self.pages.awaits(*block, transfer)
-            }
             Message::Copy(shard, message) => self.chains.expects(*shard, message),
             Message::Coordinator(message) => {
                 self.coordinator.expects(message, &self.chains.store(ShardId::REGISTRY).registry)

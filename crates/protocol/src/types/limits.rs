@@ -61,14 +61,14 @@ limits! {
     read_ahead_pages: u64 = 8192, 3;
     /// A page goes into the image if a section wants it, or its neighbour, within so many glimpses of the last time.
     recent_glimpses: usize = 64, 1;
-    /// So many short runs of stores, close together, show that other nodes write the pages between them.
-    interleaved_runs: usize = 24, 2;
-    /// A page that has stayed with another node for so many barriers may come back, however often it has moved.
-    resting_barriers: u64 = 4, 1;
     /// So many pages are worth asking another reader to pass on, which takes one hop more.
     relayed_pages: usize = 8, 1;
     /// The most changes of a page that are sent to a subscriber before faults must prove again that it is read.
     trusted_changes: u16 = 256, 2;
+    /// Changes of a page that is under such a test, after which it counts as unused. A step may change it several times.
+    patient_changes: u8 = 8, 1;
+    /// Other nodes' updates of a block from one test of whether its owner still writes it to the next.
+    updates_per_test: u32 = 64, 3;
     /// Pages that a node may have on their way to their homes. Beyond it, publications wait.
     publishing_pages: usize = 2048, 3;
     /// Publications for which a page may be written without a change. By then, comparing has cost as much as a fault.

@@ -2,7 +2,7 @@
 
 use super::{
     Fetched, FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCoordinator, ToCopy,
-    ToLockHome, ToLockUser, ToPageHome, ToPageUser,
+    ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer,
 };
 use crate::Limits;
 use crate::registry::Ask;
@@ -77,7 +77,6 @@ impl ToPageHome {
                 is_of(block, changes) && origins.iter().all(|(_, origin)| origin.page.block() == block)
             }
             Self::Surrender(_, surrender) => surrender.contents.is_sound(),
-            Self::Yielded { transfer, given, .. } => (*given & !transfer.pages).is_empty(),
             _ => true,
         }
     }
@@ -88,7 +87,11 @@ impl ToPageUser {
         match self {
             Self::WriteNotice { origins, .. } => origins.iter().all(|origin| origin.page.block() == block),
             Self::Lent(lent) => lent.contents.is_sound() && lent.time.is_well_formed(),
-            Self::Update(update) => update.contents.is_sound(),
+            Self::Relay { time, .. } => time.is_well_formed(),
+            Self::Sharing(ToSharer::Update(_, update)) => {
+                is_of(block, &update.diff) && update.time.is_well_formed()
+            }
+            Self::Sharing(ToSharer::Resume(resume)) => resume.time.is_well_formed(),
             Self::Claimed(claimed) => claimed.time.is_well_formed(),
             Self::Fetched(Fetched { changes, .. }) => is_of(block, changes),
             Self::Lost { page, .. } => page.block() == block,

@@ -24,7 +24,8 @@ pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Vi
 pub use mail::{Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use page::{
-    Borrowing, Claim, Claimed, Fetched, Lent, Origin, Surrender, ToPageHome, ToPageUser, Transfer, Update,
+    Borrowing, Claim, Claimed, Fetched, Lent, Origin, Resume, Sharer, Surrender, ToPageHome, ToPageUser,
+    ToSharer, Update,
 };
 pub use purpose::Purpose;
 
@@ -36,7 +37,7 @@ use lockclock_memory::{Block, Clock, Page, Stamp};
 use serde::{Deserialize, Serialize};
 
 /// The protocol's version, which the handshake compares. It grows with each release that changes any message.
-pub const VERSION: u16 = 2;
+pub const VERSION: u16 = 3;
 
 /// Pairs an agent's pending request with its answer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -233,7 +234,7 @@ impl Message {
                 | Self::Interrupt(_)
                 | Self::Interrupted(_)
                 | Self::Mesh(..)
-                | Self::PageUser(_, ToPageUser::WriteNotice { .. })
+                | Self::PageUser(_, ToPageUser::WriteNotice { .. } | ToPageUser::Sharing(_))
                 | Self::PageHome(_, ToPageHome::Noticed { .. } | ToPageHome::Using(_))
         )
     }

@@ -1,7 +1,7 @@
 //! The messages of a block of pages.
 
 use super::RequestId;
-use crate::{LockId, NodeId};
+use crate::{Epoch, LockId, NodeId};
 use lockclock_memory::{Clock, EncodedDiff, Excerpts, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -25,17 +25,10 @@ pub enum ToPageHome {
     /// Keep these bytes of saved releases. Answered by [`ToPageUser::WrittenBack`].
     /// The nodes named probably have these bytes.
     WriteBack(Arc<EncodedDiff>, Vec<(NodeId, Origin)>),
-    /// Make me the owner of these pages. Answered by [`ToPageUser::Claimed`], and then acknowledged.
+    /// My workers write these pages. Answered by [`ToPageUser::Claimed`], and then acknowledged.
     Claim(RequestId, Claim),
-    /// The answer to [`ToPageUser::Yield`].
-    Yielded {
-        /// What was asked.
-        transfer: Transfer,
-        /// The pages given up.
-        given: PageSet,
-        /// Who had borrowed them.
-        borrowers: Vec<(NodeId, PageSet)>,
-    },
+    /// Their owner has offered me these pages, and I have accepted.
+    Moved(RequestId, PageSet),
     /// Take these pages back.
     Surrender(RequestId, Arc<Surrender>),
     /// These are all the pages that my workers may still read or write without asking you, or have unsent
@@ -75,8 +68,7 @@ pub enum ToPageUser {
         /// For some of them, all that the change consists of. Word of those goes on, so whoever has the bytes may keep them.
         origins: Vec<Origin>,
     },
-    /// From the home: the request is on all copies, and every other node that had its pages has had a notice.
-    /// From a borrower: it has the update, and wants only notices of these pages from now on.
+    /// The request is on all copies, and every other node that had its pages has had a notice. These may now be claimed.
     Acknowledged(RequestId, PageSet),
     /// The same for a write-back.
     WrittenBack,
@@ -84,16 +76,36 @@ pub enum ToPageUser {
     Claimed(Claimed),
     /// Surrender these pages.
     Recall(PageSet),
-    /// Give pages up to a node that has borrowed them.
-    Yield(Transfer),
     /// Lend pages to this node.
     Lend(NodeId, Borrowing),
-    /// From their owner: pass these pages on to this node.
-    Relay(NodeId, PageSet),
-    /// From their owner, or from another borrower.
+    /// Let this node write these pages too.
+    Admit(NodeId, PageSet),
+    /// From their owner: pass these pages on.
+    Relay {
+        /// To whom.
+        reader: NodeId,
+        /// The pages.
+        pages: PageSet,
+        /// As in [`Lent`].
+        time: Stamp,
+    },
+    /// From their owner, or from another sharer.
     Lent(Lent),
-    /// From their owner: borrowed pages have changed.
-    Update(Update),
+    /// From another node that has some of the block's owned pages.
+    Sharing(ToSharer),
+}
+
+/// Between the nodes that have an owned page. These hold in any epoch.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ToSharer {
+    /// From a writer. The answer has the pages whose diffs are no longer wanted, or that their owner has done with.
+    Update(RequestId, Update),
+    /// From an owner: send no more updates. Once all have been answered, answer with the pages that you still write.
+    Pause(RequestId),
+    /// From an owner: you may send updates from now on.
+    Resume(Box<Resume>),
+    /// The answer to an update, a pause or an offer.
+    Answer(RequestId, PageSet),
 }
 
 /// A lock's bytes on a page, through a clock.
@@ -116,6 +128,8 @@ pub struct Fetched {
     pub given: PageSet,
     /// The block's version.
     pub version: Clock,
+    /// Those of them that may be claimed.
+    pub invited: PageSet,
     /// What the asker lacked.
     pub changes: EncodedDiff,
 }
@@ -138,63 +152,102 @@ pub struct Lent {
     pub asked: PageSet,
     /// Those of them that it brings. The others must be asked for again.
     pub given: PageSet,
-    /// Who will tell of their changes.
-    pub owner: NodeId,
     /// Their bytes, but for zeroes.
     pub contents: Excerpts,
-    /// Later than the stamps that those bytes will get if they go home.
+    /// Later than every update that they include, and than the stamps that they will get if they go home.
     pub time: Stamp,
 }
 
-/// An owner's changes to pages that it has lent.
+/// One node's writes to owned pages.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Update {
-    /// For the acknowledgement.
-    pub id: RequestId,
-    /// The new bytes of the pages that the borrower subscribes to.
-    pub contents: Excerpts,
+    /// The new bytes of the pages that the receiver owns or subscribes to. They have no stamps.
+    pub diff: EncodedDiff,
     /// The others that have changed, whose loan ends.
     pub stale: PageSet,
+    /// The writer's time.
+    pub time: Stamp,
 }
 
-/// A wish to own pages.
+/// What one node has of another's pages.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Claim {
-    /// The pages.
+pub struct Sharer {
+    /// The node.
+    pub node: NodeId,
+    /// The pages that it has up to date.
     pub pages: PageSet,
-    /// The node that they are borrowed from, unless they are homed.
-    pub from: Option<NodeId>,
-    /// Of homed pages: the claimant writes their whole block, so it need not have published them first. Of borrowed
-    /// ones: it has not yielded any of the block for some barriers, so their earlier moves do not count.
-    pub is_reclaim: bool,
+    /// Those of them whose diffs it wants, in place of a notice.
+    pub subscribed: PageSet,
+    /// The pages that it may send diffs of.
+    pub writable: PageSet,
 }
 
-/// What a claim has been granted.
+impl Sharer {
+    pub(crate) fn reader(node: NodeId, pages: PageSet, subscribed: PageSet) -> Self {
+        Self { node, pages, subscribed: subscribed & pages, writable: PageSet::NONE }
+    }
+
+    pub(crate) fn writer(node: NodeId, writable: PageSet) -> Self {
+        Self { node, pages: PageSet::NONE, subscribed: PageSet::NONE, writable }
+    }
+
+    pub(crate) fn within(self, pages: PageSet) -> Self {
+        let (subscribed, writable) = (self.subscribed & pages, self.writable & pages);
+        Self { node: self.node, pages: self.pages & pages, subscribed, writable }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        (self.pages | self.writable).is_empty()
+    }
+}
+
+/// A writer's part of an owner's list.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Claimed {
-    /// The claim.
-    pub id: RequestId,
-    /// The pages.
+pub struct Resume {
+    /// All of this owner's pages that the receiver may write.
     pub pages: PageSet,
-    /// Those that no other node has ever had.
-    pub private: PageSet,
+    /// Their other sharers.
+    pub sharers: Vec<Sharer>,
+    /// The pages whose claim this answers.
+    pub claimed: PageSet,
+    /// The epoch of that claim.
+    pub epoch: Epoch,
+    /// Pages that the receiver may take over. It answers with those that it has.
+    pub offer: Option<(RequestId, PageSet)>,
     /// As in [`Lent`].
     pub time: Stamp,
 }
 
-/// A claim on borrowed pages, on its way through their owner.
+/// Pages that a node's workers write outside any lock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    /// Those that it has from their home, and would like to own.
+    pub homed: PageSet,
+    /// Those that it has from an owner.
+    pub shared: PageSet,
+}
+
+impl Claim {
+    pub(crate) fn pages(self) -> PageSet {
+        self.homed | self.shared
+    }
+}
+
+/// A home's answer to a claim. The pages that it does not name have been passed on to their owners.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Transfer {
-    /// Who claims them.
-    pub heir: NodeId,
-    /// Its request.
-    pub id: RequestId,
-    /// The pages.
-    pub pages: PageSet,
+pub struct Claimed {
+    /// The pages that the claimant now owns.
+    pub granted: PageSet,
+    /// Those of them that no other node has ever had.
+    pub private: PageSet,
+    /// The pages that stay homed.
+    pub refused: PageSet,
+    /// As in [`Lent`].
+    pub time: Stamp,
 }
 
 /// Owned pages on their way back to their home.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Surrender {
     /// The pages given up.
     pub pages: PageSet,
@@ -202,6 +255,6 @@ pub struct Surrender {
     pub changed: PageSet,
     /// The bytes of the changed ones, but for zeroes.
     pub contents: Excerpts,
-    /// Who has borrowed some.
-    pub borrowers: Vec<(NodeId, PageSet)>,
+    /// Who has copies of some.
+    pub sharers: Vec<(NodeId, PageSet)>,
 }

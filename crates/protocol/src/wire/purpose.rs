@@ -71,7 +71,7 @@ impl Message {
                 | ToPageUser::Lost { .. }
                 | ToPageUser::Recall(_)
                 | ToPageUser::Lend(..)
-                | ToPageUser::Relay(..)
+                | ToPageUser::Relay { .. }
                 | ToPageUser::Lent(_),
             ) => Purpose::Fetches,
             Self::LockHome(..) | Self::LockUser(..) => Purpose::Grants,

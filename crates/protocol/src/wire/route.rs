@@ -13,13 +13,7 @@ impl Message {
             Self::LockHome(lock, _) => is_home(lock),
             Self::WriteBack(_, locks) => locks.iter().all(|(lock, _)| is_home(lock)),
             Self::PageHome(block, _) => view.primary(view.shard_of_block(*block)) == to,
-            Self::PageUser(
-                _,
-                ToPageUser::Relay(..)
-                | ToPageUser::Lent(_)
-                | ToPageUser::Update(_)
-                | ToPageUser::Acknowledged(..),
-            ) => true,
+            Self::PageUser(_, ToPageUser::Relay { .. } | ToPageUser::Lent(_)) => true,
             Self::PageUser(block, _) => view.primary(view.shard_of_block(*block)) == from,
             Self::Cond(_, cond, _) => view.primary(view.shard_of_cond(*cond)) == to,
             Self::Coordinator(ToCoordinator::WantRound(node) | ToCoordinator::MeshWantsRound(_, node))

@@ -61,6 +61,10 @@ impl Mappings {
         !self.open_blocks.is_empty()
     }
 
+    pub fn open_in(&self, block: Block) -> PageSet {
+        self.sets(block).open
+    }
+
     pub fn has_mapped(&self, pages: Range<Page>) -> bool {
         Block::covering(pages).any(|(block, pages)| !(self.sets(block).mapped & pages).is_empty())
     }

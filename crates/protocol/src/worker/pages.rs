@@ -219,6 +219,12 @@ impl Worker {
     /// Gives up the pages that an answer takes back, and notes those that it grants. Each of the former may split a
     /// mapping in three, and there can be any number.
     pub(super) fn take_grants(&mut self, done: &Done, memory: &mut impl Memory) {
+        for &(block, pages) in done.stale.iter().chain(&done.closed) {
+            let open = pages & self.mappings.open_in(block);
+            if !open.is_empty() {
+                *self.written.entry(block).or_default() |= open;
+            }
+        }
         for &(block, pages) in &done.stale {
             self.shed_if_crowded(memory);
             let copies: Vec<Page> = block.pages(pages & self.copies.in_block(block)).collect();

@@ -1,5 +1,5 @@
 //! An array of some pages that all workers step together. Its partition changes, and now and then all read all of it.
-//! So its pages are claimed, lent, relayed, subscribed to, yielded and surrendered.
+//! So its pages are claimed, lent, relayed, subscribed to, written by several nodes, moved and surrendered.
 
 use super::arena::Arena;
 use super::mix::Mix;
@@ -19,6 +19,8 @@ pub struct Grid {
     share: u64,
     workers: u64,
     steps: Vec<Step>,
+    /// The loops that go over the new buffer again in every step, each with other bounds, as a solver's boundaries do.
+    passes: Vec<Pass>,
     /// The first worker fills both buffers beforehand.
     is_filled: bool,
     /// A worker's chance in a hundred, at each step, of doing something else, and of reading or writing under a lock.
@@ -30,6 +32,17 @@ struct Step {
     /// How many cells the partition has moved along by.
     shift: u64,
     reads_all: bool,
+}
+
+/// How a loop deals its cells.
+#[derive(Clone, Copy, Debug)]
+enum Pass {
+    /// In slabs that lie so many cells further along.
+    Shifted(u64),
+    /// Round the workers, for so many cells at the start.
+    Dealt(u64),
+    /// The first worker has so many to itself.
+    Serial(u64),
 }
 
 impl Grid {
@@ -44,7 +57,11 @@ impl Grid {
             Step { shift, reads_all: dice.chance(reading) }
         };
         let steps = (0..count).map(&mut step).collect();
-        Self { start, share, workers, steps, is_filled: dice.chance(50), straying: dice.pick(&[0, 0, 5, 20]) }
+        let kinds =
+            [Pass::Shifted(1), Pass::Shifted(2), Pass::Dealt(workers), Pass::Dealt(5), Pass::Serial(2)];
+        let passes = (0..dice.pick(&[0, 1, 2, 3])).map(|_| dice.pick(&kinds)).collect();
+        let (is_filled, straying) = (dice.chance(50), dice.pick(&[0, 0, 5, 20]));
+        Self { start, share, workers, steps, passes, is_filled, straying }
     }
 
     fn cells(&self) -> u64 {
@@ -65,27 +82,47 @@ impl Grid {
         for (time, step) in (0..).zip(&self.steps) {
             _ = thread.ask(Question::Barrier(barrier)).await;
             // Touching a dead worker's cells may well stop the job.
-            if thread.oracle.borrow().is_troubled() && !mix.dice.chance(5) {
-                continue;
-            }
+            let is_wary = thread.oracle.borrow().is_troubled() && !mix.dice.chance(5);
             let first = self.cells() + step.shift + me * self.share;
-            let read = if step.reads_all { 0..self.cells() } else { first - 1..first + self.share + 1 };
-            for index in read {
-                thread.load(self.cell(time + 1, index)).await;
+            if !is_wary {
+                self.advance(mix, time, first, step.reads_all).await;
             }
-            let lock = mix.dice.chance(self.straying).then(|| mix.dice.pick(&mix.arena.locks));
-            if let Some(lock) = lock {
-                thread.lock(lock).await;
+            for &pass in &self.passes {
+                _ = thread.ask(Question::Barrier(barrier)).await;
+                let cells: Vec<u64> = match pass {
+                    _ if is_wary => Vec::new(),
+                    Pass::Shifted(by) => (first + by..first + by + self.share).collect(),
+                    Pass::Dealt(count) => {
+                        (me..count.min(self.cells())).step_by(self.workers as usize).collect()
+                    }
+                    Pass::Serial(count) => (0..if me == 0 { count } else { 0 }).collect(),
+                };
+                for index in cells {
+                    thread.load(self.cell(time, index)).await;
+                    self.write(mix, self.cell(time, index)).await;
+                }
             }
-            for index in first..first + self.share {
-                self.write(mix, self.cell(time, index)).await;
-            }
-            if let Some(lock) = lock {
-                thread.unlock(lock).await;
-            }
-            if mix.dice.chance(self.straying) {
-                mix.run(1).await;
-            }
+        }
+    }
+
+    /// Reads a slab of the old buffer with its neighbours, or all of that, and writes the slab in the new one.
+    async fn advance(&self, mix: &mut Mix<'_>, time: u64, first: u64, reads_all: bool) {
+        let thread = mix.thread;
+        for index in if reads_all { 0..self.cells() } else { first - 1..first + self.share + 1 } {
+            thread.load(self.cell(time + 1, index)).await;
+        }
+        let lock = mix.dice.chance(self.straying).then(|| mix.dice.pick(&mix.arena.locks));
+        if let Some(lock) = lock {
+            thread.lock(lock).await;
+        }
+        for index in first..first + self.share {
+            self.write(mix, self.cell(time, index)).await;
+        }
+        if let Some(lock) = lock {
+            thread.unlock(lock).await;
+        }
+        if mix.dice.chance(self.straying) {
+            mix.run(1).await;
         }
     }
 

@@ -188,7 +188,7 @@ impl World {
         let engine = self.host(slot).node.as_ref().and_then(Node::engine);
         let counters = engine.map(|engine| engine.counters().clone()).unwrap_or_default();
         self.tally.recalls += counters.pages_surrendered;
-        self.tally.pages_yielded += counters.pages_yielded;
+        self.tally.pages_moved += counters.pages_moved;
         self.tally.mesh_meetings += counters.mesh_meetings;
         self.tally.pages_lent += counters.pages_lent;
         self.tally.zeroes_freed += counters.zeroes_freed;

@@ -151,9 +151,9 @@ fn a_mesh() {
 }
 
 #[test]
-fn a_relayed_loan_and_a_yield() {
+fn a_relayed_loan_and_a_move() {
     let (mut story, x) = Story::with_a_loan();
-    golden("relay-and-yield", &mut story, |story| story.sets(6, x, 2));
+    golden("relay-and-move", &mut story, |story| story.sets(6, x, 2));
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! Pages that a node owns from their first write, in a job that does not outlive its workers: lending, relaying,
-//! subscribing and yielding. Workers 2 and 3 are on machine 1, workers 4 and 5 on machine 2, and so on.
+//! subscribing and moving. Workers 2 and 3 are on machine 1, workers 4 and 5 on machine 2, and so on.
 
 use crate::story::{Story, after};
 use lockclock_memory::Address;
@@ -76,31 +76,35 @@ fn a_halo_goes_once_to_a_node_that_reads_it_and_stops_when_it_is_no_longer_read(
 }
 
 #[test]
-pub fn a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told() {
+fn a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told() {
     let (mut story, x) = Story::with_a_loan();
     assert_eq!(story.gets(6, x), 1);
     story.sets(4, x, 2);
     story.meet(&[2, 4, 6]);
 
     assert_eq!([2, 6].map(|worker| story.gets(worker, x)), [2, 2]);
-    assert!(story.total(|it| it.pages_yielded) > 0 && story.total(|it| it.pages_surrendered) == 0);
+    assert!(story.total(|it| it.pages_moved) > 0 && story.total(|it| it.pages_surrendered) == 0);
 }
 
 #[test]
-pub fn a_write_at_the_home_waits_for_a_borrower_that_its_owner_has_yet_to_reach() {
+fn a_write_at_the_home_waits_for_a_borrower_that_its_owner_has_yet_to_reach() {
     let (mut story, x) = Story::with_a_loan();
     let (lock, y) = (story.lock_at(&[3], after(x, 4096)), after(x, 8));
     story.sets(2, x, 2);
     story.cut(1, 2);
     story.blocks(2, async |t| t.just(Call::Publish).await);
-    story.writes(6, lock, y, 3);
-    story.does(6, async |t| t.just(Call::Publish).await);
+    let writer = story.blocks(6, async move |t| {
+        crate::story::write(&t, lock, y, 3).await;
+        t.just(Call::Publish).await;
+    });
+    story.world.mend();
+    story.finishes(writer);
 
     assert_eq!(story.reads(4, lock, y), 3);
 }
 
 #[test]
-fn an_owner_that_has_written_since_the_loan_does_not_yield() {
+fn an_owner_that_has_written_since_the_loan_keeps_the_page() {
     let (mut story, x) = Story::with_a_loan();
     story.sets(2, x, 2);
     story.does(2, async |t| t.just(Call::Alive(t.id)).await);
@@ -108,19 +112,20 @@ fn an_owner_that_has_written_since_the_loan_does_not_yield() {
     story.meet(&[2, 4, 6]);
 
     assert_eq!((story.gets(6, x), story.gets(6, after(x, 8))), (2, 3));
-    assert_eq!(story.total(|it| it.pages_yielded), 0);
+    assert_eq!(story.total(|it| it.pages_moved), 0);
 }
 
 #[test]
-pub fn a_worker_may_go_on_writing_a_page_that_its_node_has_yielded() {
+pub fn a_page_stays_with_an_owner_that_is_still_writing_it() {
     let (mut story, x) = Story::with_a_loan();
     step(&mut story, x, 2, &[4]);
     assert_eq!(story.gets(4, x), 2);
     story.sets(4, after(x, 8), 3);
-    assert_eq!(story.total(|it| it.pages_yielded), 1);
+    story.settle();
     step(&mut story, x, 4, &[4, 6]);
 
     assert_eq!((story.gets(6, x), story.gets(6, after(x, 8))), (4, 3));
+    assert_eq!(story.total(|it| it.pages_moved), 0);
 }
 
 #[test]
@@ -130,7 +135,7 @@ fn a_page_that_two_nodes_write_in_turn_stops_moving() {
         story.sets([4, 2][value as usize % 2], x, value);
         story.meet(&[2, 4]);
     }
-    assert!(story.total(|it| it.pages_yielded) <= 2);
+    assert!(story.total(|it| it.pages_moved) <= 2);
     assert_eq!(story.gets(4, x), 39);
 }
 

@@ -21,6 +21,7 @@ use crate::neighbours::*;
 use crate::races::*;
 use crate::restarts::*;
 use crate::seats::*;
+use crate::sharing::*;
 use crate::tenure::*;
 use crate::witnesses::*;
 
@@ -35,6 +36,13 @@ catches! {
     buried_write: MergeBuriesUnlockedWrite by a_late_write_back_does_not_bury_a_newer_unlocked_write,
     lost_twin: EvictedUnderAWriter by an_eviction_leaves_a_page_to_the_neighbour_that_writes_it,
     overtaken_loan: OvertakenLoanKept by a_page_that_a_borrower_passes_on_is_dropped_if_its_owner_s_notice_overtakes_it,
+    unpaused_loan: LentWithoutPause by a_new_reader_gets_the_diff_that_was_on_its_way_to_the_owner,
+    overtaken_diff: ContestedDiffNotAwaited by a_diff_from_after_a_barrier_does_not_overtake_one_from_before_it,
+    echoed_diff: DiffMissesTwin by a_diff_that_is_merged_under_a_writer_does_not_come_back,
+    diff_left_behind: LeavingPageMissesDiff by a_page_that_a_section_takes_home_has_the_diff_that_was_on_its_way,
+    late_stamp: SharersWritesStampedLate by a_section_overwrites_what_its_worker_stored_to_another_node_s_page,
+    forgotten_sharers: HeirForgetsSharers by a_page_moves_with_its_readers_once_its_owner_has_long_stopped_writing_it,
+    hasty_offer: OfferedUnderAWriter by a_page_stays_with_an_owner_that_is_still_writing_it,
     dead_debtor: DebtDiesWithItsWorker by a_node_pays_the_debt_of_a_worker_that_is_killed_at_its_seat,
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
     unheard_write: HeardWritesIgnored by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
@@ -60,7 +68,6 @@ catches! {
     lost_past: DeferredRoundLostWithItsEpoch by word_of_a_deferred_round_is_not_lost_with_its_token,
     unmarked_page: UnmarkedPageOwned by a_page_that_its_writer_has_not_marked_outlives_that_node,
     unpinned_page: SavedPageNotPinned by a_long_section_keeps_its_page_from_staying_with_a_node,
-    unaware_borrower: UnawareBorrowerForgotten by a_write_at_the_home_waits_for_a_borrower_that_its_owner_has_yet_to_reach,
     stale_seat: SeatIgnoresInvalidations by a_member_passes_on_what_another_barrier_has_shown_it,
     overtaken_halo: MeshOvertakesUpdates by only_the_node_that_lacks_its_halo_waits_for_it,
     forgotten_borrower: MeshForgetsOtherBorrowers by all_wait_for_a_borrower_outside_the_mesh,
@@ -72,9 +79,8 @@ catches! {
     ignored_stranger: MeshIgnoresStrangers by a_stranger_fills_the_barrier_for_a_member_that_waits_on_its_mesh,
     lost_signal: LeavesBeforeItsSignals by a_member_does_not_leave_while_another_node_still_needs_its_signal,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
-    untold_borrower: BorrowersNotTold by a_page_moves_to_its_next_writer_and_its_other_borrowers_are_told,
+    untold_borrower: BorrowersNotTold by a_page_that_a_section_takes_home_has_the_diff_that_was_on_its_way,
     given_up_pages: GivenUpPagesForgotten by a_job_goes_on_with_fewer_copies_where_memory_is_short,
     rebound_write: RedoneUnderAllLocks by an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section,
     forgotten_unlock: LastUnlockForgotten by a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish,
-    forgotten_writer: YieldForgetsItsWriters by a_worker_may_go_on_writing_a_page_that_its_node_has_yielded,
 }

@@ -1,19 +1,19 @@
 //! Whether a message fits what the agent knows. Its handlers rely on that, and so need not check.
 
 use super::Agent;
-use crate::WorkerId;
 use crate::context::Context;
 use crate::registry::Fact;
 use crate::wire::{FromCoordinator, Message};
+use crate::{NodeId, WorkerId};
 
 impl Agent {
     /// Whether a sound peer could send this now. True of any message that is not for the agent.
-    pub fn expects(&self, message: &Message, cx: &Context) -> bool {
+    pub fn expects(&self, from: NodeId, message: &Message, cx: &Context) -> bool {
         let is_known =
             |worker: &WorkerId| self.clients.contains_key(worker) || self.retired.contains_key(worker);
         match message {
             Message::LockUser(lock, message) => self.locks.expects(*lock, message),
-            Message::PageUser(block, message) => self.pages.expects(*block, message),
+            Message::PageUser(block, message) => self.pages.expects(from, *block, message),
             Message::Done(request_id) => cx.pending.has(*request_id),
             Message::Wake(worker) => is_known(worker),
             Message::FromCoordinator(FromCoordinator::Answers(answers)) => {

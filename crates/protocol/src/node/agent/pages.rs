@@ -5,14 +5,14 @@ use super::client::{Publication, Sequel, Task};
 use crate::context::Context;
 use crate::page::{Occasion, PageEvent};
 use crate::types::call::Refusal;
-use crate::wire::ToPageUser;
 use crate::wire::request::WriteBack;
+use crate::wire::{ToPageUser, ToSharer};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, Page};
 
 impl Agent {
     pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
-        if let ToPageUser::Update(_) = message {
+        if let ToPageUser::Sharing(ToSharer::Update(..)) = message {
             self.revoke_biases(cx);
         }
         match self.pages.handle_message(from, block, message, cx) {
@@ -56,7 +56,13 @@ impl Agent {
         cx: &mut Context,
     ) -> Sequel {
         self.revoke_biases(cx);
-        self.pages.begin_publication(worker, self.team_of(worker), publication.occasion, publication.within);
+        self.pages.begin_publication(
+            worker,
+            self.team_of(worker),
+            publication.occasion,
+            &publication.within,
+            cx,
+        );
         if cx.flushes() && publication.occasion == Occasion::Barrier {
             // They then travel beside the arrival, and not after its round has begun.
             self.locks.submit_held_back(cx);

@@ -278,7 +278,7 @@ impl Engine {
     fn check(&self, from: NodeId, message: &Message) -> Result<(), Inconsistency> {
         if !message.may_pass(from, self.cx.me, &self.cx.view) {
             Err(Inconsistency::Misrouted)
-        } else if self.agent.expects(message, &self.cx) && self.home.expects(from, message) {
+        } else if self.agent.expects(from, message, &self.cx) && self.home.expects(from, message) {
             Ok(())
         } else {
             Err(Inconsistency::Unexpected)

@@ -1,20 +1,13 @@
-//! Which nodes have a block's homed pages, and so which pages one of them may claim.
+//! Which nodes have a block's homed pages, and how those are written.
 //!
-//! A node may claim a page that it has published three times with no other node writing it. Once is enough for pages that
-//! were published whole, as reused memory is: they are as good as new, and may not change for a long time.
+//! A page that has been published three times since it came home may be claimed. Once is enough for pages that were
+//! published whole, as reused memory is: they are as good as new, and may not change for a long time.
 
 use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{Origin, ToPageUser};
 use lockclock_memory::{Block, PageSet};
 use smallvec::SmallVec;
-
-/// The pages that a node has published once, and twice, with no other node's write between.
-struct Publications {
-    writer: NodeId,
-    once: PageSet,
-    twice: PageSet,
-}
 
 #[derive(Default)]
 pub(super) struct Copyset {
@@ -23,14 +16,14 @@ pub(super) struct Copyset {
     /// The pages that each node has fetched and not yet said that it has done with. A notice does not end
     /// that: a worker keeps its old copy until it synchronises, and may write it.
     users: SmallVec<[(NodeId, PageSet); 1]>,
-    publications: Vec<Publications>,
+    /// The pages that have been published at least once, twice and three times.
+    published: [PageSet; 3],
 }
 
 impl Copyset {
     pub fn enter(&mut self, cx: &Context) {
         self.cachers.retain(|(node, _)| cx.view.has(*node));
         self.users.retain(|(node, _)| cx.view.has(*node));
-        self.publications.clear();
     }
 
     pub fn list(&mut self, node: NodeId, pages: PageSet) {
@@ -52,7 +45,7 @@ impl Copyset {
     /// These pages are owned, so no node has them up to date from here.
     pub fn unlist(&mut self, pages: PageSet) {
         self.cachers.iter_mut().for_each(|(_, cached)| *cached &= !pages);
-        self.forget_publications(pages, None);
+        self.published.iter_mut().for_each(|published| *published &= !pages);
     }
 
     /// Tells every cacher but the writer, and gives those told and the pages that they had. A node that may already
@@ -83,28 +76,15 @@ impl Copyset {
         (told, shared)
     }
 
-    /// Counts a publication, and gives the pages that its writer may claim.
-    pub fn count_publication(&mut self, writer: NodeId, changed: PageSet, is_whole: bool) -> PageSet {
-        self.forget_publications(changed, Some(writer));
-        let index = self.publications.iter().position(|it| it.writer == writer).unwrap_or_else(|| {
-            self.publications.push(Publications { writer, once: PageSet::NONE, twice: PageSet::NONE });
-            self.publications.len() - 1
-        });
-        let Publications { once, twice, .. } = &mut self.publications[index];
-        if is_whole {
-            *twice |= changed;
-        }
-        let thrice = *twice & changed;
+    pub fn count_publication(&mut self, changed: PageSet, is_whole: bool) {
+        let [once, twice, thrice] = &mut self.published;
+        *thrice |= if is_whole { changed } else { *twice & changed };
         *twice |= *once & changed;
         *once |= changed;
-        thrice
     }
 
-    fn forget_publications(&mut self, pages: PageSet, except: Option<NodeId>) {
-        for counted in self.publications.iter_mut().filter(|it| Some(it.writer) != except) {
-            (counted.once, counted.twice) = (counted.once & !pages, counted.twice & !pages);
-        }
-        self.publications.retain(|counted| !counted.once.is_empty());
+    pub fn often_published(&self) -> PageSet {
+        self.published[2]
     }
 
     pub fn handle_using(&mut self, node: NodeId, pages: PageSet) {
@@ -131,11 +111,6 @@ impl Copyset {
     pub fn used_by_others(&self, node: NodeId) -> PageSet {
         let others = self.users.iter().filter(|&&(user, _)| user != node);
         others.fold(self.cached_by(|cacher| cacher != node), |all, &(_, pages)| all | pages)
-    }
-
-    /// The written pages that a node may claim.
-    pub fn claimable(&self, node: NodeId) -> PageSet {
-        self.publications.iter().find(|it| it.writer == node).map_or(PageSet::NONE, |it| it.twice)
     }
 }
 

@@ -16,12 +16,12 @@ use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
 use crate::wire::{
     Borrowing, Claim, Claimed, Fetched, Message, Op, Origin, PageWrite, RequestId, Source, ToPageHome,
-    ToPageUser, Transfer,
+    ToPageUser,
 };
 use copyset::Copyset;
 use lockclock_memory::{Block, Clock, Page, PageSet};
 use notice_batches::NoticeBatches;
-use owners::{Handovers, Moves, wants};
+use owners::{Handovers, wants};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -31,7 +31,6 @@ use std::sync::Arc;
 struct DirectoryEntry {
     copyset: Copyset,
     handovers: Handovers,
-    moves: Moves,
     /// The publications that are logged and not yet confirmed, oldest first.
     coming: VecDeque<Coming>,
 }
@@ -68,13 +67,6 @@ impl Pages {
         self.directory.entry(block).or_default()
     }
 
-    /// Whether the owner of these pages has been asked to yield them.
-    pub fn awaits(&self, block: Block, transfer: &Transfer) -> bool {
-        self.directory
-            .get(&block)
-            .is_some_and(|entry| (transfer.pages & !entry.handovers.reserved).is_empty())
-    }
-
     pub fn handle(
         &mut self,
         from: NodeId,
@@ -91,12 +83,9 @@ impl Pages {
             ToPageHome::Using(pages) => self.entry(block).copyset.handle_using(from, pages),
             ToPageHome::Forgotten => self.handle_forgotten(from, block),
             ToPageHome::Claim(id, claim) => self.handle_claim(from, block, id, claim, chains, cx),
-            ToPageHome::Yielded { transfer, given, borrowers } => {
-                let entry = self.entry(block);
-                entry.handle_yielded(from, transfer.pages, given);
-                entry.copyset.list_borrowers(&borrowers, given, cx);
-                let then = Then::Claimed { id: transfer.id, private: PageSet::NONE };
-                chains.append(shard, Op::Own(block, given, transfer.heir), Some(then), cx);
+            ToPageHome::Moved(id, pages) => {
+                self.entry(block).handovers.reserve(pages);
+                chains.append(shard, Op::Own(block, pages, from), Some(Then::Owned(id, None)), cx);
             }
             ToPageHome::Fetch { need, ahead, .. }
                 if let Some(coming) = self.last_coming(block, need | ahead) =>
@@ -105,7 +94,8 @@ impl Pages {
             }
             ToPageHome::Fetch { need, ahead, have, borrowing: Some(borrowing) } => {
                 let stored = chains.store(shard).home_block(block);
-                let rest = !self.entry(block).forward(block, from, borrowing, stored, cx);
+                let lend = |pages| ToPageUser::Lend(from, Borrowing { pages, ..borrowing });
+                let rest = !self.entry(block).forward(block, from, borrowing.pages, lend, stored, cx);
                 let borrowing = Some(Borrowing { pages: borrowing.pages & rest, ..borrowing });
                 let fetch = ToPageHome::Fetch { need: need & rest, ahead: ahead & rest, have, borrowing };
                 self.serve(block, (from, fetch), chains, cx);
@@ -126,9 +116,10 @@ impl Pages {
         self.directory.get_mut(&block)?.coming.iter_mut().rfind(|coming| !(coming.shared & pages).is_empty())
     }
 
+    /// Passes on the part of a claim that is for owned pages, and grants what it can of the rest.
     fn handle_claim(
         &mut self,
-        heir: NodeId,
+        claimant: NodeId,
         block: Block,
         id: RequestId,
         claim: Claim,
@@ -137,31 +128,27 @@ impl Pages {
     ) {
         let shard = cx.view.shard_of_block(block);
         let (entry, stored) = (self.entry(block), chains.store(shard).home_block(block));
-        if claim.is_reclaim {
-            entry.moves.forget(claim.pages);
+        if !(claim.pages() & entry.handovers.in_transit()).is_empty() {
+            return entry.handovers.parked.push((claimant, ToPageHome::Claim(id, claim)));
         }
-        let (pages, private) = match claim.from {
-            Some(owner)
-                if entry.begin_transfer(
-                    block,
-                    owner,
-                    Transfer { heir, id, pages: claim.pages },
-                    stored,
-                    cx,
-                ) =>
-            {
-                return;
-            }
-            Some(_) => Default::default(),
-            None => {
-                let changing = chains.unconfirmed(shard).fold(PageSet::NONE, |all, op| match op {
-                    Op::Write(write) if write.block == block => all | write.pages(),
-                    _ => all,
-                });
-                entry.reserve(heir, Claim { pages: claim.pages & !changing, ..claim }, stored)
-            }
-        };
-        chains.append(shard, Op::Own(block, pages, heir), Some(Then::Claimed { id, private }), cx);
+        let admit = |pages| ToPageUser::Admit(claimant, pages);
+        let forwarded = entry.forward(block, claimant, claim.pages(), admit, stored, cx);
+        let changing = chains.unconfirmed(shard).fold(PageSet::NONE, |all, op| match op {
+            Op::Write(write) if write.block == block => all | write.pages(),
+            _ => all,
+        });
+        let up_to_date = entry.copyset.cached_by(|node| node == claimant) & !changing;
+        let granted = claim.homed & up_to_date & entry.invited(stored);
+        entry.handovers.reserve(granted);
+        let private = granted & stored.unwritten() & !entry.copyset.used_by_others(claimant);
+        let claimed =
+            Claimed { granted, private, refused: claim.pages() & !granted & !forwarded, time: stored.time() };
+        let then = Some(Then::Owned(id, Some(claimed)));
+        if granted.is_empty() {
+            self.handle_owned((block, granted, claimant), then, chains, cx);
+        } else {
+            chains.append(shard, Op::Own(block, granted, claimant), then, cx);
+        }
     }
 
     /// Answers a request or logs it, unless it must wait for owned pages.
@@ -201,7 +188,7 @@ impl Pages {
             }
             ToPageHome::Surrender(id, surrender) => {
                 let (pages, changes) = entry.handovers.handle_surrender(block, &surrender, from, stored);
-                entry.copyset.list_borrowers(&surrender.borrowers, pages, cx);
+                entry.copyset.list_borrowers(&surrender.sharers, pages, cx);
                 let op = write(Arc::new((&changes).into()), Source::Surrender(pages));
                 (op, Then::Acknowledge(from, id))
             }
@@ -228,8 +215,8 @@ impl Pages {
             Some(Then::Published(node, id)) => {
                 let entry = self.entry(block);
                 let came = entry.coming.pop_front().expect("it was logged in this epoch");
-                let saved = chains.store(shard).home_block(block).saved();
-                let offer = entry.copyset.count_publication(node, changed & !saved, write.changes.is_whole());
+                entry.copyset.count_publication(changed, write.changes.is_whole());
+                let offer = changed & entry.invited(chains.store(shard).home_block(block));
                 Some((node, acknowledgement(block, id, offer), came.fetches))
             }
             Some(Then::Acknowledge(node, id)) => {
@@ -276,15 +263,16 @@ impl Pages {
     ) {
         let shard = cx.view.shard_of_block(block);
         self.begin_notice_batch(block, pages, Some(owner), &[], cx);
-        if let Some(Then::Claimed { id, private }) = then {
-            let time = chains.store(shard).home_block(block).time();
-            cx.tell_page_user(owner, block, ToPageUser::Claimed(Claimed { id, pages, private, time }));
+        if let Some(Then::Owned(id, claimed)) = then {
+            claimed.inspect(|&claimed| cx.tell_page_user(owner, block, ToPageUser::Claimed(claimed)));
             self.notice_batches.then_send(shard, Some((owner, acknowledgement(block, id, PageSet::NONE))));
         }
-        let entry = self.entry(block);
-        entry.handovers.reserved &= !pages;
-        entry.copyset.unlist(pages);
-        self.retry(block, chains, cx);
+        if !pages.is_empty() {
+            let entry = self.entry(block);
+            entry.handovers.handle_owned(pages);
+            entry.copyset.unlist(pages);
+            self.retry(block, chains, cx);
+        }
         self.notice_batches.advance(shard, cx);
     }
 
@@ -310,7 +298,12 @@ impl DirectoryEntry {
         }
         let given = asked & !self.away(stored);
         self.copyset.list(from, given);
+        let invited = given & self.invited(stored);
         let (version, changes) = (stored.version(), stored.read(block, given, have));
-        cx.tell_page_user(from, block, ToPageUser::Fetched(Fetched { asked, given, version, changes }));
+        cx.tell_page_user(
+            from,
+            block,
+            ToPageUser::Fetched(Fetched { asked, given, invited, version, changes }),
+        );
     }
 }

@@ -4,31 +4,17 @@ use super::DirectoryEntry;
 use crate::NodeId;
 use crate::context::Context;
 use crate::store::HomeBlock;
-use crate::wire::{Borrowing, Claim, Surrender, ToPageHome, ToPageUser, Transfer};
+use crate::wire::{Surrender, ToPageHome, ToPageUser};
 use lockclock_memory::{Block, Changes, Page, PageSet};
 
 /// The pages of a block that are changing hands, and the requests that wait for them.
 #[derive(Default)]
 pub(super) struct Handovers {
     /// Pages on their way to an owner, asked back, and on their way back.
-    pub reserved: PageSet,
+    reserved: PageSet,
     recalled: PageSet,
     surrendered: PageSet,
     pub parked: Vec<(NodeId, ToPageHome)>,
-}
-
-/// The pages that have passed from one owner to another, once and twice. They do not pass a third time, but go home,
-/// unless they have rested in between. Two nodes that both write a page give it no rest, and a partition that changes does.
-#[derive(Default)]
-pub(super) struct Moves {
-    once: PageSet,
-    twice: PageSet,
-}
-
-impl Moves {
-    pub fn forget(&mut self, pages: PageSet) {
-        (self.once, self.twice) = (self.once & !pages, self.twice & !pages);
-    }
 }
 
 impl Handovers {
@@ -36,8 +22,20 @@ impl Handovers {
         self.in_transit().is_empty() && self.parked.is_empty()
     }
 
-    fn in_transit(&self) -> PageSet {
+    pub fn in_transit(&self) -> PageSet {
         self.reserved | self.recalled | self.surrendered
+    }
+
+    /// These pages have a new owner in the log, and that is not yet confirmed.
+    pub fn reserve(&mut self, pages: PageSet) {
+        self.reserved |= pages;
+    }
+
+    /// It is confirmed. A recall that went to their last owner came too late.
+    pub fn handle_owned(&mut self, pages: PageSet) {
+        self.reserved &= !pages;
+        planted::bug!(RecallMissesMovedPage => return);
+        self.recalled &= !pages;
     }
 
     /// Asks for the needed pages back, and for what their owners have of those read ahead.
@@ -104,61 +102,31 @@ impl DirectoryEntry {
         stored.owned() | self.handovers.reserved
     }
 
-    /// Passes a fetch on to the owners of the pages that can be borrowed, and gives those pages.
+    /// The homed pages that a node may come to own.
+    pub(super) fn invited(&self, stored: &HomeBlock) -> PageSet {
+        (stored.unwritten() | self.copyset.often_published()) & !stored.saved() & !self.away(stored)
+    }
+
+    /// Passes a node's request on to the living owners of some of its pages, and gives those pages.
     pub(super) fn forward(
         &mut self,
         block: Block,
-        reader: NodeId,
-        borrowing: Borrowing,
+        node: NodeId,
+        pages: PageSet,
+        request: impl Fn(PageSet) -> ToPageUser,
         stored: &HomeBlock,
         cx: &mut Context,
     ) -> PageSet {
         let mut forwarded = PageSet::NONE;
         for (owner, owned) in stored.owners() {
-            let pages = borrowing.pages & owned & !self.handovers.in_transit();
-            if !pages.is_empty() && owner != reader && cx.view.has(owner) {
-                cx.tell_page_user(owner, block, ToPageUser::Lend(reader, Borrowing { pages, ..borrowing }));
+            let pages = pages & owned & !self.handovers.in_transit();
+            if !pages.is_empty() && owner != node && cx.view.has(owner) {
+                cx.tell_page_user(owner, block, request(pages));
                 forwarded |= pages;
             }
         }
-        self.copyset.list_user(reader, forwarded);
+        self.copyset.list_user(node, forwarded);
         forwarded
-    }
-
-    /// Reserves what it can of a claim on homed pages. Gives those pages, and the ones that nobody else has ever had.
-    pub(super) fn reserve(&mut self, heir: NodeId, claim: Claim, stored: &HomeBlock) -> (PageSet, PageSet) {
-        let unwritten = stored.unwritten();
-        let up_to_date = self.copyset.cached_by(|node| node == heir);
-        let free = claim.pages & up_to_date & !stored.saved() & !self.away(stored);
-        let pages = if claim.is_reclaim { free } else { free & (unwritten | self.copyset.claimable(heir)) };
-        self.handovers.reserved |= pages;
-        (pages, pages & unwritten & !self.copyset.used_by_others(heir))
-    }
-
-    /// Reserves what it can of a claim on another node's pages, and asks that node for them. False if there is none.
-    pub(super) fn begin_transfer(
-        &mut self,
-        block: Block,
-        owner: NodeId,
-        mut transfer: Transfer,
-        stored: &HomeBlock,
-        cx: &mut Context,
-    ) -> bool {
-        transfer.pages &= stored.owned_by(owner) & !self.handovers.in_transit() & !self.moves.twice;
-        let is_possible = !transfer.pages.is_empty() && cx.view.has(owner);
-        if is_possible {
-            self.handovers.reserved |= transfer.pages;
-            cx.tell_page_user(owner, block, ToPageUser::Yield(transfer));
-        }
-        is_possible
-    }
-
-    /// An owner has given up some of the pages that it was asked for. It is told of the heir's claim like a reader.
-    pub(super) fn handle_yielded(&mut self, owner: NodeId, asked: PageSet, given: PageSet) {
-        self.handovers.reserved &= !asked | given;
-        self.moves.twice |= self.moves.once & given;
-        self.moves.once |= given;
-        self.copyset.list(owner, given);
     }
 }
 

@@ -37,8 +37,6 @@ pub(super) struct Account {
     pub closing: Vec<(Block, PageSet)>,
     revoked: Vec<Block>,
     pub publication: Option<Publication>,
-    /// Its node's count of barriers, as of its last one.
-    pub barriers: u64,
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
     pub strides: Strides,
@@ -99,6 +97,13 @@ impl Accounts {
         }
     }
 
+    /// Has every worker give up the right to write these pages, with its next answer.
+    pub fn close(&mut self, block: Block, cached: &CachedBlock, pages: PageSet) {
+        for reader in cached.readers.iter().filter(|reader| !(reader.writable & pages).is_empty()) {
+            self.of(reader.worker).closing.push((block, reader.writable & pages));
+        }
+    }
+
     pub fn retain_blocks(&mut self, is_known: impl Fn(&Block) -> bool) {
         self.accounts.values_mut().for_each(|account| account.blocks.retain(&is_known));
     }
@@ -132,6 +137,7 @@ impl PageUser {
         self.spill.note_used(block, cached);
         let reader = cached.reader(worker);
         let had = if access == Access::Write { reader.writable } else { reader.granted };
+        let was_writable = reader.long_writable;
         reader.granted |= pages;
         if access == Access::Write {
             reader.writable |= pages;
@@ -139,12 +145,16 @@ impl PageUser {
             account.writing.insert(block);
             cached.zeroes &= !pages;
             account.watched.insert(block);
-            cached.loans.make_twins(block, pages, cx);
-            cached.loans.note_opened(pages & !had);
+            cached.ownership.habitual |= pages & !had & was_writable;
+            cached.twins.make(block, pages & cached.needs_twins(), &mut self.buffer, &mut *cx.image);
+            cached.twins.note_opened(pages & !had);
         }
         done.granted.extend((!(pages & !had).is_empty()).then_some((block, pages, access)));
         self.accounts.outdate(block, cached, pages & !cached.ready());
         self.recharge(block, cx);
+        if access == Access::Write {
+            self.claim_written(block, cx);
+        }
     }
 
     pub fn withheld(&mut self, worker: WorkerId) -> &DirtyRanges {
@@ -243,7 +253,7 @@ impl PageUser {
             self.capture(block, retiring, cx);
             let cached = self.blocks.entry(block).or_default();
             cached.reader(worker).retiring = PageSet::NONE;
-            if cached.loans.has_twins(retiring) {
+            if !(cached.twins.pages() & retiring).is_empty() {
                 *self.loose.entry(block).or_default() |= retiring;
             }
             self.free_zeroes(block, cx);

@@ -1,9 +1,15 @@
 //! One block at a node: where each of its pages stands, and the workers that have them.
 
-use super::borrow::Borrowed;
-use super::claim::Ownership;
-use super::lend::Loans;
+use super::borrow::Loans;
+use super::claim::Claims;
+use super::owner::Ownership;
+use super::sharers::Sharers;
+use super::state::State::{Absent, Cached, Fetching, Offered, Owned, Shared};
+use super::state::States;
 use super::subscription::Subscription;
+use super::twins::Twins;
+use super::writer::Admissions;
+use crate::context::Context;
 use crate::wire::Origin;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet};
@@ -103,20 +109,20 @@ impl Reader {
 /// One block. A homed page with no frame is all zeroes.
 #[derive(Default)]
 pub(super) struct CachedBlock {
+    pub states: States,
     pub frames: BTreeMap<Page, Box<Frame>>,
-    /// Homed pages that were fetched, with no notice since.
-    pub valid: PageSet,
     /// Homed pages whose bytes in the image are those of their frame, but for unlocked writes made since.
     pub imaged: PageSet,
     /// Pages that may have memory in the image.
     pub resident: PageSet,
-    pub fetching: PageSet,
     pub gaps: SmallVec<[Gap; 1]>,
     pub ownership: Ownership,
     /// Scratch pages that nobody will own again.
     pub pinned: PageSet,
     pub loans: Loans,
-    pub borrowed: Borrowed,
+    pub claims: Claims,
+    pub admissions: Admissions,
+    pub twins: Twins,
     pub subscription: Subscription,
     pub readers: Vec<Reader>,
     /// Workers whose faults wait here.
@@ -155,7 +161,26 @@ impl CachedBlock {
 
     /// The pages whose changes some other node must hear of.
     pub fn exposed(&self) -> PageSet {
-        self.imaged | self.loans.lent()
+        self.imaged | self.needs_twins()
+    }
+
+    /// The plain pages that another node has too.
+    pub fn needs_twins(&self) -> PageSet {
+        let owned = self.states[Owned];
+        (owned & self.ownership.sharers.lent()) | self.states[Shared] | (self.twins.pages() & !owned)
+    }
+
+    /// The node's own list of sharers, and its copies of other owners' lists.
+    pub fn sharer_lists(&mut self) -> impl Iterator<Item = &mut Sharers> {
+        std::iter::once(&mut self.ownership.sharers).chain(self.admissions.lists())
+    }
+
+    /// Whether a publication must wait, because it is not settled who is to have the diffs.
+    pub fn is_unsettled(&self) -> bool {
+        let written = self.writers() | self.twins.pages();
+        !(self.claims.pages() & written).is_empty()
+            || self.admissions.is_paused()
+            || self.ownership.is_changing()
     }
 
     /// The pages that have bytes of a lock, or lack some.
@@ -166,7 +191,7 @@ impl CachedBlock {
 
     /// The homed pages that are valid and have no gaps.
     pub fn whole(&self) -> PageSet {
-        self.gaps.iter().fold(self.valid, |whole, gap| whole & !gap.pages)
+        self.gaps.iter().fold(self.states[Cached], |whole, gap| whole & !gap.pages)
     }
 
     /// The pages that already have all the bytes which these origins name. The node's own sections have usually made them.
@@ -180,9 +205,9 @@ impl CachedBlock {
         named & self.whole() & !origins.iter().filter(lacks).map(|origin| origin.page).collect::<PageSet>()
     }
 
-    /// The pages that have no frame, because only one node writes them.
+    /// The pages that have no frame, because some node owns them, and that are up to date here.
     pub fn plain(&self) -> PageSet {
-        self.ownership.owned | self.borrowed.pages()
+        self.states[Owned] | self.states[Shared]
     }
 
     pub fn ready(&self) -> PageSet {
@@ -197,7 +222,9 @@ impl CachedBlock {
     /// Forgets the frames of these pages.
     pub fn drop_frames(&mut self, pages: PageSet) {
         self.frames.retain(|&page, _| !pages.contains(page));
-        (self.valid, self.imaged) = (self.valid & !pages, self.imaged & !pages);
+        self.states.change(pages, Cached, Absent);
+        self.imaged &= !pages;
+        self.claims.invited &= !pages;
     }
 
     pub fn widen_gap(&mut self, lock: LockId, pages: PageSet, since: Clock, through: Clock) {
@@ -214,13 +241,13 @@ impl CachedBlock {
     pub fn cost(&self) -> usize {
         let frames: usize = self.frames.values().map(|frame| frame.cost).sum();
         let tables = self.readers.iter().filter(|reader| !reader.granted.is_empty()).count();
-        frames + ((self.resident & !self.ownership.owned).len() + tables + 1) * PAGE_SIZE
+        frames + ((self.resident & !self.states[Owned]).len() + tables + 1) * PAGE_SIZE
     }
 
     /// Whether something that is on its way counts on the pages staying.
     pub fn is_busy(&self) -> bool {
         let is_reading = self.gaps.iter().any(|gap| !gap.reading.is_empty());
-        self.requests > 0 || !self.waiters.is_empty() || !self.fetching.is_empty() || is_reading
+        self.requests > 0 || !self.waiters.is_empty() || !self.states[Fetching].is_empty() || is_reading
     }
 
     /// Whether a new one would do as well.
@@ -228,17 +255,40 @@ impl CachedBlock {
         self.charge == 0
             && self.gaps.is_empty()
             && self.frames.is_empty()
-            && (self.resident | self.ownership.owned | self.ownership.in_doubt()).is_empty()
+            && (self.resident | self.states[Owned] | self.admissions.pages() | self.claims.pages()).is_empty()
             && !self.is_busy()
             && !self.readers.iter().any(Reader::has_any)
     }
 
-    /// Forgets what was asked in the last epoch, and who had borrowed pages.
-    pub fn enter(&mut self) {
-        self.fetching = PageSet::NONE;
+    /// Forgets what was asked in the last epoch, and the nodes that have been dropped.
+    pub fn enter(&mut self, cx: &Context) {
+        self.states.change(PageSet::ALL, Fetching, Absent);
         self.waiters.clear();
         self.gaps.iter_mut().for_each(|gap| gap.reading = PageSet::NONE);
-        self.ownership.enter();
-        (self.loans, self.borrowed) = Default::default();
+        self.loans = Loans::default();
+        self.ownership.enter(cx);
+        self.admissions.enter(cx);
+    }
+
+    /// Panics unless every store that a worker could make now would be found, and sent to the right nodes.
+    pub fn check_invariants(&self) {
+        let (owned, twinned, writers) = (self.states[Owned], self.twins.pages(), self.writers());
+        let framed: PageSet = self.frames.keys().copied().collect();
+        let plain = self.plain() | self.states[Offered] | twinned;
+        let sharers = &self.ownership.sharers;
+        let invariants = [
+            (plain & (framed | self.imaged), "is both plain and stamped"),
+            (writers & !(owned | twinned | self.imaged), "is writable, with nothing to compare it with"),
+            (writers & owned & sharers.lent() & !twinned, "is lent and writable, with no twin"),
+            (
+                twinned & !(owned | self.admissions.pages() | self.claims.pages()),
+                "is written without a claim",
+            ),
+            (owned & self.admissions.pages(), "is owned here and by another node"),
+            (self.ownership.private & (!owned | sharers.lent() | sharers.writable()), "is not private"),
+        ];
+        for (pages, fault) in invariants {
+            assert!(pages.is_empty(), "broken invariant: each of {pages:?} {fault}");
+        }
     }
 }

@@ -1,94 +1,102 @@
-//! The reader's side of a page that another node owns.
+//! A sharer's side of fetching a page that another node owns.
 //!
-//! Why it is safe. A borrowed page is never written in the image, so its owner's bytes can simply be copied over it. They
-//! come from the owner or by way of another borrower, while word of a change comes from the owner or the home. So that
-//! word can overtake them, and then they are thrown away.
+//! Why it is safe. The bytes come from the owner or by way of another sharer, while word of a change comes from any writer
+//! or from the home. So that word can overtake them, and then they are thrown away. The owner's time tells which came first:
+//! it has seen every update that the bytes include, and whoever sends a later one has seen its time.
 
 use super::PageUser;
+use super::state::State::{Absent, Fetching, Shared};
 use crate::NodeId;
 use crate::context::Context;
-use crate::wire::{Lent, ToPageUser, Update};
-use lockclock_memory::{Block, PageSet, runs};
-use smallvec::SmallVec;
+use crate::wire::{Lent, ToPageUser};
+use lockclock_memory::{Block, Excerpts, PageDiff, PageSet, Stamp, runs};
 
-/// What a node has borrowed of one block.
+/// The loans of a block's pages that are on their way to a node.
 #[derive(Default)]
-pub(super) struct Borrowed {
-    owners: SmallVec<[(NodeId, PageSet); 1]>,
-    /// Pages on their way, of which the home has since given notice, and those of which their owner has.
+pub(super) struct Loans {
+    /// The pages of which the home has since given notice.
     spoiled: PageSet,
+    /// The pages of which a writer has, and the latest time of those updates.
     overtaken: PageSet,
-    /// Another borrower has failed to pass pages on.
+    overtaken_at: Stamp,
+    /// Another sharer has failed to pass pages on.
     wants_direct: bool,
-    /// Pages to pass on once they have come, each with their owner and their reader.
-    relays: Vec<(NodeId, NodeId, PageSet)>,
+    /// Pages to pass on once they have come, each with their reader and their owner's time.
+    relays: Vec<(NodeId, PageSet, Stamp)>,
 }
 
-impl Borrowed {
-    pub fn pages(&self) -> PageSet {
-        self.owners.iter().fold(PageSet::NONE, |all, &(_, pages)| all | pages)
-    }
-
-    pub fn by_owner(&self) -> SmallVec<[(NodeId, PageSet); 1]> {
-        self.owners.clone()
-    }
-
-    fn from(&self, owner: NodeId) -> PageSet {
-        self.owners.iter().find(|&&(node, _)| node == owner).map_or(PageSet::NONE, |&(_, pages)| pages)
-    }
-
-    fn add(&mut self, owner: NodeId, pages: PageSet) {
-        match self.owners.iter_mut().find(|(node, _)| *node == owner) {
-            Some((_, had)) => *had |= pages,
-            None => self.owners.extend((!pages.is_empty()).then_some((owner, pages))),
-        }
-    }
-
-    pub fn remove(&mut self, pages: PageSet) {
-        self.owners.retain(|(_, had)| {
-            *had &= !pages;
-            !had.is_empty()
-        });
-    }
-
+impl Loans {
     pub fn spoil(&mut self, pages: PageSet) {
         self.spoiled |= pages;
     }
 
-    /// Notes a fetch, and tells whether it must be answered by the owner itself.
-    pub fn begin_fetch(&mut self, pages: PageSet) -> bool {
-        (self.spoiled, self.overtaken) = (self.spoiled & !pages, self.overtaken & !pages);
+    pub fn overtake(&mut self, pages: PageSet, time: Stamp) {
+        if !pages.is_empty() {
+            self.overtaken_at = if self.overtaken.is_empty() { time } else { time.max(self.overtaken_at) };
+            self.overtaken |= pages;
+        }
+    }
+
+    /// Tells whether the next fetch must be answered by the owner itself.
+    pub fn take_wish_for_owner(&mut self) -> bool {
         std::mem::take(&mut self.wants_direct)
+    }
+
+    fn outdated(&self, time: Stamp) -> PageSet {
+        planted::bug!(OvertakenLoanKept => return self.spoiled);
+        self.spoiled | if self.overtaken_at >= time { self.overtaken } else { PageSet::NONE }
     }
 }
 
 impl PageUser {
-    /// The pages that this node has nothing on that their home lacks, and could so replace whole.
+    /// The pages on which this node has no stamped bytes that their home lacks, and could so have plain.
     pub(super) fn can_borrow(&self, block: Block) -> PageSet {
         let cached = &self.blocks[&block];
-        let unsent = self.unpublished.pages(block) | self.in_flight.publishing(block);
-        !(cached.locked() | cached.writers() | unsent | cached.ownership.surrendering)
+        let written = cached.writers() & cached.imaged;
+        !(cached.locked() | written | self.unsent(block) | self.in_flight.surrendering(block))
     }
 
-    pub(super) fn handle_lent(&mut self, from: NodeId, block: Block, lent: &Lent, cx: &mut Context) {
-        let borrowed = &mut self.block(block).borrowed;
-        let overtaken = if from == lent.owner { PageSet::NONE } else { borrowed.overtaken };
-        planted::bug!(OvertakenLoanKept => let overtaken = PageSet::NONE);
-        borrowed.wants_direct |= from != lent.owner && (lent.given & !overtaken) != lent.asked;
-        let outdated = borrowed.spoiled | overtaken;
-        let pages = lent.given & !outdated & self.can_borrow(block) & self.block(block).fetching;
+    /// Sends a reader the pages `given`, as the other nodes know them.
+    pub(super) fn send_lent(
+        &mut self,
+        block: Block,
+        reader: NodeId,
+        (asked, given): (PageSet, PageSet),
+        time: Stamp,
+        cx: &mut Context,
+    ) {
+        let twins = &self.blocks.entry(block).or_default().twins;
+        let mut contents = Excerpts::with_room(given.len());
+        for (page, now) in block.pages(given).zip(cx.image.gather(block, given, &mut self.buffer)) {
+            contents.add(page, twins.get(page).unwrap_or(now));
+        }
+        cx.counters.pages_lent += given.len() as u64;
+        cx.tell_page_user(reader, block, ToPageUser::Lent(Lent { asked, given, contents, time }));
+    }
+
+    pub(super) fn handle_lent(&mut self, block: Block, lent: &Lent, cx: &mut Context) {
+        cx.time = cx.time.max(lent.time);
+        self.block(block);
+        let pages = lent.given & self.can_borrow(block);
         let cached = self.block(block);
+        let pages = cached.states.change(pages & !cached.loans.outdated(lent.time), Fetching, Shared);
+        cached.loans.wants_direct |= pages != lent.asked;
         for run in runs(block.pages(pages & !cached.resident)) {
             lent.contents.within(block, run).for_each(|(at, bytes)| cx.image.write(at, bytes));
         }
-        block
-            .pages(pages & cached.resident)
-            .for_each(|page| cx.image.write(page.start(), &lent.contents.page(page)));
+        for page in block.pages(pages & cached.resident) {
+            let bytes = lent.contents.page(page);
+            // Workers may still be writing an old copy, and what they have written stays.
+            match cached.twins.get(page) {
+                Some(twin) => {
+                    cx.image.store(page, &PageDiff::diff(twin, &bytes, Stamp::ZERO));
+                    cached.twins.insert(page, &bytes);
+                }
+                None => cx.image.write(page.start(), &bytes),
+            }
+        }
         cached.drop_frames(pages);
         cached.resident |= pages;
-        cached.borrowed.add(lent.owner, pages);
-        cached.ownership.settle(pages);
-        cx.time = cx.time.max(lent.time);
         cx.counters.pages_fetched += pages.len() as u64;
         self.end_fetch(block, lent.asked, cx);
     }
@@ -96,46 +104,23 @@ impl PageUser {
     /// A fetch of these pages has been answered, with them or without.
     pub(super) fn end_fetch(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         let cached = self.block(block);
-        cached.fetching &= !pages;
-        for (owner, reader, pages) in std::mem::take(&mut cached.borrowed.relays) {
-            self.handle_relay(block, owner, reader, pages, cx);
+        cached.states.change(pages, Fetching, Absent);
+        cached.loans.spoiled &= !pages;
+        cached.loans.overtaken &= !pages;
+        for (reader, pages, time) in std::mem::take(&mut cached.loans.relays) {
+            self.handle_relay(block, (reader, pages, time), cx);
         }
         self.recharge(block, cx);
     }
 
     /// The owner of some pages has this node pass them on to another reader.
-    pub(super) fn handle_relay(
-        &mut self,
-        block: Block,
-        owner: NodeId,
-        reader: NodeId,
-        pages: PageSet,
-        cx: &mut Context,
-    ) {
-        let cached = self.block(block);
-        if (pages & cached.fetching).is_empty() {
-            let given = pages & cached.borrowed.from(owner);
-            self.send_lent(block, reader, owner, (pages, given), cx);
+    pub(super) fn handle_relay(&mut self, block: Block, relay: (NodeId, PageSet, Stamp), cx: &mut Context) {
+        let ((reader, pages, time), cached) = (relay, self.block(block));
+        if (pages & cached.states[Fetching]).is_empty() {
+            let given = pages & cached.states[Shared];
+            self.send_lent(block, reader, (pages, given), time, cx);
         } else {
-            cached.borrowed.relays.push((owner, reader, pages));
+            cached.loans.relays.push(relay);
         }
-    }
-
-    /// Takes an owner's changes. Pages that this node has asked that owner for must have them too, wanted or not.
-    pub(super) fn handle_update(&mut self, owner: NodeId, block: Block, update: &Update, cx: &mut Context) {
-        let cached = self.blocks.entry(block).or_default();
-        let (sent, borrowed) = (update.contents.pages(block), cached.borrowed.from(owner));
-        cached.borrowed.overtaken |= (sent | update.stale) & cached.fetching;
-        for run in runs(block.pages(sent & (borrowed | cached.ownership.inheriting))) {
-            update.contents.within(block, run).for_each(|(at, bytes)| cx.image.write(at, bytes));
-        }
-        let wanted = cached.subscription.note_change(sent & borrowed);
-        self.accounts.outdate(block, cached, wanted & cached.subscription.unproven());
-        self.expire(block, update.stale & borrowed, cx);
-        cx.tell_page_user(
-            owner,
-            block,
-            ToPageUser::Acknowledged(update.id, sent & !wanted & !self.blocks[&block].fetching),
-        );
     }
 }

@@ -3,6 +3,7 @@
 //! An evicted block is no longer charged for, but its memory goes only as its workers let go of it.
 
 use super::block::Reader;
+use super::state::State::{Offered, Owned};
 use super::{ENTRIES_SHARE, PageUser};
 use crate::context::Context;
 use lockclock_memory::{Block, Clock, PageSet, runs};
@@ -73,12 +74,13 @@ impl PageUser {
         if cached.is_busy() {
             return;
         }
-        let unused = !(cached.ownership.owned | cached.writers());
-        planted::bug!(EvictedUnderAWriter => let unused = !cached.ownership.owned);
+        let kept = cached.states[Owned] | cached.states[Offered] | cached.twins.pages();
+        let unused = !(kept | cached.writers());
+        planted::bug!(EvictedUnderAWriter => let unused = !kept);
         cached.drop_frames(unused);
         let mapped =
             cached.readers.iter().fold(PageSet::NONE, |all, reader| all | reader.granted | reader.lingering);
-        let freed = cached.resident & unused & !mapped & !cached.ownership.in_doubt();
+        let freed = cached.resident & unused & !mapped;
         runs(block.pages(freed)).for_each(|run| cx.image.free(run));
         cached.resident &= !freed;
         cached.readers.retain(|reader: &Reader| reader.has_any() || reader.is_outdated);

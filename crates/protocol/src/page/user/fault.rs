@@ -3,6 +3,7 @@
 use super::PageUser;
 use super::block::CachedBlock;
 use super::read_ahead::Stream;
+use super::state::State::Owned;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
@@ -38,8 +39,7 @@ impl Fault {
 
     /// The pages of a block that could be granted for it now.
     fn can_have(&self, cached: &CachedBlock) -> PageSet {
-        let plain = if self.access() == Access::Write { cached.ownership.owned } else { cached.plain() };
-        plain | cached.whole()
+        cached.plain() | cached.whole()
     }
 }
 
@@ -54,19 +54,10 @@ impl PageUser {
         }
         let mut done = self.take_back(worker, false, cx);
         let stream = self.stream(worker, fault, cx);
-        let may_interleave = fault.access() == Access::Write && stream.is_short();
-        let trail = may_interleave.then(|| self.trail(worker, fault.page.block(), cx)).flatten();
-        let window = match (trail, cx.job.cache) {
-            (Some(_), _) => Some(1),
-            (None, None) => self.bring_next_rows(worker, fault, stream, cx),
-            _ => None,
-        };
+        let window =
+            if cx.job.cache.is_none() { self.bring_next_rows(worker, fault, stream, cx) } else { None };
         let stream = window.map_or(stream, |pages| stream.with_window(pages));
-        if let Some(trail) = trail {
-            self.bring_interleaved(fault.page, trail, cx);
-        } else {
-            self.bring(fault, stream, cx);
-        }
+        self.bring(fault, stream, cx);
         if let Some(pages) = stream.to_expect().filter(|_| cx.job.cache.is_none()) {
             cx.image.expect(pages);
         }
@@ -78,9 +69,6 @@ impl PageUser {
             }
             for (block, pages) in Block::covering(stream.to_grant()) {
                 self.grant_stream(worker, fault, stream, (block, pages), &mut done, cx);
-                if fault.access() == Access::Write && trail.is_none() {
-                    self.claim_granted(worker, block, pages, cx);
-                }
             }
             return Some(done);
         }
@@ -99,7 +87,7 @@ impl PageUser {
             let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
             let Some(reader) = cached.find_reader(worker) else { return PageSet::NONE };
             let had = if fault.access() == Access::Write { reader.writable } else { reader.granted };
-            let own = (cached.ownership.owned | cached.writers()) & !cached.subscription.expired;
+            let own = (cached.states[Owned] | cached.writers()) & !cached.subscription.expired;
             if has_expired { had & !own } else { had }
         };
         Stream::at(
@@ -114,20 +102,11 @@ impl PageUser {
         self.blocks.get(&page.block()).is_some_and(|cached| cached.subscription.expired.contains(page))
     }
 
-    /// Asks for what the stream lacks: the pages' bytes and, for a store, the ownership of those that are borrowed.
+    /// Asks for what the stream lacks.
     fn bring(&mut self, fault: &Fault, stream: Stream, cx: &mut Context) {
         let (home_block, page) = (fault.page.block(), PageSet::of(fault.page));
         let has_expired = self.has_expired(fault.page);
-        let ownable = self.scratch.ownable(home_block, cx);
-        let cached = self.block(home_block);
-        let refused = cached.ownership.refused | (cached.borrowed.pages() & !ownable);
-        let is_subscribed = cached.subscription.pages().contains(fault.page);
-        if fault.access() == Access::Write && refused.contains(fault.page) {
-            // Another node writes this page too, so it must go home.
-            let refused = refused & stream.to_fetch()[0].1;
-            self.make_homed(home_block, refused, cx);
-            self.request(home_block, page, refused, false, cx);
-        }
+        let is_subscribed = self.block(home_block).subscription.pages().contains(fault.page);
         for (block, mut window) in stream.to_fetch() {
             let cached = self.block(block);
             if block == home_block && has_expired && matches!(fault.need, Need::Unlocked(_)) {
@@ -141,9 +120,6 @@ impl PageUser {
             let need = if block == home_block { page & !fault.can_have(cached) } else { PageSet::NONE };
             self.request(block, need, ahead, fault.may_borrow(), cx);
             self.read_gaps(block, ahead, PageSet::NONE, cx);
-            if fault.access() == Access::Write {
-                self.claim_borrowed(block, need | ahead, cx);
-            }
         }
     }
 
@@ -173,7 +149,7 @@ impl PageUser {
         cx: &mut Context,
     ) {
         let Some(cached) = self.blocks.get_mut(&block) else { return };
-        let (subscription, owned) = (&cached.subscription, cached.ownership.owned);
+        let (subscription, owned) = (&cached.subscription, cached.states[Owned]);
         let is_unlocked = matches!(fault.need, Need::Unlocked(_));
         let hidden = if is_unlocked {
             subscription.expired & !subscription.pages() & !owned
@@ -183,7 +159,7 @@ impl PageUser {
         let asked = if block == fault.page.block() { PageSet::of(fault.page) } else { PageSet::NONE };
         // Pages that are in the image cost nothing to grant, unless they would have to be compared.
         let free = match fault.access() {
-            Access::Write => owned & !cached.loans.lent(),
+            Access::Write => owned & !cached.needs_twins(),
             Access::Read => cached.ready() & (cached.plain() | cached.imaged),
         };
         let pages = fault.can_have(cached) & (((window | free) & !hidden) | stream.to_trust(block) | asked);
@@ -191,13 +167,6 @@ impl PageUser {
             cached.subscription.note_use(pages & !owned, &cx.job.limits);
         }
         self.grant(worker, (block, pages, fault.access()), done, cx);
-    }
-
-    fn claim_granted(&mut self, worker: WorkerId, block: Block, window: PageSet, cx: &mut Context) {
-        if let Some(reader) = self.blocks.get(&block).and_then(|cached| cached.find_reader(worker)) {
-            self.claim_unwritten(block, reader.writable & window, cx);
-            self.reclaim(block, cx);
-        }
     }
 
     /// A worker's section has changed these pages, and its next will probably change them too.

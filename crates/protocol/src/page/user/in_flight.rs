@@ -1,7 +1,8 @@
 //! The requests about pages that a node has sent and that have not been acknowledged.
 //!
 //! They belong to the node and not to a worker, since one worker's publication may take along its neighbour's writes.
-//! So a worker waits for all that were sent before some moment. Each is safe to repeat in a new epoch.
+//! So a worker waits for all that were sent before some moment. Those that go to a home are safe to repeat in a new
+//! epoch. Those that go to a sharer hold in any epoch, for as long as that node lives.
 
 use crate::context::Context;
 use crate::wire::{Claim, RequestId, Surrender, ToPageHome};
@@ -15,11 +16,23 @@ pub(super) enum Sent {
         diff: Arc<EncodedDiff>,
         oldest: Stamp,
     },
+    Claim(Claim),
+    /// This node has accepted an offer, which it answers once the home knows.
+    Moved {
+        pages: PageSet,
+        offer: (NodeId, RequestId),
+    },
+    /// A surrender that waits for the pages' writers to pause.
+    Leaving(PageSet),
     Surrender(Arc<Surrender>),
     Pin(PageSet),
-    Claim(Claim),
-    /// To a node that has borrowed pages.
-    Update(NodeId),
+    Update {
+        node: NodeId,
+        /// A barrier may leave it to that node to wait for it.
+        may_trail: bool,
+    },
+    Pause(NodeId),
+    Offer(NodeId, PageSet),
 }
 
 impl Sent {
@@ -27,28 +40,43 @@ impl Sent {
     fn weight(&self) -> usize {
         match self {
             Self::Publish { diff, .. } => diff.page_count(),
-            Self::Surrender(surrender) => surrender.pages.len(),
-            Self::Pin(_) | Self::Claim(_) | Self::Update(_) => 0,
+            _ => self.surrendered().len(),
         }
     }
 
-    fn send(&self, id: RequestId, block: Block, cx: &mut Context) {
+    fn surrendered(&self) -> PageSet {
         match self {
-            Self::Publish { diff, .. } => cx.tell_page_home(block, ToPageHome::Publish(id, diff.clone())),
-            Self::Surrender(surrender) => {
-                cx.tell_page_home(block, ToPageHome::Surrender(id, surrender.clone()))
-            }
-            Self::Pin(pages) => cx.tell_page_home(block, ToPageHome::Pin(id, *pages)),
-            Self::Claim(claim) => cx.tell_page_home(block, ToPageHome::Claim(id, *claim)),
-            Self::Update(_) => {}
+            Self::Leaving(pages) => *pages,
+            Self::Surrender(surrender) => surrender.pages,
+            _ => PageSet::NONE,
         }
+    }
+
+    /// The sharer that is to answer it, unless the block's home is.
+    fn sharer(&self) -> Option<NodeId> {
+        match *self {
+            Self::Update { node, .. } | Self::Pause(node) | Self::Offer(node, _) => Some(node),
+            _ => None,
+        }
+    }
+
+    /// Sends it, if it is for the block's home.
+    fn send(&self, id: RequestId, block: Block, cx: &mut Context) {
+        let message = match self {
+            Self::Publish { diff, .. } => ToPageHome::Publish(id, diff.clone()),
+            Self::Claim(claim) => ToPageHome::Claim(id, *claim),
+            Self::Moved { pages, .. } => ToPageHome::Moved(id, *pages),
+            Self::Surrender(surrender) => ToPageHome::Surrender(id, surrender.clone()),
+            Self::Pin(pages) => ToPageHome::Pin(id, *pages),
+            Self::Leaving(_) | Self::Update { .. } | Self::Pause(_) | Self::Offer(..) => return,
+        };
+        cx.tell_page_home(block, message);
     }
 }
 
 #[derive(Default)]
 pub(super) struct InFlight {
     requests: BTreeMap<RequestId, (Block, Sent)>,
-    claims: BTreeSet<RequestId>,
     updates: BTreeMap<RequestId, NodeId>,
     by_block: BTreeSet<(Block, RequestId)>,
     last: RequestId,
@@ -61,32 +89,36 @@ impl InFlight {
     /// Notes a request, and sends it if it is for the block's home.
     pub fn begin(&mut self, block: Block, sent: Sent, cx: &mut Context) -> RequestId {
         self.last.0 += 1;
-        sent.send(self.last, block, cx);
-        self.pages += sent.weight();
-        self.claims.extend(matches!(sent, Sent::Claim(_)).then_some(self.last));
-        if let Sent::Update(borrower) = sent {
-            self.updates.insert(self.last, borrower);
-        }
-        self.requests.insert(self.last, (block, sent));
-        self.by_block.insert((block, self.last));
+        self.insert(self.last, block, sent, cx);
         self.last
     }
 
-    pub fn has(&self, id: RequestId, block: Block) -> bool {
-        self.by_block.contains(&(block, id))
+    /// The same, in place of a request that was waiting.
+    pub fn replace(&mut self, id: RequestId, block: Block, sent: Sent, cx: &mut Context) {
+        self.finish(id);
+        self.insert(id, block, sent, cx);
     }
 
-    pub fn claim(&self, id: RequestId, block: Block) -> Option<Claim> {
-        match self.requests.get(&id) {
-            Some(&(asked, Sent::Claim(claim))) if asked == block => Some(claim),
-            _ => None,
+    fn insert(&mut self, id: RequestId, block: Block, sent: Sent, cx: &mut Context) {
+        sent.send(id, block, cx);
+        self.pages += sent.weight();
+        if let Sent::Update { node, .. } = sent {
+            self.updates.insert(id, node);
         }
+        self.requests.insert(id, (block, sent));
+        self.by_block.insert((block, id));
+    }
+
+    /// Whether this request awaits an answer from that sharer or, if none is named, from the block's home.
+    pub fn awaits(&self, id: RequestId, block: Block, sharer: Option<NodeId>) -> bool {
+        self.requests.get(&id).is_some_and(|(asked, sent)| {
+            *asked == block && sent.sharer() == sharer && !matches!(sent, Sent::Leaving(_))
+        })
     }
 
     /// Takes out a request that has been acknowledged.
     pub fn finish(&mut self, id: RequestId) -> Sent {
         let (block, sent) = self.requests.remove(&id).expect("a request is acknowledged once");
-        self.claims.remove(&id);
         self.updates.remove(&id);
         self.by_block.remove(&(block, id));
         self.pages -= sent.weight();
@@ -99,7 +131,7 @@ impl InFlight {
         ids.map(|(_, id)| &self.requests[id].1)
     }
 
-    /// A block's pages that have bytes on their way to their home.
+    /// A block's pages that have stamped bytes on their way to their home.
     pub fn publishing(&self, block: Block) -> PageSet {
         let pages = |sent: &Sent| {
             if let Sent::Publish { diff, .. } = sent { diff.pages().collect() } else { PageSet::NONE }
@@ -107,14 +139,19 @@ impl InFlight {
         self.about(block).fold(PageSet::NONE, |all, sent| all | pages(sent))
     }
 
-    /// Whether some borrower of a block's pages has yet to hear of a change.
-    pub fn is_updating(&self, block: Block) -> bool {
-        self.being_updated(block).next().is_some()
+    /// A block's pages that are on their way back to their home.
+    pub fn surrendering(&self, block: Block) -> PageSet {
+        self.about(block).fold(PageSet::NONE, |all, sent| all | sent.surrendered())
     }
 
-    /// The borrowers that have yet to acknowledge an update of a block.
-    pub fn being_updated(&self, block: Block) -> impl Iterator<Item = NodeId> {
-        self.about(block).filter_map(|sent| if let Sent::Update(node) = *sent { Some(node) } else { None })
+    /// Whether some sharer of a block's pages has yet to hear of a change.
+    pub fn is_updating(&self, block: Block) -> bool {
+        self.about(block).any(|sent| matches!(sent, Sent::Update { .. }))
+    }
+
+    /// Whether some sharer of a block's pages has yet to answer, or their home has yet to hear of a move.
+    pub fn is_sharing(&self, block: Block) -> bool {
+        self.about(block).any(|sent| sent.sharer().is_some() || matches!(sent, Sent::Moved { .. }))
     }
 
     /// The latest request so far.
@@ -131,18 +168,16 @@ impl InFlight {
         self.requests.first_key_value().is_none_or(|(&id, _)| id > through)
     }
 
-    /// The same, for the requests that went to homes.
-    pub fn homes_are_done(&self, through: RequestId) -> bool {
-        self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update(_)))
+    /// The same, but for the updates that may trail a barrier.
+    pub fn are_done_for_barrier(&self, through: RequestId) -> bool {
+        self.requests
+            .range(..=through)
+            .all(|(_, (_, sent))| matches!(sent, Sent::Update { may_trail: true, .. }))
     }
 
-    /// The updates that have yet to be acknowledged, each with its borrower.
+    /// The updates that have yet to be acknowledged, each with its sharer.
     pub fn updates(&self) -> &BTreeMap<RequestId, NodeId> {
         &self.updates
-    }
-
-    pub fn claims_are_done(&self, through: RequestId) -> bool {
-        self.claims.first().is_none_or(|&id| id > through)
     }
 
     /// The earliest stamp among the bytes on their way.
@@ -155,26 +190,37 @@ impl InFlight {
 
     /// Has a worker look again once another request is acknowledged.
     pub fn watch(&mut self, worker: WorkerId) {
-        self.watchers.extend((!self.watchers.contains(&worker)).then_some(worker));
+        if !self.watchers.contains(&worker) {
+            self.watchers.push(worker);
+        }
+    }
+
+    /// Something else has come that a publication may have waited for.
+    pub fn note_progress(&mut self) {
+        self.has_progressed = true;
     }
 
     pub fn take_watchers(&mut self) -> Vec<WorkerId> {
         if std::mem::take(&mut self.has_progressed) { std::mem::take(&mut self.watchers) } else { Vec::new() }
     }
 
-    /// Sends the requests for homes again, and gives the block of each that is void. Every loan has ended with the
-    /// epoch, so no update is needed. A claim asks for nothing more: if it was granted, the pages are recalled.
-    pub fn enter(&mut self, cx: &mut Context) -> Vec<Block> {
-        self.updates.clear();
-        let void = self.requests.extract_if(.., |_, (_, sent)| matches!(sent, Sent::Update(_)));
-        let void = void.map(|(id, (block, _))| (block, id)).inspect(|key| _ = self.by_block.remove(key));
-        let void = void.map(|(block, _)| block).collect();
+    /// Sends the requests for homes again, and gives those whose sharers have been dropped, each with the pages that it
+    /// offered. A claim now asks for nothing, but is still acknowledged only after the notices that it caused.
+    pub fn enter(&mut self, cx: &mut Context) -> Vec<(Block, RequestId, PageSet)> {
+        let mut orphans = Vec::new();
         for (&id, (block, sent)) in &mut self.requests {
             if let Sent::Claim(claim) = sent {
-                *claim = Claim { pages: PageSet::NONE, from: None, is_reclaim: false };
+                *claim = Claim::default();
             }
             sent.send(id, *block, cx);
+            if sent.sharer().is_some_and(|node| !cx.view.has(node)) {
+                orphans.push((
+                    *block,
+                    id,
+                    if let Sent::Offer(_, pages) = *sent { pages } else { PageSet::NONE },
+                ));
+            }
         }
-        void
+        orphans
     }
 }

@@ -7,6 +7,7 @@
 
 use super::PageUser;
 use super::block::CachedBlock;
+use super::state::State::{Absent, Cached, Fetching, Offered, Owned};
 use crate::LockId;
 use crate::context::Context;
 use crate::wire::{Borrowing, Extent, Fetched, ToLockHome, ToPageHome};
@@ -14,7 +15,7 @@ use lockclock_memory::{
     Address, Block, Changes, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp,
 };
 
-/// The stamp of the bytes that a page had when it stopped being owned here. They stand in until its home is heard.
+/// The stamp of the bytes that a page had when it stopped being plain here. They stand in until its home is heard.
 const PROVISIONAL: Stamp = Stamp(1);
 
 impl CachedBlock {
@@ -58,7 +59,7 @@ impl CachedBlock {
         change: impl FnOnce(&mut PageDiff) -> T,
         cx: &mut Context,
     ) -> T {
-        let is_settled = self.valid.contains(page);
+        let is_settled = self.states[Cached].contains(page);
         let frame = self.frames.entry(page).or_default();
         if is_settled && frame.bytes.layers() > cx.job.limits.stamps_per_page {
             frame.bytes.collapse(cx.low_watermark);
@@ -68,11 +69,11 @@ impl CachedBlock {
         if cx.job.cache.is_some() {
             frame.weigh();
         }
-        self.ownership.disturb(PageSet::of(page));
+        self.claims.disturb(PageSet::of(page));
         outcome
     }
 
-    /// A page that was owned here is homed from now on, and `twin` is what others have or will have of it.
+    /// A page that was plain here is homed from now on, and `twin` is what others have or will have of it.
     pub(super) fn make_provisional(&mut self, page: Page, twin: &PageBytes, cx: &mut Context) {
         self.change_twin(page, |bytes| *bytes = PageDiff::diff(&[0; PAGE_SIZE], twin, PROVISIONAL), cx);
         self.imaged |= PageSet::of(page);
@@ -96,16 +97,24 @@ impl PageUser {
         }
     }
 
-    /// Stamped bytes cannot go into a plain page. An owned one is sent home, and a borrowed one is given up.
+    /// Stamped bytes cannot go into a plain page. An owned one is sent home, and another node's is given up. What workers
+    /// here have written to that is stamped, and will make its home recall it.
     pub(super) fn make_homed(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         let cached = self.block(block);
-        let (owned, borrowed) = (pages & cached.ownership.owned, pages & cached.borrowed.pages());
-        if !owned.is_empty() {
-            self.surrender(block, owned, cx);
+        let plain = pages & (cached.plain() | cached.states[Offered] | cached.twins.pages());
+        if plain.is_empty() {
+            return;
         }
-        if !borrowed.is_empty() {
-            self.invalidate(block, borrowed);
+        let foreign = plain & !(cached.states[Owned] | cached.states[Offered]);
+        let written = foreign & cached.twins.pages();
+        for page in block.pages(written) {
+            let twin = *cached.twins.get(page).expect("it has a twin");
+            cached.make_provisional(page, &twin, cx);
         }
+        cached.twins.remove(written);
+        self.invalidate(block, foreign);
+        self.capture(block, written, cx);
+        self.surrender(block, plain, cx);
     }
 
     /// Notes pages whose changes under a lock, after `since`, this node has not been sent.
@@ -114,7 +123,7 @@ impl PageUser {
             self.make_homed(block, pages, cx);
             let cached = self.blocks.entry(block).or_default();
             cached.widen_gap(lock, pages, since, extent.through);
-            cached.ownership.disturb(pages);
+            cached.claims.disturb(pages);
             self.accounts.outdate(block, cached, pages);
         }
     }
@@ -154,7 +163,7 @@ impl PageUser {
             return;
         }
         let cached = self.blocks.entry(block).or_default();
-        let missing = !(cached.valid | cached.plain() | cached.fetching | cached.ownership.claiming);
+        let missing = cached.states[Absent] & !cached.claims.pages();
         let (needed, asked) = (need & missing, (need | ahead) & missing);
         // A few pages at the far end of a window can wait until more are wanted, but not if one is needed anyway.
         if !needed.is_empty() || (need.is_empty() && !asked.is_empty()) {
@@ -164,8 +173,9 @@ impl PageUser {
             let pages = if may_borrow { asked & self.can_borrow(block) } else { PageSet::NONE };
             let cached = self.block(block);
             let (subscribed, is_direct) =
-                (pages & cached.subscription.pages(), cached.borrowed.begin_fetch(asked));
-            (cached.fetching, cached.listed) = (cached.fetching | asked, true);
+                (pages & cached.subscription.wanted(), cached.loans.take_wish_for_owner());
+            cached.states.change(asked, Absent, Fetching);
+            cached.listed = true;
             let borrowing = (!pages.is_empty()).then_some(Borrowing { pages, subscribed, is_direct });
             cx.tell_page_home(
                 block,
@@ -189,8 +199,9 @@ impl PageUser {
     }
 
     pub(super) fn handle_fetched(&mut self, block: Block, fetched: &Fetched, cx: &mut Context) {
+        let given = fetched.given & self.block(block).states[Fetching];
+        self.make_homed(block, given, cx);
         let cached = self.blocks.entry(block).or_default();
-        let given = fetched.given & cached.fetching;
         let mut unmentioned = given;
         fetched.changes.for_each(|page, diff| {
             if page.block() == block && given.contains(page) {
@@ -208,10 +219,11 @@ impl PageUser {
             .iter_mut()
             .filter(|(page, _)| given.contains(**page))
             .for_each(|(_, frame)| frame.version = fetched.version);
-        cached.valid |= given;
-        cached.ownership.settle(given);
+        cached.states.change(given, Fetching, Cached);
+        cached.claims.invited = (cached.claims.invited & !given) | (fetched.invited & given);
         cx.counters.pages_fetched += given.len() as u64;
         self.end_fetch(block, fetched.asked, cx);
+        self.claim_written(block, cx);
     }
 
     /// Puts into the image those of these ready pages that are homed and not yet there.

@@ -16,29 +16,35 @@ mod fault;
 mod forget;
 mod glimpses;
 mod in_flight;
-mod interleaving;
-mod lend;
 mod merge;
+mod owner;
 mod publish;
 mod read_ahead;
 mod scratch;
+mod sharers;
 mod spill;
+mod state;
 mod strides;
 mod subscription;
+mod twins;
 mod unpublished;
+mod update;
+mod writer;
 
 pub(crate) use fault::{Fault, Need};
 pub(crate) use forget::ENTRIES_SHARE;
 pub(crate) use publish::Occasion;
 
 use crate::context::Context;
-use crate::wire::{Message, RequestId, ToPageHome, ToPageUser};
+use crate::wire::{Claim, Message, RequestId, ToPageHome, ToPageUser, ToSharer};
 use crate::{Epoch, NodeId, WorkerId};
 use accounts::Accounts;
 use block::CachedBlock;
 use in_flight::{InFlight, Sent};
 use lockclock_memory::{Block, Clock, Page, PageBytes, PageSet};
+use owner::Change;
 use rustc_hash::FxHashMap;
+use state::State::{Absent, Cached, Fetching, Owned, Shared};
 use std::collections::{BTreeMap, VecDeque};
 use unpublished::Unpublished;
 
@@ -63,8 +69,6 @@ pub(crate) struct PageUser {
     charge: usize,
     spill: spill::Spill,
     pub scratch: scratch::Scratch,
-    /// The most barriers in a row that its workers have published for.
-    barriers: u64,
     /// The last few pages of which workers were given glimpses.
     glimpsed: VecDeque<Page>,
     /// For pages that are copied out of the image.
@@ -77,10 +81,10 @@ impl PageUser {
     }
 
     /// Whether a sound peer could send this now: only what was asked is answered.
-    pub fn expects(&self, block: Block, message: &ToPageUser) -> bool {
-        match message {
-            ToPageUser::Acknowledged(id, _) => self.in_flight.has(*id, block),
-            ToPageUser::Claimed(claimed) => self.in_flight.claim(claimed.id, block).is_some(),
+    pub fn expects(&self, from: NodeId, block: Block, message: &ToPageUser) -> bool {
+        match *message {
+            ToPageUser::Acknowledged(id, _) => self.in_flight.awaits(id, block, None),
+            ToPageUser::Sharing(ToSharer::Answer(id, _)) => self.in_flight.awaits(id, block, Some(from)),
             _ => true,
         }
     }
@@ -104,47 +108,68 @@ impl PageUser {
                 self.handle_notice(block, pages & !known, cx);
                 cx.send(from, Message::PageHome(block, ToPageHome::Noticed { notice_batch }));
             }
-            ToPageUser::Acknowledged(id, pages) => self.handle_acknowledged(from, block, id, pages, cx),
+            ToPageUser::Acknowledged(id, pages) | ToPageUser::Sharing(ToSharer::Answer(id, pages)) => {
+                self.handle_answer(block, id, pages, cx)
+            }
             ToPageUser::Claimed(claimed) => self.handle_claimed(block, &claimed, cx),
             ToPageUser::Recall(pages) => self.surrender(block, pages, cx),
-            ToPageUser::Yield(transfer) => self.handle_yield(block, transfer, cx),
-            ToPageUser::Lend(reader, borrowing) => self.handle_lend(block, reader, borrowing, cx),
-            ToPageUser::Relay(reader, pages) => self.handle_relay(block, from, reader, pages, cx),
-            ToPageUser::Lent(lent) => self.handle_lent(from, block, &lent, cx),
-            ToPageUser::Update(update) => self.handle_update(from, block, &update, cx),
+            ToPageUser::Lend(reader, borrowing) => {
+                self.handle_change(block, Change::Lend(reader, borrowing), cx)
+            }
+            ToPageUser::Admit(writer, pages) => self.handle_change(block, Change::Admit(writer, pages), cx),
+            ToPageUser::Relay { reader, pages, time } => self.handle_relay(block, (reader, pages, time), cx),
+            ToPageUser::Lent(lent) => self.handle_lent(block, &lent, cx),
+            ToPageUser::Sharing(ToSharer::Update(id, update)) => {
+                self.handle_update((from, id), block, &update, cx)
+            }
+            ToPageUser::Sharing(ToSharer::Pause(id)) => {
+                self.block(block).admissions.pause(from, id);
+                self.answer_pauses(block, cx);
+            }
+            ToPageUser::Sharing(ToSharer::Resume(resume)) => self.handle_resume(from, block, &resume, cx),
             ToPageUser::WrittenBack => {
                 unreachable!("write-backs are the home's")
             }
         }
+        if cfg!(debug_assertions) {
+            self.block(block).check_invariants();
+        }
         PageEvent::Progressed
     }
 
-    fn handle_acknowledged(
-        &mut self,
-        from: NodeId,
-        block: Block,
-        id: RequestId,
-        pages: PageSet,
-        cx: &mut Context,
-    ) {
+    /// A request has been answered with these pages.
+    fn handle_answer(&mut self, block: Block, id: RequestId, pages: PageSet, cx: &mut Context) {
         let sent = self.in_flight.finish(id);
         let cached = self.block(block);
         cached.requests -= 1;
         match sent {
-            Sent::Publish { .. } => self.claim_homed(block, pages, cx),
-            Sent::Surrender(surrender) => cached.ownership.surrendering &= !surrender.pages,
+            Sent::Publish { .. } => {
+                cached.claims.invited |= pages & cached.imaged;
+                self.claim_written(block, cx);
+            }
             Sent::Pin(pinned) => cached.pinned |= pinned,
-            Sent::Update(_) => cached.loans.unsubscribe(from, pages),
-            Sent::Claim(_) => {}
+            Sent::Moved { pages, offer: (owner, id) } => {
+                cx.tell_sharer(owner, block, ToSharer::Answer(id, pages))
+            }
+            Sent::Update { node, .. } => {
+                cached.ownership.sharers.unsubscribe(node, pages);
+                cached.admissions.unsubscribe(node, pages);
+                let shared = pages & cached.admissions.from(node) & cached.states[Shared] & cached.writers();
+                self.claim(block, Claim { shared, homed: PageSet::NONE }, cx);
+            }
+            Sent::Pause(writer) => cached.ownership.sharers.dismiss(!pages, |node| node == writer),
+            Sent::Offer(_, offered) => self.handle_taken(block, offered, pages & offered),
+            Sent::Claim(_) | Sent::Leaving(_) | Sent::Surrender(_) => {}
         }
+        self.answer_pauses(block, cx);
+        self.make_changes(block, cx);
         self.tidy(block, cx);
     }
 
     /// These pages have changed at their home, or are no longer homed.
     fn handle_notice(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         let Some(cached) = self.blocks.get_mut(&block) else { return };
-        cached.ownership.yielded &= !pages;
-        cached.borrowed.spoil(pages & cached.fetching);
+        cached.loans.spoil(pages & cached.states[Fetching]);
         // A round that some other team has begun writes this node's sections back too. They should not wait for that.
         let in_sections = pages & self.accounts.in_sections(block, cached);
         self.expire(block, pages, cx);
@@ -155,39 +180,50 @@ impl PageUser {
     fn expire(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         self.invalidate(block, pages);
         let cached = self.block(block);
-        let wanted = cached.subscription.note_change(pages & !cached.ownership.owned);
+        let wanted = cached.subscription.note_change(pages & !cached.states[Owned], &cx.job.limits);
         self.request(block, PageSet::NONE, wanted, true, cx);
     }
 
     /// Makes pages unfit to grant, unless they are owned here.
     fn invalidate(&mut self, block: Block, pages: PageSet) {
         let cached = self.blocks.entry(block).or_default();
-        cached.valid &= !pages;
-        cached.borrowed.remove(pages);
-        self.accounts.outdate(block, cached, pages & !cached.ownership.owned);
+        cached.states.change(pages, Cached, Absent);
+        cached.states.change(pages, Shared, Absent);
+        self.accounts.outdate(block, cached, pages & !cached.states[Owned]);
     }
 
-    /// Requests of the last epoch are void, and so are loans. A new primary does not know who uses its pages.
+    /// Fetches and claims of the last epoch are void, and so are copies from owners, which may have died. A new primary
+    /// does not know who uses its pages.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
+        let orphans = self.in_flight.enter(cx);
         let mut blocks: Vec<Block> = self.blocks.keys().copied().collect();
         blocks.sort_unstable();
-        for block in blocks {
+        for &block in &blocks {
             let has_moved = cx.view.has_new_primary(cx.view.shard_of_block(block), previous);
             let cached = self.block(block);
-            let borrowed = cached.borrowed.pages();
-            cached.enter();
+            let shared = cached.states[Shared];
+            cached.enter(cx);
             if has_moved {
                 cached.frames.values_mut().for_each(|frame| frame.version = Clock::ZERO);
             }
-            self.invalidate(block, if has_moved { PageSet::ALL } else { borrowed });
+            self.invalidate(block, if has_moved { PageSet::ALL } else { shared });
             let used = self.in_use(block);
             if has_moved && !used.is_empty() {
                 cx.tell_page_home(block, ToPageHome::Using(used));
             }
+            self.renew_claims(block, cx);
         }
-        for block in self.in_flight.enter(cx) {
-            self.block(block).requests -= 1;
+        for (block, id, offered) in orphans {
+            // Only the home's log can say whether the heir had taken them over. If not, they are as they were.
+            self.surrender(block, offered, cx);
+            self.handle_answer(block, id, PageSet::NONE, cx);
         }
+        blocks.into_iter().for_each(|block| self.make_changes(block, cx));
+    }
+
+    /// The pages that have stamped bytes which their home may lack.
+    fn unsent(&self, block: Block) -> PageSet {
+        self.unpublished.pages(block) | self.in_flight.publishing(block)
     }
 
     /// The pages that this node's workers could write, or may have written, without their home hearing first.
@@ -197,11 +233,8 @@ impl PageUser {
             .readers
             .iter()
             .fold(cached.writers(), |all, reader| all | reader.granted | reader.lingering);
-        held | cached.borrowed.pages()
-            | cached.valid
-            | cached.fetching
-            | cached.locked()
-            | self.unpublished.pages(block)
+        let had = cached.states[Shared] | cached.states[Cached] | cached.states[Fetching];
+        held | had | cached.twins.pages() | cached.locked() | self.unpublished.pages(block)
     }
 
     /// The workers whose faults wait on a block, and should look again.

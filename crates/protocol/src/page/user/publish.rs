@@ -8,6 +8,7 @@
 
 use super::PageUser;
 use super::in_flight::Sent;
+use super::state::State::Owned;
 use crate::context::Context;
 use crate::types::job::Mode;
 use crate::wire::RequestId;
@@ -35,49 +36,38 @@ pub(super) struct Publication {
     /// The workers whose writes it must find.
     team: Vec<WorkerId>,
     occasion: Occasion,
-    within: Within,
     stage: Stage,
 }
 
 enum Stage {
-    /// For the claims through this one, which will spare it their pages.
-    AwaitingClaims(RequestId),
-    /// These blocks are left, the next one last.
-    Comparing(Vec<Block>),
+    /// These blocks are left.
+    Comparing(BTreeSet<Block>),
     AwaitingAcknowledgements(RequestId),
 }
 
-impl Publication {
-    fn has_yet_to_compare(&self) -> bool {
-        !matches!(self.stage, Stage::AwaitingAcknowledgements(_))
-    }
-}
-
 impl PageUser {
+    /// Begins a publication, which must find the writes of every worker of this `team`.
     pub fn begin_publication(
         &mut self,
         worker: WorkerId,
         team: Vec<WorkerId>,
         occasion: Occasion,
-        mut within: Within,
+        within: &Within,
+        cx: &Context,
     ) {
-        let account = self.accounts.of(worker);
-        if let Some(earlier) = account.publication.take().filter(Publication::has_yet_to_compare) {
-            within.add(&earlier.within);
+        let mut blocks = self.blocks_to_compare(worker, &team, occasion, within, cx);
+        let publication = &mut self.accounts.of(worker).publication;
+        if let Some(Publication { stage: Stage::Comparing(earlier), .. }) = publication.take() {
+            blocks.extend(earlier);
         }
-        if occasion == Occasion::Barrier {
-            self.barriers = self.barriers.max(account.barriers + 1);
-            account.barriers = self.barriers;
-        }
-        account.publication =
-            Some(Publication { team, occasion, within, stage: Stage::AwaitingClaims(self.in_flight.last()) });
+        *publication = Some(Publication { team, occasion, stage: Stage::Comparing(blocks) });
     }
 
     /// Begins to publish the unlocked writes that a mutex is to pass on. The worker goes on meanwhile, and only its
     /// release waits. If none of their pages is exposed and nothing is on its way, that is over at once.
     pub fn pass_on(&mut self, worker: WorkerId, within: Within, cx: &mut Context) {
         if within != Within::NOWHERE {
-            self.begin_publication(worker, vec![worker], Occasion::Other, within);
+            self.begin_publication(worker, vec![worker], Occasion::Other, &within, cx);
             self.advance_publication(worker, cx);
         }
     }
@@ -87,21 +77,24 @@ impl PageUser {
     pub fn advance_publication(&mut self, worker: WorkerId, cx: &mut Context) -> bool {
         let Some(mut publication) = self.accounts.of(worker).publication.take() else { return true };
         loop {
-            let Publication { team, occasion, within, stage } = &mut publication;
+            let Publication { team, occasion, stage } = &mut publication;
             match stage {
-                Stage::AwaitingClaims(last) if self.in_flight.claims_are_done(*last) => {
-                    *stage = Stage::Comparing(self.blocks_to_compare(worker, team, *occasion, within, cx));
-                }
                 Stage::Comparing(blocks) if self.in_flight.pages() < cx.job.limits.publishing_pages => {
-                    match blocks.pop() {
-                        Some(block) => self.publish_block(worker, team, *occasion, block, cx),
+                    match blocks.first() {
+                        Some(block) if self.blocks.get(block).is_some_and(|cached| cached.is_unsettled()) => {
+                            break;
+                        }
+                        Some(&block) => {
+                            blocks.pop_first();
+                            self.publish_block(worker, team, *occasion, block, cx);
+                        }
                         None => *stage = Stage::AwaitingAcknowledgements(self.in_flight.last()),
                     }
                 }
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
                 // The barrier itself waits for the borrowers, so that their bytes and the arrivals travel together.
                 Stage::AwaitingAcknowledgements(last)
-                    if *occasion == Occasion::Barrier && self.in_flight.homes_are_done(*last) =>
+                    if *occasion == Occasion::Barrier && self.in_flight.are_done_for_barrier(*last) =>
                 {
                     return true;
                 }
@@ -120,7 +113,7 @@ impl PageUser {
         occasion: Occasion,
         within: &Within,
         cx: &Context,
-    ) -> Vec<Block> {
+    ) -> BTreeSet<Block> {
         let mut blocks: BTreeSet<Block> =
             self.unpublished.blocks().chain(self.loose.keys().copied()).collect();
         for &member in team {
@@ -130,7 +123,7 @@ impl PageUser {
         if occasion == Occasion::Spawn {
             blocks.extend(&self.accounts.of(worker).writing);
         }
-        blocks.into_iter().rev().collect()
+        blocks
     }
 
     /// A block that is not `compared` costs nothing, so the worker keeps its right to write there for longer.
@@ -162,12 +155,12 @@ impl PageUser {
         let members = cached.readers.iter().filter(|reader| team.contains(&reader.worker));
         let pages = members.fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring);
         let abandoned = loose.map_or(PageSet::NONE, |loose| loose | !cached.writers());
-        let cost = (pages & cached.loans.lent()).len() + HOMED_COST * (pages & cached.imaged).len();
+        let cost = (pages & cached.twins.pages()).len() + HOMED_COST * (pages & cached.imaged).len();
         let reader = cached.readers.iter_mut().find(|reader| reader.worker == worker);
         if reader.is_some_and(|reader| reader.spend(cost, publication, cx.job.limits.costly_pages)) {
             self.accounts.of(worker).costly.push(block);
         }
-        self.update_borrowers(block, pages | abandoned, cx);
+        self.update_sharers(block, pages | abandoned, cx);
         self.capture(block, pages, cx);
         self.send_unpublished(block, cx);
         self.close_idle(worker, occasion, block, cx);
@@ -202,7 +195,7 @@ impl PageUser {
         reader.publications += 1;
         if reader.publications >= cx.job.limits.idle_publications {
             let idle = exposed & reader.writable & !std::mem::take(&mut reader.changed);
-            cached.loans.note_idle(idle);
+            cached.twins.note_idle(idle);
             closing |= idle;
             reader.publications = 0;
         }
@@ -214,19 +207,20 @@ impl PageUser {
     }
 
     /// A worker is about to take a lock, and may have `written` these pages. Stamps its writes, so that they lose to
-    /// all that follows its section. False if they must be published first: they are too many to keep, or a stamp would
-    /// spoil a claim that is on its way, and each later mutex would then have to publish that page.
+    /// all that follows its section. False if they must be published first: they are too many to keep, they lie on another
+    /// node's page and cannot be stamped, or a stamp would spoil a claim that is on its way.
     pub fn stamp_writes(&mut self, written: &[(Block, PageSet)], cx: &mut Context) -> bool {
-        let homed = |&(block, pages): &(Block, PageSet)| {
-            self.blocks.get(&block).map_or(0, |cached| (pages & cached.imaged).len())
-        };
-        let is_claiming = |&(block, pages): &(Block, PageSet)| {
-            self.blocks.get(&block).is_some_and(|cached| !(pages & cached.ownership.claiming).is_empty())
-        };
-        if written.iter().map(homed).sum::<usize>() > cx.job.limits.publishing_pages
-            || !cx.job.outlives_workers() && written.iter().any(is_claiming)
-        {
-            return false;
+        let mut homed = 0;
+        for (block, pages) in written {
+            let Some(cached) = self.blocks.get(block) else { continue };
+            let foreign = cached.twins.pages() & !cached.states[Owned];
+            planted::bug!(SharersWritesStampedLate => let foreign = PageSet::NONE);
+            homed += (*pages & cached.imaged).len();
+            if !(*pages & (foreign | cached.claims.pages())).is_empty()
+                || homed > cx.job.limits.publishing_pages
+            {
+                return false;
+            }
         }
         written.iter().for_each(|&(block, pages)| _ = self.capture(block, pages, cx));
         true
@@ -271,7 +265,7 @@ impl PageUser {
             if changes.get(page).is_some() {
                 self.make_homed(block, pages, cx);
             }
-            self.update_borrowers(block, pages, cx);
+            self.update_sharers(block, pages & self.owned(block), cx);
             must_wait |= self.block(block).requests > 0;
         }
         if must_wait { self.in_flight.last() } else { RequestId::default() }

@@ -48,10 +48,6 @@ impl Stream {
         self.length == 0
     }
 
-    pub fn is_short(self) -> bool {
-        self.length < BLOCK_PAGES / 2
-    }
-
     /// The same stream, for which just so many pages come, from the fault's own upwards.
     pub fn with_window(self, pages: u64) -> Self {
         Self { is_forward: true, least: pages, most: pages.min(self.most), ..self }

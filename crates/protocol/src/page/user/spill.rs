@@ -9,6 +9,7 @@
 
 use super::PageUser;
 use super::block::CachedBlock;
+use super::state::State::{Fetching, Owned};
 use crate::WorkerId;
 use crate::context::Context;
 use lockclock_memory::{Block, PAGE_SIZE, PageSet, runs};
@@ -37,7 +38,7 @@ impl CachedBlock {
     }
 
     fn cold(&self) -> PageSet {
-        self.ownership.owned & !self.habitual()
+        self.states[Owned] & !self.habitual()
     }
 }
 
@@ -84,13 +85,11 @@ impl PageUser {
             return PageSet::NONE;
         }
         cached.may_spill = false;
-        if (cached.ownership.owned | cached.habitual()).is_empty() {
+        if (cached.states[Owned] | cached.habitual()).is_empty() {
             return self.evict_for_room(block, cx);
         }
         cached.zeroes = cold;
-        for reader in cached.readers.iter().filter(|reader| !(reader.writable & cold).is_empty()) {
-            self.accounts.of(reader.worker).closing.push((block, reader.writable & cold));
-        }
+        self.accounts.close(block, cached, cold);
         self.free_zeroes(block, cx);
         cold
     }
@@ -100,7 +99,7 @@ impl PageUser {
         let cached = self.blocks.entry(block).or_default();
         let pages = cached.zeroes & !cached.writers();
         cached.zeroes &= !pages;
-        let pages = pages & cached.ownership.owned;
+        let pages = pages & cached.states[Owned];
         let now = block.pages(pages).zip(cx.image.gather(block, pages, &mut self.buffer));
         let zeroes: PageSet =
             now.filter(|(_, bytes)| **bytes == [0; PAGE_SIZE]).map(|(page, _)| page).collect();
@@ -114,7 +113,7 @@ impl PageUser {
         let stays = homes.any(|copy| cx.job.machine_of_node(copy.node) == cx.job.machine_of_node(cx.me));
         let cached = self.block(block);
         cached.may_spill = false;
-        let owned = cached.ownership.owned;
+        let owned = cached.states[Owned];
         if cached.cold() != owned || (stays && !owned.is_empty()) {
             return PageSet::NONE;
         }
@@ -126,7 +125,7 @@ impl PageUser {
     /// Evicting a lock's bytes would leave gaps, which only a job with `--cache` ever forgets.
     fn evict_for_room(&mut self, block: Block, cx: &mut Context) -> PageSet {
         let cached = self.block(block);
-        if !cached.locked().is_empty() || !cached.waiters.is_empty() || !cached.fetching.is_empty() {
+        if !cached.locked().is_empty() || !cached.waiters.is_empty() || !cached.states[Fetching].is_empty() {
             return PageSet::NONE;
         }
         let resident = cached.resident;

@@ -2,7 +2,7 @@
 //!
 //! A node subscribes to a page that its workers fault on after it has changed, as they do on a stencil's halo. Reads
 //! of a page that is mapped cannot be seen. So now and then the page is taken from the workers, though its bytes keep
-//! coming. A fault before its next change proves that it is still read, and the next such test comes later. If none
+//! coming. A fault within the next few changes proves that it is still used, and the next such test comes later. If none
 //! comes, the subscription ends. No barrier is counted, since a program may pass any number between two reads.
 
 use crate::Limits;
@@ -22,11 +22,18 @@ pub(super) struct Subscription {
     /// Changes that may still pass before the next test, and how many could after the last.
     credit: u16,
     trust: u16,
+    /// Changes that have passed in this test.
+    misses: u8,
 }
 
 impl Subscription {
     pub fn pages(&self) -> PageSet {
         self.pages
+    }
+
+    /// The pages whose diffs it asks for when it fetches them.
+    pub fn wanted(&self) -> PageSet {
+        self.pages | self.expired
     }
 
     pub fn unproven(&self) -> PageSet {
@@ -44,7 +51,7 @@ impl Subscription {
     pub fn note_use(&mut self, pages: PageSet, limits: &Limits) {
         if !(self.unproven & pages).is_empty() && self.credit == 0 {
             self.trust = (self.trust.max(1) * TRUST_FACTOR).min(limits.trusted_changes);
-            self.credit = self.trust;
+            (self.credit, self.misses) = (self.trust, 0);
         }
         self.unproven &= !pages;
         self.used |= pages;
@@ -52,9 +59,15 @@ impl Subscription {
     }
 
     /// Another node has changed these pages. Gives those that are still wanted.
-    pub fn note_change(&mut self, pages: PageSet) -> PageSet {
+    pub fn note_change(&mut self, pages: PageSet, limits: &Limits) -> PageSet {
         self.expired |= pages & self.used;
-        self.end(pages & self.unproven);
+        if !(pages & self.unproven).is_empty() {
+            self.misses += 1;
+            if self.misses >= limits.patient_changes {
+                self.misses = 0;
+                self.end(self.unproven);
+            }
+        }
         let wanted = pages & self.pages;
         match self.credit.checked_sub(1) {
             _ if wanted.is_empty() => {}

@@ -22,10 +22,8 @@ use tracing::debug;
 pub(crate) enum Then {
     Acknowledge(NodeId, RequestId),
     Published(NodeId, RequestId),
-    Claimed {
-        id: RequestId,
-        private: lockclock_memory::PageSet,
-    },
+    /// With the answer to a claim, unless the pages have moved.
+    Owned(RequestId, Option<crate::wire::Claimed>),
     /// With the sender of a write-back, and the nodes that probably have its bytes.
     WrittenBack(NodeId, Vec<(NodeId, crate::wire::Origin)>),
     WriteBack,

@@ -1,0 +1,229 @@
+//! Owned pages that several nodes write. Workers 2 and 3 are on machine 1, workers 4 and 5 on machine 2, and so on.
+
+use crate::story::{Story, after, barrier_of};
+use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
+use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::job::{Consistency, OnFailure, SHARED_BASE};
+use lockclock_protocol::{Epoch, LockId, WorkerId};
+use lockclock_sim::program::Thread;
+
+const TEAM: [u32; 3] = [2, 4, 6];
+
+/// A page whose home is machine 0. Machine 1 owns it and writes `x`, machine 2 writes `y`, and machine 3 reads both.
+struct Edge {
+    story: Story,
+    x: Address,
+    y: Address,
+}
+
+impl Edge {
+    fn steady() -> Self {
+        let story = Story::in_pairs(OnFailure::Stop);
+        let x = story.page_at(&[0, 4]);
+        let mut edge = Self { story, x, y: after(x, 8) };
+        (1..=8).for_each(|value| edge.step(value));
+        edge
+    }
+
+    fn step(&mut self, value: u64) {
+        self.story.sets(2, self.x, value);
+        self.story.sets(4, self.y, value);
+        self.story.meet(&TEAM);
+        for worker in TEAM {
+            assert_eq!([self.x, self.y].map(|at| self.story.gets(worker, at)), [value; 2]);
+        }
+        self.story.meet(&TEAM);
+    }
+
+    /// What a steady state must not add to.
+    fn travels(&self) -> u64 {
+        self.story.total(|it| it.pages_fetched + it.pages_moved + it.pages_surrendered + it.pages_claimed)
+    }
+}
+
+async fn meet(t: &Thread) {
+    t.ask(Question::Barrier(barrier_of(&TEAM))).await.expect("nobody dies");
+}
+
+async fn publish(t: Thread) {
+    t.just(Call::Publish).await;
+}
+
+#[test]
+fn a_page_that_two_nodes_write_stays_with_both_and_its_home_hears_nothing() {
+    let mut edge = Edge::steady();
+    let before = edge.travels();
+    (9..200).for_each(|value| edge.step(value));
+    assert_eq!(edge.travels(), before);
+    assert_eq!(edge.story.total(|it| it.pages_surrendered), 0);
+}
+
+#[test]
+pub fn a_new_reader_gets_the_diff_that_was_on_its_way_to_the_owner() {
+    let Edge { mut story, x, y } = Edge::steady();
+    story.sets(4, y, 20);
+    story.cut(2, 1);
+    let publication = story.blocks(4, publish);
+    let reader = story.starts(8, async move |t| t.get(x).await);
+    story.settle();
+    story.world.mend();
+    story.finishes(publication);
+    story.finishes(reader);
+    story.meet(&[4, 8]);
+
+    assert_eq!(story.gets(8, y), 20);
+}
+
+#[test]
+pub fn a_diff_from_after_a_barrier_does_not_overtake_one_from_before_it() {
+    let Edge { mut story, y, .. } = Edge::steady();
+    // With outsiders awake, the barrier would take a second exchange in any case.
+    for outsider in [3, 5, 7] {
+        story.blocks(outsider, async |t| t.ask(Question::Join(WorkerId(0))).await);
+    }
+    story.sets(4, y, 20);
+    story.cut(2, 3);
+    let overwriter = story.starts(2, async move |t| {
+        meet(&t).await;
+        t.set(y, 21).await;
+        meet(&t).await;
+    });
+    let others = [4, 6].map(|worker| {
+        story.starts(worker, async |t| {
+            meet(&t).await;
+            meet(&t).await;
+        })
+    });
+    story.settle();
+    story.world.mend();
+    story.finishes(overwriter);
+    others.into_iter().for_each(|other| story.finishes(other));
+
+    assert_eq!(story.gets(6, y), 21);
+}
+
+#[test]
+pub fn a_diff_that_is_merged_under_a_writer_does_not_come_back() {
+    let Edge { mut story, x, y } = Edge::steady();
+    story.sets(2, x, 20);
+    story.sets(4, y, 20);
+    story.does(4, publish);
+    story.sets(4, y, 21);
+    story.does(2, publish);
+    story.meet(&TEAM);
+
+    assert_eq!(TEAM.map(|worker| story.gets(worker, y)), [21; 3]);
+}
+
+#[test]
+pub fn a_page_that_a_section_takes_home_has_the_diff_that_was_on_its_way() {
+    let Edge { mut story, x, y } = Edge::steady();
+    let lock = story.lock_at(&[4, 0], after(x, PAGE_SIZE as u64));
+    story.sets(4, y, 20);
+    story.cut(2, 1);
+    let publication = story.blocks(4, publish);
+    let section = story.blocks(3, async move |t| crate::story::write(&t, lock, after(x, 16), 5).await);
+    story.world.mend();
+    story.finishes(publication);
+    story.finishes(section);
+    story.meet(&[3, 4, 6, 8]);
+
+    for reader in [6, 8] {
+        assert_eq!([y, after(x, 16)].map(|at| story.gets(reader, at)), [20, 5]);
+    }
+}
+
+#[test]
+pub fn a_section_overwrites_what_its_worker_stored_to_another_node_s_page() {
+    let story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.consistency = Consistency::Entry);
+    let x = story.page_at(&[0, 4]);
+    let (mut edge, lock) = (Edge { x, y: after(x, 8), story }, LockId(after(x, 4096)));
+    (1..=8).for_each(|value| edge.step(value));
+    edge.story.sets(4, edge.y, 20);
+    edge.story.writes(4, lock, edge.y, 21);
+    edge.story.meet(&TEAM);
+
+    assert_eq!(edge.story.gets(6, edge.y), 21);
+}
+
+#[test]
+fn two_first_writers_of_a_fresh_page_leave_it_owned() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let x = story.page_at(&[0, 4]);
+    let words = [x, after(x, 8)];
+    assert_eq!([2, 4].map(|worker| story.gets(worker, x)), [0, 0]);
+    let writers =
+        [(2, words[0]), (4, words[1])].map(|(w, at)| story.starts(w, async move |t| t.set(at, 7).await));
+    writers.into_iter().for_each(|writer| story.finishes(writer));
+    story.meet(&TEAM);
+
+    assert_eq!(words.map(|at| story.gets(6, at)), [7, 7]);
+    assert_eq!(story.total(|it| it.pages_surrendered), 0);
+}
+
+#[test]
+pub fn a_page_moves_with_its_readers_once_its_owner_has_long_stopped_writing_it() {
+    let mut edge = Edge::steady();
+    for value in 9..100 {
+        edge.story.sets(4, edge.y, value);
+        edge.story.meet(&TEAM);
+        assert_eq!(edge.story.gets(6, edge.y), value);
+        edge.story.meet(&TEAM);
+    }
+    assert!(edge.story.total(|it| it.pages_moved) > 0);
+    assert_eq!(edge.story.gets(2, edge.y), 99);
+}
+
+#[test]
+fn a_diff_on_its_way_outlives_the_page_s_home() {
+    let Edge { mut story, y, .. } = Edge::steady();
+    story.leave(&[0, 1]);
+    story.sets(4, y, 20);
+    story.cut(2, 1);
+    let publication = story.blocks(4, publish);
+    story.crash(0);
+    story.world.mend();
+    story.finishes(publication);
+    story.until("the home is dropped", |world| world.epoch() > Epoch::FIRST);
+    story.meet(&TEAM);
+
+    assert_eq!(TEAM.map(|worker| story.gets(worker, y)), [20; 3]);
+}
+
+fn page(number: u64) -> Address {
+    after(SHARED_BASE, number * PAGE_SIZE as u64)
+}
+
+/// Stores to the same word of one page in every eight, through so many blocks.
+fn write_rows(story: &mut Story, worker: u32, blocks: u64) {
+    for number in (0..blocks * BLOCK_PAGES).step_by(8) {
+        story.sets(worker, after(page(number), u64::from(worker) * 8), number + 1);
+    }
+}
+
+#[test]
+fn rows_that_were_dealt_round_a_team_go_to_the_node_that_works_on_them() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    let last = 3 * BLOCK_PAGES;
+    write_rows(&mut story, 2, 4);
+    write_rows(&mut story, 4, 4);
+    let sweep = |story: &mut Story, value| {
+        story.meet(&TEAM);
+        (last..last + BLOCK_PAGES).for_each(|number| story.sets(6, page(number), value));
+    };
+    (1..20).for_each(|value| sweep(&mut story, value));
+    let published = story.total(|it| it.published_bytes);
+    (20..23).for_each(|value| sweep(&mut story, value));
+    assert_eq!(story.total(|it| it.published_bytes), published);
+    story.meet(&TEAM);
+    assert_eq!([0, 16, 32].map(|offset| story.gets(2, after(page(last), offset))), [22, last + 1, last + 1]);
+}
+
+#[test]
+fn a_lost_page_between_the_rows_holds_nobody_up() {
+    let mut story = Story::in_pairs(OnFailure::Stop);
+    story.sets(8, page(BLOCK_PAGES + 3), 1);
+    story.leave(&[8, 9]);
+    story.crash(4);
+    write_rows(&mut story, 2, 3);
+}
