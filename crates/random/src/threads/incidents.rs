@@ -76,9 +76,11 @@ impl Author<'_> {
     }
 
     fn section(&mut self, thread: Thread, lock: Lock, near: Field) {
-        self.script.lock(thread, lock);
-        self.work(thread, near);
-        self.script.unlock(thread, lock);
+        if self.script.is_free(lock) {
+            self.script.lock(thread, lock);
+            self.work(thread, near);
+            self.script.unlock(thread, lock);
+        }
     }
 
     /// Data goes from thread to thread through a chain of mutexes, and is worked on inside and outside them.
@@ -133,12 +135,18 @@ impl Author<'_> {
             self.script.lock(thread, lock);
             self.work(thread, near);
         }
-        if self.dice.percent(20) {
-            self.send(thread, near);
+        match self.dice.below(10) {
+            0 | 1 => self.send(thread, near),
+            2 => self.delegate(thread, near),
+            _ => {}
         }
         self.dice.shuffle(&mut locks);
         for &lock in &locks {
             self.script.unlock(thread, lock);
+            if self.dice.percent(30) {
+                let next = self.anyone();
+                self.section(next, lock, near);
+            }
             self.work(thread, near);
         }
         let (reader, lock) = (self.anyone(), self.dice.pick(&locks));

@@ -34,7 +34,7 @@ pub fn generate(dice: &mut Dice, job: &Job) -> String {
         gathering: dice.pick(&[0, 0, 30, 100]),
         replacing: if dice.allows(Feature::Free) { dice.pick(&[0, 3, 25]) } else { 0 },
     };
-    let script = Script::new(&layout, mutexes);
+    let script = Script::new(&layout, mutexes, job.mode == Mode::Continue);
     let mut author = Author { dice, job, script, layout, locks, temper, outposts: 0, crew: Vec::new() };
     for _ in 0..author.dice.pick(&[1, 1, 1, 2]) {
         author.generation();

@@ -41,7 +41,8 @@ struct ThreadState {
     /// The writes that it is sure to see.
     shown: Accesses,
     unlocked_writes: Accesses,
-    locked_writes: Accesses,
+    /// Those that it has made since it last held no lock.
+    open_writes: Accesses,
     held: Vec<Lock>,
 }
 
@@ -56,14 +57,10 @@ impl ThreadState {
 struct LockState {
     past: Past,
     bound: Accesses,
-    /// Unlocked writes of its earlier holders.
-    passed_on: Accesses,
 }
 
 struct Write {
     id: usize,
-    thread: Thread,
-    locks: Vec<Lock>,
     /// The lock of an addition, which threads take in no set order.
     contended: Option<Lock>,
 }
@@ -79,16 +76,18 @@ pub struct Model {
     locks: Vec<LockState>,
     fields: Vec<History>,
     accesses: usize,
+    outlives_workers: bool,
 }
 
 impl Model {
     /// A program in which only `main` runs so far.
-    pub fn new(fields: usize, locks: usize) -> Self {
+    pub fn new(fields: usize, locks: usize, outlives_workers: bool) -> Self {
         Self {
             threads: vec![ThreadState::default()],
             locks: vec![LockState::default(); locks],
             fields: (0..fields).map(|_| History::default()).collect(),
             accesses: 0,
+            outlives_workers,
         }
     }
 
@@ -108,18 +107,10 @@ impl Model {
     /// Whether the field may be written now. An addition also names the lock that it is about to take.
     pub fn may_write(&self, thread: Thread, field: Field, contended: Option<Lock>) -> bool {
         let (writer, history) = (&self.threads[thread], &self.fields[field]);
-        let may_follow = |earlier: &Write| {
-            let keeps_its_lock = earlier.locks.iter().any(|lock| writer.held.contains(lock));
-            let is_own = earlier.thread == thread;
-            match (earlier.contended, contended) {
-                _ if writer.past.published.contains(earlier.id) => true,
-                (Some(theirs), Some(ours)) => theirs == ours,
-                (Some(_), None) | (None, Some(_)) => false,
-                (None, None) => {
-                    writer.shown.contains(earlier.id)
-                        && (is_own || keeps_its_lock || earlier.locks.is_empty())
-                }
-            }
+        let may_follow = |earlier: &Write| match (earlier.contended, contended) {
+            _ if writer.past.published.contains(earlier.id) => true,
+            (None, None) => writer.shown.contains(earlier.id),
+            (theirs, ours) => theirs == ours,
         };
         history.reads.iter().all(|&read| writer.past.ordered.contains(read))
             && history.writes.iter().rev().all(may_follow)
@@ -143,7 +134,7 @@ impl Model {
         if writer.held.is_empty() && contended.is_none() {
             writer.unlocked_writes.grow_and_insert(id);
         } else {
-            writer.locked_writes.grow_and_insert(id);
+            writer.open_writes.grow_and_insert(id);
         }
         for &lock in &writer.held {
             self.locks[lock].bound.grow_and_insert(id);
@@ -152,7 +143,7 @@ impl Model {
         if contended.is_none() {
             history.reads.clear();
         }
-        history.writes.push(Write { id, thread, locks: writer.held.clone(), contended });
+        history.writes.push(Write { id, contended });
         self.note_saves(thread);
     }
 
@@ -161,26 +152,28 @@ impl Model {
         holder.held.push(lock);
         holder.learn(&state.past);
         holder.shown.union_with(&state.bound);
-        holder.shown.union_with(&state.passed_on);
     }
 
     pub fn unlock(&mut self, thread: Thread, lock: Lock, passes: Passes) {
+        let (holder, state) = (&mut self.threads[thread], &self.locks[lock]);
+        if passes != Passes::Nothing {
+            holder.past.published.union_with(&holder.unlocked_writes);
+        }
         if passes == Passes::Everything {
+            if !self.outlives_workers {
+                holder.past.published.extend(holder.open_writes.difference(&state.bound));
+            }
             self.publish(thread);
         }
         self.threads[thread].held.retain(|&held| held != lock);
         self.note_saves(thread);
-        let (holder, state) = (&self.threads[thread], &mut self.locks[lock]);
-        state.past.merge(&holder.past);
-        if passes != Passes::Nothing {
-            state.passed_on.union_with(&holder.unlocked_writes);
-        }
+        self.locks[lock].past.merge(&self.threads[thread].past);
     }
 
     pub fn barrier(&mut self, team: &[Thread]) {
         let mut common = Past::default();
         for &member in team {
-            self.publish(member);
+            self.save_and_publish(member);
             common.merge(&self.threads[member].past);
         }
         for &member in team {
@@ -189,9 +182,18 @@ impl Model {
         }
     }
 
-    /// A publication that one other thread waits for: a post, an atomic instruction, a creation or an exit.
+    /// A publication that one other thread waits for: a post, a creation or an exit.
     pub fn hand_over(&mut self, from: Thread, to: Thread) {
-        self.publish(from);
+        self.save_and_publish(from);
+        self.hand_over_by_atomic(from, to);
+    }
+
+    pub fn hand_over_by_atomic(&mut self, from: Thread, to: Thread) {
+        if self.outlives_workers {
+            self.publish(from);
+        } else {
+            self.save_and_publish(from);
+        }
         let past = self.threads[from].past.clone();
         self.threads[to].learn(&past);
     }
@@ -212,8 +214,15 @@ impl Model {
     fn note_saves(&mut self, thread: Thread) {
         let state = &mut self.threads[thread];
         if state.held.is_empty() {
-            state.past.saved.union_with(&state.locked_writes);
+            state.past.saved.union_with(&std::mem::take(&mut state.open_writes));
         }
+    }
+
+    /// Saves the open sections so far, which are then passed on as well.
+    fn save_and_publish(&mut self, thread: Thread) {
+        let state = &mut self.threads[thread];
+        state.past.published.union_with(&state.open_writes);
+        self.publish(thread);
     }
 
     fn publish(&mut self, thread: Thread) {
@@ -232,7 +241,7 @@ mod tests {
 
     /// Thread 1 writes field 0 under `outer`, and then lock 0 goes from it to thread 2.
     fn handed_over(outer: Option<Lock>, passes: Passes) -> Model {
-        let mut model = Model::new(1, 2);
+        let mut model = Model::new(1, 2, false);
         let (writer, reader) = (model.create(0), model.create(0));
         outer.inspect(|&lock| model.lock(writer, lock));
         model.write(writer, 0, None);
@@ -254,7 +263,7 @@ mod tests {
 
     #[test]
     fn a_write_waits_for_earlier_reads() {
-        let mut model = Model::new(1, 0);
+        let mut model = Model::new(1, 0, false);
         let reader = model.create(0);
         model.read(reader, 0);
         assert!(!model.may_write(0, 0, None));

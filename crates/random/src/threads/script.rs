@@ -77,7 +77,7 @@ pub struct Script {
 
 impl Script {
     /// The layout's mutexes beyond `mutexes` are for additions.
-    pub fn new(layout: &Layout, mutexes: Vec<Mutex>) -> Self {
+    pub fn new(layout: &Layout, mutexes: Vec<Mutex>, outlives_workers: bool) -> Self {
         let (mut setup, mut contents) = (Lines::default(), Vec::new());
         for (field, shape) in layout.fields.iter().enumerate() {
             setup.push(0, "pattern", &[field, shape.style, 1 + shape.length / 16]);
@@ -92,7 +92,7 @@ impl Script {
             setup.push(0, "mutex", &[lock, place.arena, place.offset]);
         }
         Self {
-            model: Model::new(contents.len(), mutexes.len()),
+            model: Model::new(contents.len(), mutexes.len(), outlives_workers),
             contents,
             turns: vec![0; mutexes.len()],
             mutexes,
@@ -174,8 +174,12 @@ impl Script {
         self.events.push(thread, "drop", &[lock]);
     }
 
+    pub fn is_free(&self, lock: Lock) -> bool {
+        !self.model.is_held(lock)
+    }
+
     pub fn lock(&mut self, thread: Thread, lock: Lock) {
-        if !self.model.is_held(lock) {
+        if self.is_free(lock) {
             self.model.lock(thread, lock);
             self.events.push(thread, "lock", &[lock, self.turns[lock], self.mutexes[lock].waiting as usize]);
         }
@@ -206,7 +210,10 @@ impl Script {
             self.setup.push(0, "semaphore", &[next]);
         }
         *uses += 1;
-        self.model.hand_over(from, to);
+        match how {
+            Channel::Semaphore => self.model.hand_over(from, to),
+            Channel::ReadModifyWrite | Channel::StoreLoad => self.model.hand_over_by_atomic(from, to),
+        }
         self.events.push(from, "send", &[*channel, how as usize, *uses]);
         self.events.push(to, "receive", &[*channel, how as usize, *uses]);
     }
