@@ -13,6 +13,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | each worker's own copy of every page, standing pages, and the service thread | the image, and private copies in sections |
 | pages that were exclusive to a worker, silent stores, and halos sent ahead | pages that a node owns and lends, and subscriptions |
 | lulls, circles, charters and rulings | one barrier at the registry, and seats |
+| keepers, spares and delegations | nothing ([290](290-which-mechanisms-stay.md)) |
+| streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
 
 ## Start here
 
@@ -22,6 +24,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Patches: layers of masks over one buffer](10-patches.md)
 - [Stamps only where they matter](23-stamps-for-rivals-only.md)
 - [The field's words, and modules without cycles](80-words-and-layers.md)
+- [Which mechanisms of pages and barriers stay](290-which-mechanisms-stay.md)
+- [Three regimes](292-three-regimes.md)
 
 ## The shared image
 
@@ -29,12 +33,12 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Pages that a node owns, lends and yields](87-owned-pages.md)
 - [One barrier](88-one-barrier.md) (continued in [90](90-meshes.md))
 - [A team's nodes meet among themselves](90-meshes.md) (continued in [170](170-regions-and-rounds-on-a-mesh.md))
-- [A halo's reader is its second copy](91-keepers.md)
+- [A halo's reader is its second copy](91-keepers.md) (replaced by [290](290-which-mechanisms-stay.md))
 - [Teams that share cores take turns](89-teams-take-turns.md)
 - [What a section costs, with an image](94-what-a-section-costs.md) (continued in [180](180-sections-again.md))
 - [Looking for the lost tenth](180-sections-again.md)
 - [Deferring a round](92-deferring-a-round.md) (continued in [113](113-neighbours-share-a-home.md))
-- [Sampling a seated team's pages](93-sampling-a-seated-team.md)
+- [Sampling a seated team's pages](93-sampling-a-seated-team.md) (replaced by [291](291-marked-scratch.md))
 
 ## Locks
 
@@ -43,8 +47,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Three rivals on the wire](05-rivals-on-the-wire.md)
 - [Packets that say next to nothing](68-packets-that-say-nothing.md)
-- [Lending a page to the one lock that writes it](06-loans.md)
-- [Loans from the start, and for good](09-early-loans.md)
+- [Lending a page to the one lock that writes it](06-loans.md) (replaced by [290](290-which-mechanisms-stay.md))
+- [Loans from the start, and for good](09-early-loans.md) (replaced by [290](290-which-mechanisms-stay.md))
 - [A store that changes nothing](59-stores-that-change-nothing.md) (replaced by [86](86-one-image-for-each-node.md))
 - [A `trylock` that fails must have had to](65-tries-that-must-fail.md)
 - [Unlocks that run ahead](110-running-ahead.md)
@@ -69,13 +73,14 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Three cliffs: many locks, freed scratch and large blocks](115-three-cliffs.md)
 - [An old copy of a page can still be written](51-old-copies.md) (partly replaced by [87](87-owned-pages.md))
 - [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md) (partly replaced by [87](87-owned-pages.md))
-- [What "barrier after barrier" means](71-barrier-after-barrier.md) (partly replaced by [87](87-owned-pages.md))
+- [What "barrier after barrier" means](71-barrier-after-barrier.md) (replaced by [291](291-marked-scratch.md))
 - [Forgetting locks and blocks](54-forgetting.md)
 - [Fresh huge pages](58-fresh-huge-pages.md)
 - [Reading a box of an array](114-boxes.md)
 - [A model too large for its first machine](117-spilling.md)
 - [Rows that are dealt round a team](118-interleaved-rows.md)
 - [The same wave in other shapes](183-other-shapes.md)
+- [A program says which memory may be lost](291-marked-scratch.md)
 
 ## Failures and the network
 

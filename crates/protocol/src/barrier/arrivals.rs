@@ -27,6 +27,16 @@ impl Arrivals {
         *gathered
     }
 
+    pub fn check_invariants(&self) {
+        let mut counts = BTreeMap::<Barrier, usize>::new();
+        for &(barrier, round) in self.workers.values() {
+            *counts.entry(barrier).or_default() += 1;
+            assert!(round <= self.gathered[&barrier].1, "a barrier needs the latest of its waiters' rounds");
+        }
+        let gathered = self.gathered.iter().map(|(&barrier, &(count, _))| (barrier, count));
+        assert!(gathered.eq(counts), "each waiter is counted once, at its own barrier");
+    }
+
     pub fn has_waiters(&self, barrier: Barrier) -> bool {
         self.gathered.contains_key(&barrier)
     }

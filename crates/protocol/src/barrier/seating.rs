@@ -62,6 +62,24 @@ impl Seating {
         }
     }
 
+    pub fn check_invariants(&self, image: &dyn Image) {
+        let places: usize = self.members.values().map(Vec::len).sum();
+        assert_eq!(places, self.seats.values().map(Vec::len).sum(), "every member of a seat has that seat");
+        for (worker, seats) in &self.seats {
+            let mut open = BTreeSet::new();
+            for &(barrier, seat) in seats {
+                let members = &self.members[&seat];
+                assert!(members.contains(worker), "a worker is a member of each of its seats");
+                if !seat.is_closed(image) {
+                    let is_filled =
+                        matches!(barrier, Barrier::At { count, .. } if count as usize == members.len());
+                    assert!(is_filled, "an open seat has just the workers that fill its barrier");
+                    assert!(open.insert(barrier), "a worker has at most one open seat for a barrier");
+                }
+            }
+        }
+    }
+
     /// A worker, and all those whose writes it could have been shown through a chain of meetings on seats.
     pub fn team_of(&self, worker: WorkerId) -> Vec<WorkerId> {
         let (mut team, mut visited, mut next) = (vec![worker], BTreeSet::new(), 0);

@@ -98,6 +98,17 @@ impl BarrierUser {
         }
     }
 
+    /// `unsent_arrival` gives the barrier at which a worker waits, unless the registry has been told of that.
+    pub fn check_invariants(&self, unsent_arrival: impl Fn(WorkerId) -> Option<Barrier>, cx: &Context) {
+        self.seating.check_invariants(&*cx.image);
+        for (&barrier, (held, _)) in &self.held {
+            for (index, &worker) in held.iter().enumerate() {
+                assert_eq!(unsent_arrival(worker), Some(barrier), "only a waiter's unsent arrival is held");
+                assert!(!held[..index].contains(&worker), "an arrival is held once");
+            }
+        }
+    }
+
     pub fn seats_of(&self, worker: WorkerId) -> &[(Barrier, Seat)] {
         self.seating.of(worker)
     }

@@ -238,6 +238,22 @@ impl Coordinator {
         self.asks.extend(expired.map(|(barrier, _)| Ask::GiveUp(barrier)));
     }
 
+    pub fn check_invariants(&self, cx: &Context) {
+        self.arrivals.check_invariants();
+        for (.., replies) in &self.passed {
+            let is_updating = |(_, (worker, ..)): &Reply| self.updating.contains(worker);
+            assert!(
+                replies.iter().any(is_updating),
+                "a team that has passed is held back only for its updates"
+            );
+        }
+        if let Some(Round { unflushed, outstanding, .. }) = self.round {
+            let members = cx.view.members.len();
+            assert!((1..=members).contains(&outstanding), "a round ends when its last node has written back");
+            assert!(unflushed == 0 || outstanding == members, "no node writes back until all have flushed");
+        }
+    }
+
     /// Inputs for the registry's log.
     pub fn poll_asks(&mut self) -> Option<Vec<Ask>> {
         (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))

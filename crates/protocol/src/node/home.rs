@@ -201,6 +201,13 @@ impl Home {
         &self.chains.store(ShardId::REGISTRY).registry
     }
 
+    pub fn check_invariants(&self, cx: &Context) {
+        if cx.is_primary(ShardId::REGISTRY) {
+            self.registry().check_invariants();
+            self.coordinator.check_invariants(cx);
+        }
+    }
+
     pub fn wants_tick(&self) -> bool {
         self.chains.wants_tick() || self.coordinator.wants_tick()
     }

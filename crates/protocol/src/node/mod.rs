@@ -293,6 +293,16 @@ impl Node {
         }
     }
 
+    /// Checks what must hold between any two inputs. It is slow, so only the simulator calls it, at every step.
+    ///
+    /// # Panics
+    /// If an invariant is broken.
+    pub fn check_invariants(&self) {
+        if let Some(service) = &self.service {
+            service.engine.check_invariants();
+        }
+    }
+
     /// What this node has sent.
     pub fn traffic(&self) -> &Traffic {
         &self.traffic

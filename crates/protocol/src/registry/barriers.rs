@@ -41,6 +41,30 @@ impl Barriers {
         }
     }
 
+    pub fn waiters(&self) -> impl Iterator<Item = WorkerId> {
+        self.some.values().chain([&self.all]).flat_map(|gathering| gathering.waiting.iter().copied())
+    }
+
+    pub fn check_invariants(&self, living: usize) {
+        assert!(
+            self.all.waiting.len() < living.max(1),
+            "the barrier of all is complete once the living have come"
+        );
+        for (&barrier, Gathering { waiting, users, dead, .. }) in &self.some {
+            if !waiting.is_empty() {
+                assert!(self.busy.contains(&barrier), "a barrier with waiters is listed as busy");
+                assert!(
+                    waiting.iter().all(|waiter| users.contains(waiter)),
+                    "a waiter's death would be noticed"
+                );
+                assert!(
+                    waiting.len() + dead < count(barrier),
+                    "nobody waits for the dead, or at a full barrier"
+                );
+            }
+        }
+    }
+
     /// Forgets the idle barriers that were at the address of a new one.
     fn forget_earlier(&mut self, new: Barrier) {
         let Barrier::At { address, .. } = new else { return };

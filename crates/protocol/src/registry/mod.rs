@@ -192,6 +192,22 @@ impl Registry {
             && self.has_consistent_barriers()
     }
 
+    pub(crate) fn check_invariants(&self) {
+        assert!(self.is_consistent(), "the registry's counts agree with its lists");
+        let mut waiters = BTreeSet::new();
+        for worker in self.barriers.waiters().chain(self.joining.keys().copied()) {
+            let record = &self.workers[worker.0 as usize];
+            assert!(
+                record.life == Life::Living && record.verdict.is_none(),
+                "a waiter lives, and has no answer yet"
+            );
+            assert!(waiters.insert(worker), "a worker waits for one thing at a time");
+        }
+        let is_living = |target: &WorkerId| self.workers[target.0 as usize].life == Life::Living;
+        assert!(self.joining.values().all(is_living), "a join ends with its thread");
+        self.barriers.check_invariants(self.living);
+    }
+
     fn apply_one(&mut self, ask: &Ask, job: &Job) {
         match ask {
             Ask::Question(worker, number, question) => {

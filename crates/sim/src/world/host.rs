@@ -86,6 +86,7 @@ impl World {
         let Some(node) = &mut host.node else { return };
         trace::set_actor(trace::Actor::Node(slot));
         give(node, host.clock.read(self.agenda.now()));
+        node.check_invariants();
         if !std::mem::replace(&mut host.draining, true) {
             self.agenda.after(self.dice.up_to(self.setup.weather.batch), Event::Drain(slot));
         }
@@ -120,6 +121,7 @@ impl World {
             }
         }
         let transmits: Vec<_> = std::iter::from_fn(|| node.poll_transmit(now)).collect();
+        node.check_invariants();
         let wanted = node.poll_timeout().map(|time| host.clock.reaches(time));
         if let Some(time) = wanted.filter(|&time| host.alarm.is_none_or(|alarm| time < alarm)) {
             host.alarm = Some(time);

@@ -111,6 +111,14 @@ impl Agent {
         self.clients.len()
     }
 
+    pub fn check_invariants(&self, cx: &Context) {
+        let unsent_arrival = |worker| match self.clients.get(&worker)?.task {
+            Task::Answer { question: Question::Barrier(barrier), sent: false } => Some(barrier),
+            _ => None,
+        };
+        self.barriers.check_invariants(unsent_arrival, cx);
+    }
+
     pub fn wants_tick(&self) -> bool {
         self.locks.wants_tick() || self.barriers.wants_tick() || !self.paces.is_empty()
     }

@@ -180,6 +180,13 @@ impl Engine {
         self.agent.workers_known()
     }
 
+    pub(super) fn check_invariants(&self) {
+        if self.startup.is_none() && !self.halted {
+            self.agent.check_invariants(&self.cx);
+            self.home.check_invariants(&self.cx);
+        }
+    }
+
     fn enter(&mut self, view: View, previous: Epoch) {
         let lost: Vec<ShardId> = view.shards().filter(|&shard| view.chain(shard).copies.is_empty()).collect();
         if !lost.is_empty() {
