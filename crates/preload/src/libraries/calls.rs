@@ -2,11 +2,12 @@
 //!
 //! A library stays until the job ends, as POSIX allows: nobody could tell when every thread had done with it.
 
-use super::catalogue::{self, Load};
-use super::loader::{self, Arrival, Request};
+use super::catalogue::{self, Load, Request};
+use super::loader::{self, Arrival};
+use super::original::{DLCLOSE, DLINFO, DLOPEN, DLSYM, DLVSYM, Original};
 use super::{HANDLES, handle_of, is_programs, load_all, load_each, take_in};
 use crate::base::commons::Place;
-use crate::base::context::{Solo, in_program};
+use crate::base::context::in_program;
 use crate::base::program::{environ, program};
 use crate::base::{image, layout, solitude};
 use crate::synchronisation::synchronise;
@@ -15,46 +16,6 @@ use lockclock_protocol::call::Call;
 use std::arch::naked_asm;
 use std::ffi::CStr;
 use std::ptr::null_mut;
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::Relaxed;
-
-pub static DLOPEN: Original = Original::new(c"dlopen");
-static DLSYM: Original = Original::new(c"dlsym");
-static DLVSYM: Original = Original::new(c"dlvsym");
-static DLINFO: Original = Original::new(c"dlinfo");
-static DLCLOSE: Original = Original::new(c"dlclose");
-
-/// The loads that this worker has added to the catalogue.
-static MADE_HERE: Solo<Vec<usize>> = Solo::new(Vec::new());
-
-/// One of libc's functions. It is found in libc's own table of symbols, since asking `dlsym` would lead back here.
-pub struct Original(&'static CStr, AtomicUsize);
-
-impl Original {
-    const fn new(name: &'static CStr) -> Self {
-        Self(name, AtomicUsize::new(0))
-    }
-
-    pub fn address(&self) -> usize {
-        if self.1.load(Relaxed) == 0 {
-            let found = lockclock::runtime::privately(|| {
-                let objects = image::objects().into_iter();
-                let mut later = objects.skip_while(|object| !object.is_this_library()).skip(1);
-                later.find_map(|object| object.symbol(self.0))
-            });
-            self.1.store(found.expect("libc has it"), Relaxed);
-        }
-        self.1.load(Relaxed)
-    }
-
-    /// # Safety
-    /// These must be its arguments.
-    unsafe fn call(&self, handle: *mut c_void, second: usize, third: usize) -> usize {
-        type Function = unsafe extern "C" fn(*mut c_void, usize, usize) -> usize;
-        // SAFETY: the caller's promise.
-        unsafe { std::mem::transmute::<usize, Function>(self.address())(handle, second, third) }
-    }
-}
 
 /// Defines functions that jump to the one which `$choice` gives for their first argument, so that libc's still sees
 /// who has called it. Ours is told by a fourth argument.
@@ -97,10 +58,6 @@ fn choose_search(handle: usize, ours: *const (), original: &Original) -> usize {
     choose_by_handle(handle, ours, original)
 }
 
-pub fn was_made_here(load: usize) -> bool {
-    MADE_HERE.with(|loads| loads.contains(&load))
-}
-
 fn is_global(load: &Load) -> bool {
     load.request.mode & libc::RTLD_GLOBAL != 0
 }
@@ -111,8 +68,11 @@ unsafe extern "C" fn open(name: *const c_char, mode: c_int, _: usize, caller: us
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.into());
     let (request, lock) = (Request { name, mode, caller }, Place::Loading.lock());
     let is_outermost = !solitude::holds(lock);
-    let call =
-        |call| _ = is_outermost.then(|| synchronise(call).expect("the lock is taken and given up in turn"));
+    let call = |call| {
+        if is_outermost {
+            synchronise(call).expect("the lock is taken and given up in turn");
+        }
+    };
     call(Call::Lock(lock));
     load_all();
     let index = loader::open(&request, Vec::new()).map(|(handle, arrivals)| list(request, handle, arrivals));
@@ -127,7 +87,9 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     if let Some(index) = earlier {
         catalogue::get(index).files.iter().take(1).for_each(catalogue::File::refuse_if_changed);
     }
-    if let Some(index) = earlier.filter(|_| request.mode & libc::RTLD_GLOBAL == 0) {
+    if let Some(index) = earlier
+        && request.mode & libc::RTLD_GLOBAL == 0
+    {
         return index;
     }
     take_in(&arrivals, true);
@@ -141,7 +103,7 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     let files = arrivals.iter().filter_map(|arrival| arrival.new_file.clone()).collect();
     let index = catalogue::add(&Load { request, files, needs });
     HANDLES.with(|handles| handles.insert(index, handle));
-    MADE_HERE.with(|loads| loads.push(index));
+    catalogue::note_made_here(index);
     construct(&arrivals);
     synchronise(Call::Publish).expect("a publication is never refused");
     earlier.unwrap_or(index)
@@ -178,7 +140,7 @@ unsafe fn or_stand_in(found: usize, name: *const c_char) -> usize {
         // SAFETY: the caller's promise.
         this.symbol(unsafe { CStr::from_ptr(name) })
     };
-    (found != 0 && !is_programs(found)).then(ours).flatten().unwrap_or(found)
+    if found == 0 || is_programs(found) { found } else { ours().unwrap_or(found) }
 }
 
 unsafe extern "C" fn information(handle: usize, request: usize, answer: usize) -> usize {

@@ -1,6 +1,5 @@
 //! The job's list of what has been loaded with `dlopen`. It only grows, so each worker keeps what it has read.
 
-use super::loader::Request;
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::Solo;
 use crate::base::{layout, stop};
@@ -16,6 +15,18 @@ use std::os::unix::ffi::OsStrExt;
 const MAX_LOADS: usize = 1 << 20;
 /// Each file's addresses start at a multiple of this, which is the most that linkers ask for.
 const PLACE_ALIGNMENT: usize = 2 << 20;
+
+/// The loads that this worker has added to the catalogue.
+static MADE_HERE: Solo<Vec<usize>> = Solo::new(Vec::new());
+
+/// The arguments of a `dlopen`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Request {
+    pub name: Option<CString>,
+    pub mode: libc::c_int,
+    /// Where it was called from, which decides the folders that are searched.
+    pub caller: usize,
+}
 
 /// One call of `dlopen` that changed something.
 #[derive(Clone, Serialize, Deserialize)]
@@ -152,4 +163,12 @@ impl Load {
     pub fn covers(&self, address: usize) -> bool {
         self.files.iter().any(|file| file.place.contains(&address))
     }
+}
+
+pub fn note_made_here(load: usize) {
+    MADE_HERE.with(|loads| loads.push(load));
+}
+
+pub fn was_made_here(load: usize) -> bool {
+    MADE_HERE.with(|loads| loads.contains(&load))
 }

@@ -3,15 +3,15 @@
 //! It does the searching, the relocating and the thread-local data as ever. But a file of the catalogue is read from
 //! there, every file is mapped at its own place, and the constructors of all but private libraries are withheld.
 
-use super::catalogue::{self, File, Stored};
-use super::{calls, is_private};
+use super::catalogue::{self, File, Request, Stored};
+use super::is_private;
+use super::original::DLOPEN;
 use crate::base::context::Solo;
 use crate::base::image::{self, Object, Withheld};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::{c_char, c_int, c_void};
 use rustix::fs::{MemfdFlags, memfd_create};
-use serde::{Deserialize, Serialize};
 use std::arch::naked_asm;
 use std::ffi::{CStr, CString, OsStr};
 use std::io::{self, Seek, Write};
@@ -24,15 +24,6 @@ use std::sync::OnceLock;
 const RET: u8 = 0xC3;
 /// How much of a file passes through private memory at a time.
 const PIECE_BYTES: usize = 1 << 20;
-
-/// The arguments of a `dlopen`.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Request {
-    pub name: Option<CString>,
-    pub mode: c_int,
-    /// Where it was called from, which decides the folders that are searched.
-    pub caller: usize,
-}
 
 /// A library that the loader has mapped.
 pub struct Arrival {
@@ -73,9 +64,9 @@ pub fn open(request: &Request, expected: Vec<File>) -> Option<(*mut c_void, Vec<
         (request.name.as_deref().map_or(std::ptr::null(), CStr::as_ptr), ret_near(request.caller));
     let outer = PROGRESS.with(|progress| progress.replace(Progress { expected, ..Progress::default() }));
     // SAFETY: these are `dlopen` and its arguments.
-    let handle = unsafe { call_from(name, request.mode, calls::DLOPEN.address(), way_back) };
+    let handle = unsafe { call_from(name, request.mode, DLOPEN.address(), way_back) };
     let progress = PROGRESS.with(|progress| std::mem::replace(progress, outer))?;
-    (!handle.is_null()).then_some((handle, progress.arrivals))
+    if handle.is_null() { None } else { Some((handle, progress.arrivals)) }
 }
 
 /// Why the last [`open`] failed.
@@ -144,17 +135,17 @@ impl Progress {
         let real_path = std::fs::canonicalize(OsStr::from_bytes(path.to_bytes())).ok();
         let real_path = real_path.and_then(|path| CString::new(path.into_os_string().into_vec()).ok());
         let (listed, is_copy) = match catalogue::file_at(&path, real_path.as_deref()) {
-            Some((load, file)) => (Some(file), !calls::was_made_here(load)),
+            Some((load, file)) => (Some(file), !catalogue::was_made_here(load)),
             None => (self.last_resort(path.to_bytes()), true),
         };
-        let copy = listed.as_ref().filter(|_| is_copy).map(|file| {
-            in_memory(file.contents)
+        let is_copy = is_copy && listed.is_some();
+        let descriptor = match &listed {
+            Some(file) if is_copy => in_memory(file.contents)
                 .unwrap_or_else(|error| stop(format_args!("cannot copy {path:?}: {error}")))
-        });
-        let is_copy = copy.is_some();
-        // SAFETY: the caller's promise.
-        let descriptor =
-            copy.map_or_else(|| unsafe { call.make_staged() }, |copy| Ok(copy.into_raw_fd() as _))?;
+                .into_raw_fd() as usize,
+            // SAFETY: the caller's promise.
+            _ => unsafe { call.make_staged() }?,
+        };
         self.opened = Some(Opened { path, real_path, listed, is_copy, place: None, start: None });
         Ok(descriptor)
     }
@@ -183,7 +174,9 @@ impl Opened {
         // SAFETY: the caller's promise.
         unsafe {
             call.make_staged()?;
-            if let Some(file) = self.listed.as_ref().filter(|_| self.is_copy) {
+            if self.is_copy
+                && let Some(file) = &self.listed
+            {
                 ((*status).st_dev, (*status).st_ino) = (libc::dev_t::MAX, file.place.start as _);
             }
         }
@@ -202,7 +195,9 @@ impl Opened {
         }
         // SAFETY: the caller's promise. With that flag the kernel replaces nothing.
         let start = unsafe { call.make_staged() }?;
-        self.start = self.start.or(is_of_library.then_some(start));
+        if is_of_library {
+            self.start.get_or_insert(start);
+        }
         Ok(start)
     }
 

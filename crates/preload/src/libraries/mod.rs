@@ -11,6 +11,7 @@
 mod calls;
 mod catalogue;
 pub mod loader;
+mod original;
 pub mod startup;
 mod statics;
 
@@ -119,8 +120,7 @@ pub fn reach(address: usize) -> bool {
 fn load_around(address: usize) -> bool {
     let may_load = IS_PROGRAMS.get() && runtime::may_fault() && !is_child();
     let is_new = |index: &usize| HANDLES.with(|handles| !handles.contains_key(index));
-    let index = may_load.then(|| catalogue::load_around(address)).flatten();
-    index.filter(is_new).map(handle_of).is_some()
+    may_load && catalogue::load_around(address).filter(is_new).map(handle_of).is_some()
 }
 
 /// Makes this process's loader know all that the program has loaded.
