@@ -223,3 +223,17 @@ impl<T: Copy, const LIMIT: usize> List<T, LIMIT> {
         &mut self.items[..self.length]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_refuses_what_it_has_no_room_for_and_closes_its_gaps() {
+        let mut list = List { length: 0, items: [0; 4] };
+        assert_eq!([5, 6, 7, 8, 9].map(|item| list.push(item)), [Some(0), Some(1), Some(2), Some(3), None]);
+        assert!(list.remove(&5) && !list.remove(&5));
+        list.retain(|&item| item != 6);
+        assert_eq!(list.items(), [8, 7]);
+    }
+}

@@ -139,7 +139,7 @@ fn global_locale(copy_locale: Method) -> usize {
 /// that belong to one process.
 pub fn warn_of_locale() {
     static HAS_WARNED: AtomicBool = AtomicBool::new(false);
-    let Some(library) = LIBRARY.get().filter(|_| !HAS_WARNED.load(Relaxed)) else { return };
+    let (Some(library), false) = (LIBRARY.get(), HAS_WARNED.load(Relaxed)) else { return };
     // SAFETY: the streams are set up.
     let imbued = library.streams.map(|(ios, _)| unsafe { (*(ios as *const Ios)).locale });
     if imbued.into_iter().chain([global_locale(library.copy_locale)]).any(|it| it != library.classic_locale) {
@@ -180,7 +180,7 @@ impl Format {
         let &Ios { precision, flags, state, fill, has_fill, buffer, .. } =
             unsafe { &*(streams[index].0 as *const Ios) };
         let is_first = streams.iter().any(|&(_, first)| first == buffer);
-        let buffer = (is_first || buffer == 0 || is_programs(buffer)).then_some(buffer);
+        let buffer = if is_first || buffer == 0 || is_programs(buffer) { Some(buffer) } else { None };
         if index == CIN {
             IS_INPUT_PRIVATE.store(buffer.is_none(), Relaxed);
         }

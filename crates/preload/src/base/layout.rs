@@ -87,10 +87,36 @@ pub fn map_private(range: &Range<usize>) -> rustix::io::Result<()> {
 /// What some worker keeps at `address`, if that is in a plot.
 pub fn plot_use(address: usize) -> Option<Plot> {
     let is_libc = address % PLOT_BYTES >= PLOT_BYTES - LIBC_BYTES;
-    PLOTS.contains(&address).then_some(if is_libc { Plot::Libc } else { Plot::Stack })
+    if !PLOTS.contains(&address) {
+        return None;
+    }
+    Some(if is_libc { Plot::Libc } else { Plot::Stack })
 }
 
 /// Whether `address` is in the shared heap.
 pub fn is_heap(address: usize) -> bool {
     CLASSES.contains(&address) || VAST.contains(&address)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_address_tells_its_plot_and_what_it_is_used_for() {
+        for site in [Site::Main, Site::Thread(0), Site::Thread(THREAD_PLOTS - 1)] {
+            let (stack, libc) = (site.stack_area(), site.libc_area());
+            assert_eq!(Site::around(stack.start).plot(), site.plot());
+            assert_eq!(Site::around(libc.end - 1).plot(), site.plot());
+            assert!(matches!(plot_use(stack.end - 1), Some(Plot::Stack)));
+            assert!(matches!(plot_use(libc.start), Some(Plot::Libc)));
+        }
+    }
+
+    #[test]
+    fn no_two_areas_overlap() {
+        let mut areas = [COMMONS, CLASSES, ATTACHMENTS, LIBRARIES, HANDLES, SCRIPT, VAST, PLOTS];
+        areas.sort_by_key(|area| area.start);
+        assert!(areas.windows(2).all(|pair| pair[0].end <= pair[1].start));
+    }
 }

@@ -260,3 +260,33 @@ impl SystemCall {
 pub fn is_futex_wait(operation: usize) -> bool {
     [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET].contains(&(operation as c_int & libc::FUTEX_CMD_MASK))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn signature(number: i64, arguments: [usize; 6]) -> Signature {
+        // SAFETY: none of these calls has a length behind a pointer.
+        unsafe { SystemCall { number, arguments }.signature() }
+    }
+
+    #[test]
+    fn a_buffer_is_as_long_as_its_call_says() {
+        assert!(matches!(
+            signature(SYS_pread64, [3, 8, 100, 0, 0, 0]),
+            [Descriptor, Pointer(Fills(100)), Number, ..]
+        ));
+        assert!(matches!(signature(SYS_select, [65, 8, 0, 0, 0, 0])[1], Pointer(Updates(16))));
+    }
+
+    #[test]
+    fn the_upper_half_of_an_int_does_not_count() {
+        assert!(matches!(signature(SYS_writev, [3, 8, 7 << 32 | 2, 0, 0, 0])[1], Pointer(Gathers(2))));
+        assert!(matches!(signature(SYS_writev, [3, 8, usize::MAX, 0, 0, 0])[1], Pointer(Gathers(0))));
+    }
+
+    #[test]
+    fn nothing_is_assumed_of_a_call_that_is_not_known() {
+        assert!(matches!(signature(SYS_bpf, [0; 6]), [Unknown, .., Unknown]));
+    }
+}

@@ -39,3 +39,18 @@ fn decode(code: &[u8]) -> Option<(u64, u64)> {
     }
     None
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trampoline_gives_its_function_and_its_frame_and_other_code_nothing() {
+        let function = [0x41, 0xBB, 1, 0, 0, 0];
+        let frame = [0x49, 0xBA, 2, 0, 0, 0, 0, 0, 0, 0];
+        let jump = [0x49, 0xFF, 0xE3];
+        assert_eq!(decode(&[&function[..], &frame, &jump].concat()), Some((1, 2)));
+        assert_eq!(decode(&[&function[..], &jump].concat()), None);
+        assert_eq!(decode(&[0; BYTES]), None);
+    }
+}

@@ -104,7 +104,8 @@ impl Place {
     unsafe fn runs<'a>(&self) -> impl Iterator<Item = &'a mut [u8]> {
         // SAFETY: the caller's promise.
         let run = |&start: &*mut u8| unsafe { std::slice::from_raw_parts_mut(start, self.run_bytes) };
-        self.starts.iter().filter(|_| self.run_bytes > 0).map(run)
+        let starts = if self.run_bytes > 0 { &self.starts[..] } else { &[] };
+        starts.iter().map(run)
     }
 
     /// A `READ` takes the item along too, since it may leave it as it is.

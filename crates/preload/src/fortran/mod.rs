@@ -84,7 +84,10 @@ unsafe fn execute(function: &Function, form: Form, block: *mut Common) {
             ));
         }
         let standard = STANDARD_UNITS.iter().position(|&unit| unit == (*block).unit);
-        if let Some(index) = standard.filter(|_| in_program() && matches!(form, Form::Open | Form::Close)) {
+        if let Some(index) = standard
+            && in_program()
+            && matches!(form, Form::Open | Form::Close)
+        {
             // Whoever prints after this has synchronised with this thread, and so sees the mark.
             IS_REDIRECTED.with(|is_redirected| is_redirected[index] = true);
         }
@@ -153,10 +156,12 @@ unsafe fn call_intrinsic(function: &Function, sizes: &[usize], pointers: [usize;
             return function.call(pointers);
         }
         let load = |(&size, pointer): (&usize, usize)| {
+            if pointer == 0 {
+                return None;
+            }
             let mut value = 0u64;
-            (pointer != 0)
-                .then(|| (&raw mut value).cast::<u8>().copy_from(pointer as _, size))
-                .map(|()| value)
+            (&raw mut value).cast::<u8>().copy_from(pointer as _, size);
+            Some(value)
         };
         let errand = Intrinsic {
             function: function.name.into(),

@@ -90,7 +90,10 @@ impl Errand for Part {
         };
         // SAFETY: the statement has begun.
         self.items.iter_mut().try_for_each(|item| unsafe { item.transfer(begun.block.address()) })?;
-        let read = self.items.pop().filter(|_| self.reads).map(|item| item.bytes).unwrap_or_default();
+        let read = match self.items.pop() {
+            Some(item) if self.reads => item.bytes,
+            _ => ByteBuf::new(),
+        };
         if self.ends || begun.block.has_failed() {
             begun.end();
             return Some(Progress { read, results: Some(begun.block.results()) });
@@ -119,7 +122,7 @@ unsafe fn send(block: *mut Common, place: Option<&Place>) {
 }
 
 fn with_remote<R>(block: *mut Common, work: impl FnOnce(&mut Remote) -> R) -> Option<R> {
-    is_thread().then(|| STATEMENTS.with(|statements| statements.get_mut(&block.addr()).map(work)))?
+    if is_thread() { STATEMENTS.with(|statements| statements.get_mut(&block.addr()).map(work)) } else { None }
 }
 
 unsafe fn begin(function: &Function, reads: bool, block: *mut Common) {
@@ -158,8 +161,10 @@ unsafe fn transfer(
                     remote.next.items.push(item);
                     remote.gathered_bytes
                 });
-                if reads || gathered > Some(BATCH_BYTES) {
-                    send(block, reads.then_some(&place));
+                if reads {
+                    send(block, Some(&place));
+                } else if gathered > Some(BATCH_BYTES) {
+                    send(block, None);
                 }
             }
         }

@@ -52,3 +52,34 @@ impl Class {
         address - (address - self.start()) % self.size()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_size_gets_the_smallest_class_that_holds_it() {
+        for class in (0..COUNT).map(Class) {
+            assert_eq!(Class::fitting(class.size(), 1).unwrap().0, class.0);
+            assert_eq!(Class::fitting(class.size() + 1, 1).map_or(COUNT, |next| next.0), class.0 + 1);
+        }
+    }
+
+    #[test]
+    fn every_block_of_the_class_is_aligned_as_was_asked() {
+        for alignment in (0..=20).map(|power| 1 << power) {
+            for size in [0, 1, 100, 5000, 3 << 20] {
+                let class = Class::fitting(size, alignment).unwrap();
+                assert!(class.size() >= size && (class.start() + class.size()).is_multiple_of(alignment));
+            }
+        }
+    }
+
+    #[test]
+    fn an_address_tells_its_block() {
+        let class = Class::fitting(48, 16).unwrap();
+        let third = class.start() + 2 * 48;
+        assert_eq!(Class::at(third + 47).unwrap().block_around(third + 47), third);
+        assert!(Class::at(CLASSES.start - 1).is_none());
+    }
+}

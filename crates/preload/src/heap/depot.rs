@@ -57,7 +57,9 @@ pub fn take(class: Class, count: usize, written_off: usize) -> Vec<Batch> {
         depot.held = depot.held.saturating_sub(written_off);
         let wanted = count.min(depot.room() / class.size()) * class.size();
         let (mut batches, mut taken) = (Vec::new(), 0);
-        while let Some([start, end]) = (taken < wanted).then(|| depot.spare[class.0].pop()).flatten() {
+        while taken < wanted
+            && let Some([start, end]) = depot.spare[class.0].pop()
+        {
             let cut = end.min(start + wanted - taken);
             if cut < end {
                 depot.spare[class.0].push([cut, end]);

@@ -46,7 +46,10 @@ pub fn allocate(size: usize) -> Option<usize> {
     with_shares(|shares| {
         let share = shares.get_mut(index)?;
         share.spare.pop().or_else(|| {
-            let block = (share.dealt < SHARE_BYTES).then_some(start + share.dealt)?;
+            if share.dealt >= SHARE_BYTES {
+                return None;
+            }
+            let block = start + share.dealt;
             share.dealt += SMALLEST << index;
             Some(block)
         })

@@ -44,7 +44,7 @@ pub fn placing<R>(page: usize, make: impl FnOnce() -> R) -> (R, bool) {
 
 /// For `malloc`: where libc's block is to lie, if it is a stream.
 pub fn take_place(size: usize) -> Option<usize> {
-    (size <= PAGE_SIZE).then(|| NEXT_BLOCK.take())?
+    if size <= PAGE_SIZE { NEXT_BLOCK.take() } else { None }
 }
 
 /// A page for a new stream. With none left, the stream lies elsewhere, and stops the job if another thread uses it.

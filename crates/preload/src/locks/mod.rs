@@ -18,7 +18,7 @@ use lockclock_memory::Address;
 /// The object's name in the job, if it lies in shared memory.
 pub fn shared<T>(object: *const T) -> Option<Address> {
     reach(object.addr());
-    runtime::is_shared(object.addr()).then_some(Address(object.addr() as u64))
+    if runtime::is_shared(object.addr()) { Some(Address(object.addr() as u64)) } else { None }
 }
 
 /// Hands a call on to libc's own function, unless `$object` is shared. Else gives its [`Address`].

@@ -97,11 +97,10 @@ fn unlock(lock: LockId) -> c_int {
         return 0;
     }
     any_lock::note_unlock(lock);
-    status(
-        synchronise(Call::Unlock(lock))
-            .map(drop)
-            .or_else(|refusal| super::stalled::revive(lock).then_some(()).ok_or(refusal)),
-    )
+    match synchronise(Call::Unlock(lock)) {
+        Err(_) if super::stalled::revive(lock) => 0,
+        outcome => status(outcome),
+    }
 }
 
 fn with_depths<T>(work: impl FnOnce(&mut BTreeMap<LockId, u32>) -> T) -> T {

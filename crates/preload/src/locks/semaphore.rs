@@ -45,11 +45,13 @@ unsafe fn take(address: Address, count: *mut c_uint, patience: Patience) -> Resu
         Patience::Until(deadline) => Some(deadline),
         Patience::Endless | Patience::None => None,
     };
-    let mut refusal = matches!(patience, Patience::None).then_some(libc::EAGAIN);
+    let mut refusal = if let Patience::None = patience { Some(libc::EAGAIN) } else { None };
     // SAFETY: the caller's promise.
     unsafe {
         while count.read_volatile() == 0 {
-            refusal.map_or(Ok(()), Err)?;
+            if let Some(error) = refusal {
+                return Err(error);
+            }
             let wait = Call::Wait { cond: CondId(address), lock: LockId(address), publishes: false };
             refusal =
                 (synchronise_until(wait, deadline) == Err(Refusal::TimedOut)).then(|| why_given_up(deadline));

@@ -113,3 +113,36 @@ pub fn share(count: u64, parts: u64, part: u64) -> Range<u64> {
     let start_of = |part: u64| (count / parts).saturating_mul(part).saturating_add(part.min(count % parts));
     start_of(part)..start_of(part + 1)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn loops_are_counted_in_either_direction_and_at_the_ends_of_their_type() {
+        assert_eq!(Iterations::signed(0, 10, 3).count, 4);
+        assert_eq!(Iterations::signed(10, 0, -3).count, 4);
+        assert_eq!(Iterations::signed(10, 0, 3).count, 0);
+        assert_eq!(Iterations::signed(i64::MIN, i64::MAX, 1).count, u64::MAX);
+        assert_eq!(Iterations::unsigned(false, 10, 0, 3u64.wrapping_neg()).count, 4);
+    }
+
+    #[test]
+    fn chunks_cover_a_loop_without_gaps() {
+        for size in [0, 1, 7, 1000] {
+            let chunks = Chunks { iterations: Iterations::signed(100, -3, -2), size, threads: 6 };
+            let mut next = 100;
+            for chunk in 0..chunks.count() {
+                let [first, end] = chunks.bounds(chunk..chunk + 1).map(u64::cast_signed);
+                assert!(first == next && end < first, "chunk {chunk} of size {size}");
+                next = end;
+            }
+            assert_eq!(next, -3);
+        }
+    }
+
+    #[test]
+    fn the_first_shares_are_the_larger() {
+        assert_eq!([0, 1, 2].map(|part| share(8, 3, part)), [0..3, 3..6, 6..8]);
+    }
+}

@@ -147,9 +147,11 @@ impl Child {
         let (first, last) = (first as u32, last as u32);
         for (first, last) in [(first, last.min(spared - 1)), (first.max(spared + 1), last)] {
             let part = SystemCall { arguments: [first as usize, last as usize, flags, 0, 0, 0], ..call };
-            // SAFETY: the program has asked for these to be closed.
-            if let Some(Err(error)) = (first <= last).then(|| unsafe { part.make() }) {
-                return Some(Err(error));
+            if first <= last {
+                // SAFETY: the program has asked for these to be closed.
+                if let Err(error) = unsafe { part.make() } {
+                    return Some(Err(error));
+                }
             }
         }
         Some(Ok(0))

@@ -144,9 +144,9 @@ spawns!(posix_spawn, posix_spawnp);
 /// The trap does not see the child that will use the descriptor.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn posix_spawn_file_actions_adddup2(actions: Actions, from: c_int, to: c_int) -> c_int {
-    if in_program() {
-        // The child's standard streams are this thread's own.
-        (from > libc::STDERR_FILENO).then(|| descriptors::refuse_others(from, "gave a child"));
+    // The child's standard streams are this thread's own.
+    if in_program() && from > libc::STDERR_FILENO {
+        descriptors::refuse_others(from, "gave a child");
     }
     // SAFETY: our caller has promised what libc's function asks.
     unsafe { next!(fn posix_spawn_file_actions_adddup2(Actions, c_int, c_int) -> c_int)(actions, from, to) }

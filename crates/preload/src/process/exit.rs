@@ -64,7 +64,10 @@ fn serve_fault(address: usize, context: &mut libc::ucontext_t) -> bool {
 
 /// Stops the job if a fault came of using something that is not shared. Any other is left to be a crash.
 fn explain_fault(address: usize) {
-    match layout::plot_use(address).filter(|_| in_program()) {
+    if !in_program() {
+        return;
+    }
+    match layout::plot_use(address) {
         Some(Plot::Libc) => stop(format_args!(
             "used something that the C library made for another thread, at {address:#x}. A regex_t, a FILE of \
              wide characters and one of fmemopen or fopencookie work only in the thread that made them"
@@ -77,7 +80,7 @@ fn explain_fault(address: usize) {
             "jumped to {address:#x}, in memory that threads share, where no code can run. If that is code which a just-in-time \
              compiler has made, compile it ahead of time into a library"
         )),
-        None if layout::ATTACHMENTS.contains(&address) && in_program() => stop(format_args!(
+        None if layout::ATTACHMENTS.contains(&address) => stop(format_args!(
             "used a named semaphore, a System V segment, a device's memory or an executable mapping at {address:#x}, \
              which another thread attached, or which is detached. Those exist on one machine only; use sem_init, \
              and malloc or mmap"

@@ -327,7 +327,9 @@ unsafe fn talk(address: usize, length: usize) -> Option<Change> {
 /// The change that writing so many bytes makes, if the descriptor is that of a file with a name.
 fn bytes(file: RawFd, offset: Option<u64>, length: u64) -> Option<Change> {
     let status = fstat(borrow(Some(file).filter(|&file| file >= 0)?)).ok()?;
-    (FileType::from_raw_mode(status.st_mode) == FileType::RegularFile && status.st_nlink > 0).then_some(())?;
+    if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile || status.st_nlink == 0 {
+        return None;
+    }
     let appends = fcntl_getfl(borrow(file)).ok()?.contains(OFlags::APPEND) && length != u64::MAX;
     let start = if appends { status.st_size as u64 } else { offset.or_else(|| tell(borrow(file)).ok())? };
     Some(Change::Bytes(file, start..start.saturating_add(length)))
@@ -351,14 +353,17 @@ unsafe fn change_of(call: SystemCall) -> Option<Change> {
             name.map(|it| Change::Irreversible(format!("opened the pipe {}", it.path.display())))
         }
         flags if flags & O_TRUNC != 0 => name.map(Change::Removal),
-        flags => name.filter(|_| flags & O_CREAT != 0).map(Change::Creation),
+        flags if flags & O_CREAT != 0 => name.map(Change::Creation),
+        _ => None,
     };
     let (here, file) = (AT_FDCWD as usize, a as RawFd);
     match call.number {
         SYS_write => bytes(file, None, c as u64),
         SYS_writev => bytes(file, None, total()),
         SYS_pwrite64 => bytes(file, Some(d as u64), c as u64),
-        SYS_pwritev | SYS_pwritev2 => bytes(file, (d != usize::MAX).then_some(d as u64), total()),
+        SYS_pwritev | SYS_pwritev2 => {
+            bytes(file, if d == usize::MAX { None } else { Some(d as u64) }, total())
+        }
         SYS_sendfile => bytes(file, None, d as u64),
         SYS_copy_file_range | SYS_splice => bytes(c as RawFd, word(d), e as u64),
         SYS_ftruncate => bytes(file, Some(b as u64), u64::MAX),

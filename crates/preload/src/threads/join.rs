@@ -83,7 +83,7 @@ fn await_end(worker: WorkerId, patience: Patience) -> Result<u64, c_int> {
         }
     }
     if worker == MAIN && me() != MAIN {
-        return Ok(MAINS_RESULT.wait_for(|result| result.has_ended.then_some(result.value)));
+        return Ok(MAINS_RESULT.wait_for(|result| if result.has_ended { Some(result.value) } else { None }));
     }
     match await_worker(worker).map_err(errno)? {
         Answer::Joined(value) => Ok(value),

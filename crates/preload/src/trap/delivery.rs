@@ -84,7 +84,7 @@ impl Errand for Take {
             let mut info: libc::siginfo_t = std::mem::zeroed();
             let signal = libc::sigtimedwait(&self.0.into(), &mut info, &std::mem::zeroed());
             let value = (info.si_code == libc::SI_QUEUE).then(|| info.si_value().sival_ptr.addr());
-            (signal > 0).then_some(Sent { signal, value })
+            if signal > 0 { Some(Sent { signal, value }) } else { None }
         }
     }
 }
@@ -151,7 +151,9 @@ pub fn before_unblocking(unblocked: Signals) {
     let is_handled =
         |&signal: &c_int| unblocked.has(signal) && runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
     let handled = SIGNALS.filter(is_handled).fold(Signals(0), Signals::with);
-    while let Some(sent) = (handled.0 != 0).then(|| remote::try_ask(MAIN, &Take(handled))?).flatten() {
+    while handled.0 != 0
+        && let Some(Some(sent)) = remote::try_ask(MAIN, &Take(handled))
+    {
         sent.deliver(Some(own_thread()));
     }
 }

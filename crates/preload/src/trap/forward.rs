@@ -38,11 +38,10 @@ pub unsafe fn if_foreign(call: SystemCall, signature: Signature) -> Emulated {
 fn owner_for(call: SystemCall, signature: Signature) -> Option<WorkerId> {
     let owned = |number| Some((number, descriptors::owner_of(number)?));
     let (number, owner) = descriptors_of(call, signature).find_map(owned)?;
-    let replaced =
-        matches!(call.number, libc::SYS_dup2 | libc::SYS_dup3).then_some(call.arguments[1] as c_int);
-    if descriptors_of(call, signature)
-        .chain(replaced)
-        .any(|other| descriptors::owner_of(other) != Some(owner))
+    let is_elsewhere = |other| descriptors::owner_of(other) != Some(owner);
+    let replaces = matches!(call.number, libc::SYS_dup2 | libc::SYS_dup3);
+    if descriptors_of(call, signature).any(is_elsewhere)
+        || replaces && is_elsewhere(call.arguments[1] as c_int)
     {
         descriptors::refuse_others(number, "made one system call on another thread's file and on");
     } else if matches!(call.number, libc::SYS_mmap | libc::SYS_fchdir) {

@@ -117,7 +117,7 @@ impl Wait {
                 // SAFETY: there is no mask.
                 _ = unsafe { self.look(owner, indices, Duration::ZERO, 0) }?;
             }
-            let left = self.deadline.filter(|_| self.ready() == 0).map_or(sleep, Deadline::left);
+            let left = self.deadline.map_or(sleep, Deadline::left);
             let span = if self.ready() > 0 { Duration::ZERO } else { left.min(sleep) };
             // SAFETY: the caller's promise.
             let slept = unsafe { self.look(None, &own, span, self.mask) }?;

@@ -142,22 +142,29 @@ fn prepare(blocked: Signals) {
             script::forget();
             drop(ask(CONTROL.load(Relaxed), &message));
         });
-        (!is_copy).then(threads::release);
-        is_copy.then(|| come_back(&surroundings, &descriptors))
+        if is_copy {
+            return Some(come_back(&surroundings, &descriptors));
+        }
+        threads::release();
+        None
     };
     runtime::freeze(wait, || {
         signals::note_moved();
         remote::forget_nodes();
         atomics::spinning::restart();
         drop(ask_control(&FromWorker::Running(signals::own_thread())));
-        is_rank().then(threads::release);
+        if is_rank() {
+            threads::release();
+        }
     });
 }
 
 /// In the copy: tells the kernel all that it knew of the original. Gives the description of the new line.
 fn come_back(surroundings: &Surroundings, descriptors: &Descriptors) -> String {
     surroundings.restore_signals();
-    (!is_rank()).then(threads::release);
+    if !is_rank() {
+        threads::release();
+    }
     let (control, door, line): (RawFd, String, String) = script::take_handover();
     let mut numbers: Vec<RawFd> = line.split(',').filter_map(|it| it.parse().ok()).chain([control]).collect();
     // The first number in a line's description is no descriptor.

@@ -104,8 +104,10 @@ pub fn create_thread(
     IS_CREATING.set(true);
     let error = create(enter, work.cast());
     IS_CREATING.set(false);
-    // SAFETY: no thread has been given it.
-    (error != 0).then(|| unsafe { Box::from_raw(work) });
+    if error != 0 {
+        // SAFETY: no thread has been given it.
+        drop(unsafe { Box::from_raw(work) });
+    }
     error
 }
 

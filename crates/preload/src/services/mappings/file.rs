@@ -119,10 +119,10 @@ impl Header {
                 })?;
                 if occasion == Occasion::Syncing { rustix::fs::fdatasync(file) } else { Ok(()) }
             };
-            KEPT.with(|kept| match kept.get(&header.range().start).filter(|_| header.file.opener == me()) {
-                Some(file) => write(file.as_fd()),
-                None if is_needed => write(header.file.find().ok_or(Errno::NOENT)?.as_fd()),
-                None => header.file.find().map_or(Ok(()), |file| write(file.as_fd())),
+            KEPT.with(|kept| match kept.get(&header.range().start) {
+                Some(file) if header.file.opener == me() => write(file.as_fd()),
+                _ if is_needed => write(header.file.find().ok_or(Errno::NOENT)?.as_fd()),
+                _ => header.file.find().map_or(Ok(()), |file| write(file.as_fd())),
             })
         });
         if let Err(error) = written {

@@ -2,7 +2,7 @@
 //! page of how many times it is mapped, and last a twin, if stores are to reach a file.
 
 use super::shared_file::SharedFile;
-use crate::base::commons;
+use crate::base::{commons, layout};
 use crate::heap;
 use lockclock_memory::PAGE_SIZE;
 use rustix::io::Errno;
@@ -46,9 +46,12 @@ fn counts_bytes(length: usize) -> usize {
 
 /// The start of the block that holds `address`, if its first word is `mark`.
 fn marked(address: usize, mark: u64) -> Option<usize> {
+    if !layout::is_heap(address) {
+        return None;
+    }
     let block = heap::block_around(address).filter(|block| block.len() > PAGE_SIZE)?;
     // SAFETY: the block is longer than a word.
-    (unsafe { *(block.start as *const u64) } == mark).then_some(block.start)
+    if unsafe { *(block.start as *const u64) } == mark { Some(block.start) } else { None }
 }
 
 impl Header {

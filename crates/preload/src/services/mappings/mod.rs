@@ -94,7 +94,7 @@ fn kind_of(source: Option<Source>, access: c_int, flags: c_int) -> Result<Kind, 
 }
 
 fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno> {
-    let shared = source.filter(|_| matches!(kind, Kind::SharedFile { .. }));
+    let shared = if let Kind::SharedFile { .. } = kind { source } else { None };
     if shared.is_some() && !is_alone() && !commons::may_publish() {
         stop(format_args!(
             "mapped a file with MAP_SHARED while it held a lock. With --on-failure continue, other threads could not be \
@@ -150,7 +150,7 @@ fn fill(header: &mut Header, (file, offset): Source) -> Result<(), Errno> {
 
 /// Maps something private over a part of an earlier mapping, or of a block of the heap.
 fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int) -> Result<usize, Errno> {
-    let header = layout::is_heap(range.start).then(|| Header::around(range.start)).flatten();
+    let header = Header::around(range.start);
     let has_room = match &header {
         Some(header) => header.clamp(range.clone()) == range && header.twin_of(range.clone()).is_none(),
         None => layout::is_heap(range.start) && !Header::was_around(range.start),
@@ -164,7 +164,10 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
     let may_replace = flags & libc::MAP_FIXED_NOREPLACE == 0;
     let take = |header: &mut Header| {
         let is_free = may_replace || range.clone().step_by(PAGE_SIZE).all(|page| !header.is_mapped(page));
-        is_free.then(|| header.recount(range.clone(), |_| 0)).is_some()
+        if is_free {
+            header.recount(range.clone(), |_| 0);
+        }
+        is_free
     };
     if !header.map_or(may_replace, |header| header.locked(take)) {
         return Err(Errno::EXIST);
@@ -214,7 +217,7 @@ unsafe extern "C" fn mmap(
         return privately();
     }
     let reopened =
-        (flags & libc::MAP_ANONYMOUS == 0).then(|| Opened::of(descriptor)).flatten().map(Opened::reopen);
+        if flags & libc::MAP_ANONYMOUS == 0 { Opened::of(descriptor).map(Opened::reopen) } else { None };
     let (mut file, descriptor) = (None, reopened.as_ref().map_or(descriptor, Reopened::number));
     if flags & libc::MAP_ANONYMOUS == 0 {
         if reopened.is_none() {
@@ -275,7 +278,9 @@ unsafe extern "C" fn munmap(start: *mut c_void, length: usize) -> c_int {
     } else if length == 0 || !start.addr().is_multiple_of(PAGE_SIZE) {
         return fail(libc::EINVAL);
     }
-    Header::around(start.addr()).into_iter().for_each(|header| unmap(header, pages(start, length)));
+    if let Some(header) = Header::around(start.addr()) {
+        unmap(header, pages(start, length));
+    }
     0
 }
 
@@ -302,8 +307,11 @@ unsafe extern "C" fn mremap(
     } else if new == 0 {
         return mapped(Err(Errno::INVAL));
     } else if after.end <= before.end {
-        let header = Header::around(start.addr()).filter(|_| after.end < before.end);
-        header.into_iter().for_each(|header| unmap(header, after.end..before.end));
+        if after.end < before.end
+            && let Some(header) = Header::around(start.addr())
+        {
+            unmap(header, after.end..before.end);
+        }
         return start;
     } else if flags == 0 {
         return mapped(Err(Errno::NOMEM));
@@ -334,12 +342,13 @@ unsafe extern "C" fn sbrk(increment: isize) -> *mut c_void {
 /// # Safety
 /// The program must have mapped the range.
 pub unsafe fn advise(number: i64, range: Range<usize>, advice: c_int) {
-    let mapping = || layout::is_heap(range.start).then(|| Header::around(range.start)).flatten();
+    let mapping = || Header::around(range.start);
     match number {
         libc::SYS_msync => {
             let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
-            let pages = pages(range.start as _, range.len());
-            mapping().into_iter().for_each(|header| header.write_back(pages.clone(), occasion));
+            if let Some(header) = mapping() {
+                header.write_back(pages(range.start as _, range.len()), occasion);
+            }
         }
         libc::SYS_madvise
             if advice == libc::MADV_DONTNEED

@@ -60,7 +60,7 @@ pub fn join_earlier((file, offset): Source, length: usize, own: Option<&Header>)
     MAPPED.with(|list| {
         let mut joinable = list.items().iter().filter(|mapped| mapped.file == identity && mapped.is_joinable);
         let earlier = joinable.find_map(|mapped| Header::around(mapped.start)?.locked(join));
-        if let Some(own) = own.filter(|_| earlier.is_none()) {
+        if let (Some(own), None) = (own, earlier) {
             let (start, is_writable) = (own.range().start, own.twin_of(0..0).is_some());
             let mut others =
                 list.items().iter().filter(|mapped| mapped.file == identity && mapped.start != start);
@@ -284,7 +284,7 @@ fn is_positioned(call: SystemCall) -> bool {
 fn target_of(call: SystemCall) -> Option<c_int> {
     use libc::*;
     let writes = [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_ftruncate];
-    writes.contains(&call.number).then_some(call.arguments[0] as c_int).or_else(|| target_of_copy(call))
+    if writes.contains(&call.number) { Some(call.arguments[0] as c_int) } else { target_of_copy(call) }
 }
 
 /// The same, if the kernel itself finds the bytes.
@@ -301,7 +301,9 @@ pub fn after(call: SystemCall, Target(known): Target, result: usize) {
     let [first, second, _, fourth, ..] = call.arguments;
     // Its size before the call is not known then.
     let mapped_meanwhile = || Some(MappedFile { size: u64::MAX, ..MappedFile::of(target_of(call)?)? });
-    let Some(mapped) = known.or_else(|| writers::enrol().then(mapped_meanwhile)?) else { return };
+    let Some(mapped) = known.or_else(|| if writers::enrol() { mapped_meanwhile() } else { None }) else {
+        return;
+    };
     if target_of_copy(call).is_some() {
         mapped.refresh(WHOLE_FILE, |header, part, file| header.locked(|header| header.catch_up(part, file)));
     } else if call.number == libc::SYS_ftruncate {

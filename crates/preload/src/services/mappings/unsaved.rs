@@ -104,7 +104,10 @@ pub fn foreign(part: &Range<usize>) -> Foreign {
 
 /// Lists this worker's unsaved bytes on the pages of these pieces, which it is about to write back.
 pub fn list(pieces: &[Range<usize>]) {
-    let pages = pieces.iter().filter(|_| applies()).map(|piece| page_of(piece.start));
+    if !applies() {
+        return;
+    }
+    let pages = pieces.iter().map(|piece| page_of(piece.start));
     let entries = pages.map(|page| Entry { page, writer: me(), bytes: Bytes::own(page) });
     let entries: Vec<_> = entries.filter(|entry| !entry.bytes.is_empty()).collect();
     if !entries.is_empty() {

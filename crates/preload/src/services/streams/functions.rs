@@ -20,7 +20,8 @@ type Text = *const c_char;
 
 /// Runs a function that opens a stream, and gives the stream a page of its own.
 pub fn opening(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
-    let Some(page) = (in_program() || is_deputy()).then(pages::reserve).flatten() else {
+    let page = if in_program() || is_deputy() { pages::reserve() } else { None };
+    let Some(page) = page else {
         return open();
     };
     match pages::placing(page, open) {
@@ -45,7 +46,10 @@ unsafe extern "C" fn fdopen(descriptor: c_int, mode: Text) -> *mut FILE {
     let real = next!(fn fdopen(c_int, Text) -> *mut FILE);
     // SAFETY: our caller has promised what libc's function asks.
     let open = || unsafe { real(descriptor, mode) };
-    match in_program().then(|| descriptors::owner_of(descriptor)).flatten() {
+    if !in_program() {
+        return opening(open);
+    }
+    match descriptors::owner_of(descriptor) {
         // A deputy could not write to a descriptor that is elsewhere, so the stream is opened where that is.
         Some(owner) => {
             // SAFETY: as above.

@@ -7,6 +7,8 @@
 //!
 //! A rank in a job that restarts holds back its unfinished line too, so that it is part of the checkpoint.
 
+mod held;
+
 use crate::base::context::{MAIN, in_program, is_alone, is_rank, me};
 use crate::base::signals;
 use crate::base::stream_fields::{__fpending, buffered, note_failure};
@@ -14,6 +16,7 @@ use crate::base::system_call::{Emulated, SystemCall, vectors};
 use crate::base::{iostreams, stop};
 use crate::remote::{self, Errand};
 use crate::restart::files;
+use held::Held;
 use libc::{FILE, c_int, c_void};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
@@ -24,9 +27,6 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
-
-/// An unfinished line is held back only up to this length.
-const MAX_LINE: usize = 1 << 20;
 
 unsafe extern "C" {
     static mut stdout: *mut FILE;
@@ -46,54 +46,8 @@ struct Streams {
     is_tagged: bool,
 }
 
-struct Line {
-    /// Whether `main` has put a file in the place of the job's stream.
-    is_redirected: bool,
-    text: Vec<u8>,
-    /// Whether some of it was written since the last lock was taken.
-    is_recent: bool,
-    /// Whether it has a zero byte, and so is no text whose lines could be kept whole.
-    is_binary: bool,
-}
-
-impl Line {
-    const EMPTY: Self = Self { is_redirected: false, text: Vec::new(), is_recent: false, is_binary: false };
-
-    fn add(&mut self, bytes: &[u8]) {
-        self.is_binary = self.is_binary && !self.text.is_empty() || bytes.contains(&0);
-        self.text.extend_from_slice(bytes);
-        self.is_recent = true;
-    }
-
-    /// Whether it is to be sent at the end of a call whose last byte was this.
-    fn is_due(&self, last: Option<&u8>) -> bool {
-        last == Some(&b'\n') || self.is_binary || self.is_redirected || self.text.len() > MAX_LINE
-    }
-
-    /// The length of its whole lines, or of all of it if it is too long to hold.
-    fn whole_lines(&self, added: usize) -> usize {
-        match self.text.iter().rev().take(added).position(|&byte| byte == b'\n') {
-            _ if self.text.len() > MAX_LINE => self.text.len(),
-            Some(unfinished) => self.text.len() - unfinished,
-            None => 0,
-        }
-    }
-
-    /// How much of it must be out before a call by which the program synchronises.
-    fn owed_before(&mut self, call: &Call) -> usize {
-        match call {
-            Call::Lock(_) | Call::TryLock(_) => {
-                self.is_recent = false;
-                0
-            }
-            Call::Unlock(_) | Call::UnlockOwn(_) if !self.is_recent && !self.text.contains(&b'\n') => 0,
-            _ => self.text.len(),
-        }
-    }
-}
-
 static STREAMS: OnceLock<Streams> = OnceLock::new();
-static LINES: Mutex<[Line; 2]> = Mutex::new([Line::EMPTY; 2]);
+static LINES: Mutex<[Held; 2]> = Mutex::new([Held::EMPTY; 2]);
 /// Whether some of what libc still has in its buffers may be on its way to `main`.
 static IS_SENDING: AtomicBool = AtomicBool::new(false);
 /// How many calls on `stdout` this thread is in, and how many of those are `flockfile`s.
@@ -114,7 +68,7 @@ fn inodes() -> [Option<u64>; 2] {
         .map(|status| Some(status.ok()?.st_ino))
 }
 
-fn with_lines<R>(work: impl FnOnce(&mut [Line; 2]) -> R) -> R {
+fn with_lines<R>(work: impl FnOnce(&mut [Held; 2]) -> R) -> R {
     runtime::privately(|| work(&mut LINES.lock().expect("never poisoned")))
 }
 
@@ -148,7 +102,7 @@ pub fn before(call: &Call) {
     if !runtime::in_handler() {
         flush_streams();
     }
-    let is_cut = |line: &mut Line| line.owed_before(call) > 0;
+    let is_cut = |line: &mut Held| line.owed_before(call) > 0;
     if LOCKINGS.load(Relaxed) > 0 && !runtime::in_handler() && with_lines(|lines| is_cut(&mut lines[0])) {
         stop(format_args!(
             "synchronised while it had stdout locked with flockfile, so another thread's output could come between the \
@@ -208,13 +162,11 @@ pub fn note_unlocked(stream: *mut FILE) {
 fn end_call(stream: *mut FILE) {
     // SAFETY: the standard streams last as long as the process, and libc is not using this one.
     let buffered = unsafe { buffered(stream) };
-    let is_due = |[line, _]: &mut [Line; 2]| {
-        !line.text.is_empty() && (sends_lines() || line.is_due(buffered.last().or(line.text.last())))
-    };
+    let is_due = |[line, _]: &mut [Held; 2]| line.len() > 0 && (sends_lines() || line.is_due(buffered));
     if CALLS.load(Relaxed) == 1 && with_lines(is_due) {
         // SAFETY: as above.
         unsafe { libc::fflush(stream) };
-        if send(0, |line| line.text.len()).is_err() {
+        if send(0, |line| line.len()).is_err() {
             note_failure(stream);
         }
     }
@@ -223,14 +175,14 @@ fn end_call(stream: *mut FILE) {
 
 /// Sends on the unfinished lines.
 pub fn flush_own() {
-    (0..2).for_each(|index| _ = send(index, |line| line.text.len()));
+    (0..2).for_each(|index| _ = send(index, |line| line.len()));
 }
 
 /// Flushes every file as `exit` does, without waiting for a lock or for `main`. For the process's first thread.
 pub fn flush_all() {
     with_lines(|lines| {
         for (index, line) in lines.iter_mut().enumerate() {
-            _ = Print { index, text: std::mem::take(&mut line.text).into() }.write();
+            _ = Print { index, text: line.take(line.len()).into() }.write();
         }
     });
     if IS_SENDING.load(Relaxed) {
@@ -246,7 +198,7 @@ pub fn before_redirect(descriptor: c_int) {
         && is_printer()
     {
         flush_own();
-        with_lines(|lines| lines[index].is_redirected = true);
+        with_lines(|lines| lines[index].note_redirected());
     }
 }
 
@@ -277,7 +229,7 @@ fn index_of(descriptor: c_int) -> Option<usize> {
 pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> Option<Result<usize, Errno>> {
     let index = index_of(descriptor)?;
     let is_in_call = index == 0 && CALLS.load(Relaxed) > 0;
-    let goes_to_file = || with_lines(|lines| lines[index].is_redirected && lines[index].text.is_empty());
+    let goes_to_file = || with_lines(|lines| lines[index].may_be_passed());
     if is_alone() && !is_rank() || !is_in_call && goes_to_file() {
         return None;
     }
@@ -287,8 +239,8 @@ pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> O
         line.add(&bytes);
         if index != 0 || is_rank() {
             line.whole_lines(bytes.len())
-        } else if !is_in_call && line.is_due(bytes.last()) {
-            line.text.len()
+        } else if !is_in_call && line.is_due(&[]) {
+            line.len()
         } else {
             0
         }
@@ -297,11 +249,11 @@ pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> O
 }
 
 /// Writes as many bytes of a line as `choose` says. They are dropped if that fails, as libc drops them.
-fn send(index: usize, choose: impl FnOnce(&mut Line) -> usize) -> Result<(), Errno> {
+fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Errno> {
     runtime::privately(|| {
         let text = with_lines(|lines| {
             let length = choose(&mut lines[index]);
-            lines[index].text.drain(..length).collect::<Vec<_>>()
+            lines[index].take(length)
         });
         let print = Print { index, text: text.into() };
         let is_tagged = || streams().is_tagged && remote::try_ask(MAIN, &IsRedirected) != Some(true);
