@@ -24,7 +24,8 @@ const TRAPS_BEFORE_TRAMPOLINE: u32 = 8;
 
 /// Files whose atomics are left alone, by how their names begin. Each keeps the state of one process with them, and
 /// what it would do for shared objects is done by our stand-ins.
-const LOCAL_FILES: [&str; 7] = ["libc.so", "libc-", "ld-", "libpthread", "libgcc_s", "libgomp", "linux-vdso"];
+const LOCAL_FILES: [&str; 8] =
+    ["libc.so", "libc-", "ld-", "libpthread", "libgcc_s", "libgfortran", "libgomp", "linux-vdso"];
 
 /// What `main` found in a file that every worker loads, so that threads need not decode it again.
 #[derive(Clone, Serialize, Deserialize)]
