@@ -66,7 +66,8 @@ pub fn serve(slot: Slot, connection: UnixStream, command: &[OsString]) -> io::Re
     let image = lockclock_sys::image::ImageFile::create()?;
     let mut workers = Workers::new(program, &image, room, poll.registry(), waker)?;
     if plan.trace || plan.profile {
-        workers.record(if plan.profile { Wanted::Sites } else { Wanted::States });
+        let wanted = if plan.profile { Wanted::Sites } else { Wanted::States };
+        workers.record(wanted, if plan.trace { trace::TRACE_GAP } else { trace::PROFILE_GAP });
     }
     let mut daemon = Daemon::new(slot, plan, image, network, workers, disk, &launcher);
     let outcome = daemon.run(poll);

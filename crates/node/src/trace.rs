@@ -10,8 +10,10 @@ use lockclock_sys::channel::{Change, Flow, Mark, State};
 use serde::{Deserialize, Serialize};
 use std::time::{Duration, SystemTime};
 
-/// The time between two samples.
-const SAMPLE_GAP: Duration = Duration::from_millis(5);
+/// The time between two samples, for the graphs of a trace.
+pub const TRACE_GAP: Duration = Duration::from_millis(5);
+/// The same for a profile, which only needs the rings emptied. A node spins after each waking, so those are not free.
+pub const PROFILE_GAP: Duration = Duration::from_millis(25);
 /// A sample takes no more marks once it has this many.
 const MAX_MARKS: usize = 1 << 18;
 
@@ -33,6 +35,7 @@ pub struct Sample {
 /// Gathers the next sample.
 pub(crate) struct Recorder {
     clock_offset: u64,
+    gap: Duration,
     due: Time,
     marks: Vec<(WorkerId, Vec<Mark>)>,
     count: usize,
@@ -41,10 +44,11 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
-    pub fn new() -> Self {
+    pub fn new(gap: Duration) -> Self {
         let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
         Self {
             clock_offset: date.saturating_sub(Mark::clock()),
+            gap,
             due: Time(0),
             marks: Vec::new(),
             count: 0,
@@ -62,7 +66,7 @@ impl Recorder {
         let now = clock::now();
         let is_due = now >= self.due;
         if is_due {
-            self.due = now + SAMPLE_GAP;
+            self.due = now + self.gap;
         }
         is_due
     }

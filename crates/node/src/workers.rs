@@ -159,9 +159,9 @@ impl Workers {
     }
 
     /// Records what all later workers do, for [`Self::sample`].
-    pub fn record(&mut self, wanted: Wanted) {
+    pub fn record(&mut self, wanted: Wanted, gap: Duration) {
         self.switchboard.ask_for_marks(wanted);
-        self.recorder = Some(Recorder::new());
+        self.recorder = Some(Recorder::new(gap));
     }
 
     /// Counts bytes that the node has sent or received, for the workers' marks.

@@ -1,7 +1,7 @@
 //! `--profile`. Each program has one cause of slowness planted, on a link so slow that no load could hide it.
 
 use crate::support::*;
-use lockclock_tests::{Finished, Running, Sandbox, Signal, repository, signal};
+use lockclock_tests::{Finished, Running, Sandbox, Signal, eventually, repository, signal};
 use serde_json::Value;
 use std::fs;
 
@@ -111,6 +111,19 @@ fn the_first_machine_reports_for_all() {
 }
 
 #[test]
+fn a_profile_goes_on_after_a_restart() {
+    let sandbox = Sandbox::new();
+    prepare(&sandbox, "sound", "// all the time");
+    let options = format!("--name {} --on-failure restart --checkpoint-every 200ms", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} --profile --report r.json -- ./sound 8"));
+    eventually("a checkpoint of all threads", || job.stderr().contains("step 2").then_some(()));
+    signal(node_pid(&await_workers(&sandbox, 5), 0), Signal::KILL);
+    let finished = job.finish();
+    assert!(finished.stderr.contains("restart 1"), "{}", finished.stderr);
+    assert_sound(&sandbox, &finished, 6.0);
+}
+
+#[test]
 fn an_interrupted_job_still_shows_its_profile_and_summary() {
     let cases =
         [("stop", false, Signal::INT), ("restart", false, Signal::TERM), ("restart", true, Signal::INT)];
@@ -122,7 +135,7 @@ fn an_interrupted_job_still_shows_its_profile_and_summary() {
             true => Vec::from(start_apart(&sandbox, &hosts, &options)),
             false => vec![sandbox.start(&format!("run --profile --report r.json {options}"))],
         };
-        lockclock_tests::eventually("the fifth step", || jobs[0].stderr().contains("step 5").then_some(()));
+        eventually("the fifth step", || jobs[0].stderr().contains("step 5").then_some(()));
         signal(jobs[0].pid(), interruption);
         let finished = jobs.remove(0).finish();
         assert!(finished.stderr.contains("workers' time"), "{}", finished.stderr);

@@ -19,7 +19,7 @@ fn note_at<const N: usize>(code: [Option<Code>; N], note: impl FnOnce([Option<Si
         with_driver(move |driver| {
             if let Some((marks, line)) = driver.marks() {
                 let sites = code.map(|code| marks.site_of(code, line));
-                line.mark(Change::Note(note(sites)));
+                marks.leave_note(note(sites), line);
             }
         })
     });
@@ -64,6 +64,10 @@ pub(super) struct Marks {
     held_locks: u32,
     ranks: u32,
     passes: BTreeMap<Barrier, u64>,
+    /// The threads that it has created and not joined.
+    threads: u32,
+    /// The notes of the regions that it is in, or the one that says that it is idle.
+    regions: Vec<Note>,
     /// The files whose paths the node has been told.
     files: BTreeSet<u32>,
 }
@@ -75,6 +79,26 @@ impl Marks {
         Self { ranks, ..Self::default() }
     }
 
+    /// In a copy of a worker that goes on from a checkpoint: tells the new node what the old one knew.
+    pub fn inherit(&mut self, old: Self, line: &mut Line) {
+        old.regions.into_iter().for_each(|note| self.leave_note(note, line));
+        self.leave_note(Note::Threads { count: old.threads, site: None }, line);
+    }
+
+    fn leave_note(&mut self, note: Note, line: &mut Line) {
+        match note {
+            Note::Region { is_leader: true, .. } => {
+                self.regions.push(note.clone());
+                self.threads = 0;
+            }
+            Note::Region { .. } | Note::Idle => self.regions = vec![note.clone()],
+            Note::RegionEnd => drop(self.regions.pop()),
+            Note::Threads { count, .. } => self.threads = count,
+            _ => {}
+        }
+        line.mark(Change::Note(note));
+    }
+
     pub fn expect(&mut self, origin: Origin) {
         self.origin = origin;
     }
@@ -83,12 +107,18 @@ impl Marks {
         let Origin { code, address } = std::mem::take(&mut self.origin);
         let (state, site) = (self.state_in(call, address), self.site_of(code, line));
         self.call = Some(state);
+        if state == State::Create && self.regions.is_empty() {
+            self.leave_note(Note::Threads { count: self.threads + 1, site }, line);
+        }
         line.mark(Change::State(state, site));
     }
 
     pub fn end(&mut self, outcome: &Outcome, line: &mut Line) {
         match (self.call.take(), outcome) {
             (Some(State::Acquire(_)), Ok(_)) => self.held_locks += 1,
+            (Some(State::Join), Ok(_)) if self.threads > 0 => {
+                self.leave_note(Note::Threads { count: self.threads - 1, site: None }, line)
+            }
             (Some(State::Unlock(_)), Ok(_)) => self.held_locks = self.held_locks.saturating_sub(1),
             _ => {}
         }

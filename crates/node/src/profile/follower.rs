@@ -41,8 +41,8 @@ pub struct Follower {
     regions: Vec<Option<Site>>,
     /// Whether its next barrier begins a region, for which the others are waiting already.
     is_forking: bool,
-    /// Its latest episode, and how many members that had.
-    latest: Option<(u64, u32)>,
+    /// Its latest episode, how many members that had, and the site of its barrier.
+    latest: Option<(u64, u32, Option<Site>)>,
     /// Where `main` last read in bulk while it was alone, and the most bytes that it has fetched there.
     reading: Option<(Place, u64)>,
     phase: Phase,
@@ -73,7 +73,7 @@ impl Follower {
         match &mark.change {
             Change::State(state, site) => {
                 self.leave_state(*state, profile);
-                self.enter_state(*state, *site, profile);
+                (self.state, self.site) = (*state, *site);
             }
             Change::Note(note) => self.handle_note(note, profile),
         }
@@ -84,8 +84,9 @@ impl Follower {
         self.advance(now, profile);
         match (self.state, self.latest) {
             (State::Barrier { .. }, _) => self.leave_state(State::Ended, profile),
-            (_, Some((episode, members))) if !self.is_serial() && !self.is_forking => {
-                self.end_phase(self.place(None), Some((episode.wrapping_add(1), members)), profile)
+            (_, Some((episode, members, site))) if !self.is_serial() && !self.is_forking => {
+                let site = if self.regions.is_empty() { site } else { None };
+                self.end_phase(self.place(site), Some((episode.wrapping_add(1), members)), profile)
             }
             _ => self.end_phase(self.place(None), None, profile),
         }
@@ -193,12 +194,12 @@ impl Follower {
     fn leave_state(&mut self, next: State, profile: &mut Profile) {
         match (self.state, next) {
             (State::Barrier { episode, members }, _) => {
-                self.latest = Some((episode, members));
+                self.latest = Some((episode, members, self.site));
                 if std::mem::take(&mut self.is_forking) {
                     return self.end_phase(self.place(None), None, profile);
                 }
                 self.phase.charge(None).cost[Measure::Passes] = 1;
-                self.end_phase(self.place(self.site), self.latest, profile);
+                self.end_phase(self.place(self.site), Some((episode, members)), profile);
             }
             (State::Acquire(lock), State::InSection(count)) if count as usize > self.holds.len() => {
                 let place = Place { kind: Kind::Call, site: self.site };
@@ -207,34 +208,12 @@ impl Follower {
                 profile.row(place).lock.get_or_insert(lock);
             }
             (State::Unlock(lock), _) => self.holds.retain(|held| held.0 != lock),
-            (State::Join, _) => {
-                if let Role::Main(threads @ 1..) = self.role {
-                    if threads == 1 {
-                        self.end_phase(self.place(None), None, profile);
-                    }
-                    self.role = Role::Main(threads - 1);
-                }
-            }
             _ => {}
         }
-    }
-
-    fn enter_state(&mut self, state: State, site: Option<Site>, profile: &mut Profile) {
-        match (state, self.role) {
-            (State::Create, Role::Main(threads)) if self.regions.is_empty() => {
-                if threads == 0 {
-                    self.end_phase(self.place(site), None, profile);
-                }
-                self.role = Role::Main(threads + 1);
-                profile.threads = profile.threads.max(threads + 1);
-            }
-            (State::Leave | State::Ended, _) => {
-                self.end_phase(self.place(None), None, profile);
-                self.latest = None;
-            }
-            _ => {}
+        if matches!(next, State::Leave | State::Ended) {
+            self.end_phase(self.place(None), None, profile);
+            self.latest = None;
         }
-        (self.state, self.site) = (state, site);
     }
 
     fn handle_note(&mut self, note: &Note, profile: &mut Profile) {
@@ -250,10 +229,22 @@ impl Follower {
                 self.is_forking = true;
             }
             Note::Region { site, is_leader: false } => (self.role, self.regions) = (Role::Other, vec![site]),
+            Note::Threads { count, site } => {
+                if let Role::Main(before) = self.role {
+                    if (before == 0) != (count == 0) {
+                        self.end_phase(self.place(site), None, profile);
+                    }
+                    self.role = Role::Main(count);
+                    profile.threads = profile.threads.max(count);
+                }
+            }
             Note::RegionEnd => drop(self.regions.pop()),
             Note::Idle => (self.role, self.phase) = (Role::Idle, Phase::default()),
             Note::Paused(is_paused) => self.is_paused = is_paused,
-            Note::Allocation { sites, ref range } => profile.add_allocation(range.start, range.end, sites),
+            Note::Allocation { sites, ref range } => {
+                profile.add_allocation(range.start, range.end, sites);
+                profile.row(Place { kind: Kind::Call, site: sites[0] }).allocates = sites[0].is_some();
+            }
             Note::File { file, ref path } => drop(profile.files.insert(file, path.clone())),
         }
     }

@@ -66,6 +66,8 @@ pub struct Row {
     pub lock: Option<u64>,
     /// How long all workers together held the locks that they took here.
     pub held: u64,
+    /// Whether the program allocates memory here.
+    pub allocates: bool,
 }
 
 impl Row {
@@ -77,6 +79,7 @@ impl Row {
         other.laggards.into_iter().for_each(|(slot, time)| *self.laggards.entry(slot).or_default() += time);
         self.lock = self.lock.or(other.lock);
         self.held += other.held;
+        self.allocates |= other.allocates;
     }
 
     pub(super) fn add_faults(&mut self, mut fault: Fault, time: u64) {

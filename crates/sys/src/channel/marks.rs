@@ -87,6 +87,13 @@ pub enum Note {
     },
     /// The region that it led is over.
     RegionEnd,
+    /// The number of threads that it has created and not joined has changed. OpenMP's are forgotten when a region begins.
+    Threads {
+        /// The new number.
+        count: u32,
+        /// Where it is about to create one.
+        site: Option<Site>,
+    },
     /// It is an OpenMP thread that waits for a region.
     Idle,
     /// It begins or ceases to stand still for a checkpoint.

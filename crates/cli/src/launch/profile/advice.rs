@@ -5,94 +5,105 @@ use crate::launch::setting::Setting;
 use crate::units::{show_count, show_size, show_time};
 use lockclock_node::profile::{self, Kind};
 use lockclock_protocol::job::Regime;
+use std::collections::BTreeMap;
 
-/// A row gets advice only if it loses this share of the wall time.
+/// A cause gets advice only if its rows together lose this share of the wall time.
 const WORTH_A_WORD: f64 = 0.15;
 /// A place that is passed so often is in a loop.
 const REPEATED: f64 = 4.0;
 const BULK: f64 = profile::BULK as f64;
 
-/// A sentence on the worst row whose cause is known.
-pub fn for_rows(rows: &[Row], wall_s: f64, setting: &Setting) -> Option<String> {
-    rows.iter().filter(|row| row.times.lost_s >= WORTH_A_WORD * wall_s).find_map(|row| match row.kind {
-        Kind::Region | Kind::Barrier => for_step(row, setting),
-        Kind::Allocation => Some(format!(
-            "The allocation at {} waits for what other machines wrote to that memory before it was \
-             freed: allocate once, and let each thread clear its own part.",
-            row.place.as_ref()?
-        )),
-        Kind::Call if row.lock.is_some() => for_lock(row, setting),
-        Kind::SerialFault => for_main(row),
-        _ => None,
-    })
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    SlowMachine,
+    /// A loop's iterations are dealt round the threads, so nearly all of an array is halo.
+    Interleaving,
+    ShortSteps,
+    /// Loops share out one array in different ways.
+    Bouncing,
+    LargeSections,
+    ManySections,
+    SerialSweep,
+    Reallocation,
 }
 
-fn for_step(row: &Row, setting: &Setting) -> Option<String> {
-    let (times, place, passes) = (&row.times, row.place.as_ref()?, row.passes.max(1.0));
-    if times.imbalance_s > times.lost_s / 2.0 {
-        let host = row.slowest_host.as_ref().filter(|_| setting.job.machines > 1)?;
-        return Some(format!(
-            "At {place} the others wait for {host}: if its threads have no more work than theirs, that machine is slow or \
-             busy, so leave it out."
-        ));
+/// A sentence on the worst row whose cause is known, and matters. `rows` are sorted.
+pub fn for_rows(rows: &[Row], wall_s: f64, setting: &Setting) -> Option<String> {
+    let known: Vec<_> = rows.iter().filter_map(|row| Some((cause_of(row, setting)?, row))).collect();
+    let mut losses = BTreeMap::<Cause, f64>::new();
+    known.iter().for_each(|(cause, row)| *losses.entry(*cause).or_default() += row.times.lost_s);
+    let &(cause, row) = known.iter().find(|(cause, _)| losses[cause] >= WORTH_A_WORD * wall_s)?;
+    Some(sentence(cause, row, setting))
+}
+
+fn cause_of(row: &Row, setting: &Setting) -> Option<Cause> {
+    let (times, machines) = (&row.times, f64::from(setting.job.machines));
+    let (bytes, is_repeated) = (times.bytes / row.passes.max(1.0), row.passes >= REPEATED);
+    let dominates = |seconds: f64| seconds > times.lost_s / 2.0;
+    let moves_its_share = row.data_bytes.is_some_and(|size| bytes > BULK.max(size as f64 / machines));
+    match row.kind {
+        Kind::Region | Kind::Barrier if dominates(times.imbalance_s) => {
+            (row.slowest_host.is_some() && machines > 1.0).then_some(Cause::SlowMachine)
+        }
+        Kind::Region | Kind::Barrier if !is_repeated => None,
+        Kind::Region | Kind::Barrier if moves_its_share => Some(Cause::Interleaving),
+        Kind::Region | Kind::Barrier if dominates(times.faults_s) => Some(Cause::Bouncing),
+        Kind::Region | Kind::Barrier if bytes < BULK && times.barrier_s > times.computing_s => {
+            Some(Cause::ShortSteps)
+        }
+        Kind::Call if row.lock.is_some() && bytes > BULK => Some(Cause::LargeSections),
+        Kind::Call if row.lock.is_some() && is_repeated => Some(Cause::ManySections),
+        Kind::SerialFault if times.bytes > BULK => Some(Cause::SerialSweep),
+        Kind::Allocation if times.bytes > BULK => Some(Cause::Reallocation),
+        _ => None,
     }
-    let bytes = times.bytes / passes;
-    if let (Some(data), Some(size)) = (&row.data, row.data_bytes)
-        && bytes > BULK.max(size as f64 / f64::from(setting.job.machines))
-    {
-        return Some(format!(
-            "Each pass of {place} moves {}, more than a machine's share of {data}: give each thread one contiguous block, \
-             the same in every loop, as schedule(static) does and schedule(static, 1) or dynamic does not.",
-            show_size(bytes)
-        ));
-    }
-    if passes >= REPEATED && bytes < BULK && times.barrier_s > times.computing_s.max(times.lost_s / 2.0) {
-        return Some(format!(
+}
+
+fn sentence(cause: Cause, row: &Row, setting: &Setting) -> String {
+    let (times, passes) = (&row.times, row.passes.max(1.0));
+    let (place, data) =
+        (row.place.as_deref().unwrap_or("an unknown line"), row.data.as_deref().unwrap_or("an array"));
+    let bytes = show_size(times.bytes / passes);
+    match cause {
+        Cause::SlowMachine => format!(
+            "At {place} the others wait for {}: if its threads have no more work than theirs, that machine is slow or \
+             busy, so leave it out.",
+            row.slowest_host.as_deref().unwrap_or_default()
+        ),
+        Cause::Interleaving => format!(
+            "Each pass of {place} moves {bytes}, more than a machine's share of {data}: give each thread one contiguous \
+             block, as schedule(static) does and schedule(static, 1) or dynamic does not."
+        ),
+        Cause::ShortSteps => format!(
             "Each pass of {place} computes for {} and then waits {} for round trips: do more between two barriers, or run \
              this loop on one thread or one machine.",
             show_time(times.computing_s / passes),
             show_time(times.barrier_s / passes)
-        ));
+        ),
+        Cause::Bouncing => format!(
+            "Each pass of {place} waits for pages of {data}, which other machines use too: share out every loop over it \
+             alike, with the same bounds and along the same axis."
+        ),
+        Cause::LargeSections => format!(
+            "Each section at {place} moves {bytes}, for one thread after another: have each thread add up its own part of \
+             the result instead."
+        ),
+        Cause::ManySections => {
+            let may_run_ahead = setting.job.regime == Regime::Stop;
+            format!(
+                "A thread takes the lock at {place} {} times: gather its changes privately, and take the lock or the \
+                 `critical` once after the loop{}.",
+                show_count(passes),
+                if may_run_ahead { ", or give --run-ahead so that unlocks do not wait" } else { "" }
+            )
+        }
+        Cause::SerialSweep => format!(
+            "At {place} main alone goes through {data}, whose pages must come from other machines: do that in a parallel \
+             loop, or less often."
+        ),
+        Cause::Reallocation => format!(
+            "The allocation at {place} waits for memory that other machines used before it was freed: allocate it once, \
+             and let each thread clear its own part."
+        ),
     }
-    if passes >= REPEATED && times.faults_s > times.lost_s / 2.0 {
-        return Some(format!(
-            "Each pass of {place} waits {} times for pages of {}, which other machines use too: share out every loop \
-             over it alike, with the same bounds and along the same axis.",
-            show_count(times.round_trips / passes),
-            row.data.as_ref()?
-        ));
-    }
-    None
-}
-
-fn for_lock(row: &Row, setting: &Setting) -> Option<String> {
-    let (times, lock) = (&row.times, row.title());
-    if times.bytes / row.passes.max(1.0) > BULK {
-        return Some(format!(
-            "Each section of {lock} moves {}, one thread after another: have each thread add up its own part of the result instead.",
-            show_size(times.bytes / row.passes.max(1.0))
-        ));
-    }
-    if row.passes < REPEATED {
-        return None;
-    }
-    let could_run_ahead = setting.job.regime == Regime::Stop;
-    Some(format!(
-        "A thread takes {lock} {} times: gather its changes privately and take the lock, or the `critical`, once after the loop{}.",
-        show_count(row.passes),
-        if could_run_ahead { ", or give --run-ahead so that unlocks do not wait" } else { "" }
-    ))
-}
-
-fn for_main(row: &Row) -> Option<String> {
-    let (place, data) = (row.place.as_ref()?, row.data.as_ref()?);
-    let often = if row.passes >= REPEATED {
-        format!(", {} times over", show_count(row.passes))
-    } else {
-        String::new()
-    };
-    Some(format!(
-        "At {place} main alone goes through {data}{often}, and waits for pages that other machines have: do that in a \
-         parallel loop, or less often."
-    ))
 }

@@ -9,7 +9,7 @@ use lockclock_protocol::job::Mode;
 use lockclock_sys::channel::Site;
 use lockclock_sys::source::Lines;
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 use std::path::Path;
 
@@ -105,16 +105,10 @@ impl Table {
         let sums = std::mem::take(&mut profile.rows);
         let mut reader = Reader::new(&profile, setting, sums.values());
         let span: f64 = sums.values().map(|sums| reader.weigh(sums, Measure::Span)).sum();
-        let allocators: BTreeSet<_> =
-            profile.allocations.values().map(|(_, sites)| sites[0]).filter(Option::is_some).collect();
         // The compiler makes several instructions of one line.
         let mut by_name = BTreeMap::<_, profile::Row>::new();
         for (place, sums) in sums {
-            let kind = if place.kind == Kind::Call && allocators.contains(&place.site) {
-                Kind::Allocation
-            } else {
-                place.kind
-            };
+            let kind = if sums.allocates { Kind::Allocation } else { place.kind };
             by_name.entry((kind, reader.line(&[place.site]))).or_default().merge(sums);
         }
         let mut rows: Vec<_> =
@@ -272,7 +266,7 @@ impl Row {
             Kind::Serial => format!("main alone, up to {place}"),
             Kind::SerialFault => format!("main alone, at {place}"),
             Kind::Checkpoint => "checkpoints".into(),
-            Kind::Outside => "the job or its threads were starting, or had ended".into(),
+            Kind::Outside => "starting, restarting and ending the job and its threads".into(),
         }
     }
 
@@ -320,7 +314,7 @@ impl fmt::Display for Table {
         if !rest.is_empty() {
             let mut sum = Times::default();
             rest.iter().for_each(|(_, row)| sum.add(&row.times));
-            line(&sum, &format!("{} other places", rest.len()))?;
+            line(&sum, "other places")?;
         }
         line(&outside.times, &outside.title())?;
         write!(

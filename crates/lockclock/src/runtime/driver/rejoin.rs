@@ -76,6 +76,9 @@ impl Driver {
         let memory = self.memory.remake(image)?;
         let mut new = Self::new(welcome, line, memory);
         (new.begun, new.finished) = (self.begun, std::mem::take(&mut self.finished));
+        if let Some(((marks, line), old)) = new.marks().zip(self.marks.take()) {
+            marks.inherit(old, line);
+        }
         // Its descriptors and mappings were those of another process.
         std::mem::forget(std::mem::replace(self, new));
         Ok(())
