@@ -21,6 +21,8 @@ enum Cause {
     ShortSteps,
     /// Loops share out one array in different ways.
     Bouncing,
+    /// A thread's part of an array is in many pieces, or was written by another first.
+    Scattered,
     LargeSections,
     ManySections,
     SerialSweep,
@@ -45,7 +47,9 @@ fn cause_of(row: &Row, setting: &Setting) -> Option<Cause> {
         Kind::Region | Kind::Barrier if dominates(times.imbalance_s) => {
             (row.slowest_host.is_some() && machines > 1.0).then_some(Cause::SlowMachine)
         }
-        Kind::Region | Kind::Barrier if !is_repeated => None,
+        Kind::Region | Kind::Barrier if !is_repeated => {
+            (dominates(times.faults_s) && times.bytes > BULK).then_some(Cause::Scattered)
+        }
         Kind::Region | Kind::Barrier if moves_its_share => Some(Cause::Interleaving),
         Kind::Region | Kind::Barrier if dominates(times.faults_s) => Some(Cause::Bouncing),
         Kind::Region | Kind::Barrier if bytes < BULK && times.barrier_s > times.computing_s => {
@@ -83,6 +87,12 @@ fn sentence(cause: Cause, row: &Row, setting: &Setting) -> String {
         Cause::Bouncing => format!(
             "Each pass of {place} waits for pages of {data}, which other machines use too: share out every loop over it \
              alike, with the same bounds and along the same axis."
+        ),
+        Cause::Scattered => format!(
+            "At {} a thread waits {} times for pieces of {data}: keep each thread's part of it in one piece, and let \
+             that thread be the first to write it.",
+            row.faults_at.as_deref().unwrap_or(place),
+            show_count(times.round_trips)
         ),
         Cause::LargeSections => format!(
             "Each section at {place} moves {bytes}, for one thread after another: have each thread add up its own part of \
