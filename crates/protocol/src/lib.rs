@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 mod barrier;
+mod consensus;
 mod context;
 pub mod decoders;
 pub mod disk;

@@ -18,7 +18,6 @@ mod lifecycle;
 mod local_member;
 mod placement;
 mod raft_group;
-mod raft_logger;
 #[cfg(test)]
 mod tests;
 mod timing;

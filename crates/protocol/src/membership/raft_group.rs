@@ -1,24 +1,17 @@
 //! Raft, which puts view changes in one order, and does nothing else.
 //!
-//! Its log is in memory. That is safe because a process that starts again is another node, with another
-//! id, and votes only after it has copied the log as a learner. The log is never cut: a failure adds a
-//! few hundred bytes to it.
+//! A process that starts again votes only after it has copied the log as a learner. The log is never cut: a failure
+//! adds a few hundred bytes to it.
 
 use super::configuration::{Configuration, ViewChange, first_voters};
 use super::control_message::{CONTROL_MESSAGE_BYTES, ControlMessage, Outbox};
-use super::raft_logger;
 use crate::NodeId;
+use crate::consensus::{self, Raft};
 use crate::types::job::Job;
 use protobuf::Message as _;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message};
-use raft::storage::MemStorage;
-use raft::{Config, RawNode, StateRole};
+use raft::StateRole;
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType};
 use tracing::debug;
-
-/// Ticks without a leader after which the first voter starts an election. Each further voter waits one tick more.
-/// Raft usually draws these timeouts at random; they are fixed here so that a run can be replayed.
-const ELECTION_TICKS: usize = 6;
-const ELECTION_TURNS: usize = 8;
 
 /// Something that the leader puts to the vote.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,7 +31,7 @@ pub struct Learner {
 
 pub struct RaftGroup {
     me: NodeId,
-    raft: RawNode<MemStorage>,
+    raft: Raft,
     /// How many view changes have been applied from the log. The configuration may have learned more from other
     /// nodes.
     view_changes: usize,
@@ -47,21 +40,9 @@ pub struct RaftGroup {
 
 impl RaftGroup {
     pub fn new(me: NodeId, job: &Job) -> Self {
-        let config = Config {
-            id: raft_id(me),
-            heartbeat_tick: 1,
-            election_tick: ELECTION_TICKS,
-            max_election_tick: ELECTION_TICKS + ELECTION_TURNS,
-            pre_vote: true,
-            check_quorum: true,
-            max_size_per_msg: CONTROL_MESSAGE_BYTES as u64,
-            max_inflight_msgs: 16,
-            ..Config::default()
-        };
         let voters = first_voters(job);
-        let log = MemStorage::new_with_conf_state((voters.iter().copied().map(raft_id), []));
         let mut raft =
-            RawNode::new(&config, log, &raft_logger::logger()).expect("the configuration is valid");
+            consensus::start(raft_id(me), voters.iter().copied().map(raft_id), CONTROL_MESSAGE_BYTES);
         if voters[0] == me {
             raft.campaign().expect("a voter may stand");
         }
@@ -108,44 +89,23 @@ impl RaftGroup {
 
     pub fn handle_tick(&mut self) {
         let turn = self.voters.iter().position(|&voter| voter == self.me).unwrap_or_default();
-        self.raft.raft.set_randomized_election_timeout(ELECTION_TICKS + turn);
-        self.raft.tick();
+        consensus::tick(&mut self.raft, turn);
     }
 
     pub fn handle_message(&mut self, bytes: &[u8]) {
-        if let Ok(message) = Message::parse_from_bytes(bytes) {
-            // Raft rejects messages from nodes that it has removed, which is harmless.
-            self.raft.step(message).ok();
-        }
+        consensus::handle_message(&mut self.raft, bytes);
     }
 
     /// Sends what Raft has to say, and adds what it has committed to `configuration`.
     pub fn drive(&mut self, configuration: &mut Configuration, outbox: &mut Outbox) {
-        while self.raft.has_ready() {
-            let mut ready = self.raft.ready();
-            let mut messages = ready.take_messages();
-            messages.extend(ready.take_persisted_messages());
-            let mut log = self.raft.store().wl();
-            log.append(ready.entries()).expect("memory takes any entry");
-            if let Some(state) = ready.hs() {
-                log.set_hardstate(state.clone());
-            }
-            drop(log);
-            let mut committed = ready.take_committed_entries();
-            let mut rest = self.raft.advance_append(ready);
-            messages.extend(rest.take_messages());
-            committed.extend(rest.take_committed_entries());
+        let from = self.me;
+        while let Some(committed) = consensus::poll(&mut self.raft, |to, message| {
+            let to = node_id(to);
+            outbox.push_back((configuration.job().slot_of(to), ControlMessage::Raft { from, to, message }));
+        }) {
             for view_change in committed.iter().filter_map(|entry| self.apply(entry)).collect::<Vec<_>>() {
                 configuration.learn(self.view_changes, view_change);
                 self.view_changes += 1;
-            }
-            self.raft.advance_apply();
-            for message in messages {
-                let (to, message) = (node_id(message.to), message.write_to_bytes().expect("Raft made it"));
-                outbox.push_back((
-                    configuration.job().slot_of(to),
-                    ControlMessage::Raft { from: self.me, to, message },
-                ));
             }
             // A voter can be elected while its own removal is in the log. Raft would then let it lead for ever.
             if self.leads() && !self.voters.contains(&self.me) {

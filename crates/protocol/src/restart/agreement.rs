@@ -1,12 +1,13 @@
-//! How wardens agree on the next incarnation: one decree of Paxos, among the members of the last.
+//! How wardens find that an incarnation has failed, and compose the next for the members' [`Election`].
 //!
-//! There is one message, the [`Beat`], which holds all of its sender's state and is repeated. So any may be lost.
+//! There is one message, the [`Beat`], which is repeated. So any may be lost.
 //!
-//! Why it is safe. A member is one run of a process, so no acceptor ever forgets a promise. A member *votes* only after
+//! Why it is safe. Raft chooses one successor among those that are proposed. A member *votes* only after
 //! it has killed its workers, and from then on it confirms no checkpoint and renews no lease. A successor is composed
 //! from the votes of a majority, so it starts from any checkpoint that all had confirmed. And it is composed only when
 //! each member has voted, or has been silent at a majority for longer than a lease lasts.
 
+use super::election::Election;
 use super::{Holding, Incarnation, Peer};
 use crate::types::job::Ending;
 use serde::{Deserialize, Serialize};
@@ -15,12 +16,6 @@ use std::time::Duration;
 
 /// The part of the failure timeout for which a lease lasts, so that clocks may run at different rates.
 const LEASE_SHARE: f64 = 0.8;
-/// How long a ballot is left alone, for each member that could have begun it sooner, and for each round so far.
-/// So proposers on a slow network stop interrupting each other.
-const BALLOT_PATIENCE: Duration = Duration::from_millis(300);
-
-/// A round, and the machine that began it.
-type Ballot = (u32, u16);
 
 /// A stopped member's part in choosing the successor.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,12 +25,10 @@ struct Vote {
     holding: Holding,
     /// The members that it has not heard for the whole failure timeout.
     silent: Vec<Peer>,
-    promised: Option<Ballot>,
-    accepted: Option<(Ballot, Incarnation)>,
 }
 
 /// What a warden tells every other, several times in each failure timeout.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Beat {
     /// Its sender.
     pub from: Peer,
@@ -50,6 +43,8 @@ pub struct Beat {
     /// Bytes of the job's output that are known to have been shown.
     shown: u64,
     ending: Option<Ending>,
+    /// Raft's messages for the receiver.
+    election: Vec<Vec<u8>>,
 }
 
 impl Beat {
@@ -67,9 +62,10 @@ pub struct Agreement {
     timeout: Duration,
     /// The last beat of each, and when it came.
     heard: BTreeMap<Peer, (Beat, Duration)>,
-    /// When the current incarnation was learned of, and when the promised ballot last changed.
+    /// When the current incarnation was learned of.
     entered: Duration,
-    balloted: Option<Duration>,
+    /// From this member's vote, or its first message of Raft's, until there is a successor.
+    election: Option<Election>,
     /// How this warden ends, if the job may go on without it.
     given_up: Option<Ending>,
 }
@@ -77,19 +73,10 @@ pub struct Agreement {
 impl Agreement {
     /// A warden that has just started, at time zero. It cannot know whether the job has begun.
     pub fn new(me: Peer, machines: u16, copies: usize, timeout: Duration) -> Self {
-        let (sent, pledge) = (Duration::ZERO, (me.machine == 0).then_some(me));
-        let own =
-            Beat { from: me, sent, echo: None, pledge, current: None, vote: None, shown: 0, ending: None };
-        Self {
-            own,
-            machines,
-            copies,
-            timeout,
-            heard: BTreeMap::new(),
-            entered: sent,
-            balloted: None,
-            given_up: None,
-        }
+        let pledge = (me.machine == 0).then_some(me);
+        let own = Beat { from: me, pledge, ..Beat::default() };
+        let (heard, entered) = Default::default();
+        Self { own, machines, copies, timeout, heard, entered, election: None, given_up: None }
     }
 
     /// The latest incarnation that is known to have been chosen.
@@ -125,14 +112,18 @@ impl Agreement {
     /// Changes whenever the others should be told something at once.
     pub fn news(&self) -> impl PartialEq + use<> {
         let Beat { pledge, current, vote, shown, ending, .. } = &self.own;
-        (*pledge, current.as_ref().map(|it| it.number), vote.clone(), *shown, ending.is_some())
+        let has_messages = self.election.as_ref().is_some_and(Election::has_messages);
+        (*pledge, current.as_ref().map(|it| it.number), vote.clone(), *shown, ending.is_some(), has_messages)
     }
 
     /// What to send to a machine.
-    pub fn beat_for(&self, machine: u16, now: Duration) -> Beat {
-        let receiver = self.members().iter().find(|member| member.machine == machine);
-        let last = receiver.filter(|_| self.own.vote.is_none()).and_then(|peer| self.heard.get(peer));
-        Beat { sent: now, echo: last.map(|(beat, _)| beat.sent), ..self.own.clone() }
+    pub fn beat_for(&mut self, machine: u16, now: Duration) -> Beat {
+        let place = self.members().iter().position(|member| member.machine == machine);
+        let last =
+            place.filter(|_| self.own.vote.is_none()).and_then(|it| self.heard.get(&self.members()[it]));
+        let echo = last.map(|(beat, _)| beat.sent);
+        let election = self.election.as_mut().zip(place).map(|(it, place)| it.take_messages_for(place));
+        Beat { sent: now, echo, election: election.unwrap_or_default(), ..self.own.clone() }
     }
 
     /// Takes another warden's beat.
@@ -142,6 +133,14 @@ impl Agreement {
             (None, _) => beat.ending.is_some(),
             _ => false,
         };
+        // Raft's messages are not repeated, so they count even in a beat that has been overtaken.
+        if !is_other_job
+            && !beat.election.is_empty()
+            && beat.incarnation() == self.own.incarnation()
+            && let Some(election) = self.election()
+        {
+            beat.election.iter().for_each(|message| election.handle_message(message));
+        }
         if is_other_job || self.heard.get(&beat.from).is_some_and(|(last, _)| last.sent > beat.sent) {
             return;
         }
@@ -164,13 +163,7 @@ impl Agreement {
 
     /// Says that this member's workers are dead, and that it will hold just this until there is a successor.
     pub fn vote(&mut self, cause: Option<String>, holding: Holding, now: Duration) {
-        self.own.vote.get_or_insert(Vote {
-            cause,
-            holding,
-            silent: Vec::new(),
-            promised: None,
-            accepted: None,
-        });
+        self.own.vote.get_or_insert(Vote { cause, holding, silent: Vec::new() });
         self.advance(now);
     }
 
@@ -208,27 +201,24 @@ impl Agreement {
         if self.own.current.is_none() {
             return self.found(now);
         }
-        let silent = self.silent(now);
-        let promised = self.votes().filter_map(|(_, vote)| vote.promised).max();
-        let accepted = self.votes().filter_map(|(_, vote)| vote.accepted.clone()).max_by_key(|it| it.0);
-        if let Some(vote) = &mut self.own.vote {
-            vote.silent = silent;
-            if std::mem::replace(&mut vote.promised, promised) != promised {
-                self.balloted = Some(now);
-            }
-            if accepted.as_ref().is_some_and(|(ballot, _)| Some(*ballot) == promised) {
-                vote.accepted = accepted.clone();
-            }
-            self.propose(accepted, now);
+        let (me, silent) = (self.own.from, self.silent(now));
+        let turn =
+            self.members().iter().take_while(|&&it| it != me).filter(|it| !silent.contains(it)).count();
+        match &mut self.own.vote {
+            Some(vote) => vote.silent = silent,
+            None if self.election.is_none() => return,
+            None => {}
         }
-        let ballot_of = |vote: &Vote| vote.accepted.as_ref().map(|it| it.0);
-        let is_chosen = |vote: &&Vote| {
-            self.is_majority(self.votes().filter(|it| ballot_of(it.1) == ballot_of(vote)).count())
-        };
-        let chosen = self.votes().map(|it| it.1).filter(is_chosen).find_map(|vote| vote.accepted.clone());
-        if let Some((_, next)) = chosen {
+        let proposal = self.compose(now);
+        if let Some(next) = self.election().and_then(|election| election.advance(turn, proposal, now)) {
             self.enter(&next, now);
         }
+    }
+
+    /// Only a member takes part.
+    fn election(&mut self) -> Option<&mut Election> {
+        let (place, members) = (self.current()?.place_of(self.own.from)?, self.members().len());
+        Some(self.election.get_or_insert_with(|| Election::new(place, members)))
     }
 
     fn found(&mut self, now: Duration) {
@@ -246,33 +236,9 @@ impl Agreement {
     fn enter(&mut self, incarnation: &Incarnation, now: Duration) {
         if self.current().is_none_or(|current| current.number < incarnation.number) {
             (self.own.current, self.own.vote) = (Some(incarnation.clone()), None);
-            (self.entered, self.balloted) = (now, None);
+            (self.entered, self.election) = (now, None);
             self.own.pledge = Some(incarnation.founder);
             self.heard.retain(|_, (_, came)| now < *came + self.timeout);
-        }
-    }
-
-    /// Begins a ballot when it is this member's turn, and gives it a value once a majority has promised.
-    fn propose(&mut self, highest: Option<(Ballot, Incarnation)>, now: Duration) {
-        let Some(own) = self.own.vote.as_ref() else { return };
-        let Some(next) = highest.map(|it| it.1).or_else(|| self.compose(now)) else { return };
-        let me = self.own.from;
-        let ahead =
-            self.members().iter().take_while(|&&it| it != me).filter(|it| !own.silent.contains(it)).count()
-                as u32;
-        let promises = self.votes().filter(|(_, vote)| vote.promised == own.promised).count();
-        let is_promised = self.is_majority(promises);
-        let vote = self.own.vote.as_mut().expect("it has voted");
-        let since = *self.balloted.get_or_insert(now);
-        match vote.promised {
-            Some(ballot) if ballot.1 == me.machine => {
-                let is_due = is_promised && vote.accepted.as_ref().is_none_or(|it| it.0 != ballot);
-                vote.accepted = is_due.then_some((ballot, next)).or(vote.accepted.take());
-            }
-            promised if now >= since + BALLOT_PATIENCE * (ahead + promised.map_or(0, |it| it.0 + 1)) => {
-                vote.promised = Some((promised.map_or(0, |it| it.0 + 1), me.machine));
-            }
-            _ => {}
         }
     }
 

@@ -1,7 +1,7 @@
 //! The logic of `--on-failure restart`, which lives outside the job that it restarts.
 //!
 //! Each machine has a *warden*, a process that outlives failures. The wardens run the job as a series of
-//! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`), and
+//! [`Incarnation`]s, each an ordinary job with fresh nodes. They agree on the next when one fails (`agreement`, `election`), and
 //! choose its checkpoint (`succession`), and where each part of that is to be held and run (`custody`).
 //!
 //! In each incarnation, the first member is the `conductor`. It gives one order at a time to every `member`, itself
@@ -18,6 +18,7 @@ mod conductor;
 mod custody;
 mod cut;
 mod driver;
+mod election;
 mod input;
 mod member;
 mod notes;

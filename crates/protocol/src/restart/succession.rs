@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 const MAX_FUTILE: u8 = 10;
 
 /// One run of one machine's warden. It remembers nothing of any other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Peer {
     /// Its place in the host list.
     pub machine: u16,

@@ -73,7 +73,7 @@ impl Network {
         )
     }
 
-    /// A way to send beats to a machine. Only the latest is sent, and each may connect anew.
+    /// A way to send beats to a machine. Each may connect anew, and those that have waited for that in vain are dropped.
     pub fn beats_to(&self, machine: u16) -> Sender<Beat> {
         let (network, (sender, beats)) = (self.clone(), mpsc::channel());
         thread::spawn(move || {
@@ -81,7 +81,10 @@ impl Network {
             while let Ok(beat) = beats.recv() {
                 // TCP waits ever longer between its tries, so a new connection finds a healed path sooner.
                 stream = stream.or_else(|| network.connect(machine, network.timeout / 4).ok());
-                let message = encode(&Message::Beat(Box::new(beats.try_iter().last().unwrap_or(beat))));
+                if stream.is_none() {
+                    beats.try_iter().for_each(drop);
+                }
+                let message = encode(&Message::Beat(Box::new(beat)));
                 stream.take_if(|stream| stream.send(&message).is_err());
             }
         });

@@ -1,0 +1,62 @@
+//! The members of one incarnation as a Raft group. The first proposal in its log is the successor.
+
+use super::Incarnation;
+use crate::consensus::{self, Raft};
+use raft::StateRole;
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// One member's side. Its id is one more than its place.
+pub struct Election {
+    raft: Raft,
+    next_tick: Duration,
+    has_proposed: bool,
+    /// Raft's messages, each with its receiver's place.
+    outbox: Vec<(usize, Vec<u8>)>,
+}
+
+impl Election {
+    pub fn new(place: usize, members: usize) -> Self {
+        let raft = consensus::start(place as u64 + 1, 1..=members as u64, usize::MAX);
+        Self { raft, next_tick: Duration::ZERO, has_proposed: false, outbox: Vec::new() }
+    }
+
+    pub fn handle_message(&mut self, bytes: &[u8]) {
+        consensus::handle_message(&mut self.raft, bytes);
+    }
+
+    /// For a member that has `turn` others before it which it can hear. Gives the successor, once that is chosen.
+    ///
+    /// Any member may propose, since a leader that is cut off from one of the others may never know enough to.
+    pub fn advance(
+        &mut self,
+        turn: usize,
+        proposal: Option<Incarnation>,
+        now: Duration,
+    ) -> Option<Incarnation> {
+        if turn == 0 && self.raft.raft.term == 0 && self.raft.raft.state == StateRole::Follower {
+            self.raft.campaign().expect("a voter may stand");
+        }
+        if now >= self.next_tick {
+            (self.next_tick, self.has_proposed) = (now + TICK, false);
+            consensus::tick(&mut self.raft, turn);
+        }
+        if let Some(proposal) = proposal.filter(|_| !self.has_proposed) {
+            let entry = postcard::to_stdvec(&proposal).expect("a vector has room for it");
+            self.has_proposed = self.raft.propose(Vec::new(), entry).is_ok();
+        }
+        let mut send = |to, message| self.outbox.push((to as usize - 1, message));
+        let mut committed = std::iter::from_fn(|| consensus::poll(&mut self.raft, &mut send)).flatten();
+        // Each leader begins with an empty entry.
+        committed.find_map(|entry| postcard::from_bytes(&entry.data).ok())
+    }
+
+    pub fn has_messages(&self) -> bool {
+        !self.outbox.is_empty()
+    }
+
+    pub fn take_messages_for(&mut self, place: usize) -> Vec<Vec<u8>> {
+        self.outbox.extract_if(.., |(to, _)| *to == place).map(|(_, message)| message).collect()
+    }
+}
