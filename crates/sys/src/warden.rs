@@ -93,8 +93,6 @@ pub struct Tally {
     pub passes: BTreeMap<BarrierName, u32>,
     /// The shared pages that it may have written since it last prepared.
     pub written: PageMap,
-    /// Those of them that it can still write.
-    pub open: PageMap,
 }
 
 /// Something outside the job's memory that a worker is about to change.

@@ -46,9 +46,9 @@ impl SharedMemory {
         self.tally.is_some()
     }
 
-    /// The pages that may have been written since [`Self::prepare`], and those that still may be.
-    pub fn written(&self) -> (PageMap, PageMap) {
-        self.tally.as_ref().map(|it| (it.since_checkpoint.clone(), it.open.clone())).unwrap_or_default()
+    /// The pages that may have been written since [`Self::prepare`].
+    pub fn written(&self) -> PageMap {
+        self.tally.as_ref().map(|it| it.since_checkpoint.clone()).unwrap_or_default()
     }
 
     /// Keeps what the holes hold, begins a new tally with the pages that have `unsent` writes, and gives the ranges.

@@ -16,7 +16,7 @@ use crate::wire::{
     Message, Op, RequestId, ToCondHome, ToCoordinator, ToCopy, ToLockHome, ToPageHome, ToPageUser,
 };
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
-use lockclock_memory::{Block, Clock, Page};
+use lockclock_memory::{Block, Clock, Page, PageSet};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -251,9 +251,14 @@ impl Home {
         if cx.job.outlives_workers() {
             return None;
         }
+        let lost = self.masters(cx).filter(|&(node, ..)| !cx.view.has(node));
+        lost.filter_map(|(owner, block, pages)| Some((block.pages(pages).next()?, owner))).min()
+    }
+
+    /// The written pages of this node's shards, by the node that has their master copies.
+    pub fn masters(&self, cx: &Context) -> impl Iterator<Item = (NodeId, Block, PageSet)> {
         let shards = cx.view.shards().filter(|&shard| cx.is_primary(shard));
-        let owned = shards.flat_map(|shard| self.chains.store(shard).owned_pages());
-        owned.filter(|&(_, owner)| !cx.view.has(owner)).min()
+        shards.flat_map(|shard| self.chains.store(shard).masters(cx.me))
     }
 
     fn finish_write_back(&mut self, occasion: Occasion, cx: &mut Context) {

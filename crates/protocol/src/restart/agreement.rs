@@ -38,6 +38,8 @@ pub struct Beat {
     echo: Option<Duration>,
     /// The one warden that may count it into a first incarnation.
     pledge: Option<Peer>,
+    /// The founder and the number of the sender's incarnation. All of it comes only to a machine that may not know it.
+    name: Option<(Peer, u32)>,
     current: Option<Incarnation>,
     vote: Option<Vote>,
     /// Bytes of the job's output that are known to have been shown.
@@ -50,13 +52,14 @@ pub struct Beat {
 impl Beat {
     /// The number of the incarnation in which it was sent.
     pub fn incarnation(&self) -> Option<u32> {
-        self.current.as_ref().map(|it| it.number)
+        self.name.map(|(_, number)| number)
     }
 }
 
 /// One warden's side.
 pub struct Agreement {
     own: Beat,
+    current: Option<Incarnation>,
     machines: u16,
     copies: usize,
     timeout: Duration,
@@ -76,12 +79,12 @@ impl Agreement {
         let pledge = (me.machine == 0).then_some(me);
         let own = Beat { from: me, pledge, ..Beat::default() };
         let (heard, entered) = Default::default();
-        Self { own, machines, copies, timeout, heard, entered, election: None, given_up: None }
+        Self { own, current: None, machines, copies, timeout, heard, entered, election: None, given_up: None }
     }
 
     /// The latest incarnation that is known to have been chosen.
     pub fn current(&self) -> Option<&Incarnation> {
-        self.own.current.as_ref()
+        self.current.as_ref()
     }
 
     /// How the job ended, if it has.
@@ -111,9 +114,9 @@ impl Agreement {
 
     /// Changes whenever the others should be told something at once.
     pub fn news(&self) -> impl PartialEq + use<> {
-        let Beat { pledge, current, vote, shown, ending, .. } = &self.own;
+        let Beat { pledge, name, vote, shown, ending, .. } = &self.own;
         let has_messages = self.election.as_ref().is_some_and(Election::has_messages);
-        (*pledge, current.as_ref().map(|it| it.number), vote.clone(), *shown, ending.is_some(), has_messages)
+        (*pledge, *name, vote.clone(), *shown, ending.is_some(), has_messages)
     }
 
     /// What to send to a machine.
@@ -123,13 +126,20 @@ impl Agreement {
             place.filter(|_| self.own.vote.is_none()).and_then(|it| self.heard.get(&self.members()[it]));
         let echo = last.map(|(beat, _)| beat.sent);
         let election = self.election.as_mut().zip(place).map(|(it, place)| it.take_messages_for(place));
-        Beat { sent: now, echo, election: election.unwrap_or_default(), ..self.own.clone() }
+        let latest =
+            self.heard.values().filter(|(beat, _)| beat.from.machine == machine).max_by_key(|it| it.1);
+        let current = if latest.is_some_and(|(beat, _)| beat.name == self.own.name) {
+            None
+        } else {
+            self.current.clone()
+        };
+        Beat { sent: now, echo, current, election: election.unwrap_or_default(), ..self.own.clone() }
     }
 
     /// Takes another warden's beat.
     pub fn handle_beat(&mut self, beat: Beat, now: Duration) {
-        let is_other_job = match (&self.own.current, &beat.current) {
-            (Some(ours), Some(theirs)) => ours.founder != theirs.founder,
+        let is_other_job = match (self.own.name, beat.name) {
+            (Some((ours, _)), Some((theirs, _))) => ours != theirs,
             (None, _) => beat.ending.is_some(),
             _ => false,
         };
@@ -149,6 +159,8 @@ impl Agreement {
         }
         if let Some(theirs) = &beat.current {
             self.enter(theirs, now);
+        }
+        if beat.name.is_some() && self.current.is_some() {
             self.note_shown(beat.shown);
             beat.ending.iter().for_each(|ending| self.end(ending.clone()));
         }
@@ -198,7 +210,7 @@ impl Agreement {
 
     /// Does what is due.
     pub fn advance(&mut self, now: Duration) {
-        if self.own.current.is_none() {
+        if self.current.is_none() {
             return self.found(now);
         }
         let (me, silent) = (self.own.from, self.silent(now));
@@ -235,7 +247,8 @@ impl Agreement {
 
     fn enter(&mut self, incarnation: &Incarnation, now: Duration) {
         if self.current().is_none_or(|current| current.number < incarnation.number) {
-            (self.own.current, self.own.vote) = (Some(incarnation.clone()), None);
+            (self.current, self.own.vote) = (Some(incarnation.clone()), None);
+            self.own.name = Some((incarnation.founder, incarnation.number));
             (self.entered, self.election) = (now, None);
             self.own.pledge = Some(incarnation.founder);
             self.heard.retain(|_, (_, came)| now < *came + self.timeout);
@@ -265,8 +278,7 @@ impl Agreement {
         // Too few hear each other. The network may heal.
         self.is_majority(machines.len()).then_some(())?;
         machines.sort_by_key(|(peer, _)| current.place_of(*peer));
-        let is_spare =
-            |beat: &&Beat| current.place_of(beat.from).is_none() && beat.current.as_ref() == Some(current);
+        let is_spare = |beat: &&Beat| current.place_of(beat.from).is_none() && beat.name == self.own.name;
         let mut spares: Vec<_> = self
             .heard
             .values()

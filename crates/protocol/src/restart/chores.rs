@@ -2,6 +2,7 @@
 //!
 //! No page passes through here. The checkpointer has pages granted, and the warden then reads or writes the image itself.
 
+use super::Masters;
 use crate::call::Access;
 use crate::job::Exit;
 use crate::node::Node;
@@ -22,17 +23,21 @@ pub enum Chore {
     LetGo,
     /// Only answer.
     ReadRoster,
+    /// Say where the master copies of its shards' pages are.
+    Locate,
     /// Start a checkpoint's threads.
     Reinstate(Roster),
 }
 
 /// What a node says after each [`Chore`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     /// The job's workers, if this node is the one that knows.
     pub roster: Option<Roster>,
     /// Whether a thread that was created here may be missing from that.
     pub has_unregistered_threads: bool,
+    /// What [`Chore::Locate`] has found.
+    pub masters: Masters,
 }
 
 /// Takes one node through one chore at a time. Each function gives the findings if the chore is now done.
@@ -61,6 +66,9 @@ impl Chores {
             }
             Chore::LetGo => node.handle_exit(WorkerId::CHECKPOINTER, Exit::Status(0), now),
             Chore::ReadRoster => {}
+            Chore::Locate => {
+                return Some(Findings { masters: node.engine()?.masters(), ..Findings::default() });
+            }
             Chore::Reinstate(roster) => node.reinstate(roster),
         }
         self.advance(node, now)
@@ -92,6 +100,7 @@ impl Chores {
         Some(Findings {
             roster: engine.roster(),
             has_unregistered_threads: engine.has_unregistered_threads(),
+            masters: Masters::new(),
         })
     }
 }

@@ -8,7 +8,8 @@ use super::HAS_ENDED;
 use super::cut::{deal_pages, is_consistent};
 use super::{Census, CheckpointId, Cost, Driver, Entry, Manifest, Note, Order, Over, Remark, Report, State};
 use crate::job::Ending;
-use std::collections::BTreeSet;
+use lockclock_memory::PAGE_SIZE;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tracing::{debug, info};
 
@@ -17,6 +18,10 @@ const RUN_PER_COST: u32 = 33;
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
 /// The first has all that the program has set up, so it says little about the cost of the next, which comes sooner.
 const RUN_PER_FIRST_COST: u32 = 8;
+/// The first one's cost is guessed from the fullest machine's memory, at this many bytes a second. It comes by this time
+/// at the latest.
+const GUESSED_RATE: f64 = 200e6;
+const MAX_FIRST_INTERVAL: Duration = Duration::from_secs(300);
 /// How long the job is kept waiting for its last worker to stand still.
 const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a job that resumes waits for as much standard input as the earlier one had.
@@ -131,14 +136,14 @@ impl<D: Driver> Conductor<'_, D> {
     /// Takes checkpoints until the program ends.
     async fn run(&mut self) -> Result<(), Over> {
         let (term, rules) = (self.term, self.term.rules());
-        let mut interval = rules.every.unwrap_or(MIN_INTERVAL);
+        let (mut interval, begun) = (rules.every.unwrap_or(MIN_INTERVAL), term.now());
         loop {
             let start = term.now();
             let is_due = |state: &mut State| {
-                let is_urgent = state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
-                (is_urgent || state.run.is_adjourning || state.run.ending.is_some()).then_some(())
+                let is_full = state.run.output.len() > MAX_HELD_OUTPUT && term.now() - start > MIN_INTERVAL;
+                (is_full || state.run.is_adjourning || state.run.ending.is_some()).then_some(())
             };
-            term.watch(interval, is_due).await?;
+            let is_urgent = term.watch(interval, is_due).await?.is_some();
             let (ending, is_last) =
                 term.change(|state| (state.run.ending.clone(), state.run.is_adjourning))?;
             match ending {
@@ -150,6 +155,14 @@ impl<D: Driver> Conductor<'_, D> {
                 None => {}
             }
             let had_none = self.manifest.cost.count == 0;
+            // A job that has failed once does not wait, or failures could come faster than its first checkpoint.
+            if had_none && !is_urgent && rules.every.is_none() && term.incarnation().number == 0 {
+                let due = begun + MAX_FIRST_INTERVAL.min(self.guess_cost().await? * RUN_PER_COST);
+                if term.now() < due {
+                    interval = MIN_INTERVAL.max(due.saturating_sub(term.now()));
+                    continue;
+                }
+            }
             let cost = self.attempt().await?;
             if is_last {
                 return self.adjourn();
@@ -158,6 +171,20 @@ impl<D: Driver> Conductor<'_, D> {
             let run = cost * if was_first { RUN_PER_FIRST_COST } else { RUN_PER_COST };
             interval = rules.every.unwrap_or(MIN_INTERVAL.max(run));
         }
+    }
+
+    /// What the first checkpoint would cost now.
+    async fn guess_cost(&self) -> Result<Duration, Over> {
+        let mut pages = BTreeMap::<_, usize>::new();
+        for (machine, masters) in
+            self.ask(Order::Weigh).await?.into_iter().flatten().flat_map(|it| it.masters)
+        {
+            *pages.entry(machine).or_default() +=
+                masters.blocks().map(|(_, pages)| pages.len()).sum::<usize>();
+        }
+        Ok(Duration::from_secs_f64(
+            (pages.into_values().max().unwrap_or(0) * PAGE_SIZE) as f64 / GUESSED_RATE,
+        ))
     }
 
     /// Shows what is left of the manifest's output, and gives its end once it is known to be out.
@@ -215,20 +242,19 @@ impl<D: Driver> Conductor<'_, D> {
         let _ = self.ask(Order::Go).await?;
         let pause = term.now() - start;
         let cut = match cut {
-            Ok((manifest, output)) => self.weigh(manifest, pause).await?.map(|manifest| (manifest, output)),
+            Ok((manifest, output)) => self.store(manifest, pause).await?.map(|manifest| (manifest, output)),
             Err(what) => Err(what),
         };
         match cut {
             Ok((manifest, output)) => {
                 let Cost { count, bytes_sent, bytes_kept, .. } = manifest.cost;
-                self.ask(Order::Store).await?.map_err(|what| term.stop(what))?;
                 self.commit(manifest, output).await?;
                 info!(count, ?pause, whole = ?(term.now() - start), bytes_sent, bytes_kept, "took a checkpoint");
             }
             Err(what) => {
                 let _ = self.ask(Order::Abandon).await?;
                 let has_ended = term.change(|state| state.run.ending.is_some())?;
-                if !has_ended && self.warnings.insert(what.clone()) {
+                if !has_ended && what != HAS_ENDED && self.warnings.insert(what.clone()) {
                     term.say(Remark::PutOff(&what));
                 }
             }
@@ -237,18 +263,26 @@ impl<D: Driver> Conductor<'_, D> {
         Ok(term.now() - start)
     }
 
-    /// Fills in a checkpoint's cost, unless some holder has no room for what it would be sent.
-    async fn weigh(&self, manifest: Manifest, pause: Duration) -> Result<Outcome<Manifest>, Over> {
+    /// Has the shares made and sent, and completes their manifest. Some holder may have no room, or the program may end.
+    async fn store(&self, manifest: Manifest, pause: Duration) -> Result<Outcome<Manifest>, Over> {
         let reports = self.ask(Order::Compose).await?.map_err(|what| self.term.stop(what))?;
         let bytes_for = Vec::from_iter(reports.iter().flat_map(|it| it.bytes_for.clone()));
         let (bytes_sent, bytes_kept) =
             (bytes_for.iter().map(|it| it.1).sum(), reports.iter().map(|it| it.bytes_kept).sum());
         let cost =
             Cost { count: self.manifest.cost.count + 1, pause, bytes_sent, bytes_kept, ..manifest.cost };
-        Ok(self.ask(Order::Admit(bytes_for)).await?.map(|_| Manifest { cost, ..manifest }))
+        if let Err(what) = self.ask(Order::Admit(bytes_for)).await? {
+            return Ok(Err(what));
+        }
+        let workers = reports.into_iter().flat_map(|it| it.workers).collect();
+        match self.ask(Order::Store).await? {
+            Ok(_) => Ok(Ok(Manifest { cost, workers, ..manifest })),
+            Err(what) if what == HAS_ENDED => Ok(Err(what)),
+            Err(what) => Err(self.term.stop(what)),
+        }
     }
 
-    /// Stops the workers, and has each member read its share. Gives the manifest, and how much output it covers.
+    /// Stops the workers, and has each member read its portion. Gives the manifest, and how much output it covers.
     async fn cut(&mut self) -> Result<Outcome<(Manifest, usize)>, Over> {
         let roster = match self.pause().await? {
             Ok(census) => census.roster,
@@ -260,11 +294,11 @@ impl<D: Driver> Conductor<'_, D> {
             Err(what) => return Ok(Err(what)),
         };
         let (output, input_read) = (self.term.change(|state| state.run.output.len())?, reports[0].input_read);
-        let (claims, files): (Vec<_>, Vec<_>) = reports.into_iter().map(|it| (it.claim, it.files)).unzip();
-        let (files, cost) = (files.into_iter().flatten().collect(), Cost { taken, ..Cost::default() });
-        let share_count = claims.len();
-        let manifest = Manifest { id, share_count, roster, input_read, files, cost, ..Manifest::default() };
-        Ok(self.ask(Order::Save(deal_pages(&claims))).await?.map(|_| (manifest, output)))
+        let (dealt, cost) = (deal_pages(&reports), Cost { taken, ..Cost::default() });
+        let files = reports.into_iter().flat_map(|it| it.files).collect();
+        let savers = self.term.incarnation().layout(1).iter().map(|holders| holders[0].machine).collect();
+        let manifest = Manifest { id, savers, roster, input_read, files, cost, ..Manifest::default() };
+        Ok(self.ask(Order::Save(dealt)).await?.map(|_| (manifest, output)))
     }
 
     async fn pause(&self) -> Result<Outcome<Census>, Over> {

@@ -6,9 +6,12 @@
 //! Why it is safe. A copy is given up only if another machine holds that share. Fewer copies can make a later loss stop
 //! the job, with the reason, and nothing worse.
 
-use super::{CheckpointId, Holding, Peer};
+use super::{CheckpointId, Holding, Peer, Size};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// The most shares into which a member cuts what it saves. More would spread a loss further, and cost more files.
+const MAX_SHARES: usize = 16;
 
 /// Who is to have one share, as an incarnation begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,40 +31,74 @@ pub struct Keeping {
 /// The bytes that each machine would have left, which may be fewer than none.
 type Room = BTreeMap<Peer, i128>;
 
-/// One for each share, given the `runners` that they had. Nothing, if some share is on none of these machines.
+/// How many shares a member begins with, among so many.
+pub(super) fn shares_each(members: usize) -> usize {
+    (members - 1).clamp(1, MAX_SHARES)
+}
+
+/// The other members, in the order in which they are given copies of a share that `runner` runs. It begins at another
+/// member for each of the runner's shares.
+pub(super) fn deputies(members: &[Peer], runner: Peer, share: usize) -> impl Iterator<Item = Peer> {
+    let place = members.iter().position(|&peer| peer == runner).expect("it is one of them");
+    let others = members[place + 1..].iter().chain(&members[..place]).copied();
+    others.cycle().skip(share % shares_each(members.len())).take(members.len() - 1)
+}
+
+/// One for each share, given the machines that saved them. Nothing, if some share is on none of these machines.
 pub(super) fn deal(
     machines: &[(Peer, Holding)],
     checkpoint: CheckpointId,
-    mut runners: Vec<Peer>,
+    savers: &[u16],
     copies: usize,
 ) -> Option<Vec<Keeping>> {
     let peers = Vec::from_iter(machines.iter().map(|(peer, _)| *peer));
+    let mut found = vec![(Size::default(), Vec::new()); savers.len()];
+    for (peer, has) in machines {
+        for (&(_, index), &size) in has.shares.range((checkpoint, 0)..(checkpoint, savers.len())) {
+            found[index].0 = size;
+            found[index].1.push(*peer);
+        }
+    }
+    let runners = choose_runners(&peers, savers, &found);
     let mut room: Room =
         machines.iter().map(|(peer, has)| (*peer, has.room.unwrap_or(u64::MAX).into())).collect();
     let mut shares = Vec::new();
-    for index in 0..runners.len() {
-        let found =
-            machines.iter().filter_map(|(peer, has)| Some((*peer, *has.shares.get(&(checkpoint, index))?)));
-        let (holders, sizes): (Vec<_>, Vec<_>) = found.unzip();
-        // A share stays with the machine that ran it. The rest go to those that have least to run.
-        let load = |peer: &Peer| runners.iter().filter(|&runner| runner == peer).count();
-        let runner =
-            *peers.iter().min_by_key(|&it| (*it != runners[index], load(it), !holders.contains(it)))?;
-        let mut share =
-            Keeping { bytes: *sizes.first()?, source: holders[0], runner, lacking: Vec::new(), holders };
-        runners[index] = runner;
+    for ((Size { bytes, .. }, holders), runner) in found.into_iter().zip(runners) {
+        let mut share = Keeping { bytes, source: *holders.first()?, runner, lacking: Vec::new(), holders };
         *room.entry(runner).or_default() -= i128::from(share.bytes);
         share.add_holder(runner, &mut room);
         shares.push(share);
     }
     shares.iter_mut().for_each(|share| share.shed(&mut room));
     for (index, share) in shares.iter_mut().enumerate() {
-        share.replenish(&peers, copies, &mut room);
+        share.replenish(deputies(&peers, share.runner, index), copies, &mut room);
         let lacking = machines.iter().filter(|(_, has)| !has.shares.contains_key(&(checkpoint, index)));
         let needs = |peer: &Peer| *peer == share.runner || share.holders.contains(peer);
         share.lacking = lacking.map(|(peer, _)| *peer).filter(needs).collect();
     }
     Some(shares)
+}
+
+/// A share stays with the machine that saved it. Each of the rest goes to a machine that has least to run, and if it can to
+/// one of its holders.
+fn choose_runners(peers: &[Peer], savers: &[u16], found: &[(Size, Vec<Peer>)]) -> Vec<Peer> {
+    let staying = savers.iter().map(|&saver| peers.iter().position(|peer| peer.machine == saver));
+    let mut places: Vec<Option<usize>> = staying.collect();
+    let (mut workers, mut shares) = (vec![0; peers.len()], vec![0; peers.len()]);
+    let mut order = Vec::from_iter(0..savers.len());
+    order.sort_by_key(|&index| places[index].is_none());
+    for index in order {
+        let (size, holders) = &found[index];
+        let load = |&place: &usize| {
+            let rivals = if size.workers > 0 { workers[place] } else { 0 };
+            (rivals, shares[place], !holders.contains(&peers[place]))
+        };
+        let place =
+            *places[index].get_or_insert_with(|| (0..peers.len()).min_by_key(load).expect("there are some"));
+        workers[place] += size.workers;
+        shares[place] += 1;
+    }
+    places.into_iter().flatten().map(|place| peers[place]).collect()
 }
 
 impl Keeping {
@@ -83,11 +120,9 @@ impl Keeping {
         }
     }
 
-    /// Gives it its copies again, where they fit. The machines after its runner come first: they will hold its next
-    /// checkpoint too, and then need only what has changed.
-    fn replenish(&mut self, peers: &[Peer], copies: usize, room: &mut Room) {
-        let place = peers.iter().position(|&peer| peer == self.runner).expect("it is one of them");
-        for &peer in peers[place + 1..].iter().chain(&peers[..place]) {
+    /// Gives it its copies again, where they fit.
+    fn replenish(&mut self, deputies: impl Iterator<Item = Peer>, copies: usize, room: &mut Room) {
+        for peer in deputies {
             if self.holders.len() < copies && room[&peer] >= self.bytes.into() {
                 self.add_holder(peer, room);
             }
@@ -98,37 +133,42 @@ impl Keeping {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::restart::Incarnation;
 
     const BYTES: u64 = 100;
 
-    /// Five machines had two copies each, and the third is lost. Gives the machines that then hold each share.
-    fn holders_after_a_loss(room: u64) -> Vec<Vec<u16>> {
-        let (peers, id) =
-            ([0, 1, 2, 3, 4].map(|machine| Peer { machine, boot: 0, disks: 0 }), CheckpointId::default());
-        let holding = |place: usize| {
-            let shares = [place, (place + 4) % 5].map(|index| ((id, index), BYTES)).into();
-            (peers[place], Holding { shares, room: Some(room), ..Holding::default() })
+    /// Five machines had four shares each, with a worker in each, and the third is lost. Those that are left have room for
+    /// so many shares, and there may be a spare.
+    fn shares_after_a_loss(room: u64, has_spare: bool) -> Vec<Keeping> {
+        let peers = [0, 1, 2, 3, 4].map(|machine| Peer { machine, ..Peer::default() });
+        let (layout, id) = (Incarnation::first(peers.into()).layout(2), CheckpointId::default());
+        let holding = |peer: Peer| {
+            let held = (0..).zip(&layout).filter(|(_, holders)| holders.contains(&peer));
+            let shares = held.map(|(index, _)| ((id, index), Size { bytes: BYTES, workers: 1 })).collect();
+            (peer, Holding { shares, room: Some(room * BYTES), ..Holding::default() })
         };
-        let shares = deal(&[0, 1, 3, 4].map(holding), id, peers.into(), 2).unwrap();
-        assert_eq!(Vec::from_iter(shares.iter().map(|share| share.runner.machine)), [0, 1, 3, 3, 4]);
-        let machines = |share: &Keeping| {
-            std::collections::BTreeSet::from_iter(share.holders.iter().map(|it| it.machine))
-        };
-        shares.iter().map(|share| Vec::from_iter(machines(share))).collect()
+        let mut machines = Vec::from([0, 1, 3, 4].map(|place| holding(peers[place])));
+        if has_spare {
+            machines.push((Peer { machine: 5, ..Peer::default() }, Holding::default()));
+        }
+        deal(&machines, id, &Vec::from_iter(layout.iter().map(|holders| holders[0].machine)), 2).unwrap()
     }
 
     #[test]
-    fn new_copies_go_where_the_next_checkpoint_will() {
-        assert_eq!(holders_after_a_loss(3 * BYTES), [[0, 1], [1, 3], [3, 4], [3, 4], [0, 4]]);
+    fn each_share_of_a_lost_machine_is_run_by_its_other_holder_and_gets_another() {
+        let shares = shares_after_a_loss(100, false);
+        assert_eq!(Vec::from_iter(shares[8..12].iter().map(|it| it.runner.machine)), [3, 4, 0, 1]);
+        assert!(shares.iter().all(|it| it.holders.len() == 2 && !it.lacking.contains(&it.runner)));
     }
 
     #[test]
-    fn they_pass_over_a_machine_that_has_no_room() {
-        assert_eq!(holders_after_a_loss(2 * BYTES), [[0, 1], [1, 4], [0, 3], [3, 4], [0, 4]]);
+    fn a_spare_runs_them_all() {
+        assert!(shares_after_a_loss(100, true)[8..12].iter().all(|it| it.runner.machine == 5));
     }
 
     #[test]
-    fn a_machine_gives_up_a_copy_in_order_to_run_two_shares() {
-        assert_eq!(holders_after_a_loss(BYTES), [vec![0, 1], vec![1], vec![3], vec![4], vec![0, 4]]);
+    fn a_machine_gives_up_copies_in_order_to_run_one_more_share_but_never_the_last() {
+        let copies = Vec::from_iter(shares_after_a_loss(4, false).iter().map(|it| it.holders.len()));
+        assert!(copies.iter().sum::<usize>() <= 4 * 7 && !copies.contains(&0), "{copies:?}");
     }
 }

@@ -6,9 +6,10 @@
 //! fewer than the count are waiting, there are none. The barrier of all has no count, since ranks leave. Nobody has been
 //! let go there if all have noticed the same passes, and one is not waiting.
 
-use crate::WorkerId;
+use super::Report;
 use crate::call::{Barrier, Call, Question};
 use crate::registry::Roster;
+use crate::{Machine, WorkerId};
 use lockclock_memory::{Block, Page, PageMap};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -136,25 +137,35 @@ impl Written {
     }
 }
 
-/// The pages that one machine's workers may have written since the last checkpoint, by how likely it is that the
-/// machine still has them: those that a thread can still write, those that a thread has written, and `main`'s.
-pub type Claim = [PageMap; 3];
+/// Pages by the machine that has their master copies: their owner's, or else their home's. A machine's number is its
+/// member's place.
+pub type Masters = BTreeMap<Machine, PageMap>;
 
-/// Adds to a machine's claim the pages that one of its workers has `written`, and those that it still has `open`.
-pub fn add_to_claim(claim: &mut Claim, worker: WorkerId, written: &PageMap, open: &PageMap) {
-    let is_main = worker == WorkerId(0);
-    claim[usize::from(is_main)].add(open.blocks());
-    claim[1 + usize::from(is_main)].add(written.blocks());
-}
-
-/// Deals each page that any machine claims to one of them.
-pub(super) fn deal_pages(claims: &[Claim]) -> Vec<PageMap> {
-    let (mut taken, mut dealt) = (PageMap::default(), vec![PageMap::default(); claims.len()]);
-    for rank in 0..3 {
-        for (claim, own) in claims.iter().zip(&mut dealt) {
-            own.add(claim[rank].blocks().map(|(block, pages)| (block, pages & !taken.of(block))));
-            taken.add(claim[rank].blocks());
-        }
+/// Deals each page that may have been written to one member, given what each has reported.
+///
+/// Any member can read any page, so `masters` may be out of date. Following them only spares the pages a journey, and
+/// keeps one machine from being dealt all that its workers have filled.
+pub(super) fn deal_pages(reports: &[Report]) -> Vec<PageMap> {
+    let (mut left, mut dealt) = (PageMap::default(), vec![PageMap::default(); reports.len()]);
+    reports.iter().for_each(|report| left.add(report.written.blocks()));
+    let masters = reports.iter().flat_map(|it| &it.masters).map(|(machine, pages)| (machine.0.into(), pages));
+    let writers = reports.iter().map(|it| &it.written).enumerate();
+    for (place, pages) in masters.chain(writers) {
+        dealt[place].add(pages.blocks().map(|(block, pages)| (block, pages & left.of(block))));
+        left.remove(pages.blocks());
     }
     dealt
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_is_saved_where_its_master_copy_is_whoever_wrote_it() {
+        let pages = |numbers: &[u64]| PageMap::from_iter(numbers.iter().copied().map(Page));
+        let main = Report { written: pages(&[1, 2, 3]), ..Report::default() };
+        let home = Report { masters: [(Machine(1), pages(&[2, 4]))].into(), ..Report::default() };
+        assert_eq!(deal_pages(&[main, home]), [pages(&[1, 3]), pages(&[2])]);
+    }
 }

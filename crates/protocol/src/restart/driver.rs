@@ -3,8 +3,8 @@
 //! A real warden gives each of the two a thread, and blocks in every `async` function here. The simulator polls them.
 #![allow(async_fn_in_trait, reason = "no future is sent to another thread")]
 
-use super::{Census, CheckpointId, Chore, Claim, Cost, Findings, Heritage, Incarnation, Note, Peer};
-use super::{Record, Report, Share, ShareId, State};
+use super::{Census, CheckpointId, Chore, Cost, Findings, Heritage, Incarnation, Note, Peer};
+use super::{Portion, Record, Report, Share, ShareId, State};
 use crate::job::{Ending, Job};
 use lockclock_memory::PageMap;
 use std::time::{Duration, SystemTime};
@@ -209,12 +209,12 @@ pub trait Host {
     /// Asks the workers to stand still, and those at barriers to look again. Soon gives those that do stand.
     async fn pause(&mut self) -> Result<Census, Failure>;
 
-    /// Has the workers prepare, and begins an interval of the undo log. Adds what they have written to `claim`, even if
+    /// Has the workers prepare, and begins an interval of the undo log. Adds the pages that they have `written`, even if
     /// it then fails, and fills in the files and the input of `report`.
     async fn prepare(
         &mut self,
         id: CheckpointId,
-        claim: &mut Claim,
+        written: &mut PageMap,
         report: &mut Report,
     ) -> Result<(), Failure>;
 
@@ -222,7 +222,7 @@ pub trait Host {
     async fn flush_output(&mut self) -> Result<(), Over>;
 
     /// Reads these pages of the first node's image, and the workers' processes, in any number of parts.
-    fn read(&mut self, pages: &PageMap, earlier: &Share) -> Result<Vec<Share>, Failure>;
+    fn read(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure>;
 
     /// Returns once the program has ended here, and its output has been sent.
     async fn await_end(&mut self) -> Result<(), Over>;

@@ -3,38 +3,41 @@
 //! Why it is safe. A member reports only when it has done what it was told, and no order follows until all have. So no
 //! page is read until every node has published, and nobody drops the last checkpoint until all have stored the next.
 
-use super::{CheckpointId, Chore, Claim, Driver, Entry, Failure, Heritage, Host, Note, Order, Over};
-use super::{IS_TOO_LARGE, Peer, Piece, Report, Share, ShareId, Which};
+use super::{CheckpointId, Chore, Driver, Entry, Failure, Heritage, Host, Manifest, Note, Order, Over};
+use super::{HAS_ENDED, IS_TOO_LARGE, Peer, Piece, Portion, Report, Share, ShareId, State, Which};
 use crate::NodeId;
 use crate::call::Access;
 use crate::registry::Roster;
 use lockclock_memory::{PAGE_SIZE, PageMap};
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use tracing::debug;
 
-/// Shares that a machine runs, by their names.
-type Named = BTreeMap<ShareId, Arc<Share>>;
+/// The most pieces that a member has on their way. Orders, output and the undo log wait behind those.
+const WINDOW_PIECES: usize = 16;
 
 /// One machine in one incarnation.
 struct Member<'a, D, H> {
     term: &'a D,
     host: &'a mut H,
-    /// What this machine answers for of the last whole checkpoint, and the shares of which that is the union.
-    last: (Vec<ShareId>, Arc<Share>),
-    /// The attempt in progress, with its share once that is made.
-    next: (CheckpointId, Arc<Share>),
-    /// What has been written between those two.
-    claim: Claim,
-    /// What has been read for the next share, and the pages that were dealt to each machine for that.
-    parts: Vec<Share>,
+    /// The holders of each share, as [`Incarnation::layout`](super::Incarnation::layout) gives them.
+    layout: Vec<Vec<Peer>>,
+    /// What this machine answers for of the last whole checkpoint, and of the attempt in progress once that is composed.
+    last: Portion,
+    next: Portion,
+    attempt: CheckpointId,
+    /// What its workers may have written since the last.
+    written: PageMap,
+    /// What has been read for the next, and the pages that were dealt to each machine for that.
+    read: Vec<Share>,
     dealt: Vec<PageMap>,
 }
 
 /// Obeys the conductor until the incarnation is over. Then the nodes are to be killed, and after that comes the vote.
 pub async fn serve(term: &impl Driver, host: &mut impl Host) {
-    let (last, next, claim, parts, dealt) = Default::default();
-    let mut member = Member { term, host, last, next, claim, parts, dealt };
+    let layout = term.incarnation().layout(term.rules().job.copies.into());
+    let (last, next, attempt, written, read, dealt) = Default::default();
+    let mut member = Member { term, host, layout, last, next, attempt, written, read, dealt };
     while member.obey().await.is_ok() {}
 }
 
@@ -46,6 +49,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             Order::Launch => self.launch().await,
             Order::Revive => self.host.revive().await,
             Order::Go => Ok(self.host.go()?),
+            Order::Weigh => self.locate(&mut report).await,
             Order::Pause => self.pause(&mut report).await,
             Order::Prepare(id) => self.prepare(id, &mut report).await,
             Order::Save(pages) => self.save(pages).await,
@@ -55,7 +59,7 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             }
             Order::Admit(bytes_for) => self.admit(&bytes_for),
             Order::Abandon => {
-                (self.parts, self.next.1) = Default::default();
+                (self.read, self.next) = Default::default();
                 self.host.return_memory();
                 Ok(())
             }
@@ -83,17 +87,17 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
             term.broadcast(|| Note::Heritage(Box::new(heritage.clone())))?;
         }
         let shares = || (0..).map(|index| (incarnation.checkpoint, index)).zip(&incarnation.shares);
-        for (id, keeping) in shares().filter(|(_, keeping)| keeping.source == me) {
-            let share = term.until(|state| state.shares.get(id)).await?;
-            for &holder in &keeping.lacking {
-                share.pieces(id, None).0.try_for_each(|piece| term.send(holder, Note::Piece(piece)))?;
-            }
-        }
         let lacking = || shares().filter(|(_, keeping)| keeping.lacking.contains(&me));
         // They are on their way already, so this cannot wait for the other members' reports.
         self.host
             .afford(lacking().map(|(_, keeping)| keeping.bytes).sum())
             .map_err(|what| term.stop(what))?;
+        let mut sources = Vec::new();
+        for (id, keeping) in shares().filter(|(_, keeping)| keeping.source == me) {
+            let share = term.until(|state| state.shares.get(id)).await?;
+            sources.extend(keeping.lacking.iter().map(|&holder| (holder, id, share.clone())));
+        }
+        self.send(sources.iter().map(|(to, id, share)| (*to, share.pieces(*id, None).0)).collect()).await?;
         for (id, _) in lacking() {
             self.await_share(id).await?;
         }
@@ -108,61 +112,61 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn launch(&mut self) -> Result<(), Failure> {
-        let (passing, lasting) = self.take_own_shares()?;
+        let passing = self.take_own_shares()?;
         let (roster, input_read) =
-            self.heritage(|it| (it.manifest.roster.clone(), it.manifest.input_read)).await?;
-        let processes = Vec::from_iter(passing.iter().chain(lasting.values()).map(|it| it.private_part()));
+            self.heritage(|it| (self.relocate(&it.manifest), it.manifest.input_read)).await?;
+        let lasting = Vec::from_iter(self.last.shares().iter().map(|(_, share)| share.clone()));
+        let processes = Vec::from_iter(passing.iter().chain(&lasting).map(|it| it.private_part()));
         let private_bytes = processes.iter().map(Share::bytes).sum();
         self.host.start(processes, input_read).await?;
         let Some(roster) = roster else { return Ok(()) };
-        self.host.do_chore(Which::All, Chore::Reinstate(self.relocate(roster))).await?;
+        self.host.do_chore(Which::All, Chore::Reinstate(roster)).await?;
         // Each of these makes room for the next. No copy of its pages stays here, so the next checkpoint must read them all.
         for share in passing {
             let pages = self.load(&share).await?;
             drop(share);
             self.host.return_memory();
             planted::bug!(GivenUpPagesForgotten => continue);
-            self.claim[0].add(pages.blocks());
+            self.written.add(pages.blocks());
         }
-        for share in lasting.values() {
+        for share in &lasting {
             self.load(share).await?;
         }
-        self.last =
-            (lasting.keys().copied().collect(), Arc::new(Share::union(lasting.values().map(|it| &**it))));
         self.host.afford(private_bytes).map_err(Failure::Obstacle)
     }
 
-    /// Gives up the copies that it is not to hold. Gives the shares that it runs: those that were among them, and the rest.
-    fn take_own_shares(&self) -> Result<(Vec<Arc<Share>>, Named), Over> {
+    /// Gives up the copies that it is not to hold, and gives those among them that it runs. The rest of what it runs
+    /// becomes its last portion.
+    fn take_own_shares(&mut self) -> Result<Vec<Arc<Share>>, Over> {
         let (incarnation, me) = (self.term.incarnation(), self.term.me());
+        let (mut passing, mut lasting) = (Vec::new(), Vec::new());
         self.term.change(|state| {
-            let (mut passing, mut lasting) = (Vec::new(), BTreeMap::new());
-            for (id, keeping) in (0..).map(|index| (incarnation.checkpoint, index)).zip(&incarnation.shares) {
-                let own =
-                    (keeping.runner == me).then(|| state.shares.get(id).expect("it has been recovered"));
-                if keeping.holders.contains(&me) {
-                    lasting.extend(own.map(|share| (id, share)));
-                } else {
-                    passing.extend(own);
+            for (index, holders) in self.layout.iter().enumerate() {
+                let id = (incarnation.checkpoint, index);
+                let mut share = state.shares.get(id);
+                if !incarnation.shares.get(index).is_some_and(|it| it.holders.contains(&me)) {
                     state.shares.remove(id);
+                    passing.extend(share.take_if(|_| holders[0] == me));
+                }
+                if holders[0] == me {
+                    lasting.push((index, share.unwrap_or_default()));
                 }
             }
-            (passing, lasting)
-        })
+        })?;
+        self.last = Portion::new(incarnation.checkpoint, lasting);
+        Ok(passing)
     }
 
-    /// A share was made by the machine in its place, whose nodes had the numbers of their slots.
-    fn relocate(&self, mut roster: Roster) -> Roster {
-        let (incarnation, per_host) =
-            (self.term.incarnation(), u32::from(self.term.rules().job.nodes_per_host));
+    /// A worker goes to the machine that runs its share, and keeps its node's position on the machine.
+    fn relocate(&self, manifest: &Manifest) -> Option<Roster> {
+        let (mut roster, per_host) =
+            (manifest.roster.clone()?, u32::from(self.term.rules().job.nodes_per_host));
         for (worker, NodeId(slot)) in Vec::from_iter(roster.living()) {
-            let runner = incarnation.place_of(incarnation.shares[(slot / per_host) as usize].runner);
-            roster.relocate(
-                worker,
-                NodeId(runner.expect("it is a member") as u32 * per_host + slot % per_host),
-            );
+            let runner = self.layout[manifest.workers[&worker]][0];
+            let place = self.term.incarnation().place_of(runner).expect("it is a member") as u32;
+            roster.relocate(worker, NodeId(place * per_host + slot % per_host));
         }
-        roster
+        Some(roster)
     }
 
     /// Writes a share's shared pages, as a worker would, and says which they are.
@@ -180,6 +184,14 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         Ok(pages)
     }
 
+    async fn locate(&mut self, report: &mut Report) -> Result<(), Failure> {
+        let findings = self.host.do_chore(Which::All, Chore::Locate).await?;
+        for (machine, pages) in findings.into_iter().flat_map(|it| it.masters) {
+            report.masters.entry(machine).or_default().add(pages.blocks());
+        }
+        Ok(())
+    }
+
     async fn publish(&mut self, nodes: Which) -> Result<(), Failure> {
         self.host.do_chore(nodes, Chore::Publish).await?;
         self.host.do_chore(nodes, Chore::LetGo).await.map(drop)
@@ -194,50 +206,69 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn prepare(&mut self, id: CheckpointId, report: &mut Report) -> Result<(), Failure> {
-        self.next.0 = id;
-        planted::bug!(PutOffForgetsWrites => self.claim = Claim::default());
-        self.host.prepare(id, &mut self.claim, report).await?;
-        report.claim = self.claim.clone();
+        self.attempt = id;
+        planted::bug!(PutOffForgetsWrites => self.written = PageMap::default());
+        self.host.prepare(id, &mut self.written, report).await?;
+        report.written = self.written.clone();
         self.host.flush_output().await?;
-        self.publish(Which::All).await
+        self.publish(Which::All).await?;
+        self.locate(report).await
     }
 
     /// Reads what may have changed.
     async fn save(&mut self, dealt: Vec<PageMap>) -> Result<(), Failure> {
         let (own, start) = (&dealt[self.term.place()], self.term.now());
         self.host.do_chore(Which::First, Chore::Hold(own.clone(), Access::Read)).await?;
-        let (held, parts) = (self.term.now(), self.host.read(own, &self.last.1));
-        debug!(pages = own.pages().count(), fetch = ?(held - start), read = ?(self.term.now() - held), "read its share");
+        let (held, read) = (self.term.now(), self.host.read(own, &self.last));
+        debug!(pages = own.pages().count(), fetch = ?(held - start), read = ?(self.term.now() - held), "read its portion");
         self.host.do_chore(Which::First, Chore::LetGo).await?;
-        (self.parts, self.dealt) = (parts?, dealt);
+        (self.read, self.dealt) = (read?, dealt);
         Ok(())
     }
 
-    /// The next share is what has been read, and those pages of the last that no machine was dealt.
     fn compose(&mut self, report: &mut Report) {
         let mut changed = PageMap::default();
         self.dealt.drain(..).for_each(|pages| changed.add(pages.blocks()));
-        let mut share = Share { pages: self.last.1.pages.clone(), ..Share::default() };
-        share.pages.retain(|&(owner, page), _| owner.is_none() && !changed.of(page.block()).contains(page));
-        for mut part in self.parts.drain(..) {
-            share.pages.extend(part.pages);
-            share.processes.append(&mut part.processes);
+        self.next = self.last.successor(self.attempt, &changed, std::mem::take(&mut self.read));
+        report.bytes_kept = self.next.shares().iter().map(|(_, share)| share.bytes()).sum();
+        report.bytes_for = self.deliveries().map(|(holder, (_, bytes))| (holder, bytes)).collect();
+        report.workers = self.next.workers().collect();
+    }
+
+    /// The pieces of each of the next shares for each of its other holders, and their bytes. A holder that has the last
+    /// is sent only what has changed.
+    fn deliveries(&self) -> impl Iterator<Item = (Peer, (impl Iterator<Item = Piece>, u64))> {
+        let (incarnation, base) = (self.term.incarnation(), self.last.checkpoint());
+        self.next.shares().iter().zip(self.last.shares()).flat_map(move |((index, next), (_, last))| {
+            self.layout[*index][1..].iter().map(move |holder| {
+                let is_based = !last.pages.is_empty()
+                    && (base != incarnation.checkpoint
+                        || incarnation.shares[*index].holders.contains(holder));
+                (*holder, next.pieces((self.attempt, *index), is_based.then_some((base, last))))
+            })
+        })
+    }
+
+    /// Sends pieces to each of these members in turn, so that all their connections are busy.
+    async fn send(&self, mut turns: VecDeque<(Peer, impl Iterator<Item = Piece>)>) -> Result<(), Failure> {
+        while let Some((to, mut pieces)) = turns.pop_front() {
+            let Some(piece) = pieces.next() else { continue };
+            self.unless_ended(|state| (state.run.pieces_on_their_way < WINDOW_PIECES).then_some(())).await?;
+            self.term.change(|state| {
+                state.run.pieces_on_their_way += 1;
+                state.post(to, Note::Piece(piece));
+            })?;
+            turns.push_back((to, pieces));
         }
-        (report.bytes_kept, self.next.1) = (share.bytes(), Arc::new(share));
-        report.bytes_for = self.other_holders().map(|holder| (holder, self.pieces_for(holder).1)).collect();
+        Ok(())
     }
 
-    fn other_holders(&self) -> impl Iterator<Item = Peer> {
-        self.term.incarnation().holders(self.term.place(), self.term.rules().job.copies.into()).skip(1)
-    }
-
-    /// Those of the next share, and their bytes. A holder that has the last is sent only what has changed.
-    fn pieces_for(&self, holder: Peer) -> (impl Iterator<Item = Piece>, u64) {
-        let (incarnation, (ids, last)) = (self.term.incarnation(), &self.last);
-        let has = |id: &ShareId| {
-            id.0 != incarnation.checkpoint || incarnation.shares[id.1].holders.contains(&holder)
-        };
-        self.next.1.pieces((self.next.0, self.term.place()), ids.iter().all(has).then_some((ids, last)))
+    /// Waits until `look` finds something. A program that has ended has no use for a checkpoint, and does not wait for it.
+    async fn unless_ended<T>(&self, look: impl Fn(&State) -> Option<T>) -> Result<T, Failure> {
+        let found = self
+            .term
+            .until(|state| if state.run.ending.is_some() { Some(None) } else { look(state).map(Some) });
+        found.await?.ok_or_else(|| Failure::Obstacle(HAS_ENDED.into()))
     }
 
     fn admit(&self, bytes_for: &[(Peer, u64)]) -> Result<(), Failure> {
@@ -246,34 +277,29 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
     }
 
     async fn store(&mut self) -> Result<(), Failure> {
-        let (term, copies) = (self.term, usize::from(self.term.rules().job.copies));
-        let (id, incarnation) = ((self.next.0, term.place()), term.incarnation());
-        for holder in self.other_holders() {
-            self.pieces_for(holder).0.try_for_each(|piece| term.send(holder, Note::Piece(piece)))?;
+        self.send(self.deliveries().map(|(holder, (pieces, _))| (holder, pieces)).collect()).await?;
+        for (index, share) in self.next.shares() {
+            self.term.change(|state| state.shares.insert((self.attempt, *index), share.clone()))?;
         }
-        term.change(|state| state.shares.insert(id, self.next.1.clone()))?;
         planted::bug!(CountedBeforeWhole => return Ok(()));
-        let is_kept = |&place: &usize| incarnation.holders(place, copies).any(|it| it == term.me());
-        for place in (0..incarnation.members.len()).filter(is_kept) {
-            self.await_share((id.0, place)).await?;
+        for (index, _) in
+            self.layout.iter().enumerate().filter(|(_, holders)| holders.contains(&self.term.me()))
+        {
+            self.await_share((self.attempt, index)).await?;
         }
         Ok(())
     }
 
     /// Returns when this machine has all of a share, on its disk too.
     async fn await_share(&self, id: ShareId) -> Result<(), Failure> {
-        let share = self.term.until(|state| state.shares.get(id)).await?;
+        let share = self.unless_ended(|state| state.shares.get(id)).await?;
         self.term.keep(Entry::Share(id, &share)).map_err(Failure::Obstacle)
     }
 
     fn commit(&mut self) -> Result<(), Failure> {
         // Within the change, so that no record goes to the file that is being replaced.
-        let (id, kept) = self.term.change(|state| {
-            let heritage = state.commit();
-            (heritage.manifest.id, self.term.keep(Entry::Heritage(heritage)))
-        })?;
-        (self.last, self.claim) =
-            ((vec![(id, self.term.place())], std::mem::take(&mut self.next.1)), Claim::default());
+        let kept = self.term.change(|state| self.term.keep(Entry::Heritage(state.commit())))?;
+        (self.last, self.written) = (std::mem::take(&mut self.next), PageMap::default());
         kept.map_err(Failure::Obstacle)
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! In each incarnation, the first member is the `conductor`. It gives one order at a time to every `member`, itself
 //! included, by `notes`. A checkpoint is taken at a moment that `cut` finds consistent, and nodes do `chores` for it.
-//! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, the `undo` log, standard
+//! What must outlive a machine is in the `state` of several: the `shares` of a checkpoint, of which each member saves a `portion`, the `undo` log, standard
 //! `input`, and output that has not been shown.
 //!
 //! The conductor and the member are long sequences of steps, so they are written as `async` functions, of which the
@@ -22,6 +22,7 @@ mod election;
 mod input;
 mod member;
 mod notes;
+mod portion;
 mod shares;
 mod state;
 mod succession;
@@ -33,12 +34,13 @@ pub use agreement::{Agreement, Beat};
 pub use chores::{Chore, Chores, Findings};
 pub use conductor::{conduct, unshown};
 pub use custody::Keeping;
-pub use cut::{BarrierName, Census, Claim, Written, add_to_claim, barrier_of, note_pass};
+pub use cut::{BarrierName, Census, Masters, Written, barrier_of, note_pass};
 pub use driver::{Driver, Entry, Failure, HAS_ENDED, Host, IS_TOO_LARGE, Over, Remark, Rules, Which};
 pub use input::{Digest, Input, Rest};
 pub use member::serve;
 pub use notes::{Cost, Heritage, Manifest, Note, Order, Report};
-pub use shares::{Contents, Piece, Share, Shares};
+pub use portion::Portion;
+pub use shares::{Contents, Piece, Share, Shares, Size};
 pub use state::{Run, Saved, State};
 pub use succession::{CheckpointId, Holding, Incarnation, Peer, ShareId};
 pub use undo::{Place, Record, UndoLog, Was};

@@ -1,12 +1,13 @@
 //! What the members of one incarnation say to each other, in order and without loss.
 
-use super::{Census, CheckpointId, Claim, Digest, Peer, Piece, Place, Record, Rest, UndoLog};
+use super::{Census, CheckpointId, Digest, Masters, Peer, Piece, Place, Record, Rest, UndoLog};
+use crate::WorkerId;
 use crate::job::Ending;
 use crate::registry::Roster;
 use lockclock_memory::PageMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 /// From one member to another.
@@ -28,6 +29,8 @@ pub enum Note {
     Heritage(Box<Heritage>),
     /// For a holder of its share.
     Piece(Piece),
+    /// Your `Piece` has come.
+    Taken,
     /// For the conductor: take a last checkpoint, and end the job.
     Adjourn,
 }
@@ -43,19 +46,21 @@ pub enum Order {
     Revive,
     /// Let the workers run.
     Go,
+    /// Say where the master copies of pages are, while the workers run.
+    Weigh,
     /// Stop the workers, and take a census.
     Pause,
     /// Have all that they wrote published, and begin a new interval of the undo log.
     Prepare(CheckpointId),
-    /// Read your share, with the pages that are dealt to your place.
+    /// Read your workers' processes, and the pages that are dealt to your place.
     Save(Vec<PageMap>),
-    /// Put it together, and say how much of it each of its other holders needs.
+    /// Make your shares of that, and say how much each of their other holders needs.
     Compose,
     /// Say whether you have room for what is to be sent to you, among these.
     Admit(Vec<(Peer, u64)>),
-    /// Drop it, since the checkpoint is put off.
+    /// Drop them, since the checkpoint is put off.
     Abandon,
-    /// Send it to its other holders, and get the shares that you keep for others.
+    /// Send them to their other holders, and get the shares that you keep for others.
     Store,
     /// Wait until your workers have ended, and their output has been passed on.
     Finish,
@@ -72,6 +77,7 @@ impl Order {
             Self::Launch => "launch",
             Self::Revive => "revive",
             Self::Go => "go",
+            Self::Weigh => "weigh",
             Self::Pause => "pause",
             Self::Prepare(_) => "prepare",
             Self::Save(_) => "save",
@@ -94,15 +100,19 @@ pub struct Report {
     /// Where its workers stand.
     pub census: Census,
     /// What they may have written since the last checkpoint.
-    pub claim: Claim,
+    pub written: PageMap,
+    /// Of the pages whose homes are there.
+    pub masters: Masters,
     /// The files on its own disks that the job has written.
     pub files: BTreeSet<Place>,
     /// How much of standard input has been read, if `main` is there.
     pub input_read: usize,
-    /// What it is to send of its share to each other holder.
+    /// What it is to send of each of its shares to each other holder.
     pub bytes_for: Vec<(Peer, u64)>,
-    /// The size of that share.
+    /// The size of those shares.
     pub bytes_kept: u64,
+    /// The share that has each of its workers.
+    pub workers: Vec<(WorkerId, usize)>,
 }
 
 /// All of a checkpoint that is not in its shares. The default is the job's start.
@@ -110,8 +120,10 @@ pub struct Report {
 pub struct Manifest {
     /// Which checkpoint.
     pub id: CheckpointId,
-    /// As many as its incarnation had members.
-    pub share_count: usize,
+    /// For each of its shares, the machine that saved it.
+    pub savers: Vec<u16>,
+    /// The share that has each worker's process.
+    pub workers: BTreeMap<WorkerId, usize>,
     /// Its workers.
     pub roster: Option<Roster>,
     /// Bytes of standard output that were known to have been shown.

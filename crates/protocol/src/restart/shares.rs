@@ -1,10 +1,9 @@
 //! The shares of checkpoints that this machine keeps in its memory.
 //!
-//! A share holds some of the shared pages, and the private memory of one machine's workers. It has in common with the
-//! share before it every page that did not change, so only the others take room and are sent. A page of zeroes in
-//! shared memory is left out.
+//! A share holds some of the shared pages, and the private memory of some workers. It has in common with the same share of
+//! the checkpoint before every page that did not change, so only the others take room and are sent. Zeroes take none.
 
-use super::{CheckpointId, ShareId};
+use super::{CheckpointId, Portion, ShareId};
 use crate::WorkerId;
 use lockclock_memory::{PAGE_SIZE, Page, PageBytes};
 use serde::de::Error;
@@ -12,16 +11,16 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 /// Pages that are sent together, and that are read together.
-const PIECE_PAGES: usize = 1024;
+const PIECE_PAGES: usize = 256;
 const READ_PAGES: usize = 64;
 
 /// A page of one worker's own memory, or else of shared memory.
 pub type Key = (Option<WorkerId>, Page);
 
-/// One machine's part of a checkpoint.
+/// A part of a checkpoint that is held, sent and run as a whole.
 #[derive(Clone, Default)]
 pub struct Share {
     /// Its memory.
@@ -30,12 +29,21 @@ pub struct Share {
     pub processes: BTreeMap<WorkerId, ByteBuf>,
 }
 
+/// What it takes to run a share.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Size {
+    /// Its memory.
+    pub bytes: u64,
+    /// How many workers it has.
+    pub workers: usize,
+}
+
 /// Part of the difference between a share and the one before it.
 #[derive(Serialize, Deserialize)]
 pub struct Piece {
     id: ShareId,
-    /// The shares that together are the one before.
-    base: Vec<ShareId>,
+    /// The checkpoint of the one before, unless the share is sent whole.
+    base: Option<CheckpointId>,
     pages: Vec<(Key, Contents)>,
     /// In the last piece: the pages that are gone, and the processes.
     rest: Option<(Vec<Key>, BTreeMap<WorkerId, ByteBuf>)>,
@@ -49,15 +57,25 @@ pub struct Piece {
 )]
 pub struct Contents(Arc<Box<PageBytes>>);
 
+static ZEROES: LazyLock<Contents> = LazyLock::new(|| Contents(Arc::new(Box::new([0; PAGE_SIZE]))));
+
 impl Contents {
     fn of(bytes: &[u8]) -> Option<Self> {
+        if bytes.is_empty() || bytes == [0; PAGE_SIZE] {
+            return Some(ZEROES.clone());
+        }
         Some(Self(Arc::new(Box::<[u8]>::from(bytes).try_into().ok()?)))
+    }
+
+    /// What it takes room for: nothing, if it is all zeroes.
+    fn stored(&self) -> &[u8] {
+        if Arc::ptr_eq(&self.0, &ZEROES.0) { &[] } else { &self.0[..] }
     }
 }
 
 impl Serialize for Contents {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.0[..])
+        serializer.serialize_bytes(self.stored())
     }
 }
 
@@ -77,20 +95,20 @@ pub struct Shares {
 
 impl Share {
     /// Reads a run of pages by `fill`, which is given the first of each part. One that is as it was in `earlier` is
-    /// shared with that.
+    /// shared with that. A page of zeroes in shared memory is left out, since a new job begins with those.
     pub fn read<E>(
         &mut self,
         owner: Option<WorkerId>,
         pages: Range<Page>,
         mut fill: impl FnMut(Page, &mut [PageBytes]) -> Result<(), E>,
-        earlier: &Self,
+        earlier: &Portion,
     ) -> Result<(), E> {
         let mut buffer = vec![[0; PAGE_SIZE]; READ_PAGES.min((pages.end.0 - pages.start.0) as usize)];
         for first in (pages.start.0..pages.end.0).step_by(READ_PAGES) {
             let buffer = &mut buffer[..READ_PAGES.min((pages.end.0 - first) as usize)];
             fill(Page(first), buffer)?;
             for (key, bytes) in (first..).map(|page| (owner, Page(page))).zip(&*buffer) {
-                match earlier.pages.get(&key) {
+                match earlier.get(key) {
                     Some(known) if **known.0 == *bytes => self.pages.insert(key, known.clone()),
                     _ if owner.is_none() && *bytes == [0; PAGE_SIZE] => None,
                     _ => self.pages.insert(key, Contents::of(bytes).expect("it is a page")),
@@ -112,24 +130,16 @@ impl Share {
         Self { pages: pages.collect(), processes: self.processes.clone() }
     }
 
-    /// The pages of several shares of one checkpoint.
-    pub(super) fn union<'a>(shares: impl Iterator<Item = &'a Self>) -> Self {
-        let mut union = Self::default();
-        shares.for_each(|share| union.pages.append(&mut share.pages.clone()));
-        union
-    }
-
     pub(super) fn bytes(&self) -> u64 {
-        (self.pages.len() * PAGE_SIZE) as u64
+        self.pages.values().map(|bytes| bytes.stored().len() as u64).sum()
     }
 
-    /// What makes this share of `base`, for a machine that has those of which that is the union. Gives the bytes in the
-    /// pieces too.
+    /// What makes this share of `base`, for a machine that has that. Gives the bytes in the pieces too.
     pub fn pieces(
         &self,
         id: ShareId,
-        base: Option<(&[ShareId], &Self)>,
-    ) -> (impl Iterator<Item = Piece>, u64) {
+        base: Option<(CheckpointId, &Self)>,
+    ) -> (impl Iterator<Item = Piece> + use<'_>, u64) {
         let earlier = base.map(|(_, share)| &share.pages);
         let is_new = |key, bytes: &Contents| {
             earlier.and_then(|it| it.get(key)).is_none_or(|known| !Arc::ptr_eq(&known.0, &bytes.0))
@@ -137,20 +147,21 @@ impl Share {
         let new: Vec<_> = self.pages.iter().filter(|&(key, bytes)| is_new(key, bytes)).collect();
         let gone = earlier.into_iter().flat_map(BTreeMap::keys).filter(|key| !self.pages.contains_key(key));
         let mut rest = Some((gone.copied().collect(), self.processes.clone()));
-        let base = base.map_or(&[][..], |it| it.0);
-        let (last, bytes) = (new.len() / PIECE_PAGES, (new.len() * PAGE_SIZE) as u64);
+        let base = base.map(|it| it.0);
+        let (last, bytes) = (new.len() / PIECE_PAGES, new.iter().map(|it| it.1.stored().len() as u64).sum());
         let pieces = (0..=last).map(move |index| {
             let pages = new[index * PIECE_PAGES..].iter().take(PIECE_PAGES);
             let pages = pages.map(|&(key, bytes)| (*key, bytes.clone())).collect();
-            Piece { id, base: base.to_vec(), pages, rest: rest.take_if(|_| index == last) }
+            Piece { id, base, pages, rest: rest.take_if(|_| index == last) }
         });
         (pieces, bytes)
     }
 }
 
 impl Shares {
-    pub(super) fn sizes(&self) -> BTreeMap<ShareId, u64> {
-        self.whole.iter().map(|(&id, share)| (id, share.bytes())).collect()
+    pub(super) fn sizes(&self) -> BTreeMap<ShareId, Size> {
+        let size = |share: &Share| Size { bytes: share.bytes(), workers: share.processes.len() };
+        self.whole.iter().map(|(&id, share)| (id, size(share))).collect()
     }
 
     pub(super) fn get(&self, id: ShareId) -> Option<Arc<Share>> {
@@ -172,8 +183,13 @@ impl Shares {
 
     /// Takes the next piece of a share.
     pub fn take(&mut self, Piece { id, base, pages, rest }: Piece) {
-        let base = || Share::union(base.iter().map(|id| &*self.whole[id]));
-        let mut share = self.partial.remove(&id).unwrap_or_else(base);
+        let begin = || {
+            base.map_or(Some(Share::default()), |base| {
+                self.whole.get(&(base, id.1)).map(|it| Share::clone(it))
+            })
+        };
+        // The base may be gone if the program ended while this was on its way.
+        let Some(mut share) = self.partial.remove(&id).or_else(begin) else { return };
         share.pages.extend(pages);
         let Some((gone, processes)) = rest else { return drop(self.partial.insert(id, share)) };
         gone.iter().for_each(|key| drop(share.pages.remove(key)));

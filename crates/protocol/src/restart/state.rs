@@ -43,6 +43,7 @@ pub struct Run {
     pub ending: Option<Ending>,
     /// How many members have kept this one's last [`Note::Undo`].
     pub(super) noted: usize,
+    pub(super) pieces_on_their_way: usize,
     is_over: bool,
     /// What this machine saw go wrong.
     cause: Option<String>,
@@ -146,7 +147,7 @@ impl State {
                 (heritage.map(|it| &it.manifest), self.disk.is_some() || self.heritage.is_none());
             let holding = Holding {
                 checkpoint: manifest.map(|it| it.id),
-                share_count: manifest.map_or(0, |it| it.share_count),
+                savers: manifest.map(|it| it.savers.clone()).unwrap_or_default(),
                 proposal: self.run.proposal.as_ref().map(|it| it.id),
                 era: self.disk.as_ref().map_or(0, |disk| disk.era),
                 origin: self.disk.as_ref().and_then(|disk| disk.origin.clone()),
@@ -195,7 +196,11 @@ impl State {
             Note::Adjourn => self.run.is_adjourning = true,
             Note::Noted => self.run.noted += 1,
             Note::Heritage(heritage) => _ = self.heritage.get_or_insert(*heritage),
-            Note::Piece(piece) => self.shares.take(piece),
+            Note::Piece(piece) => {
+                self.shares.take(piece);
+                self.post(from, Note::Taken);
+            }
+            Note::Taken => self.run.pieces_on_their_way -= 1,
         }
     }
 }

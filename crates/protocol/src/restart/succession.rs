@@ -1,9 +1,11 @@
 //! What an incarnation is, and what the next should be, given what its machines hold.
 
+use super::Size;
 use super::custody::{self, Keeping};
 use crate::job::{Job, Mode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::iter::repeat_n;
 
 /// Restarts in a row that may go back to one checkpoint although no machine was lost.
 const MAX_FUTILE: u8 = 10;
@@ -30,7 +32,7 @@ pub struct CheckpointId {
     pub founder: u64,
 }
 
-/// The part of a checkpoint that one member saved, by its place among the members. The first has `main`.
+/// A share of a checkpoint, by its number. That stays the same from one checkpoint to the next. The first has `main`.
 pub type ShareId = (CheckpointId, usize);
 
 /// What a member has, once it has stopped.
@@ -38,8 +40,8 @@ pub type ShareId = (CheckpointId, usize);
 pub struct Holding {
     /// The last checkpoint that it knows to be whole.
     pub checkpoint: Option<CheckpointId>,
-    /// How many shares that has.
-    pub share_count: usize,
+    /// For each share of that, the machine that saved it.
+    pub savers: Vec<u16>,
     /// A later one that it has been proposed. That counts only if some member knows it to be whole.
     pub proposal: Option<CheckpointId>,
     /// If it has read this from its disk: one more than the last incarnation that it was in.
@@ -49,7 +51,7 @@ pub struct Holding {
     /// How many records its undo log is good for. One from a disk that has been put back to an older copy may lack its end.
     pub records: usize,
     /// The shares of which it has a whole copy, with their sizes.
-    pub shares: BTreeMap<ShareId, u64>,
+    pub shares: BTreeMap<ShareId, Size>,
     /// The bytes of memory that its machine has to spare beside those, if that is known.
     pub room: Option<u64>,
 }
@@ -125,9 +127,24 @@ impl Incarnation {
         self.members.iter().position(|&member| member == peer)
     }
 
-    /// The members that keep the share of the one in this place, which is first.
-    pub fn holders(&self, place: usize, copies: usize) -> impl Iterator<Item = Peer> {
-        self.members.iter().copied().cycle().skip(place).take(copies.min(self.members.len()))
+    /// For each share of the checkpoints that it takes, the members that hold it. The first is the one that saves it.
+    ///
+    /// The shares that it begins from go on, where they are. A member that runs none of those gets new ones.
+    pub fn layout(&self, copies: usize) -> Vec<Vec<Peer>> {
+        let idle = self.members.iter().filter(|&&member| self.shares.iter().all(|it| it.runner != member));
+        let new =
+            idle.flat_map(|&member| repeat_n((member, &[][..]), custody::shares_each(self.members.len())));
+        let shares = self.shares.iter().map(|it| (it.runner, &it.holders[..])).chain(new);
+        let holders = |(index, (runner, old)): (usize, (Peer, &[Peer]))| {
+            let mut holders = vec![runner];
+            for peer in old.iter().copied().chain(custody::deputies(&self.members, runner, index)) {
+                if holders.len() < copies && !holders.contains(&peer) {
+                    holders.push(peer);
+                }
+            }
+            holders
+        };
+        shares.enumerate().map(holders).collect()
     }
 
     /// Whether some share of its checkpoint has fewer copies than it should, for lack of memory.
@@ -152,8 +169,7 @@ impl Incarnation {
         let heirs: Vec<Peer> = knowing().filter(|it| Some(it.1.records) == longest).map(|it| it.0).collect();
         let reserves = knowing().map(|it| it.0).filter(|peer| !heirs.contains(peer)).collect();
         let checkpoint = checkpoint.unwrap_or_default();
-        let shares =
-            custody::deal(machines, checkpoint, self.runners(checkpoint, latest.share_count), copies);
+        let shares = custody::deal(machines, checkpoint, &latest.savers, copies);
         let origin = self.common_origin(machines);
         let mut next = Self {
             number: latest.era.max(self.number + 1),
@@ -187,14 +203,6 @@ impl Incarnation {
             return Err("the folders in --data are not all of one job".into());
         }
         Ok(origins.first().copied().unwrap_or(self.origin))
-    }
-
-    /// The members that ran the shares of a checkpoint last.
-    fn runners(&self, checkpoint: CheckpointId, count: usize) -> Vec<Peer> {
-        match checkpoint == self.checkpoint {
-            true => self.shares.iter().map(|share| share.runner).collect(),
-            false => self.members.iter().copied().cycle().take(count).collect(),
-        }
     }
 }
 

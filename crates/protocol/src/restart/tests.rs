@@ -110,18 +110,18 @@ impl World {
                 return;
             }
             (*id, *have) = (latest.attempt(id.attempt + 1), Vec::new());
-            for place in 0..latest.members.len() {
-                let holders: Vec<_> = latest.holders(place, COPIES).collect();
+            for (index, holders) in latest.layout(COPIES).into_iter().enumerate() {
                 members
                     .iter_mut()
                     .filter(|it| holders.contains(&it.me))
-                    .for_each(|it| _ = it.holding.shares.insert((*id, place), 0));
+                    .for_each(|it| _ = it.holding.shares.insert((*id, index), Size::default()));
             }
         }
         if let Some(member) =
             members.into_iter().filter(|it| !have.contains(&it.me)).nth(self.dice.usize(..2))
         {
-            (member.holding.checkpoint, member.holding.share_count) = (Some(*id), latest.members.len());
+            member.holding.checkpoint = Some(*id);
+            member.holding.savers = latest.layout(COPIES).iter().map(|holders| holders[0].machine).collect();
             member.holding.shares.retain(|share, _| share.0 == *id);
             have.push(member.me);
         }

@@ -17,7 +17,7 @@ pub use op::{Op, PageWrite, Seq, Source};
 use crate::registry::Registry;
 use crate::types::job::Job;
 use crate::{LockId, NodeId, ShardId, WorkerId};
-use lockclock_memory::{Address, Block, Clock, Page, PageSet};
+use lockclock_memory::{Address, Block, Clock, PageSet};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -68,10 +68,11 @@ impl Store {
         self.blocks.get(&block).unwrap_or_else(|| &UNUSED)
     }
 
-    /// The pages that are in one node's image alone, each with that node.
-    pub fn owned_pages(&self) -> impl Iterator<Item = (Page, NodeId)> {
-        self.blocks.iter().flat_map(|(block, stored)| {
-            block.pages(stored.owned()).filter_map(|page| Some((page, stored.owner(page)?)))
+    /// The pages that have ever been written, by the node that has their master copies: their owner, or else `home`.
+    pub fn masters(&self, home: NodeId) -> impl Iterator<Item = (NodeId, Block, PageSet)> {
+        self.blocks.iter().flat_map(move |(&block, stored)| {
+            let homed = (home, !stored.unwritten() & !stored.owned());
+            stored.owners().into_iter().chain([homed]).map(move |(node, pages)| (node, block, pages))
         })
     }
 

@@ -7,8 +7,8 @@ use super::fleet::Fleet;
 use super::term::Term;
 use crate::World;
 use lockclock_memory::{Image, PAGE_SIZE, Page, PageMap, runs};
-use lockclock_protocol::restart::{Census, CheckpointId, Chore, Claim, Driver, Failure, Findings, Heritage};
-use lockclock_protocol::restart::{HAS_ENDED, Host, Note, Over, Peer, Report, Share, Which};
+use lockclock_protocol::restart::{Census, CheckpointId, Chore, Driver, Failure, Findings, Heritage};
+use lockclock_protocol::restart::{HAS_ENDED, Host, Note, Over, Peer, Portion, Report, Share, Which};
 use lockclock_protocol::{Machine, WorkerId};
 use std::collections::BTreeSet;
 use std::rc::Rc;
@@ -116,13 +116,18 @@ impl Host for Machinery {
         self.until(|world, machine| world.census(machine)).await
     }
 
-    async fn prepare(&mut self, id: CheckpointId, claim: &mut Claim, _: &mut Report) -> Result<(), Failure> {
+    async fn prepare(
+        &mut self,
+        id: CheckpointId,
+        written: &mut PageMap,
+        _: &mut Report,
+    ) -> Result<(), Failure> {
         self.attempt = id;
         if !self.term.fleet().judge.has_moment(id) {
             let moment = self.with(|world, _| world.moment())?;
             self.term.fleet().judge.see_moment(id, moment, self.term.incarnation());
         }
-        self.with(|world, machine| world.prepare(machine, claim))?;
+        self.with(|world, machine| world.prepare(machine, written))?;
         self.meet_obstacle()?;
         self.until(|world, at| (world.leavers_are_gone(at) && has_appended_all(world, at)).then_some(()))
             .await?;
@@ -136,7 +141,7 @@ impl Host for Machinery {
     }
 
     /// A worker's process is kept by the judge. The share has its name, and one private page that now and then changes.
-    fn read(&mut self, pages: &PageMap, earlier: &Share) -> Result<Vec<Share>, Failure> {
+    fn read(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure> {
         let (mut image, workers) = self.with(|world, at| (world.image_on(at), world.standing_on(at)))?;
         let mut share = Share::default();
         for run in runs(pages.pages()) {

@@ -82,7 +82,7 @@ impl Judge {
         }
         let (moment, members) = &self.moments[&manifest.id];
         let (mut pages, mut workers) = (BTreeMap::new(), Vec::new());
-        for id in (0..*members).map(|place| (manifest.id, place)) {
+        for id in (0..manifest.savers.len()).map(|index| (manifest.id, index)) {
             let whole =
                 self.shares.get(&id).filter(|(_, holders)| holders.len() >= self.copies.min(*members));
             let (share, _) =

@@ -3,8 +3,9 @@
 use super::process::{Process, State};
 use super::{Event, World};
 use crate::trace;
+use lockclock_memory::PageMap;
 use lockclock_protocol::call::{Call, Question};
-use lockclock_protocol::restart::{BarrierName, Census, Claim, add_to_claim, barrier_of};
+use lockclock_protocol::restart::{BarrierName, Census, barrier_of};
 use lockclock_protocol::worker::Stance;
 use lockclock_protocol::{Machine, WorkerId};
 use std::collections::BTreeMap;
@@ -132,11 +133,11 @@ impl World {
         Some(census)
     }
 
-    /// Adds what a machine's workers may have written to its claim, and has them begin to count anew.
-    pub(crate) fn prepare(&mut self, machine: Machine, claim: &mut Claim) {
+    /// Adds the pages that a machine's workers may have `written`, and has them begin to count anew.
+    pub(crate) fn prepare(&mut self, machine: Machine, written: &mut PageMap) {
         for (id, phase) in self.phases_on(machine) {
             let Process { worker, memory, .. } = self.process(id);
-            add_to_claim(claim, id, &memory.written.since_checkpoint, &memory.written.open);
+            written.add(memory.written.since_checkpoint.blocks());
             if phase == Phase::Leaving {
                 memory.written = Default::default();
             } else {

@@ -11,8 +11,8 @@ use super::streams::Streams;
 use crate::status::picture::Picture;
 use lockclock_memory::{PageMap, runs};
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Claim, Driver, Failure, Findings};
-use lockclock_protocol::restart::{Heritage, Host, Over, Report, Share, Which, add_to_claim};
+use lockclock_protocol::restart::{self, Census, CheckpointId, Chore, Driver, Failure, Findings};
+use lockclock_protocol::restart::{Heritage, Host, Over, Portion, Report, Share, Which};
 use lockclock_sys::warden::{Preparation, ToWorker, ask_to_pause};
 use std::fs::{File, OpenOptions};
 use std::os::unix::fs::FileExt;
@@ -76,21 +76,18 @@ impl Machine<'_> {
         self.term.with(|state| state.run.workers.all.iter().filter_map(describe).collect())
     }
 
-    /// Tells the workers to prepare, and adds to `claim` what they and those that have left have written.
-    fn order_preparation(&self, claim: &mut Claim) -> Result<(), Failure> {
+    /// Tells the workers to prepare, and adds the pages that they and those that have left have `written`.
+    fn order_preparation(&self, written: &mut PageMap) -> Result<(), Failure> {
         self.term.with(|state| {
             let workers = &mut state.run.workers;
-            claim
-                .iter_mut()
-                .zip(std::mem::take(&mut workers.claim))
-                .for_each(|(all, new)| all.add(new.blocks()));
+            written.add(std::mem::take(&mut workers.written).blocks());
             for (&id, worker) in &mut workers.all {
                 // The census was complete, so the registry has it down as gone.
                 let Phase::Paused(standing) = &worker.phase else {
                     let name = self.term.warden.setting.job.name_of(id);
                     return Err(Failure::Obstacle(format!("{name} has ended in the middle of a call")));
                 };
-                add_to_claim(claim, id, &standing.tally.written, &standing.tally.open);
+                written.add(standing.tally.written.blocks());
                 worker.order(&ToWorker::Prepare, Phase::Asked);
             }
             Ok(())
@@ -215,10 +212,10 @@ impl Host for Machine<'_> {
     async fn prepare(
         &mut self,
         id: CheckpointId,
-        claim: &mut Claim,
+        written: &mut PageMap,
         report: &mut Report,
     ) -> Result<(), Failure> {
-        self.order_preparation(claim)?;
+        self.order_preparation(written)?;
         // A rank's other threads may read, and change files, until it has prepared.
         self.await_prepared()?;
         let disks = self.term.warden.me.disks;
@@ -238,7 +235,7 @@ impl Host for Machine<'_> {
     }
 
     /// The workers stand still meanwhile, so it is done on many threads.
-    fn read(&mut self, pages: &PageMap, earlier: &Share) -> Result<Vec<Share>, Failure> {
+    fn read(&mut self, pages: &PageMap, earlier: &Portion) -> Result<Vec<Share>, Failure> {
         let (job, image) = (&self.term.warden.setting.job, File::open(&self.image)?);
         let (blocks, workers) = (Vec::from_iter(pages.blocks()), self.prepared()?);
         let threads = workers.len().clamp(1, thread::available_parallelism().map_or(1, usize::from));

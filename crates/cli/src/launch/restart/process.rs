@@ -4,7 +4,7 @@ use super::budget::Budget;
 use lockclock_memory::{Address, PAGE_SIZE, Page, PageBytes, runs};
 use lockclock_node::seal::fingerprint;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::Share;
+use lockclock_protocol::restart::{Portion, Share};
 use lockclock_sys::warden::{Backing, Blueprint, Mapping, NODES_FILES};
 use rustix::mm::ProtFlags;
 use std::collections::BTreeMap;
@@ -45,7 +45,7 @@ pub fn read(
     pid: u32,
     shared: &[Range<usize>],
     share: &mut Share,
-    earlier: &Share,
+    earlier: &Portion,
     budget: &Budget,
 ) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{pid}/{name}"));

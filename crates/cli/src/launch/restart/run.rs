@@ -2,7 +2,8 @@
 
 use super::files::Recorder;
 use crate::launch::event::Event;
-use lockclock_protocol::restart::{Census, Claim, Findings, Note, Share};
+use lockclock_memory::PageMap;
+use lockclock_protocol::restart::{Census, Findings, Note, Share};
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::warden::{self, Preparation, Standing, ToWorker, encode};
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,7 +63,7 @@ pub struct WorkerState {
     /// The passes of those that have left.
     pub departed: Census,
     /// What those that have left since the last attempt at a checkpoint had written.
-    pub claim: Claim,
+    pub written: PageMap,
     pub feed: Feed,
     pub recorder: Arc<Mutex<Recorder>>,
 }

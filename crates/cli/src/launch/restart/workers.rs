@@ -5,7 +5,7 @@ use super::run::{Phase, Worker, WorkerState};
 use super::state::{Term, complete};
 use lockclock_node::seal::random;
 use lockclock_protocol::WorkerId;
-use lockclock_protocol::restart::{Driver, Over, add_to_claim};
+use lockclock_protocol::restart::{Driver, Over};
 use lockclock_sys::warden::{self, Backing, Change, FromWorker, ToWorker, encode};
 use rustix::net::sockopt::socket_peercred;
 use std::io;
@@ -80,7 +80,7 @@ fn serve(term: &Term, socket: &Arc<UnixStream>) -> Result<(), Over> {
                     let workers = &mut state.run.workers;
                     workers.all.remove(&id);
                     workers.departed.add_passes(&tally.passes);
-                    add_to_claim(&mut workers.claim, id, &tally.written, &tally.open);
+                    workers.written.add(tally.written.blocks());
                 })?;
                 go()?;
             }

@@ -39,8 +39,7 @@ pub fn take_line(description: &str) -> io::Result<(Line, ImageFile, Welcome)> {
 
 impl Driver {
     pub fn tally(&mut self) -> Tally {
-        let (written, open) = self.memory.written();
-        Tally { passes: self.passes.clone(), written, open }
+        Tally { passes: self.passes.clone(), written: self.memory.written() }
     }
 
     pub fn bell(&self) -> RawFd {

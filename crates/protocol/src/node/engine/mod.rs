@@ -21,9 +21,10 @@ use crate::wire::request::Request;
 use crate::wire::{
     FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, ToPageUser, WellFormed,
 };
-use crate::{Epoch, NodeId, ShardId, WorkerId};
-use lockclock_memory::Image;
+use crate::{Epoch, Machine, NodeId, ShardId, WorkerId};
+use lockclock_memory::{Image, PageMap};
 use rustc_hash::FxHashMap;
+use std::collections::BTreeMap;
 use tracing::{debug, info, trace, warn};
 
 /// Everything that a node does for locks, pages and barriers.
@@ -123,6 +124,18 @@ impl Engine {
     pub fn roster(&self) -> Option<Roster> {
         let is_primary = self.cx.view.primary(ShardId::REGISTRY) == self.cx.me;
         is_primary.then(|| self.home.registry().roster())
+    }
+
+    /// The written pages of this node's shards, by the machine that has their master copies.
+    pub fn masters(&self) -> BTreeMap<Machine, PageMap> {
+        let mut masters = BTreeMap::<_, PageMap>::new();
+        for (node, block, pages) in self.home.masters(&self.cx) {
+            masters
+                .entry(self.cx.job.machine_of(self.cx.job.slot_of(node)))
+                .or_default()
+                .add([(block, pages)]);
+        }
+        masters
     }
 
     /// Whether a worker here has created a thread that the registry may not know yet.
