@@ -13,7 +13,8 @@ int main(int count, char **arguments) {
     if (!strcmp(arguments[1], "cache") && (mkdir("cache", 0777) || system("echo once >> cache/log"))) return 1;
     fputs("ready\n", stderr);
     if (!strcmp(arguments[1], "input")) return getchar() == EOF;
-    while (!strcmp(arguments[1], "cache") && access("go", F_OK)) usleep(10000);
+    if (!strcmp(arguments[1], "watched")) puts("awaiting");
+    while ((!strcmp(arguments[1], "cache") || !strcmp(arguments[1], "watched")) && access("go", F_OK)) usleep(10000);
     puts("begun"), fflush(stdout);
     return sleep(3) || puts("done") < 0;
 }

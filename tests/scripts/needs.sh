@@ -25,6 +25,7 @@ wants nftables "the diagnosis of firewalls" nft
 wants openssh-server "starting over ssh" ssh sshd
 wants pkgconf "make install" pkg-config
 wants "slurm-wlm and munge" "starting under Slurm" munged slurmctld slurmd srun
+wants bsdutils "output to a terminal under restart" script
 wants tmux "lockclock top" tmux
 ((EUID)) || wants perl "another user at the status socket" perl
 exit $status

@@ -75,12 +75,58 @@ fn a_job_goes_on_from_its_checkpoints_though_mains_machine_dies_twice() {
 }
 
 #[test]
+fn a_lost_machines_threads_go_to_all_the_others() {
+    let sandbox = Sandbox::new();
+    sandbox.compile("benchmarks/hoard.c", &["-lm"]);
+    let options =
+        format!("--nodes 4 --workers-per-node 3 --name {} {RESTART} {CHECKPOINTS}", sandbox.job_name());
+    let job = sandbox
+        .start(&format!("run {options} -- ./hoard --threads 12 --megabytes 12 --steps 60 --rest-ms 100"));
+    let counts = |status: &Value| {
+        Vec::from_iter(
+            status["nodes"].as_array().unwrap().iter().map(|it| it["workers"].as_array().unwrap().len()),
+        )
+    };
+    let status =
+        await_status(&sandbox, "it to be saved", |it| it["checkpoint_bytes"].as_u64() >= Some(12 << 20));
+    signal(parent(status["nodes"][2]["pid"].as_u64().unwrap() as u32), Signal::KILL);
+    let is_whole =
+        |status: &Value| status["restart"]["restarts"] == 1 && counts(status).iter().sum::<usize>() == 13;
+    let after = counts(&eventually("all to run again", || sandbox.status().filter(is_whole)));
+    assert!(after.iter().all(|count| (4..=5).contains(count)), "{after:?}");
+    assert!(job.finish().success().contains("\"ok\":true"));
+}
+
+#[test]
 fn a_crash_of_the_programs_own_ends_the_job_with_all_its_output() {
     let sandbox = Sandbox::new();
     let finished = start_unwary(&sandbox, CHECKPOINTS, "40 10").finish();
     assert_eq!(finished.status.code(), Some(139), "{finished:?}");
     assert!(finished.stderr.contains("SIGSEGV") && !finished.stderr.contains("restart"), "{finished:?}");
     sandbox.shell("diff <(grep -v thread native/output) <(grep -v thread cluster/output)").finish().success();
+}
+
+#[test]
+fn output_to_a_terminal_does_not_wait_for_a_checkpoint() {
+    if installed(&["script"]) {
+        let sandbox = Sandbox::new();
+        sandbox.compile("tests/programs/tethered.c", &[]);
+        let run = format!("./lockclock run {RESTART} {NO_CHECKPOINTS} -- ./tethered watched");
+        let job = sandbox.shell(&format!("exec script -qec '{run}' /dev/null"));
+        job.await_output("awaiting");
+        fs::write(sandbox.path("go"), "").unwrap();
+        assert!(job.finish().success().ends_with("begun\r\ndone\r\n"));
+    }
+}
+
+#[test]
+fn tags_follow_workers_to_other_machines() {
+    let sandbox = Sandbox::new();
+    let job = start_unwary(&sandbox, &format!("{CHECKPOINTS} --tag-output"), "100");
+    kill_mains_machine(&await_status(&sandbox, "checkpoints", |it| it["checkpoints"].as_u64() >= Some(2)));
+    assert_eq!(job.finish().status.code(), Some(3));
+    let untagged = "sed -n 's/^\\[[0-9]*\\] //p' cluster/output | sort";
+    sandbox.shell(&format!("diff <(sort native/output) <({untagged})")).finish().success();
 }
 
 #[test]

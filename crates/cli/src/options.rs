@@ -163,12 +163,7 @@ impl RunOptions {
         let restarts = self.on_failure == OnFailure::Restart;
         ensure!(restarts || self.checkpoint_every.is_none(), "--checkpoint-every needs --on-failure restart");
         ensure!(restarts || !self.rerun_children, "--rerun-children needs --on-failure restart");
-        let given = [
-            ("--cache", self.cache.is_some()),
-            ("--keep-free", self.keep_free.is_some()),
-            ("--trace", self.trace.is_some()),
-            ("--tag-output", self.tag_output),
-        ];
+        let given = [("--cache", self.cache.is_some()), ("--keep-free", self.keep_free.is_some())];
         match given.into_iter().find(|&(_, is_given)| is_given && restarts) {
             Some((option, _)) => {
                 anyhow::bail!("--on-failure restart does not work with {option}; leave one of them out")

@@ -143,6 +143,23 @@ fn a_trace_keeps_what_a_dead_node_did_and_shows_its_loss() {
     assert_eq!([count(&rows, "rank 2", "starting"), count(&rows, "rank 2", "leaving")], [1, 0]);
 }
 
+#[test]
+fn a_trace_of_a_job_that_restarts_has_new_rows_for_each_time() {
+    let sandbox = furnished();
+    let options =
+        format!("--name {} --ranks 3 --on-failure restart --checkpoint-every 200ms", sandbox.job_name());
+    let job = sandbox.start(&format!("run {options} --trace t -- ./counter stop"));
+    job.await_output("rank 2 is running");
+    signal(node_pid(&await_workers(&sandbox, 3), 2), Signal::KILL);
+    eventually("a restart", || sandbox.status().filter(|status| status["restart"]["restarts"] == 1));
+    await_workers(&sandbox, 3);
+    stop(&sandbox);
+    job.finish().success();
+    let rows = rows(&sandbox, &["t"]);
+    assert_eq!(rows.iter().filter(|row| row.name.ends_with("after restart 1")).count(), 3, "{rows:#?}");
+    assert_eq!([count(&rows, "rank 2", "starting"), count(&rows, "rank 2", "leaving")], [2, 1], "{rows:#?}");
+}
+
 fn await_in_trace(sandbox: &Sandbox, text: &str) {
     let has_text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).contains(text).then_some(());
     eventually(text, || has_text(fs::read(sandbox.path("t")).ok()?));

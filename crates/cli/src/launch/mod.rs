@@ -36,7 +36,6 @@ use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 use std::{io, thread};
 use supervisor::Supervisor;
-use trace::Trace;
 use tracing::info;
 
 /// How long an orderly end may take after Ctrl-C. Then the launcher just dies, which ends the job too.
@@ -67,20 +66,17 @@ pub fn run(options: &RunOptions, program: &[OsString]) -> anyhow::Result<u8> {
     if setting.checkpoints.is_some() {
         return restart::run(setting, report);
     }
-    let trace = options.trace.as_ref().map(|path| Trace::create(path, &setting)).transpose()?;
-    let trace = Arc::new(trace.unwrap_or_default());
     let (sender, events) = mpsc::channel();
     forward_signals(sender.clone())?;
     let queries = sender.clone();
     let socket = socket::listen(&setting.name, move |stream| drop(queries.send(Event::Query(stream))))?;
-    let mut nodes = nodes::start(options, &setting, &socket, sender, trace.clone(), report.clone())?;
+    let mut nodes = nodes::start(&setting, &socket, sender, report.clone())?;
     let plan = match startup::start(&setting, &mut *nodes, &events, options.quiet) {
         Ok(plan) => plan,
         Err(error) => return error.downcast().map(|signal: Interrupted| signal.status() as u8),
     };
     let (ending, picture) = Supervisor::new(&setting, plan.addresses, nodes).run(&events);
     info!(status = ending.status, "no process of the job is left here");
-    trace.finish();
     report.deliver(&ending, Some(picture))?;
     Ok(ending.status as u8)
 }

@@ -1,15 +1,17 @@
-//! What is left of a job: the JSON of `--report`, a few lines on where time and bytes went, and the profile.
+//! What is left of a job: the JSON of `--report`, a few lines on where time and bytes went, the profile and the trace.
 
 use super::cluster::Role;
 use super::event::Interrupted;
 use super::profile::{Gatherer, Table};
 use super::setting::Setting;
+use super::trace::{Group, Trace};
 use crate::options::RunOptions;
 use crate::status::picture::Picture;
 use crate::terminal::say;
 use crate::units::{show_count, show_size, show_time};
 use anyhow::Context;
 use lockclock_node::profile::Update;
+use lockclock_node::trace::Sample;
 use lockclock_protocol::job::Ending;
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
@@ -28,6 +30,7 @@ pub struct Report {
     file: Option<PathBuf>,
     summary: bool,
     profile: Gatherer,
+    trace: Trace,
     /// The latest picture, as JSON, for a job that leaves no last one.
     picture: Mutex<Option<String>>,
 }
@@ -36,6 +39,7 @@ pub struct Report {
 #[derive(Serialize, Deserialize)]
 pub enum Progress {
     Profile(Box<Update>),
+    Sample(Group, Box<Sample>),
     /// As JSON.
     Picture(String),
 }
@@ -53,7 +57,9 @@ impl Report {
     /// Checks now, and not after hours, that the file can be written.
     pub fn prepare(options: &RunOptions, setting: &Setting) -> anyhow::Result<Self> {
         let (profile, picture) = (Gatherer::new(), Mutex::default());
-        let silent = Self { setting: setting.clone(), file: None, summary: false, profile, picture };
+        let trace =
+            options.trace.as_ref().map(|path| Trace::create(path, setting)).transpose()?.unwrap_or_default();
+        let silent = Self { setting: setting.clone(), file: None, summary: false, profile, trace, picture };
         // A step's tasks share their files and their terminal, and the first has the whole job's figures.
         if matches!(&setting.cluster.role, Role::Task(step) if step.machine != 0) {
             return Ok(silent);
@@ -67,14 +73,20 @@ impl Report {
         Ok(Self { file: options.report.clone(), summary: options.wants_summary(), ..silent })
     }
 
+    pub fn trace(&self) -> &Trace {
+        &self.trace
+    }
+
     pub fn hear(&self, progress: Progress) {
         match progress {
             Progress::Profile(update) => self.profile.hear(*update),
+            Progress::Sample(group, sample) => self.trace.add(group, &sample),
             Progress::Picture(json) => *self.picture.lock().expect("a panic aborts") = Some(json),
         }
     }
 
     pub fn deliver(&self, ending: &Ending, last: Option<Picture>) -> anyhow::Result<()> {
+        self.trace.finish();
         let latest = self.picture.lock().expect("a panic aborts").take();
         let picture = last.or_else(|| serde_json::from_str(&latest?).ok());
         let profile = self.profile.finish(&self.setting);

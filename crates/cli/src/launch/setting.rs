@@ -1,7 +1,7 @@
 //! All that is settled about a job before any process is started.
 
 use super::cluster::{Cluster, Role};
-use super::restart::input::InputFile;
+use super::restart::streams::Ends;
 use crate::options::{OnFailure, RunOptions};
 use anyhow::{Context, ensure};
 use lockclock_node::emulation::EmulatedNetwork;
@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::net::{SocketAddr, TcpListener};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 /// What the user has asked of checkpoints.
@@ -41,9 +41,9 @@ pub struct Setting {
     pub is_watched: bool,
     /// With `--on-failure restart`.
     pub checkpoints: Option<Checkpoints>,
-    /// In a job that restarts: the files from and to which the command's own streams are redirected.
-    pub input: Option<InputFile>,
-    pub outputs: Vec<PathBuf>,
+    pub tags_output: bool,
+    /// In a job that restarts: where the command's own streams lead.
+    pub ends: Ends,
     /// What workers get, if not this process's own.
     pub environment: Option<Vec<(OsString, OsString)>>,
     /// In a job that restarts: which incarnation this is, and where its nodes listen.
@@ -93,8 +93,8 @@ impl Setting {
                 every: options.checkpoint_every,
                 reruns_children: options.rerun_children,
             }),
-            input: None,
-            outputs: Vec::new(),
+            tags_output: options.tag_output,
+            ends: Ends::default(),
             environment: None,
             incarnation: None,
             fill_cores: options.workers_per_node.is_none() && !cluster.is_posed(),

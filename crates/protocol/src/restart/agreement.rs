@@ -97,6 +97,11 @@ impl Agreement {
         self.given_up.get_or_insert(ending);
     }
 
+    /// Whether the ending is only this warden's.
+    pub fn has_given_up(&self) -> bool {
+        self.own.ending.is_none() && self.given_up.is_some()
+    }
+
     /// Ends the job everywhere.
     pub fn end(&mut self, ending: Ending) {
         self.own.ending.get_or_insert(ending);
@@ -116,7 +121,9 @@ impl Agreement {
     pub fn news(&self) -> impl PartialEq + use<> {
         let Beat { pledge, name, vote, shown, ending, .. } = &self.own;
         let has_messages = self.election.as_ref().is_some_and(Election::has_messages);
-        (*pledge, *name, vote.clone(), *shown, ending.is_some(), has_messages)
+        // The first beats to a warden fail if it does not listen yet, and the founder hears when it does.
+        let listeners = if name.is_none() && self.own.from.machine == 0 { self.heard.len() } else { 0 };
+        (*pledge, *name, vote.clone(), *shown, ending.is_some(), has_messages, listeners)
     }
 
     /// What to send to a machine.

@@ -10,8 +10,6 @@ use super::cluster::Role;
 use super::event::{Event, News};
 use super::report::{Progress, Report};
 use super::setting::Setting;
-use super::trace::Trace;
-use crate::options::RunOptions;
 use crate::status::socket;
 use console::Console;
 use local::{Local, Sink};
@@ -43,22 +41,15 @@ pub trait Nodes {
 
 /// Starts this launcher's nodes. `socket` is where it answers `status`.
 pub fn start(
-    options: &RunOptions,
     setting: &Setting,
     socket: &str,
     events: Sender<Event>,
-    trace: Arc<Trace>,
     report: Arc<Report>,
 ) -> anyhow::Result<Box<dyn Nodes>> {
-    let style = Style {
-        whole_lines: matches!(setting.job.mode, Mode::Ranks(2..)),
-        tagged: options.tag_output,
-        merged: console::is_one_place(),
-    };
-    let audience = Arc::new(Here { console: Console::new(events.clone()), events, trace, report });
+    let style = Style { merged: console::is_one_place(), ..style(setting) };
+    let audience = Arc::new(Here { console: Console::new(events.clone()), events, report });
     let mut environment = environment(setting);
     environment.push((socket::VARIABLE.into(), socket.into()));
-    environment.extend(options.tag_output.then(|| (TAGGED_VARIABLE.into(), "1".into())));
     Ok(if setting.cluster.role == Role::Head {
         Box::new(ssh::Remote::start(setting, &environment, style, audience)?)
     } else {
@@ -73,10 +64,20 @@ pub fn start(
     })
 }
 
+/// How a job's output is treated, if its two streams are kept apart.
+pub fn style(setting: &Setting) -> Style {
+    Style {
+        whole_lines: matches!(setting.job.mode, Mode::Ranks(2..)),
+        tagged: setting.tags_output,
+        merged: false,
+    }
+}
+
 /// What the workers of a job are given.
 pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
     let machines = if setting.cluster.role == Role::Posing { 1 } else { setting.job.machines };
     let terminal = io::stdout().is_terminal().then(|| (TERMINAL_VARIABLE.into(), "1".into()));
+    let tagged = setting.tags_output.then(|| (TAGGED_VARIABLE.into(), "1".into()));
     let statuses = [rustix::fs::fstat(io::stdin()), rustix::fs::fstat(io::stdout())];
     let are_files =
         statuses.map(|status| status.is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file()));
@@ -89,6 +90,7 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
                 (FILES_VARIABLE.into(), files.into()),
             ])
             .chain(terminal)
+            .chain(tagged)
             .collect()
     };
     setting.environment.clone().unwrap_or_else(own)
@@ -98,14 +100,13 @@ pub fn environment(setting: &Setting) -> Vec<(OsString, OsString)> {
 struct Here {
     events: Sender<Event>,
     console: Console,
-    trace: Arc<Trace>,
     report: Arc<Report>,
 }
 
 impl Sink for Here {
     fn hear(&self, slot: Slot, news: News) {
         if let News::Notice(notice) = &news {
-            self.trace.hear(slot, notice);
+            self.report.trace().hear(slot, notice);
         }
         match news {
             News::Notice(Notice::Sample(_)) => {}

@@ -95,7 +95,11 @@ fn follow(
                 tell_all(&wardens, Down::Shown(shown));
             }
             Event::Up(Up::Progress(progress)) => report.hear(progress),
+            Event::Up(Up::Unheld(bytes)) => _ = write_output(&bytes),
             Event::Up(Up::Ended(ending, json)) => {
+                if end.is_none() {
+                    tell_all(&wardens, Down::End(ending.clone()));
+                }
                 let pictures = json.and_then(|json| serde_json::from_str(&json).ok()).into_iter();
                 let (ending, other) = end.take().unwrap_or((ending, None));
                 end = Some((ending, pictures.chain(other).max_by_key(|it: &Picture| it.nodes_reporting)));

@@ -138,8 +138,9 @@ impl Host for Machine<'_> {
         let term = &self.term;
         term.with(|state| {
             let interval = term.incarnation.attempt(0);
-            state.run.workers.recorder =
-                Arc::new(Recorder::new(interval, term.warden.me.disks, &term.warden.setting.outputs).into());
+            state.run.workers.recorder = Arc::new(
+                Recorder::new(interval, term.warden.me.disks, &term.warden.setting.ends.outputs).into(),
+            );
             for share in shares.into_iter().map(Arc::new) {
                 let unborn = || Worker { phase: Phase::Unborn(share.clone()), line: None, thread: None };
                 state.run.workers.all.extend(share.processes.keys().map(|&worker| (worker, unborn())));
@@ -221,7 +222,8 @@ impl Host for Machine<'_> {
         let disks = self.term.warden.me.disks;
         let places: Vec<_> = self.term.with(|state| {
             let workers = &mut state.run.workers;
-            workers.recorder = Arc::new(Recorder::new(id, disks, &self.term.warden.setting.outputs).into());
+            workers.recorder =
+                Arc::new(Recorder::new(id, disks, &self.term.warden.setting.ends.outputs).into());
             report.input_read = workers.feed.read();
             let heritage = state.logic.heritage.as_ref().expect("it has been recovered");
             heritage.undo.places().into_iter().chain(heritage.manifest.files.clone()).collect()

@@ -108,7 +108,7 @@ pub fn spread(term: &Term) -> Result<(), Over> {
 
 /// What `main` is to read, from `position` on.
 pub fn open(term: &Term, position: usize) -> io::Result<OwnedFd> {
-    let Some(input) = &term.warden.setting.input else { return Ok(pipe(term, position)?.into()) };
+    let Some(input) = &term.warden.setting.ends.input else { return Ok(pipe(term, position)?.into()) };
     let mut file = input.open().map_or_else(|| copy(term), Ok)?;
     file.seek(SeekFrom::Start(position as u64))?;
     Ok(file.into())

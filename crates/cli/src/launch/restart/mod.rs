@@ -17,14 +17,14 @@ mod files;
 mod folder;
 pub mod head;
 mod host;
-pub mod input;
+mod input;
 mod label;
 mod network;
 mod nodes;
 mod process;
 mod run;
 mod state;
-mod streams;
+pub mod streams;
 pub mod warden;
 mod workers;
 
@@ -41,7 +41,7 @@ use std::sync::Arc;
 /// Runs a job that restarts, and gives its exit status.
 pub fn run(mut setting: Setting, report: Arc<Report>) -> anyhow::Result<u8> {
     setting.fix_port()?;
-    (setting.input, setting.outputs) = (input::InputFile::own(), streams::output_files());
+    setting.ends = streams::Ends::own();
     let (ending, picture) = match setting.cluster.role {
         Role::Posing | Role::Head => head::run(&setting, &report)?,
         Role::Member(_) | Role::Task(_) => {

@@ -6,15 +6,18 @@
 use super::input;
 use super::run::Run;
 use super::state::{State, Term, Warden};
+use super::streams::{Streams, Up, tell};
 use super::workers::Door;
 use crate::launch::event::{Event, News};
+use crate::launch::nodes::console::write_output;
 use crate::launch::nodes::local::{Local, Sink};
-use crate::launch::nodes::output::{Stream, Style};
+use crate::launch::nodes::output::Stream;
 use crate::launch::nodes::{self, Nodes};
 use crate::launch::report::Progress;
 use crate::launch::setting::Setting;
 use crate::launch::startup;
 use crate::launch::supervisor::Supervisor;
+use crate::launch::trace::Group;
 use crate::status::picture::{Picture, Restarts};
 use crate::status::socket;
 use lockclock_node::control::{Notice, Order};
@@ -61,10 +64,7 @@ impl Running {
             .extend(term.warden.folder.as_ref().map(|_| (warden::ADJOURNS_VARIABLE.into(), "1".into())));
         let input = if term.place() == 0 { input::open(term, input_read)?.into() } else { Stdio::null() };
         let tap = Arc::new(Tap { term: term.clone(), setting: setting.clone(), events: sender.clone() });
-        let style = Style {
-            whole_lines: matches!(term.warden.setting.job.mode, Mode::Ranks(2..)),
-            ..Style::default()
-        };
+        let style = nodes::style(&term.warden.setting);
         let mut local = Local::start(setting.own_slots(), &setting.program, environment, style, input, tap)?;
         let plan = startup::start(&setting, &mut local, &events, true)?;
         let _ = term.with(|state| state.run.nodes.supervisor = Some(sender.clone()));
@@ -180,6 +180,13 @@ struct Tap {
 }
 
 impl Tap {
+    /// An incarnation numbers its slots afresh, and a trace keeps the numbers that they have in the whole job.
+    fn group(&self, Slot(slot): Slot) -> Group {
+        let per_host = self.setting.job.nodes_per_host;
+        let slot = Slot(self.term.warden.me.machine * per_host + slot % per_host);
+        Group { restarts: self.term.incarnation.number, slot }
+    }
+
     /// What has failed, if this is news of a failure. Only `SIGKILL` is never a program's own way to crash.
     ///
     /// The program's end excuses nothing: a node has yet to pass that on, and a thread has yet to flush its streams.
@@ -204,8 +211,13 @@ impl Tap {
 
 impl Sink for Tap {
     fn hear(&self, slot: Slot, news: News) {
-        if let News::Notice(Notice::Profile(update)) = news {
-            return (self.term.warden.report)(Progress::Profile(update));
+        let report = &self.term.warden.report;
+        match news {
+            News::Notice(Notice::Profile(update)) => return report(Progress::Profile(update)),
+            News::Notice(Notice::Sample(sample)) => {
+                return report(Progress::Sample(self.group(slot), sample));
+            }
+            _ => {}
         }
         let failure = self.term.with(|state| {
             let nodes = &mut state.run.nodes;
@@ -233,6 +245,10 @@ impl Sink for Tap {
 
     fn show(&self, stream: Stream, bytes: &[u8]) {
         match stream {
+            Stream::Out if self.setting.ends.is_terminal => match self.term.warden.streams {
+                Streams::Heads => tell(&Up::Unheld(bytes.to_vec().into())),
+                Streams::Own => _ = write_output(bytes),
+            },
             Stream::Out => drop(self.term.send(self.term.conductor(), Note::Output(bytes.to_vec().into()))),
             Stream::Err => drop(io::stderr().write_all(bytes)),
         }

@@ -1,13 +1,14 @@
 //! The job's standard input and output. If a head started the wardens, they are the head's, and travel in messages
 //! over each warden's own.
 
+use super::input::InputFile;
 use crate::launch::report::Progress;
 use lockclock_node::control;
 use lockclock_protocol::job::Ending;
 use lockclock_protocol::restart::Rest;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use std::io;
+use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 
 /// The most input or output in one message.
@@ -22,12 +23,32 @@ pub enum Streams {
     Heads,
 }
 
+/// Where a command's standard streams lead.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ends {
+    pub input: Option<InputFile>,
+    /// The names of what takes its output and its errors.
+    pub outputs: Vec<PathBuf>,
+    /// Someone watches the output, and would rather see a line twice than wait for its checkpoint.
+    pub is_terminal: bool,
+}
+
+impl Ends {
+    pub fn own() -> Self {
+        let outputs =
+            ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(std::fs::read_link).collect();
+        Self { input: InputFile::own(), outputs, is_terminal: io::stdout().is_terminal() }
+    }
+}
+
 /// From the head to a warden, once that has started.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Down {
     Input(usize, ByteBuf, Rest),
     Shown(u64),
     Adjourn,
+    /// Another warden has reported this end.
+    End(Ending),
 }
 
 /// From a warden to the head.
@@ -35,6 +56,8 @@ pub enum Down {
 pub enum Up {
     /// Output, from this offset on.
     Output(u64, ByteBuf),
+    /// Output for a terminal, which has waited for no checkpoint.
+    Unheld(ByteBuf),
     Progress(Progress),
     /// With the job's last picture, as JSON.
     Ended(Ending, Option<String>),
@@ -43,9 +66,4 @@ pub enum Up {
 /// Tells the head something.
 pub fn tell(message: &Up) {
     let _ = control::send(io::stdout().lock(), message);
-}
-
-/// The names of what this process's standard output and error go to.
-pub fn output_files() -> Vec<PathBuf> {
-    ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(std::fs::read_link).collect()
 }

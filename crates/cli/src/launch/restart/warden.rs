@@ -67,8 +67,14 @@ pub fn run(
             say("the job is running without this machine, and will take it in at its next restart");
         }
     };
-    warden.wait(FAREWELL_PATIENCE, |state| state.logic.agreement.is_end_known(warden.now()).then_some(()));
-    thread::sleep(LAST_BEAT_TIME);
+    // A head tells the others itself. They may be going on without a warden that has given up, so that is no end to tell.
+    if streams == Streams::Own {
+        warden
+            .wait(FAREWELL_PATIENCE, |state| state.logic.agreement.is_end_known(warden.now()).then_some(()));
+        thread::sleep(LAST_BEAT_TIME);
+    } else if warden.with(|state| state.logic.agreement.has_given_up()) {
+        anyhow::bail!(ending.reason.unwrap_or_default());
+    }
     Ok((ending, picture))
 }
 
@@ -145,6 +151,7 @@ fn obey_head(warden: &Arc<Warden>) {
             warden.with(|state| match down {
                 Down::Input(offset, bytes, rest) => state.logic.input.add(offset, &bytes, rest),
                 Down::Adjourn => adjourn(&warden),
+                Down::End(ending) => state.logic.agreement.end(ending),
                 Down::Shown(bytes) => state.logic.agreement.note_shown(bytes),
             });
         }

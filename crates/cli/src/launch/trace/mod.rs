@@ -10,6 +10,7 @@ use super::setting::Setting;
 use crate::terminal::say;
 use anyhow::Context;
 use lockclock_node::control::Notice;
+use lockclock_node::trace::Sample;
 use lockclock_protocol::Slot;
 use lockclock_protocol::types::view::Member;
 use perfetto::Packets;
@@ -18,6 +19,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use timeline::Timeline;
+
+pub use timeline::Group;
 
 /// The trace ends once its file is this long, since a browser could not open much more. The job goes on.
 const MAX_FILE_BYTES: usize = 1 << 30;
@@ -50,14 +53,19 @@ impl Trace {
     /// Adds what belongs in a trace of this notice from the node in `slot`.
     pub fn hear(&self, slot: Slot, notice: &Notice) {
         let slots = |members: &[Member]| members.iter().map(|member| member.slot).collect();
+        let group = Group { restarts: 0, slot };
         match notice {
-            Notice::Sample(sample) => self.write(|timeline, out| timeline.add(slot, sample, out)),
+            Notice::Sample(sample) => self.add(group, sample),
             Notice::Changed { lost, joined } => self.write(|timeline, out| {
-                timeline.add_change(slot, slots(lost), "is dropped", out);
-                timeline.add_change(slot, slots(joined), "has rejoined", out);
+                timeline.add_change(group, slots(lost), "is dropped", out);
+                timeline.add_change(group, slots(joined), "has rejoined", out);
             }),
             _ => {}
         }
+    }
+
+    pub fn add(&self, group: Group, sample: &Sample) {
+        self.write(|timeline, out| timeline.add(group, sample, out));
     }
 
     fn write(&self, add: impl FnOnce(&mut Timeline, &mut Packets)) {

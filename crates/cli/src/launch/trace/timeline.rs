@@ -7,17 +7,26 @@ use lockclock_memory::Address;
 use lockclock_node::trace::Sample;
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::channel::{Change, State};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The low bits of a track's number order a node's rows: the node's own, its workers', and then its graphs.
 const FIRST_WORKER_ROW: u32 = 1;
 const FIRST_GRAPH_ROW: u32 = 1 << 30;
 
+/// The rows of one node. A job that restarts has new ones each time.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Group {
+    pub restarts: u32,
+    /// Among the slots of all the job's machines.
+    pub slot: Slot,
+}
+
 /// Turns samples into packets. It remembers nothing of a worker that has ended.
 pub struct Timeline {
     setting: Setting,
     names: Names,
-    nodes: BTreeMap<Slot, NodeRows>,
+    nodes: BTreeMap<Group, NodeRows>,
     /// The gaps so far in the workers' rows.
     pub gaps: u64,
 }
@@ -39,12 +48,12 @@ struct Graph {
 }
 
 /// Numbers depend only on the job, so that the parts which several launchers write fit together.
-fn track(slot: Slot, row: u32) -> Track {
-    Track((u64::from(slot.0) + 1) << 32 | u64::from(row))
+fn track(group: Group, row: u32) -> Track {
+    Track(u64::from(group.restarts) << 48 | (u64::from(group.slot.0) + 1) << 32 | u64::from(row))
 }
 
-fn worker_track(slot: Slot, worker: WorkerId) -> Track {
-    track(slot, FIRST_WORKER_ROW + worker.0)
+fn worker_track(group: Group, worker: WorkerId) -> Track {
+    track(group, FIRST_WORKER_ROW + worker.0)
 }
 
 impl Timeline {
@@ -52,38 +61,42 @@ impl Timeline {
         Self { setting: setting.clone(), names: Names::new(setting), nodes: BTreeMap::new(), gaps: 0 }
     }
 
-    pub fn add(&mut self, slot: Slot, sample: &Sample, out: &mut Packets) {
+    pub fn add(&mut self, group: Group, sample: &Sample, out: &mut Packets) {
         let time = sample.time + sample.clock_offset;
-        let mut node = self.nodes.remove(&slot).unwrap_or_else(|| {
-            out.describe(track(slot, 0), None, self.setting.node(slot), None);
+        let mut node = self.nodes.remove(&group).unwrap_or_else(|| {
+            let mut name = self.setting.node(group.slot);
+            if group.restarts > 0 {
+                name += &format!(", after restart {}", group.restarts);
+            }
+            out.describe(track(group, 0), None, name, None);
             NodeRows { time, ..NodeRows::default() }
         });
         for (worker, marks) in &sample.marks {
             for mark in marks {
                 if let Change::State(state, _) = mark.change {
                     let time = mark.time.saturating_add(sample.clock_offset);
-                    self.add_state(slot, &mut node, *worker, (time, state), out);
+                    self.add_state(group, &mut node, *worker, (time, state), out);
                 }
             }
         }
-        node.add_traffic(slot, sample, time, out);
+        node.add_traffic(group, sample, time, out);
         node.time = time;
-        self.nodes.insert(slot, node);
+        self.nodes.insert(group, node);
     }
 
     fn add_state(
         &mut self,
-        slot: Slot,
+        group: Group,
         node: &mut NodeRows,
         worker: WorkerId,
         (time, state): (u64, State),
         out: &mut Packets,
     ) {
-        let row = worker_track(slot, worker);
+        let row = worker_track(group, worker);
         match node.workers.insert(worker, state) {
             Some(before) if before == state => return,
             Some(_) => out.end(row, time),
-            None => out.describe(row, Some(track(slot, 0)), self.setting.worker(worker), None),
+            None => out.describe(row, Some(track(group, 0)), self.setting.worker(worker), None),
         }
         self.gaps += u64::from(state == State::Unrecorded);
         match label(state) {
@@ -96,17 +109,17 @@ impl Timeline {
     }
 
     /// Shows on a node's own row that it has learnt of these nodes' going or coming, just after its latest sample.
-    pub fn add_change(&mut self, slot: Slot, others: BTreeSet<Slot>, what: &str, out: &mut Packets) {
-        let Some(node) = self.nodes.get(&slot) else { return };
+    pub fn add_change(&mut self, group: Group, others: BTreeSet<Slot>, what: &str, out: &mut Packets) {
+        let Some(node) = self.nodes.get(&group) else { return };
         for other in others {
-            out.instant(track(slot, 0), node.time, format!("node {} {what}", other.0));
+            out.instant(track(group, 0), node.time, format!("node {} {what}", other.0));
         }
     }
 
     /// Ends whatever is still open, each when its node was last heard from.
     pub fn close(&mut self, out: &mut Packets) {
-        for (slot, node) in std::mem::take(&mut self.nodes) {
-            node.workers.keys().for_each(|&worker| out.end(worker_track(slot, worker), node.time));
+        for (group, node) in std::mem::take(&mut self.nodes) {
+            node.workers.keys().for_each(|&worker| out.end(worker_track(group, worker), node.time));
             node.graphs.values().for_each(|graph| out.count(graph.track, node.time, 0));
         }
     }
@@ -114,13 +127,18 @@ impl Timeline {
 
 impl NodeRows {
     /// Draws the rates at which the node has sent between its last sample and this one.
-    fn add_traffic(&mut self, slot: Slot, sample: &Sample, time: u64, out: &mut Packets) {
+    fn add_traffic(&mut self, group: Group, sample: &Sample, time: u64, out: &mut Packets) {
         let seconds = time.saturating_sub(self.time) as f64 / 1e9;
         let rows = (FIRST_GRAPH_ROW..).zip(sample.traffic.by_purpose());
         for (row, (purpose, bytes)) in rows.filter(|(_, (_, bytes))| *bytes > 0 && seconds > 0.0) {
             let graph = self.graphs.entry(purpose).or_insert_with(|| {
-                out.describe(track(slot, row), Some(track(slot, 0)), format!("sent: {purpose}"), Some("B/s"));
-                Graph { track: track(slot, row), bytes_so_far: 0, rate: 0 }
+                out.describe(
+                    track(group, row),
+                    Some(track(group, 0)),
+                    format!("sent: {purpose}"),
+                    Some("B/s"),
+                );
+                Graph { track: track(group, row), bytes_so_far: 0, rate: 0 }
             });
             let sent = bytes.saturating_sub(std::mem::replace(&mut graph.bytes_so_far, bytes));
             let rate = (sent as f64 / seconds) as i64;
