@@ -2,6 +2,8 @@
 
 use super::spawn_texts::running_shell;
 use super::whole_calls::{flockfile, funlockfile, while_locked};
+use crate::base::image::Constructor;
+use crate::base::program::{Strings, strings};
 use crate::services::streams;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
@@ -144,11 +146,12 @@ unsafe extern "C" fn setbuf(stream: *mut FILE, buffer: *mut c_char) {
 /// Run by the loader. A worker's output is a socket, so libc cannot see that a person is watching it.
 #[used]
 #[unsafe(link_section = ".init_array")]
-static BUFFER_BY_LINES: extern "C" fn() = {
-    extern "C" fn buffer_by_lines() {
-        // SAFETY: the name ends in a zero, no other thread runs yet, and libc has set up its streams.
+static BUFFER_BY_LINES: Constructor = {
+    // This comes before libc's own constructor, so `getenv` would find nothing.
+    unsafe extern "C" fn buffer_by_lines(_: c_int, _: Strings, environment: Strings) {
+        // SAFETY: the loader passes a list of strings, no other thread runs yet, and libc's streams are static.
         unsafe {
-            if !libc::getenv(c"LOCKCLOCK_TERMINAL".as_ptr()).is_null() {
+            if strings(environment.cast()).any(|entry| entry == c"LOCKCLOCK_TERMINAL=1") {
                 setvbuf(stdout, std::ptr::null_mut(), libc::_IOLBF, 0);
             }
         }
