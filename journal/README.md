@@ -159,6 +159,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What a loss costs, in time and in memory](128-what-a-loss-costs.md)
 - [Going back, under review](181-going-back-under-review.md)
 - [Whose checkpoint, and what else went back in silence](256-whose-checkpoint.md)
+- [One consensus](257-one-consensus.md)
+- [Spreading a checkpoint, and when to take the first](258-shares.md)
 
 ## Disks
 
