@@ -51,7 +51,7 @@ impl Agent {
         word.grant(&*cx.image);
         self.locks.begin_bias(lock);
         self.biases.granted.insert(worker, Standing { lock, word, committed: 0, revoked: None });
-        let blocks = std::mem::take(&mut self.client(worker).wrote_in);
+        let blocks = std::mem::take(&mut self.clients.of(worker).wrote_in);
         Some(Bias { word, owned: blocks.into_iter().map(|block| (block, self.pages.owned(block))).collect() })
     }
 

@@ -5,7 +5,7 @@
 //! be after a barrier of all. The registry does not know it, so nothing ever waits for it.
 
 use super::Agent;
-use super::client::{Client, Task};
+use super::client::Task;
 use crate::context::Context;
 use crate::registry::{Ask, Roster};
 use crate::types::call::Question;
@@ -15,9 +15,9 @@ use lockclock_memory::PageMap;
 
 impl Agent {
     pub(super) fn admit_checkpointer(&mut self, cx: &Context) {
-        self.clients
-            .entry(WorkerId::CHECKPOINTER)
-            .or_insert_with(|| Client { floor: cx.time, ..Client::default() });
+        if self.clients.get(WorkerId::CHECKPOINTER).is_none() {
+            self.clients.add(WorkerId::CHECKPOINTER, Task::Idle, cx);
+        }
     }
 
     /// It must have been answered.
@@ -25,7 +25,7 @@ impl Agent {
         self.pages.forget_worker(WorkerId::CHECKPOINTER, cx);
         self.barriers.forget_worker(WorkerId::CHECKPOINTER, cx);
         self.locks.forget_worker(WorkerId::CHECKPOINTER);
-        self.clients.remove(&WorkerId::CHECKPOINTER);
+        self.clients.remove(WorkerId::CHECKPOINTER);
     }
 
     /// The workers whose writes a publication of this one must find.
@@ -33,11 +33,11 @@ impl Agent {
         if worker != WorkerId::CHECKPOINTER {
             return self.barriers.team_of(worker);
         }
-        self.clients.iter().filter(|(_, client)| !client.exit_sent).map(|(&worker, _)| worker).collect()
+        self.clients.select(|client| !client.exit_sent)
     }
 
     pub(super) fn ask_for_round(&mut self, cx: &mut Context) {
-        let checkpointer = self.client(WorkerId::CHECKPOINTER);
+        let checkpointer = self.clients.of(WorkerId::CHECKPOINTER);
         checkpointer.task = Task::Answer { question: Question::Frontier, sent: false };
         cx.tell_coordinator(ToCoordinator::WantRound(cx.me));
     }
@@ -48,7 +48,7 @@ impl Agent {
     }
 
     pub fn reinstate(&mut self, roster: Roster, cx: &mut Context) {
-        self.is_reinstated = true;
+        self.spawns.reinstate();
         if cx.view.primary(ShardId::REGISTRY) == cx.me {
             cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Reinstate(roster)]));
         }
@@ -56,6 +56,6 @@ impl Agent {
 
     /// Whether a worker here has created a thread that the registry may not know yet.
     pub fn has_unregistered_threads(&self) -> bool {
-        self.clients.values().any(|client| client.spawns.unregistered() > 0)
+        self.spawns.has_unregistered()
     }
 }

@@ -1,12 +1,12 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
+use crate::LockId;
 use crate::page::Fault;
 use crate::types::call::{Outcome, Question, Start};
 use crate::types::job::Exit;
 use crate::types::past::RoundNumber;
 use crate::wire::RequestId;
 use crate::wire::request::Request;
-use crate::{LockId, WorkerId};
 use lockclock_memory::{Address, Block, Changes, Clock, Page, Stamp};
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -90,16 +90,6 @@ pub(super) enum Sequel {
     Burial,
 }
 
-/// The threads that one worker has created.
-#[derive(Default)]
-pub(super) struct Spawns {
-    /// Those that the registry has numbered, in order.
-    pub children: Vec<WorkerId>,
-    /// Those that it has been asked for, and those that wait for its answer.
-    pub asked: Vec<Start>,
-    pub gathered: Vec<Start>,
-}
-
 #[derive(Default)]
 pub(super) struct Client {
     pub task: Task,
@@ -110,7 +100,6 @@ pub(super) struct Client {
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
-    pub spawns: Spawns,
     /// The barrier that it is arriving at must show it saved writes.
     pub needs_round: bool,
     /// A wait of its on a condition variable has ended since its last release.
@@ -135,7 +124,13 @@ impl Client {
         )
     }
 
-    /// The entry of a worker that [has departed](super::Agent::forget_departed). How it ended no longer matters.
+    /// Gives the number of its next question to the registry.
+    pub fn next_question(&mut self) -> u64 {
+        self.asked += 1;
+        self.asked
+    }
+
+    /// The entry of a worker that [has departed](super::clients). How it ended no longer matters.
     pub fn departed() -> Self {
         Self { retired: true, exit: Some(Exit::Status(0)), exit_sent: true, ..Self::default() }
     }

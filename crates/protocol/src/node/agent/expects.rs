@@ -9,8 +9,7 @@ use crate::{NodeId, WorkerId};
 impl Agent {
     /// Whether a sound peer could send this now. True of any message that is not for the agent.
     pub fn expects(&self, from: NodeId, message: &Message, cx: &Context) -> bool {
-        let is_known =
-            |worker: &WorkerId| self.clients.contains_key(worker) || self.retired.contains_key(worker);
+        let is_known = |&worker: &WorkerId| self.clients.knows(worker);
         match message {
             Message::LockUser(lock, message) => self.locks.expects(*lock, message),
             Message::PageUser(block, message) => self.pages.expects(from, *block, message),

@@ -73,7 +73,7 @@ impl Agent {
             }
             self.locks.ask_ahead(worker, lock, cx);
         }
-        self.client(worker).task = Task::Acquire(lock);
+        self.clients.of(worker).task = Task::Acquire(lock);
         self.advance_lock(lock, cx);
     }
 
@@ -106,8 +106,8 @@ impl Agent {
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
         let Release { lock, changes, opened, keep, joined, after, .. } = &mut release;
         // A wait returns only when it has its mutex again, which may be some rounds after it was woken.
-        planted::bug!(WaitHeardOnlyUntilWoken => self.client(worker).has_woken = false);
-        if std::mem::take(&mut self.client(worker).has_woken) {
+        planted::bug!(WaitHeardOnlyUntilWoken => self.clients.of(worker).has_woken = false);
+        if std::mem::take(&mut self.clients.of(worker).has_woken) {
             self.locks.assume_all_heard(worker, cx);
         }
         cx.counters.sections += u64::from(*joined) + u64::from(!*keep);
@@ -119,7 +119,7 @@ impl Agent {
         self.locks.note_release(*lock, changes, cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
         self.locks.write_back_handovers(worker, *lock, lies_beneath, cx);
-        self.client(worker).task = Task::Release(release);
+        self.clients.of(worker).task = Task::Release(release);
     }
 
     /// Whether all that a release depends on is safe. If not, the worker is advanced again when that may have changed.

@@ -10,7 +10,7 @@ use crate::wire::{Founding, MeshId, ToMesh};
 
 impl Agent {
     pub fn found_mesh(&mut self, founding: Founding, cx: &mut Context) {
-        let is_whole = founding.members.iter().all(|&member| self.living_client(member).is_some());
+        let is_whole = founding.members.iter().all(|&member| self.clients.is_running(member));
         let id = founding.id;
         self.meshes.found(founding, cx);
         if !is_whole {
@@ -50,7 +50,7 @@ impl Agent {
                 client.exit.is_none()
                     && !matches!(client.task, Task::Answer { question: Question::Join(_), .. })
             };
-            let awake = self.clients.values().filter(is_awake).count();
+            let awake = self.clients.iter().map(|(_, client)| client).filter(is_awake).count();
             self.meshes.arrive(self.pages.unacknowledged_updates(), awake, cx);
         }
     }
@@ -61,14 +61,13 @@ impl Agent {
                 cx.counters.mesh_meetings += u64::from(has_serial);
                 let passed =
                     |(place, member)| (member, Ok(Answer::Passed { serial: has_serial && place == 0 }));
-                let living =
-                    members.into_iter().enumerate().filter(|&(_, it)| self.living_client(it).is_some());
+                let living = members.into_iter().enumerate().filter(|&(_, it)| self.clients.is_running(it));
                 let answers = living.map(passed).collect();
                 self.pass(barrier, answers, is_double, cx);
             }
             MeshEvent::Closed { barrier, waiting } => {
                 for worker in waiting {
-                    if self.living_client(worker).is_some() {
+                    if self.clients.is_running(worker) {
                         let gathered = self.barriers.arrive(worker, barrier);
                         self.send_arrivals(gathered, cx);
                     }

@@ -6,6 +6,7 @@
 mod biases;
 mod checkpointer;
 mod client;
+mod clients;
 mod expects;
 mod locks;
 mod meshes;
@@ -29,14 +30,13 @@ use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
 use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
 use crate::{Epoch, WorkerId};
 use client::{Client, Publication, Release, Sequel, Task};
-use rustc_hash::FxHashMap;
-use std::collections::BTreeMap;
+use clients::Clients;
 use std::ops::ControlFlow::{self, Break, Continue};
 use warnings::Warnings;
 
 #[derive(Default)]
 pub(crate) struct Agent {
-    clients: FxHashMap<WorkerId, Client>,
+    clients: Clients,
     locks: LockUser,
     biases: biases::Biases,
     condvars: CondWaiters,
@@ -44,23 +44,17 @@ pub(crate) struct Agent {
     barriers: BarrierUser,
     meshes: Meshes,
     sweep: sweep::Sweep,
-    /// Of the workers that have lately created threads.
-    paces: BTreeMap<WorkerId, spawns::Pace>,
-    /// How many of the registry's facts have come, and what they said.
+    spawns: spawns::Spawns,
+    /// How many of the registry's facts have come.
     facts: u32,
-    /// With the value of each that has left, and did not die.
-    retired: FxHashMap<WorkerId, Option<u64>>,
     warnings: Warnings,
     begun: bool,
-    /// The job goes on from a checkpoint, so only the registry knows all the threads that a worker has created.
-    is_reinstated: bool,
-    ended: bool,
 }
 
 impl Agent {
     /// Starts the workers that start with the job, unless that has been done.
     pub fn start_first_workers(&mut self, cx: &mut Context) {
-        if std::mem::replace(&mut self.begun, true) || self.ended {
+        if std::mem::replace(&mut self.begun, true) || self.clients.has_job_ended() {
             return;
         }
         for (worker, node) in Vec::from_iter(cx.job.first_workers()) {
@@ -70,37 +64,16 @@ impl Agent {
         }
     }
 
-    /// A late message can name a worker that has been forgotten, whose entry is then made anew.
-    fn client(&mut self, worker: WorkerId) -> &mut Client {
-        self.clients.entry(worker).or_insert_with(|| {
-            assert!(self.retired.contains_key(&worker), "the worker is this node's");
-            Client::departed()
-        })
-    }
-
-    /// Keeps the table of workers as small as the number that are alive, however many the job has had.
-    /// A worker has departed when its process has ended, the registry knows that, and nothing is left to do for it.
     fn forget_departed(&mut self, cx: &Context) {
-        let has_departed = |&worker: &WorkerId, client: &mut Client| {
-            client.retired && client.exit_sent && cx.pending.count(worker) == 0
-        };
-        for (worker, _) in self.clients.extract_if(has_departed).collect::<Vec<_>>() {
+        for worker in self.clients.take_departed(cx) {
             self.locks.forget_worker(worker);
             self.condvars.forget_worker(worker);
+            self.spawns.forget_worker(worker);
         }
-    }
-
-    /// Nothing, once the worker or the job has ended.
-    fn living_client(&mut self, worker: WorkerId) -> Option<&mut Client> {
-        self.clients.get_mut(&worker).filter(|client| client.exit.is_none() && !self.ended)
     }
 
     pub fn presence(&self, worker: WorkerId) -> Presence {
-        match self.clients.get(&worker) {
-            Some(client) if client.exit.is_none() && !self.ended => Presence::Running,
-            None if !self.retired.contains_key(&worker) && !self.ended => Presence::Expected,
-            _ => Presence::Ended,
-        }
+        self.clients.presence(worker)
     }
 
     pub fn locks(&self) -> Vec<LockStatus> {
@@ -108,11 +81,11 @@ impl Agent {
     }
 
     pub fn workers_known(&self) -> usize {
-        self.clients.len()
+        self.clients.iter().len()
     }
 
     pub fn check_invariants(&self, cx: &Context) {
-        let unsent_arrival = |worker| match self.clients.get(&worker)?.task {
+        let unsent_arrival = |worker| match self.clients.get(worker)?.task {
             Task::Answer { question: Question::Barrier(barrier), sent: false } => Some(barrier),
             _ => None,
         };
@@ -120,11 +93,11 @@ impl Agent {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.locks.wants_tick() || self.barriers.wants_tick() || !self.paces.is_empty()
+        self.locks.wants_tick() || self.barriers.wants_tick() || self.spawns.wants_tick()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
-        self.end_bursts(cx);
+        self.spawns.handle_tick(&mut self.clients, cx);
         self.locks.submit_held_back(cx);
         let overdue = self.barriers.handle_tick();
         self.send_arrivals(overdue, cx);
@@ -135,14 +108,17 @@ impl Agent {
         if worker == WorkerId::CHECKPOINTER {
             return self.dismiss_checkpointer(cx);
         }
-        let Some(client) = self.living_client(worker) else { return };
+        if !self.clients.is_running(worker) {
+            return;
+        }
+        let client = self.clients.of(worker);
         client.exit = Some(exit);
         match std::mem::take(&mut client.task) {
             Task::Acquire(lock) => self.locks.withdraw(worker, lock),
             task @ (Task::Release(_) | Task::Save(..) | Task::SavePosted(..)) => client.task = task,
             _ => {}
         }
-        self.client(worker).backlog.retain(Request::is_posted);
+        self.clients.of(worker).backlog.retain(Request::is_posted);
         self.revoke_bias(worker, cx);
         self.condvars.dequeue(worker, cx);
         self.barriers.handle_exit(worker, cx);
@@ -175,6 +151,7 @@ impl Agent {
         cx.resend_requests();
         self.barriers.enter();
         self.meshes.enter(cx);
+        self.spawns.ask_again(&mut self.clients, cx);
         self.ask_again(cx);
         self.locks.enter(cx);
         self.enter_biases(cx);
@@ -183,7 +160,7 @@ impl Agent {
     }
 
     fn advance_all(&mut self, cx: &mut Context) {
-        for worker in self.clients.keys().copied().collect::<Vec<_>>() {
+        for worker in self.clients.select(|_| true) {
             self.advance(worker, cx);
         }
     }
@@ -191,7 +168,7 @@ impl Agent {
     fn handle_answered(&mut self, worker: WorkerId, cx: &mut Context) {
         if cx.pending.count(worker) == 0 {
             self.locks.finish_write_backs(worker);
-            self.finish_sweep(worker, cx);
+            self.sweep.finish(worker, &mut self.locks, &mut self.pages, cx);
         }
         self.advance(worker, cx);
     }
@@ -199,19 +176,19 @@ impl Agent {
     /// Takes a worker's task as far as it can go, and then the requests behind it.
     fn advance(&mut self, worker: WorkerId, cx: &mut Context) {
         self.advance_task(worker, cx);
-        while let Some(client) = self.clients.get_mut(&worker).filter(|client| !client.is_behind())
-            && let Some(request) = client.backlog.pop_front()
+        while self.clients.get(worker).is_some_and(|client| !client.is_behind())
+            && let Some(request) = self.clients.of(worker).backlog.pop_front()
         {
             self.take_request(worker, request, cx);
         }
     }
 
     fn advance_task(&mut self, worker: WorkerId, cx: &mut Context) {
-        let mut task = std::mem::take(&mut self.client(worker).task);
+        let mut task = std::mem::take(&mut self.clients.of(worker).task);
         loop {
             match self.step(worker, task, cx) {
                 Continue(next) => task = next,
-                Break(Some(waiting)) => return self.client(worker).task = waiting,
+                Break(Some(waiting)) => return self.clients.of(worker).task = waiting,
                 Break(None) => return,
             }
         }
@@ -224,8 +201,8 @@ impl Agent {
         mut task: Task,
         cx: &mut Context,
     ) -> ControlFlow<Option<Task>, Task> {
-        let Client { exit, exit_sent, .. } = *self.client(worker);
-        let unregistered = self.client(worker).spawns.unregistered();
+        let Client { exit, exit_sent, .. } = *self.clients.of(worker);
+        let unregistered = self.spawns.unregistered(worker);
         let is_answered = cx.pending.count(worker) == 0;
         if let Task::Release(release) = &mut task
             && !self.may_commit(worker, release, cx)
@@ -236,9 +213,9 @@ impl Agent {
             self.pages.rewrite(worker, range, *after, cx);
         }
         let (outcome, done) = match task {
-            Task::Round(round, request) if self.await_round(round, cx) => {
+            Task::Round(round, request) if rounds::await_round(round, cx) => {
                 self.begin_task(worker, *request, cx);
-                return Continue(std::mem::take(&mut self.client(worker).task));
+                return Continue(std::mem::take(&mut self.clients.of(worker).task));
             }
             Task::Fault(ref fault) => match self.pages.fault(worker, fault, cx) {
                 Some(done) => (Ok(Answer::Done), done),
@@ -282,7 +259,7 @@ impl Agent {
             }
             Task::Dequeue if is_answered => {
                 self.locks.assume_all_heard(worker, cx);
-                self.client(worker).has_woken = true;
+                self.clients.of(worker).has_woken = true;
                 (self.condvars.end_wait(worker), Done::default())
             }
             Task::Wake(outcome) if self.meshes.unseal(worker) => {
@@ -335,7 +312,7 @@ impl Agent {
             }
             Sequel::Answer => return Continue(Task::PendingRequests),
             Sequel::Ask(question) => return Continue(Task::Question(question)),
-            Sequel::Spawn(start) => return Continue(self.spawn(worker, start, cx)),
+            Sequel::Spawn(start) => return Continue(self.spawns.add(worker, start, &mut self.clients, cx)),
             Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),
             Sequel::TimeOut => self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx),
             Sequel::Burial => self.bury(worker, cx),
@@ -348,15 +325,17 @@ impl Agent {
         self.pages.forget_worker(worker, cx);
         self.barriers.forget_worker(worker, cx);
         cx.bias_words.remove(&worker);
-        let client = self.client(worker);
+        let client = self.clients.of(worker);
         client.exit_sent = true;
-        if let Some(exit) = client.exit.filter(|_| !client.retired) {
+        if let Some(exit) = client.exit
+            && !client.retired
+        {
             cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Exit(worker, exit)]));
         }
     }
 
     fn reply(&mut self, worker: WorkerId, outcome: Outcome, done: Done, cx: &mut Context) {
-        let client = self.client(worker);
+        let client = self.clients.of(worker);
         client.task = Task::Idle;
         if client.exit.is_none() {
             cx.emit(Output::Reply { worker, reply: Reply::Done(Done { outcome, time: cx.time, ..done }) });

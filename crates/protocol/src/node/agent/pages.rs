@@ -38,7 +38,7 @@ impl Agent {
     /// Ends the faults on a lost page, and has the block's other faults ask again.
     fn handle_lost(&mut self, page: Page, owner: NodeId, cx: &mut Context) {
         for worker in self.pages.take_waiters(page.block()) {
-            match &self.client(worker).task {
+            match &self.clients.of(worker).task {
                 Task::Rewrite { range, .. } if range.start.page() == page => {
                     let pages = self.pages.take_back(worker, false, cx);
                     self.reply(worker, Err(Refusal::Lost(page)), pages, cx)

@@ -20,18 +20,8 @@ impl Agent {
 
     /// Tells the coordinator that this node's home has written back its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
-        cx.tell_coordinator(ToCoordinator::RoundDone { floor: self.floor().min(cx.time), time: cx.time });
-    }
-
-    /// No write of this node's workers that is not yet saved or published is earlier than this.
-    fn floor(&self) -> Stamp {
-        let floor = |client: &Client| match client.task {
-            _ if client.exit_sent || client.retired => None,
-            // Its answer will bring it the node's time.
-            Task::Answer { .. } => client.oldest,
-            _ => Some(client.floor),
-        };
-        self.clients.values().filter_map(floor).chain(self.pages.oldest()).min().unwrap_or(Stamp(u64::MAX))
+        let floor = self.clients.floor().into_iter().chain(self.pages.oldest()).fold(cx.time, Stamp::min);
+        cx.tell_coordinator(ToCoordinator::RoundDone { floor, time: cx.time });
     }
 
     pub(super) fn ask(&mut self, worker: WorkerId, question: Question, cx: &mut Context) {
@@ -44,8 +34,8 @@ impl Agent {
         if !self.locks.holds_any(worker) {
             self.pages.note_sleep(worker);
         }
-        let client = self.client(worker);
-        client.asked += 1;
+        let client = self.clients.of(worker);
+        let number = client.next_question();
         if let Question::Barrier(barrier) = question {
             client.task = Task::Answer { question, sent: false };
             let wishes = Wishes { needs_round: client.needs_round, staying: client.stays.into() };
@@ -55,26 +45,18 @@ impl Agent {
             let gathered = self.barriers.arrive(worker, barrier);
             return self.send_arrivals(gathered, cx);
         }
-        cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Question(worker, client.asked, question.clone())]));
+        cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Question(worker, number, question.clone())]));
         client.task = Task::Answer { question, sent: true };
     }
 
     /// The answer to a question, if the registry could never give another than this node knows.
     fn recall(&self, question: &Question, cx: &Context) -> Option<Answer> {
         match *question {
-            Question::Child(parent, index) => self
-                .clients
-                .get(&parent)
-                .filter(|_| !self.is_reinstated)?
-                .spawns
-                .children
-                .get(index as usize)
-                .copied()
-                .map(Answer::Spawned),
+            Question::Child(parent, index) => self.spawns.child(parent, index).map(Answer::Spawned),
             Question::MarkScratch(ref pages) if pages.is_empty() || !cx.job.outlives_workers() => {
                 Some(Answer::Done)
             }
-            Question::Join(thread) => self.retired.get(&thread)?.map(Answer::Joined),
+            Question::Join(thread) => self.clients.result_of(thread).map(Answer::Joined),
             _ => None,
         }
     }
@@ -82,9 +64,9 @@ impl Agent {
     pub(super) fn send_arrivals(&mut self, workers: Vec<WorkerId>, cx: &mut Context) {
         let (mut arrivals, updates) =
             (Vec::new(), self.pages.unacknowledged_updates().keys().last().copied());
-        planted::bug!(BarrierOvertakesUpdates => let updates = updates.filter(|_| false));
+        planted::bug!(BarrierOvertakesUpdates => let updates = None::<crate::wire::RequestId>);
         for worker in workers {
-            let Client { task, asked, needs_round, .. } = self.client(worker);
+            let Client { task, asked, needs_round, .. } = self.clients.of(worker);
             if let Task::Answer { question: Question::Barrier(barrier), sent } = task {
                 arrivals.push(Arrival {
                     worker,
@@ -114,18 +96,16 @@ impl Agent {
     /// In a new epoch, sends again all that the registry has not answered. A barrier then has a round in any case.
     pub(super) fn ask_again(&mut self, cx: &mut Context) {
         let mut asks = Vec::new();
-        for (&worker, client) in &self.clients {
-            planted::bug!(SpawnsNotAskedAgain => if client.spawns.unregistered() > 0 { continue });
-            client.spawns.question(worker, client.asked).into_iter().for_each(|it| cx.tell_coordinator(it));
+        for (worker, client) in self.clients.iter() {
             if let Task::Answer { question, sent: true } = &client.task {
                 asks.push(Ask::Question(worker, client.asked, question.clone()));
             }
-            asks.extend(
-                client
-                    .exit
-                    .filter(|_| client.exit_sent && !client.retired)
-                    .map(|exit| Ask::Exit(worker, exit)),
-            );
+            if let Some(exit) = client.exit
+                && client.exit_sent
+                && !client.retired
+            {
+                asks.push(Ask::Exit(worker, exit));
+            }
         }
         if !asks.is_empty() {
             cx.tell_coordinator(ToCoordinator::Asks(asks));
@@ -135,20 +115,23 @@ impl Agent {
     pub fn handle_answers(&mut self, answers: Vec<(WorkerId, u64, Outcome)>, cx: &mut Context) {
         let mut teams = BTreeMap::<Barrier, Vec<_>>::new();
         for (worker, number, outcome) in answers {
-            match *self.client(worker) {
+            match *self.clients.of(worker) {
                 Client { asked, .. } if asked != number => {}
-                Client { ref spawns, .. } if spawns.unregistered() > 0 => {
-                    self.handle_spawned(worker, outcome, cx)
+                _ if self.spawns.unregistered(worker) > 0 => {
+                    if let Ok(Answer::Spawned(first)) = outcome {
+                        self.spawns.handle_answer(worker, first, &mut self.clients, cx);
+                        self.advance(worker, cx);
+                    }
                 }
                 Client { task: Task::Answer { question: Question::Barrier(barrier), .. }, .. } => {
-                    self.client(worker).task = Task::Idle;
+                    self.clients.of(worker).task = Task::Idle;
                     teams.entry(barrier).or_default().push((worker, outcome));
                 }
                 Client { task: Task::Answer { ref question, .. }, .. } => {
                     if let Question::MarkScratch(pages) = question.clone() {
                         self.pages.scratch.handle_answer(pages);
                     }
-                    self.client(worker).task = Task::Wake(Some(outcome));
+                    self.clients.of(worker).task = Task::Wake(Some(outcome));
                     self.advance(worker, cx);
                 }
                 _ => {}
@@ -186,7 +169,7 @@ impl Agent {
         if matches!(outcome, Ok(Answer::Joined(_)) | Err(_)) {
             self.locks.assume_all_heard(worker, cx);
         }
-        let client = self.client(worker);
+        let client = self.clients.of(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
         self.reply(worker, outcome, Done { seats, is_double, ..pages }, cx);
@@ -197,10 +180,14 @@ impl Agent {
         match fact {
             Fact::Spawned(worker, node, start) if node == cx.me => self.start(worker, start, cx),
             Fact::Spawned(..) => {}
-            Fact::Left(worker, value) => self.retire(worker, Some(value), cx),
+            Fact::Left(worker, value) => {
+                self.clients.retire(worker, Some(value));
+                self.forget_departed(cx);
+            }
             Fact::Died(death) => {
                 cx.emit(Output::Died(death));
-                self.retire(death.worker, None, cx);
+                self.clients.retire(death.worker, None);
+                self.forget_departed(cx);
                 self.condvars.handle_death();
                 self.barriers.handle_death(cx);
                 self.advance_all(cx);
@@ -218,16 +205,8 @@ impl Agent {
         }
     }
 
-    fn retire(&mut self, worker: WorkerId, value: Option<u64>, cx: &mut Context) {
-        self.retired.insert(worker, value);
-        if let Some(client) = self.clients.get_mut(&worker) {
-            client.retired = true;
-            self.forget_departed(cx);
-        }
-    }
-
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
-        self.clients.insert(worker, Client { floor: cx.time, task: Task::Wake(None), ..Client::default() });
+        self.clients.add(worker, Task::Wake(None), cx);
         self.condvars.add_worker(worker);
         self.locks.assume_all_heard(worker, cx);
         cx.emit(Output::Start { worker, start });
@@ -235,13 +214,13 @@ impl Agent {
     }
 
     pub fn end(&mut self, ending: Ending, cx: &mut Context) {
-        if std::mem::replace(&mut self.ended, true) {
+        if self.clients.has_job_ended() {
             return;
         }
-        let leaving = |task: &Task| matches!(task, Task::Answer { question: Question::Leave { .. }, .. });
-        let leavers: Vec<WorkerId> =
-            self.clients.iter().filter(|(_, c)| leaving(&c.task)).map(|(&w, _)| w).collect();
-        for worker in leavers {
+        self.clients.end_job();
+        let is_leaving =
+            |client: &Client| matches!(client.task, Task::Answer { question: Question::Leave { .. }, .. });
+        for worker in self.clients.select(is_leaving) {
             self.reply(worker, Ok(Answer::Done), Done::default(), cx);
         }
         cx.emit(Output::Ended(ending));

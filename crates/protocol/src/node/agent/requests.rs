@@ -1,7 +1,7 @@
 //! A worker's requests, and the tasks that they begin.
 
 use super::Agent;
-use super::client::{Publication, Release, Sequel, Task};
+use super::client::{Client, Publication, Release, Sequel, Task};
 use crate::context::{Context, Output};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
@@ -19,7 +19,10 @@ impl Agent {
         if worker == WorkerId::CHECKPOINTER {
             self.admit_checkpointer(cx);
         }
-        let Some(client) = self.living_client(worker) else { return };
+        if !self.clients.is_running(worker) {
+            return;
+        }
+        let client = self.clients.of(worker);
         if !client.is_behind() {
             return self.take_request(worker, request, cx);
         }
@@ -32,7 +35,7 @@ impl Agent {
 
     /// Whether nothing that a worker has posted is still to be committed.
     pub(super) fn has_taken_all_from(&mut self, worker: WorkerId) -> bool {
-        self.client(worker).backlog.is_empty() && self.biases.lock_of(worker).is_none()
+        self.clients.of(worker).backlog.is_empty() && self.biases.lock_of(worker).is_none()
     }
 
     fn expel(&mut self, worker: WorkerId, cx: &mut Context) {
@@ -61,9 +64,9 @@ impl Agent {
     pub(super) fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         if let Some(round) = self.round_before(worker, &request, cx) {
             debug!(worker = worker.0, round = round.0, "a request waits for a round that was deferred");
-            return self.client(worker).task = Task::Round(round, Box::new(request));
+            return self.clients.of(worker).task = Task::Round(round, Box::new(request));
         }
-        let client = self.clients.get_mut(&worker).expect("the worker is this node's");
+        let client = self.clients.of(worker);
         let publish = |occasion, write_back, sequel| {
             Task::Publish(Publication { occasion, write_back, within: Within::Anywhere, sequel })
         };
@@ -76,7 +79,7 @@ impl Agent {
                     Need::Unlocked(access)
                 };
                 client.task = Task::Fault(Fault { page, need });
-                self.sweep_if_due(worker, cx);
+                self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
@@ -85,7 +88,7 @@ impl Agent {
             Request::Acquire { lock, wait, written, unlocked } => {
                 client.wrote_in =
                     written.iter().map(|&(block, _)| block).take(cx.job.limits.kept_copies).collect();
-                self.sweep_if_due(worker, cx);
+                self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
                 self.pages.pass_on(worker, unlocked, cx);
                 self.acquire(worker, lock, wait, cx);
             }
@@ -128,7 +131,8 @@ impl Agent {
                 let sequel = Sequel::Ask(Question::Barrier(barrier));
                 let (occasion, write_back) = (Occasion::Barrier, WriteBack::Nothing);
                 client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
-                self.client(worker).needs_round = needs_round || self.deferred_round(worker, cx).is_some();
+                self.clients.of(worker).needs_round =
+                    needs_round || self.deferred_round(worker, cx).is_some();
             }
             Request::DeferRound => self.defer_round(worker, cx),
             Request::Spawn { start, oldest } => {
@@ -136,7 +140,9 @@ impl Agent {
                 client.task =
                     publish(Occasion::Spawn, WriteBack::Used { except: None }, Sequel::Spawn(start));
             }
-            Request::AwaitSpawns => self.client(worker).task = self.await_spawns(worker, cx),
+            Request::AwaitSpawns => {
+                self.clients.of(worker).task = self.spawns.await_all(worker, &mut self.clients, cx)
+            }
             Request::Ask { question: question @ Question::Leave { .. }, .. } => {
                 client.oldest = None;
                 client.task =
@@ -148,7 +154,7 @@ impl Agent {
             Request::Alive(other) => {
                 self.locks.assume_all_heard(worker, cx);
                 let pages = self.pages.take_back(worker, true, cx);
-                self.reply(worker, Ok(Answer::Alive(!self.retired.contains_key(&other))), pages, cx);
+                self.reply(worker, Ok(Answer::Alive(!self.clients.has_retired(other))), pages, cx);
             }
             Request::Refresh => {
                 let pages = self.pages.take_back(worker, true, cx);
@@ -162,11 +168,11 @@ impl Agent {
 
     fn tell_cond_home(&mut self, worker: WorkerId, cond: CondId, action: ToCondHome, cx: &mut Context) {
         cx.send_request(worker, |id| Message::Cond(id, cond, action));
-        self.client(worker).task = Task::PendingRequests;
+        self.clients.of(worker).task = Task::PendingRequests;
     }
 
     fn cancel(&mut self, worker: WorkerId, cx: &mut Context) {
-        match self.client(worker).task {
+        match self.clients.of(worker).task {
             Task::Acquire(lock) => {
                 self.locks.withdraw(worker, lock);
                 self.reply(worker, Err(Refusal::TimedOut), Done::default(), cx);
@@ -175,11 +181,11 @@ impl Agent {
             | Task::Publishing(ref mut sequel @ Sequel::Acquire { .. }) => *sequel = Sequel::TimeOut,
             Task::Sleep => {
                 self.condvars.dequeue(worker, cx);
-                self.client(worker).task = Task::Dequeue;
+                self.clients.of(worker).task = Task::Dequeue;
             }
             Task::Question(Question::Join(thread))
             | Task::Answer { question: Question::Join(thread), .. } => {
-                self.client(worker).task = Task::Question(Question::TryJoin(thread))
+                self.clients.of(worker).task = Task::Question(Question::TryJoin(thread))
             }
             _ => {}
         }
@@ -191,12 +197,12 @@ impl Agent {
         match request {
             _ if !request.is_in_range() => false,
             Request::Cancel => true,
-            _ if !matches!(self.clients[&worker].task, Task::Idle) => false,
+            _ if !matches!(self.clients.get(worker), Some(Client { task: Task::Idle, .. })) => false,
             Request::Fetch { .. }
             | Request::Rewrite { .. }
             | Request::Spawn { .. }
             | Request::AwaitSpawns => true,
-            _ if self.clients[&worker].spawns.unregistered() > 0 => false,
+            _ if self.spawns.unregistered(worker) > 0 => false,
             Request::Ask { question: Question::Spawn { .. }, .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
             Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.runs_ahead() => false,

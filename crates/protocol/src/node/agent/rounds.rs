@@ -23,18 +23,32 @@ fn foresee_round(round: RoundNumber, cx: &mut Context) {
     }
 }
 
+/// Asks for a round, unless that has been done, and tells whether it is over.
+pub(super) fn await_round(round: RoundNumber, cx: &mut Context) -> bool {
+    if round > cx.rounds.over.max(cx.rounds.asked) {
+        cx.rounds.asked = round;
+        cx.tell_coordinator(ToCoordinator::NeedRound(round));
+    }
+    round <= cx.rounds.over
+}
+
 impl Agent {
     /// A worker that has used locks wants to meet its team on a seat.
     pub(super) fn defer_round(&mut self, worker: WorkerId, cx: &mut Context) {
         let lacking = self.locks.defer_round(worker, cx);
         let is_deferred = lacking.is_some();
         debug!(worker = worker.0, is_deferred, "a worker that has used locks comes to its seat");
-        planted::bug!(HeardPagesKept => let lacking = lacking.filter(|_| false));
-        lacking.inspect(|ranges| self.pages.withhold(worker, ranges, cx));
+        if let Some(ranges) = &lacking {
+            planted::bug!(HeardPagesKept => let ranges = &Default::default());
+            self.pages.withhold(worker, ranges, cx);
+        }
         self.pages.withhold_at_barrier(worker, cx);
         let withheld = self.pages.withheld(worker).clone();
-        withheld.round_for(Page(0)..Page::END, &cx.rounds).inspect(|&round| foresee_round(round, cx));
-        for member in self.team_of(worker).into_iter().filter(|_| is_deferred) {
+        if let Some(round) = withheld.round_for(Page(0)..Page::END, &cx.rounds) {
+            foresee_round(round, cx);
+        }
+        let team = if is_deferred { self.team_of(worker) } else { Vec::new() };
+        for member in team {
             planted::bug!(WithheldOnlyFromTheHolder => continue);
             if self.locks.has_used_locks(member) {
                 self.pages.withhold_later(member, &withheld, cx);
@@ -76,24 +90,12 @@ impl Agent {
         self.pages.withheld(worker).round_for(pages, &cx.rounds)
     }
 
-    /// Asks for a round, unless that has been done, and tells whether it is over.
-    pub(super) fn await_round(&mut self, round: RoundNumber, cx: &mut Context) -> bool {
-        if round > cx.rounds.over.max(cx.rounds.asked) {
-            cx.rounds.asked = round;
-            cx.tell_coordinator(ToCoordinator::NeedRound(round));
-        }
-        round <= cx.rounds.over
-    }
-
     pub fn handle_round_over(&mut self, round: RoundNumber, cx: &mut Context) {
         cx.rounds.over = cx.rounds.over.max(round);
         if cx.rounds.asked > RoundNumber::default() {
-            let waiting = self.clients.iter().filter(|(_, client)| matches!(client.task, Task::Round(..)));
-            waiting
-                .map(|(&worker, _)| worker)
-                .collect::<Vec<_>>()
-                .into_iter()
-                .for_each(|it| self.advance(it, cx));
+            for worker in self.clients.select(|client| matches!(client.task, Task::Round(..))) {
+                self.advance(worker, cx);
+            }
         }
     }
 }

@@ -5,10 +5,10 @@
 //! sweep first has locks write back, and then forgets only the gaps and idle tokens that the write-back has covered. A node
 //! without a lock's token entry is like one that has never met the lock.
 
-use super::Agent;
 use crate::WorkerId;
 use crate::context::Context;
-use crate::page::ENTRIES_SHARE;
+use crate::lock::LockUser;
+use crate::page::{ENTRIES_SHARE, PageUser};
 
 /// What a new entry is taken to cost until it has been measured.
 const ENTRY_BYTES: u64 = 1024;
@@ -17,49 +17,55 @@ const ENTRY_BYTES: u64 = 1024;
 pub(super) struct Sweep {
     /// The worker that began the sweep under way. Its next unlock waits for the write-back, so it cannot outrun that.
     sweeper: Option<WorkerId>,
-    /// The [`Agent::intake`] at which the entries are next measured.
+    /// The [`intake`] at which the entries are next measured.
     due: u64,
 }
 
-impl Agent {
-    /// Grows at least as fast as the entries do, and costs nothing to find.
-    fn intake(&self, cx: &Context) -> u64 {
-        let entries = (self.locks.entries() + self.pages.entries()) as u64 + cx.counters.lazy_grants;
-        entries * ENTRY_BYTES + cx.counters.changed_bytes + cx.counters.received_bytes
+impl Sweep {
+    /// Begins a sweep, if the entries could otherwise outgrow their share before the next look.
+    pub fn begin_if_due(
+        &mut self,
+        worker: WorkerId,
+        locks: &mut LockUser,
+        pages: &mut PageUser,
+        cx: &mut Context,
+    ) {
+        let Some(half_share) = half_share(cx) else { return };
+        if self.sweeper.is_some()
+            || intake(locks, pages, cx) < self.due
+            || self.measure(half_share, locks, pages, cx) <= half_share
+        {
+            return;
+        }
+        locks.write_back_all(worker, pages.gaps(), cx);
+        self.sweeper = Some(worker);
+        self.finish(worker, locks, pages, cx);
+    }
+
+    /// Forgets what has been written back, if this worker began a sweep and has no pending requests left.
+    pub fn finish(&mut self, worker: WorkerId, locks: &mut LockUser, pages: &mut PageUser, cx: &mut Context) {
+        if self.sweeper != Some(worker) || cx.pending.count(worker) > 0 {
+            return;
+        }
+        self.sweeper = None;
+        pages.forget(|lock| locks.written_back(lock), cx);
+        locks.forget_spent(cx);
+        self.measure(half_share(cx).expect("only a job with --cache sweeps"), locks, pages, cx);
     }
 
     /// Gives the bytes that the entries take, and settles when to look again. Those that are in use cannot be
     /// forgotten, so the more there are, the later.
-    fn measure(&mut self, half_share: u64, cx: &Context) -> u64 {
-        let bytes = (self.locks.entries_cost() + self.pages.entries_cost()) as u64;
-        self.sweep.due = self.intake(cx) + half_share.max(bytes / 2);
+    fn measure(&mut self, half_share: u64, locks: &LockUser, pages: &PageUser, cx: &Context) -> u64 {
+        let bytes = (locks.entries_cost() + pages.entries_cost()) as u64;
+        self.due = intake(locks, pages, cx) + half_share.max(bytes / 2);
         bytes
     }
+}
 
-    /// Begins a sweep, if the entries could otherwise outgrow their share before the next look.
-    pub(super) fn sweep_if_due(&mut self, worker: WorkerId, cx: &mut Context) {
-        let Some(half_share) = half_share(cx) else { return };
-        if self.sweep.sweeper.is_some()
-            || self.intake(cx) < self.sweep.due
-            || self.measure(half_share, cx) <= half_share
-        {
-            return;
-        }
-        self.locks.write_back_all(worker, self.pages.gaps(), cx);
-        self.sweep.sweeper = Some(worker);
-        self.finish_sweep(worker, cx);
-    }
-
-    /// Forgets what has been written back, if this worker began a sweep and has no pending requests left.
-    pub(super) fn finish_sweep(&mut self, worker: WorkerId, cx: &mut Context) {
-        if self.sweep.sweeper != Some(worker) || cx.pending.count(worker) > 0 {
-            return;
-        }
-        self.sweep.sweeper = None;
-        self.pages.forget(|lock| self.locks.written_back(lock), cx);
-        self.locks.forget_spent(cx);
-        self.measure(half_share(cx).expect("only a job with --cache sweeps"), cx);
-    }
+/// Grows at least as fast as the entries do, and costs nothing to find.
+fn intake(locks: &LockUser, pages: &PageUser, cx: &Context) -> u64 {
+    let entries = (locks.entries() + pages.entries()) as u64 + cx.counters.lazy_grants;
+    entries * ENTRY_BYTES + cx.counters.changed_bytes + cx.counters.received_bytes
 }
 
 fn half_share(cx: &Context) -> Option<u64> {

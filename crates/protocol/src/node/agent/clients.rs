@@ -1,0 +1,113 @@
+//! The table of a node's workers, and what it knows of those that have retired anywhere in the job.
+//!
+//! A worker *retires* when the registry logs that it has left or died. It has *departed* when its process has ended too,
+//! and nothing is left to do for it. Its entry then goes, so the table stays as small as the number that are alive.
+
+use super::client::{Client, Task};
+use crate::WorkerId;
+use crate::context::Context;
+use crate::node::post::Presence;
+use lockclock_memory::Stamp;
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+pub(super) struct Clients {
+    table: FxHashMap<WorkerId, Client>,
+    /// With the value of each that has left, and did not die.
+    retired: FxHashMap<WorkerId, Option<u64>>,
+    has_job_ended: bool,
+}
+
+impl Clients {
+    pub fn add(&mut self, worker: WorkerId, task: Task, cx: &Context) {
+        self.table.insert(worker, Client { floor: cx.time, task, ..Client::default() });
+    }
+
+    pub fn remove(&mut self, worker: WorkerId) {
+        self.table.remove(&worker);
+    }
+
+    /// A late message can name a worker that has departed, whose entry is then made anew.
+    pub fn of(&mut self, worker: WorkerId) -> &mut Client {
+        self.table.entry(worker).or_insert_with(|| {
+            assert!(self.retired.contains_key(&worker), "the worker is this node's");
+            Client::departed()
+        })
+    }
+
+    pub fn get(&self, worker: WorkerId) -> Option<&Client> {
+        self.table.get(&worker)
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (WorkerId, &Client)> {
+        self.table.iter().map(|(&worker, client)| (worker, client))
+    }
+
+    /// The workers whose entries pass a test.
+    pub fn select(&self, is_meant: impl Fn(&Client) -> bool) -> Vec<WorkerId> {
+        self.iter().filter(|(_, client)| is_meant(client)).map(|(worker, _)| worker).collect()
+    }
+
+    pub fn presence(&self, worker: WorkerId) -> Presence {
+        match self.table.get(&worker) {
+            _ if self.has_job_ended => Presence::Ended,
+            Some(client) if client.exit.is_none() => Presence::Running,
+            None if !self.has_retired(worker) => Presence::Expected,
+            _ => Presence::Ended,
+        }
+    }
+
+    /// False once the worker or the job has ended.
+    pub fn is_running(&self, worker: WorkerId) -> bool {
+        matches!(self.presence(worker), Presence::Running)
+    }
+
+    /// Whether a sound peer could name this worker as one of this node's.
+    pub fn knows(&self, worker: WorkerId) -> bool {
+        self.table.contains_key(&worker) || self.has_retired(worker)
+    }
+
+    /// No worker here has an unsent byte, or will make one, with a stamp earlier than this.
+    pub fn floor(&self) -> Option<Stamp> {
+        let floor = |client: &Client| match client.task {
+            _ if client.exit_sent || client.retired => None,
+            // Its answer will bring it the node's time.
+            Task::Answer { .. } => client.oldest,
+            _ => Some(client.floor),
+        };
+        self.table.values().filter_map(floor).min()
+    }
+
+    /// A worker of any node has left with a value, or has died.
+    pub fn retire(&mut self, worker: WorkerId, value: Option<u64>) {
+        self.retired.insert(worker, value);
+        if let Some(client) = self.table.get_mut(&worker) {
+            client.retired = true;
+        }
+    }
+
+    pub fn has_retired(&self, worker: WorkerId) -> bool {
+        self.retired.contains_key(&worker)
+    }
+
+    /// What a join of this thread gives, if it has left.
+    pub fn result_of(&self, thread: WorkerId) -> Option<u64> {
+        *self.retired.get(&thread)?
+    }
+
+    /// Forgets the workers that have departed, and gives them.
+    pub fn take_departed(&mut self, cx: &Context) -> Vec<WorkerId> {
+        let has_departed = |&worker: &WorkerId, client: &mut Client| {
+            client.retired && client.exit_sent && cx.pending.count(worker) == 0
+        };
+        self.table.extract_if(has_departed).map(|(worker, _)| worker).collect()
+    }
+
+    pub fn end_job(&mut self) {
+        self.has_job_ended = true;
+    }
+
+    pub fn has_job_ended(&self) -> bool {
+        self.has_job_ended
+    }
+}
