@@ -276,21 +276,12 @@ impl Line {
         let last = self.places.back().copied();
         let least = last.map_or(Clock::ZERO, |last| last.since);
         let mut since = token_request.known.min(saved);
-        if least == Clock::ZERO
-            && lock_state.is_record()
-            && (last.is_some() || token_request.known < self.logged(saved))
-        {
-            // It costs next to nothing, and then the token alone serves whoever follows.
-            since = Clock::ZERO;
-        } else if since < least {
+        if since < least {
             cx.tell_lock_user(node, lock, ToLockUser::CatchUp(lock_state.lock_update(since, &cx.job.limits)));
             since = saved;
         }
         if let Some(last) = last {
             debug!(%lock, node = node.0, after = last.node.0, "a node is queued to get the token directly");
-            if token_request.known == Clock::ZERO && saved > Clock::ZERO && lock_state.is_record() {
-                cx.tell_lock_user(node, lock, ToLockUser::Expect(lock_state.changes().pages().collect()));
-            }
             cx.tell_lock_user(
                 last.node,
                 lock,

@@ -7,7 +7,6 @@
 //! or a [`Grant`]. The node passes them on.
 
 mod condvars;
-mod front;
 mod guesses;
 mod home;
 mod sections;

@@ -44,12 +44,6 @@ impl Extent {
         self.first.0 + self.count
     }
 
-    /// Whether this page may have changed.
-    pub(crate) fn names(&self, page: Page) -> bool {
-        let sieve = || self.sieve.get((page.block().0 - self.first.block().0) as usize);
-        (self.first.0..self.end()).contains(&page.0) && sieve().is_none_or(|pages| pages.contains(page))
-    }
-
     /// Fewer and longer extents that cover the same pages.
     pub(crate) fn join(mut extents: Vec<Self>) -> Vec<Self> {
         extents.sort_unstable_by_key(|extent| extent.first);

@@ -7,9 +7,6 @@ use lockclock_memory::{Block, Changes, Clock, Page, PageDiff, PageSet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// The most bytes for which a lock counts as one record, which its token can always carry whole.
-const RECORD_BYTES: usize = 512;
-
 /// One lock's bytes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LockState {
@@ -52,12 +49,6 @@ impl LockState {
     /// Whether no byte is newer than the lock's clock, and its last section could have been held in memory.
     pub(crate) fn is_consistent(&self) -> bool {
         self.section <= usize::MAX / 8 && self.changes.iter().all(|(_, diff)| diff.clock() <= self.clock)
-    }
-
-    /// Whether it is small, and a section rewrites nearly all of it.
-    pub(crate) fn is_record(&self) -> bool {
-        self.changes.page_count() <= 2
-            && self.changes.len() <= RECORD_BYTES.min(self.section + self.section / 8)
     }
 
     pub(super) fn save(&mut self, release_batch: &ReleaseBatch) {

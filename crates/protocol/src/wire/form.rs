@@ -53,7 +53,6 @@ impl WellFormed for ToLockUser {
         match self {
             Self::Token { lock_update, past, .. } => lock_update.is_well_formed() && past.is_well_formed(),
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
-            Self::Expect(pages) => pages.iter().all(Page::is_well_formed),
             Self::Bytes { block, changes, .. } => block.is_well_formed() && changes.is_well_formed(),
             _ => true,
         }

@@ -97,8 +97,6 @@ pub enum ToLockUser {
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),
-    /// You are in line for a lock, and your sections will probably want these pages.
-    Expect(Vec<Page>),
     /// Pass the token of this visit on when you are done.
     Follow(Visit, Successor),
     /// If a worker of yours holds the lock or waits for it, tell the trier. Otherwise tell the home.

@@ -1,4 +1,4 @@
-//! What is done for a lock's waiters while they wait, so that the line need not wait for it.
+//! A lock's waiters, whose pages go stale while they wait.
 
 use crate::story::{Story, after, write};
 use lockclock_memory::{Address, BLOCK_PAGES, PAGE_SIZE};
@@ -8,27 +8,6 @@ use lockclock_sim::program::Patience;
 use std::time::Duration;
 
 const BLOCKS: u64 = 6;
-
-fn faults(story: &Story) -> u64 {
-    story.total(|it| it.faults)
-}
-
-#[test]
-fn a_newcomer_to_a_line_has_the_lock_s_pages_when_its_turn_comes() {
-    let mut story = Story::new(4, 4);
-    let x = story.page_at(&[3]);
-    let lock = story.lock_at(&[2], story.page_at(&[2]));
-    story.writes(3, lock, x, 1);
-    story.does(0, async move |t| t.lock(lock).await);
-    story.settle();
-    let newcomer = story.blocks(1, async move |t| write(&t, lock, x, 2).await);
-
-    let before = faults(&story);
-    story.does(0, async move |t| t.unlock(lock).await);
-    story.finishes(newcomer);
-    assert_eq!(faults(&story), before);
-    assert_eq!(story.reads(2, lock, x), 2);
-}
 
 /// Worker 0 holds a lock. Worker 1 has old copies of pages, each in a block of its own.
 fn behind() -> (Story, LockId, Vec<Address>) {

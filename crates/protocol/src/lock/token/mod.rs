@@ -8,7 +8,6 @@ mod past;
 mod probes;
 mod releases;
 
-use super::front;
 use super::tries::Tries;
 use crate::context::Context;
 use crate::types::past::{CausalPast, DirtyRange, DirtyRanges};
@@ -51,8 +50,6 @@ pub(super) struct Token {
     is_guessed: bool,
     turns: u32,
     successor: Option<Successor>,
-    /// The successor has been told which pages to fetch.
-    has_forewarned: bool,
     /// A token that overtook the bytes which the home sent ahead of it.
     early: Option<Box<LockUpdate>>,
     /// The node's pages have the lock's bytes, or gaps for them, through `state.clock`. The changes themselves are
@@ -166,7 +163,6 @@ impl Token {
             }
             if self.holder.is_some() {
                 self.turns = self.turns.saturating_add(1);
-                self.forewarn(lock, cx);
                 return self.holder;
             }
             match self.successor {
@@ -181,16 +177,6 @@ impl Token {
             _ => {}
         }
         None
-    }
-
-    /// Tells the successor, once, where the writes will be when its turn comes.
-    fn forewarn(&mut self, lock: LockId, cx: &mut Context) {
-        let Some(successor) = self.successor.filter(|_| !self.has_forewarned) else { return };
-        let turns = (self.waiters.len() + 1).min(cx.job.limits.turns_per_visit as usize);
-        if let Some(pages) = front::pages_ahead(&self.state, turns * self.section) {
-            self.has_forewarned = true;
-            cx.tell_lock_user(successor.node, lock, ToLockUser::Expect(pages));
-        }
     }
 
     /// The waiters that the turn just given has brought near to theirs.
@@ -240,7 +226,7 @@ impl Token {
         update.trim(successor.since);
         update.forget_through(successor.written_back);
         planted::bug!(PassForgetsSavedBytes => update.forget_through(successor.saved));
-        update.lighten_behind_the_front(cx.job.limits.push_limit(self.section));
+        update.lighten(cx.job.limits.push_limit(self.section));
         let past = self.take_past(lock, cx);
         cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update: update, keep: false, past });
         cx.counters.tokens_passed += 1;
@@ -272,9 +258,7 @@ impl Token {
             // It may stay for good, like thousands of others.
             self.state.lighten(self.section + self.section / 2);
         } else if self.whereabouts == Whereabouts::Here {
-            self.state.lighten_behind_the_front(
-                cx.job.limits.unsaved_bytes.max(cx.job.limits.push_limit(self.section)),
-            );
+            self.state.lighten(cx.job.limits.unsaved_bytes.max(cx.job.limits.push_limit(self.section)));
         } else if self.is_saved(self.state.clock) {
             let clock = self.state.clock;
             self.state = LockUpdate { since: clock, saved: clock, clock, ..LockUpdate::default() };
@@ -373,7 +357,7 @@ impl Token {
 
     pub fn handle_follow(&mut self, visit: Visit, successor: Successor) {
         if self.is_current(visit) {
-            (self.successor, self.has_forewarned) = (Some(successor), false);
+            self.successor = Some(successor);
         }
     }
 

@@ -39,8 +39,6 @@ pub struct LockStatus {
 pub(crate) enum LockEvent {
     /// The token has come, or more of the lock's releases are saved.
     Progressed,
-    /// This node is in line, and its sections will probably want these pages.
-    Expected(Vec<Page>),
     /// These workers' tries have failed.
     Refused(Vec<WorkerId>),
     /// Bytes that a lazy grant left out. The fields are those of [`ToLockUser::Bytes`].
@@ -167,7 +165,6 @@ impl LockUser {
             ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
             ToLockUser::Follow(visit, successor) => token.handle_follow(visit, successor),
             ToLockUser::Busy(visit) => return LockEvent::Refused(token.handle_busy(visit)),
-            ToLockUser::Expect(pages) => return LockEvent::Expected(pages),
             ToLockUser::Bytes { block, pages, changes, others, covers } => {
                 return LockEvent::Read { block, pages, changes, others, covers };
             }

@@ -26,9 +26,6 @@ impl Agent {
         let event = self.locks.handle_message(lock, message, merge_into(&mut self.pages), cx);
         match event {
             LockEvent::Progressed => {}
-            LockEvent::Expected(pages) => {
-                self.pages.make_ready(pages.into_iter().chain([lock.0.page()]), cx);
-            }
             LockEvent::Refused(workers) => self.refuse(workers, cx),
             LockEvent::Read { block, pages, changes, others, covers } => {
                 cx.counters.received_bytes += changes.len() as u64;

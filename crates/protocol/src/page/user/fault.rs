@@ -182,16 +182,6 @@ impl PageUser {
         }
     }
 
-    /// The same for several pages, and for the bytes that lazy grants have left out of them.
-    pub fn make_ready(&mut self, pages: impl Iterator<Item = Page>, cx: &mut Context) {
-        let pages: Vec<Page> = pages.filter(|&page| page < Page::END).collect();
-        for near in pages.chunk_by(|one, other| one.block() == other.block()) {
-            let (block, pages) = (near[0].block(), near.iter().copied().collect());
-            self.request(block, PageSet::NONE, pages, false, cx);
-            self.read_gaps(block, pages, PageSet::NONE, cx);
-        }
-    }
-
     /// Starts to bring pages that are about to be read, outside any section.
     pub fn read_ahead(&mut self, pages: &PageMap, cx: &mut Context) {
         pages.blocks().for_each(|(block, pages)| self.request(block, PageSet::NONE, pages, true, cx));
