@@ -5,7 +5,6 @@
 //! given up. A try waits for the token only where no other place comes first, so it never waits for a section.
 
 use crate::WorkerId;
-use crate::wire::Probe;
 
 #[derive(Default)]
 pub(super) struct Tries {
@@ -13,8 +12,6 @@ pub(super) struct Tries {
     workers: Vec<WorkerId>,
     /// While the home is being asked: how many of those had begun when it was.
     covered: Option<u32>,
-    /// Probes that wait for the token to come here.
-    pub parked: Vec<Probe>,
 }
 
 impl Tries {

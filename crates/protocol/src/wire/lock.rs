@@ -3,7 +3,7 @@
 use crate::NodeId;
 use crate::store::{LockUpdate, ReleaseBatch};
 use crate::types::past::CausalPast;
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
+use lockclock_memory::{Block, Changes, Clock, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 

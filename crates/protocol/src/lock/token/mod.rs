@@ -1,26 +1,25 @@
-//! One lock at an agent: its token while that is here, the local line for it, and what is not yet saved.
+//! One lock at an agent: its token's [whereabouts], the local line for it, and its [releases].
 //!
-//! Why it is safe. Only the node with the token adds to a lock's clock. A node keeps every release that it
-//! has made or been shown, whole, until it hears that it is saved, and submits them all again in each new
-//! epoch. So the next holder can start before a release is saved: if the releaser dies, it is saved anyway.
+//! Why it is safe. Only the node with the token adds to a lock's clock, and only one of its workers holds the token at
+//! a time. The token leaves with all that may be unsaved, and only when its node has submitted its own part of that.
 
 mod past;
-mod probes;
 mod releases;
+mod whereabouts;
 
 use super::tries::Tries;
 use crate::context::Context;
-use crate::types::past::{CausalPast, DirtyRange, DirtyRanges};
-use crate::wire::{Extent, LockUpdate, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Visit};
+use crate::wire::{Extent, LockUpdate, Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page};
+use past::Past;
+use releases::{Demand, Releases};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
+use whereabouts::{Errand, Request, Stay, Usage, Whereabouts};
 
 /// Local waiters that are woken ahead of their turn.
 const WOKEN_AHEAD: usize = 4;
-/// About what a diff takes besides its bytes.
-const DIFF_BYTES: usize = 256;
 /// The most pages that a section is predicted to write.
 const PREDICTED_PAGES: usize = 2;
 
@@ -32,242 +31,116 @@ pub(crate) enum NewBytes<'a> {
     Omitted { lock: LockId, since: Clock, extent: &'a Extent },
 }
 
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Whereabouts {
-    #[default]
-    Away,
-    Tried,
-    Asked,
-    Here,
-}
-
 #[derive(Default)]
 pub(super) struct Token {
+    pub releases: Releases,
+    pub past: Past,
     whereabouts: Whereabouts,
-    visit: Visit,
-    keep: bool,
-    /// It was asked for on a guess, and no worker has wanted it since.
-    is_guessed: bool,
-    turns: u32,
-    successor: Option<Successor>,
-    /// A token that overtook the bytes which the home sent ahead of it.
-    early: Option<Box<LockUpdate>>,
-    /// The node's pages have the lock's bytes, or gaps for them, through `state.clock`. The changes themselves are
-    /// kept only while they may have to be passed on or submitted.
-    state: LockUpdate,
-    /// The home will tell this node when this clock is saved.
-    awaited: Clock,
-    /// Releases made here and not yet submitted. While the token stays, and either one submission is on its way
-    /// or it [is rushed](Self::is_rushed), they gather here, to be saved as one.
-    gathered: Option<ReleaseBatch>,
-    /// The last release that was sent to this epoch's witness, and the last that any witness has answered for.
-    sent_to_witness: Clock,
-    witnessed: Clock,
-    /// Bytes in the last section seen here.
-    section: usize,
-    pub holder: Option<WorkerId>,
-    /// The lock is biased to its holder, which may or may not be in a section.
-    pub is_biased: bool,
-    pub waiters: VecDeque<WorkerId>,
-    pub tries: Tries,
+    waiters: VecDeque<WorkerId>,
+    tries: Tries,
+    /// Probes that wait for the token to come, or for its bias to end.
+    probes: Vec<Probe>,
     /// Workers that wait for a clock to be saved.
-    pub watchers: SmallVec<[WorkerId; 2]>,
+    watchers: SmallVec<[WorkerId; 2]>,
     /// How many sections the node had begun when it last began one under this lock.
-    pub last_turn: Option<u64>,
+    last_turn: Option<u64>,
     /// Where the next section will probably write.
-    pub predicted: SmallVec<[Page; PREDICTED_PAGES]>,
-    /// Through this clock the lock is known to be written back.
-    pub written_back: Clock,
-    /// Where the lock's own bytes lie, as far as this node has been shown them.
-    pub dirty: DirtyRanges,
-    /// What its holders have heard from other nodes, and what they have heard of bytes that this node has.
-    pub past: CausalPast,
-    pub local_past: CausalPast,
+    predicted: SmallVec<[Page; PREDICTED_PAGES]>,
 }
 
+/// The local line.
 impl Token {
-    pub fn clock(&self) -> Clock {
-        self.state.clock
+    pub fn holder(&self) -> Option<WorkerId> {
+        self.whereabouts.holder()
     }
 
-    pub fn saved(&self) -> Clock {
-        self.state.saved
-    }
-
-    pub fn is_saved(&self, clock: Clock) -> bool {
-        clock <= self.state.saved
+    pub fn waiters(&self) -> impl Iterator<Item = WorkerId> {
+        self.waiters.iter().copied()
     }
 
     /// Whether a worker here holds the lock or waits for it, so that a try must fail.
     pub fn is_in_demand(&self) -> bool {
-        self.holder.is_some() || !self.waiters.is_empty()
+        self.holder().is_some() || !self.waiters.is_empty()
     }
 
     /// Whether it would stay here with nobody wanting it, if the holder unlocked now.
     pub fn is_unwanted(&self) -> bool {
-        self.successor.is_none()
-            && self.waiters.is_empty()
-            && self.tries.is_empty()
-            && self.tries.parked.is_empty()
+        !self.has_successor() && self.waiters.is_empty() && self.tries.is_empty() && self.probes.is_empty()
     }
 
-    pub fn is_kept(&self) -> bool {
-        self.keep
-    }
-
-    pub fn has_successor(&self) -> bool {
-        self.successor.is_some()
-    }
-
-    fn is_coming(&self) -> bool {
-        matches!(self.whereabouts, Whereabouts::Asked | Whereabouts::Tried)
-    }
-
-    /// Whether word of a visit is about one that has not ended.
-    fn is_current(&self, visit: Visit) -> bool {
-        visit == self.visit && self.whereabouts != Whereabouts::Away
-    }
-
-    /// The bytes that it takes. A table may be half empty, and a diff of one byte takes some lines.
-    pub fn cost(&self) -> usize {
-        let changes = self.state.changes.len() + self.state.changes.page_count() * DIFF_BYTES;
-        let lazy = self.state.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
-        let ranges =
-            [&self.past, &self.local_past].into_iter().flat_map(|it| [&it.heard.ranges, &it.published]);
-        let ranges = ranges.chain([&self.dirty]).map(|it| it.0.capacity() * size_of::<DirtyRange>());
-        2 * size_of::<(LockId, Self)>() + changes + lazy.chain(ranges).sum::<usize>()
-    }
-
-    /// Whether nobody here has a use for it, and all that it has shown is in the pages.
-    pub fn is_spent(&self) -> bool {
-        let is_wanted = self.is_in_demand() || self.successor.is_some() || self.is_coming();
-        let is_awaited = !(self.tries.is_empty() && self.watchers.is_empty());
-        planted::bug!(TokenForgottenDirty
-            => return !is_wanted && !is_awaited && self.is_saved(self.state.clock));
-        !is_wanted && !is_awaited && self.state.clock <= self.state.saved.min(self.written_back)
-    }
-
-    /// Ends a token that is spent.
-    pub fn forget(mut self, lock: LockId, cx: &mut Context) {
-        cx.counters.locks_forgotten += 1;
-        if self.whereabouts == Whereabouts::Here {
-            self.give_back(lock, cx);
+    /// Queues a worker. False if it will not `wait`, and another worker here holds the lock or waits for it.
+    pub fn enqueue(&mut self, worker: WorkerId, wait: bool) -> bool {
+        if wait {
+            self.waiters.push_back(worker);
+        } else if self.is_in_demand() && !self.is_biased() {
+            return false;
+        } else {
+            self.tries.add(worker);
         }
+        true
     }
 
-    /// Gives the next local worker its turn; or else moves the token on, or sends for it.
-    pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
-        if self.whereabouts == Whereabouts::Here && self.holder.is_none() {
-            if (self.keep && self.successor.is_none()) || self.turns < cx.job.limits.turns_per_visit {
-                self.holder = self.tries.take_winner().or_else(|| self.waiters.pop_front());
-            }
-            if self.holder.is_some() {
-                self.turns = self.turns.saturating_add(1);
-                return self.holder;
-            }
-            match self.successor {
-                Some(successor) => self.pass(lock, successor, cx),
-                None if !self.keep => self.give_back(lock, cx),
-                None => {}
-            }
-        }
-        match self.whereabouts {
-            Whereabouts::Away if !(self.waiters.is_empty() && self.tries.is_empty()) => self.ask(lock, cx),
-            Whereabouts::Asked if self.tries.begin_asking() => self.send_try(lock, cx),
-            _ => {}
-        }
-        None
+    pub fn withdraw(&mut self, worker: WorkerId) {
+        self.waiters.retain(|&waiter| waiter != worker);
+        self.tries.withdraw(worker);
+    }
+
+    /// The workers whose tries have failed, now that another is in a section.
+    pub fn take_losers(&mut self) -> Vec<WorkerId> {
+        self.tries.take_losers()
     }
 
     /// The waiters that the turn just given has brought near to theirs.
     pub fn coming_up(&self) -> impl Iterator<Item = WorkerId> {
-        let told = if self.turns == 1 { 0 } else { WOKEN_AHEAD - 1 };
-        self.waiters.iter().copied().take(WOKEN_AHEAD).skip(told)
+        let is_first_turn = self.whereabouts.stay().is_some_and(|stay| stay.turns == 1);
+        self.waiters().take(WOKEN_AHEAD).skip(if is_first_turn { 0 } else { WOKEN_AHEAD - 1 })
     }
 
-    fn ask(&mut self, lock: LockId, cx: &mut Context) {
-        self.visit = cx.next_visit();
-        if self.tries.begin_asking() {
-            self.whereabouts = Whereabouts::Tried;
-            self.send_try(lock, cx);
-        } else {
-            self.whereabouts = Whereabouts::Asked;
-            cx.tell_lock_home(lock, ToLockHome::Acquire(self.token_request()));
+    /// The node begins its `turn`th section under this lock. Gives how many sections ago it began the one before.
+    pub fn note_turn(&mut self, turn: u64) -> Option<u64> {
+        Some(turn - self.last_turn.replace(turn)?)
+    }
+
+    pub fn is_biased(&self) -> bool {
+        self.whereabouts.stay().is_some_and(|stay| matches!(stay.usage, Usage::Biased(_)))
+    }
+
+    pub fn begin_bias(&mut self) {
+        let usage = &mut self.whereabouts.stay_mut().usage;
+        let Usage::Held(holder) = *usage else { panic!("a lock is biased to its holder") };
+        *usage = Usage::Biased(holder);
+    }
+
+    pub fn end_bias(&mut self, is_held: bool) {
+        let usage = &mut self.whereabouts.stay_mut().usage;
+        let Usage::Biased(holder) = *usage else { panic!("only a bias can end") };
+        *usage = if is_held { Usage::Held(holder) } else { Usage::Free };
+    }
+
+    /// The holder's section is over. A bias outlasts it.
+    pub fn end_section(&mut self) {
+        if !self.is_biased() {
+            self.whereabouts.stay_mut().usage = Usage::Free;
         }
     }
 
-    /// Sends for a token that no worker wants yet. It stays when it comes, until another node asks.
-    pub fn ask_on_a_guess(&mut self, lock: LockId, cx: &mut Context) {
-        if self.whereabouts == Whereabouts::Away && self.waiters.is_empty() && self.tries.is_empty() {
-            self.is_guessed = true;
-            cx.counters.tokens_guessed += 1;
-            self.ask(lock, cx);
+    /// Has a worker look again when more of the lock's releases are saved.
+    pub fn watch(&mut self, worker: WorkerId) {
+        if !self.watchers.contains(&worker) {
+            self.watchers.push(worker);
         }
     }
 
-    /// A worker wants the token. Tells whether it would have to be sent for, but for a guess.
-    pub fn take_miss(&mut self) -> bool {
-        std::mem::take(&mut self.is_guessed) || self.whereabouts == Whereabouts::Away
+    pub fn take_watchers(&mut self) -> SmallVec<[WorkerId; 2]> {
+        std::mem::take(&mut self.watchers)
     }
 
-    fn token_request(&self) -> TokenRequest {
-        TokenRequest { visit: self.visit, known: self.state.clock }
-    }
-
-    fn pass(&mut self, lock: LockId, successor: Successor, cx: &mut Context) {
-        self.note_saved(successor.saved, cx);
-        self.submit(lock, cx);
-        self.await_saved(lock, cx);
-        if self.state.changes.len_since(self.state.saved) > cx.job.limits.unsaved_bytes {
-            self.turns = cx.job.limits.turns_per_visit;
-            return;
+    /// Where the next section will probably write. A lock that is new to this node is taken to write its `first` page.
+    pub fn predicted(&mut self, first: Option<Page>) -> &[Page] {
+        if self.releases.clock() == Clock::ZERO && self.predicted.is_empty() {
+            self.predicted.extend(first);
         }
-        let mut update = self.state.clone();
-        update.trim(successor.since);
-        update.forget_through(successor.written_back);
-        planted::bug!(PassForgetsSavedBytes => update.forget_through(successor.saved));
-        update.lighten(cx.job.limits.push_limit(self.section));
-        let past = self.take_past(lock, cx);
-        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update: update, keep: false, past });
-        cx.counters.tokens_passed += 1;
-        self.depart(cx);
-    }
-
-    fn give_back(&mut self, lock: LockId, cx: &mut Context) {
-        self.submit(lock, cx);
-        self.await_saved(lock, cx);
-        let past = self.take_past(lock, cx);
-        cx.tell_lock_home(lock, ToLockHome::Return(self.visit, self.state.clock, past));
-        self.depart(cx);
-    }
-
-    fn depart(&mut self, cx: &Context) {
-        (self.whereabouts, self.successor, self.early) = (Whereabouts::Away, None, None);
-        self.is_guessed = false;
-        self.tidy(cx);
-    }
-
-    /// Keeps no more than may still be needed.
-    fn tidy(&mut self, cx: &Context) {
-        self.state.nested &= !self.is_saved(self.state.clock);
-        if self.whereabouts == Whereabouts::Here
-            && self.keep
-            && self.successor.is_none()
-            && self.waiters.is_empty()
-        {
-            // It may stay for good, like thousands of others.
-            self.state.lighten(self.section + self.section / 2);
-        } else if self.whereabouts == Whereabouts::Here {
-            self.state.lighten(cx.job.limits.unsaved_bytes.max(cx.job.limits.push_limit(self.section)));
-        } else if self.is_saved(self.state.clock) {
-            let clock = self.state.clock;
-            self.state = LockUpdate { since: clock, saved: clock, clock, ..LockUpdate::default() };
-        }
-    }
-
-    /// Keeps the token until another node asks for it. A release must follow, from which the home learns where it is.
-    pub fn keep(&mut self) {
-        self.keep = true;
+        &self.predicted
     }
 
     fn predict(&mut self, changes: &Changes) {
@@ -277,14 +150,170 @@ impl Token {
         }
     }
 
+    /// Makes the holder's changes the lock's next release, and gives the clock that must be saved.
+    pub fn commit(
+        &mut self,
+        lock: LockId,
+        mut changes: Changes,
+        nested: bool,
+        merge: &mut impl FnMut(NewBytes, &mut Context),
+        cx: &mut Context,
+    ) -> Clock {
+        assert!(self.holder().is_some(), "only a holder makes releases");
+        self.predict(&changes);
+        if changes.is_empty() {
+            self.releases.await_saved(lock, cx);
+            return self.releases.clock();
+        }
+        changes.set_clock(self.releases.clock().next());
+        merge(NewBytes::Present { lock, changes: &changes }, cx);
+        self.past.note_dirty(lock, changes.pages().map(|page| page..page.next()), cx);
+        self.releases.add(changes, nested);
+        let demand = match (self.waiters.is_empty(), self.has_successor()) {
+            (true, _) => Demand::Elsewhere,
+            (false, false) => Demand::Here,
+            (false, true) => Demand::Everywhere,
+        };
+        if self.releases.are_due(demand, cx) {
+            self.releases.submit(lock, cx);
+        }
+        self.releases.clock()
+    }
+
+    pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
+        self.releases.note_saved(clock);
+        self.tidy(cx);
+        self.releases.submit_next(lock, cx);
+    }
+
+    /// Keeps no more bytes than may still be needed.
+    fn tidy(&mut self, cx: &Context) {
+        match self.whereabouts {
+            Whereabouts::Here(_) => self.releases.lighten(self.stays() && self.waiters.is_empty(), cx),
+            _ => self.releases.forget_if_saved(),
+        }
+    }
+}
+
+/// The token's travels.
+impl Token {
+    pub fn has_successor(&self) -> bool {
+        self.whereabouts.successor().is_some()
+    }
+
+    /// Whether it is here, and will not leave until another node asks.
+    pub fn stays(&self) -> bool {
+        self.whereabouts.stay().is_some_and(|stay| stay.is_kept && stay.successor.is_none())
+    }
+
+    /// Keeps the token until another node asks for it. A release must follow, from which the home learns where it is.
+    pub fn keep(&mut self) {
+        self.whereabouts.stay_mut().is_kept = true;
+    }
+
+    /// Gives the next local worker its turn; or else moves the token on, or sends for it.
+    pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<WorkerId> {
+        let holder = self.give_turn(cx);
+        if self.holder().is_none() {
+            self.travel(lock, cx);
+        }
+        for probe in std::mem::take(&mut self.probes) {
+            self.handle_probe(lock, probe, cx);
+        }
+        holder
+    }
+
+    fn give_turn(&mut self, cx: &Context) -> Option<WorkerId> {
+        let stays = self.stays();
+        let Whereabouts::Here(stay @ Stay { usage: Usage::Free, .. }) = &mut self.whereabouts else { return None };
+        if !stays && stay.turns >= cx.job.limits.turns_per_visit {
+            return None;
+        }
+        let holder = self.tries.take_winner().or_else(|| self.waiters.pop_front())?;
+        (stay.usage, stay.turns) = (Usage::Held(holder), stay.turns.saturating_add(1));
+        Some(holder)
+    }
+
+    fn travel(&mut self, lock: LockId, cx: &mut Context) {
+        match self.whereabouts {
+            Whereabouts::Here(Stay { successor: Some(successor), .. }) => self.pass(lock, successor, cx),
+            Whereabouts::Here(Stay { is_kept: false, .. }) => self.give_back(lock, cx),
+            _ => {}
+        }
+        match self.whereabouts {
+            Whereabouts::Away if self.tries.begin_asking() => self.ask(lock, Errand::Try, cx),
+            Whereabouts::Away if !self.waiters.is_empty() => self.ask(lock, Errand::Wait, cx),
+            Whereabouts::Coming(Request { visit, errand: Errand::Wait | Errand::Guess, .. })
+                if self.tries.begin_asking() =>
+            {
+                let token_request = TokenRequest { visit, known: self.releases.clock() };
+                cx.tell_lock_home(lock, ToLockHome::Try(Trier { node: cx.me, token_request, is_in_line: true }));
+            }
+            _ => {}
+        }
+    }
+
+    fn ask(&mut self, lock: LockId, errand: Errand, cx: &mut Context) {
+        let token_request = TokenRequest { visit: cx.next_visit(), known: self.releases.clock() };
+        self.whereabouts.ask(token_request.visit, errand);
+        let message = match errand {
+            Errand::Try => ToLockHome::Try(Trier { node: cx.me, token_request, is_in_line: false }),
+            Errand::Wait | Errand::Guess => ToLockHome::Acquire(token_request),
+        };
+        cx.tell_lock_home(lock, message);
+    }
+
+    /// Sends for a token that no worker wants yet. It stays when it comes, until another node asks.
+    pub fn ask_on_a_guess(&mut self, lock: LockId, cx: &mut Context) {
+        if matches!(self.whereabouts, Whereabouts::Away) && self.is_unwanted() {
+            cx.counters.tokens_guessed += 1;
+            self.ask(lock, Errand::Guess, cx);
+        }
+    }
+
+    /// A worker wants the token. Tells whether it would have to be sent for, but for a guess.
+    pub fn take_miss(&mut self) -> bool {
+        self.whereabouts.take_miss()
+    }
+
+    /// Every later holder must keep what is unsaved, so much of that is saved first. But where unlocks run ahead there
+    /// is no second copy to wait for.
+    fn pass(&mut self, lock: LockId, successor: Successor, cx: &mut Context) {
+        self.releases.note_saved(successor.saved);
+        self.releases.submit(lock, cx);
+        self.releases.await_saved(lock, cx);
+        if !cx.job.runs_ahead() && self.releases.unsaved_bytes() > cx.job.limits.unsaved_bytes {
+            self.whereabouts.stay_mut().usage = Usage::Draining;
+            return;
+        }
+        let (lock_update, past) = (self.releases.update_for(successor, cx), self.past.take(lock, cx));
+        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update, keep: false, past });
+        cx.counters.tokens_passed += 1;
+        self.depart(cx);
+    }
+
+    fn give_back(&mut self, lock: LockId, cx: &mut Context) {
+        self.releases.submit(lock, cx);
+        self.releases.await_saved(lock, cx);
+        let (visit, past) = (self.whereabouts.stay_mut().visit, self.past.take(lock, cx));
+        cx.tell_lock_home(lock, ToLockHome::Return(visit, self.releases.clock(), past));
+        self.depart(cx);
+    }
+
+    fn depart(&mut self, cx: &Context) {
+        self.whereabouts.depart();
+        self.tidy(cx);
+    }
+
     /// Whether the token can come now, at this clock.
     pub fn expects_token(&self, clock: Clock) -> bool {
-        self.is_coming() && clock >= self.clock()
+        matches!(self.whereabouts, Whereabouts::Coming(_)) && clock >= self.releases.clock()
     }
 
     /// Whether a token that came early would still be good after catching up to this clock.
     pub fn expects_catch_up(&self, clock: Clock) -> bool {
-        self.early.as_ref().is_none_or(|token| self.expects_token(token.clock) && token.clock >= clock)
+        let Whereabouts::Coming(Request { early: Some(token), .. }) = &self.whereabouts else { return true };
+        token.clock >= clock.max(self.releases.clock())
     }
 
     pub fn handle_token(
@@ -295,24 +324,22 @@ impl Token {
         merge: &mut impl FnMut(NewBytes, &mut Context),
         cx: &mut Context,
     ) {
-        if update.since > self.state.clock {
-            self.early = Some(Box::new(update));
+        let Whereabouts::Coming(request) = &mut self.whereabouts else { panic!("a token came unasked") };
+        if update.since > self.releases.clock() {
+            request.early = Some(Box::new(update));
             return;
         }
-        assert!(self.is_coming(), "a token came unasked");
-        assert!(update.clock >= self.state.clock, "the clock of {lock:?} went back");
-        if !update.changes.is_empty() || !update.lazy.is_empty() {
-            self.predict(&update.changes);
+        assert!(update.clock >= self.releases.clock(), "the clock of {lock:?} went back");
+        if request.errand == Errand::Guess && !keep {
+            cx.tell_lock_home(lock, ToLockHome::Keeping(request.visit));
         }
+        self.whereabouts.arrive(keep);
+        self.tries.end_asking();
         if !update.lazy.is_empty() {
             self.predicted.clear();
+        } else if !update.changes.is_empty() {
+            self.predict(&update.changes);
         }
-        (self.whereabouts, self.keep, self.turns) = (Whereabouts::Here, keep, 0);
-        if self.is_guessed && !keep {
-            self.keep = true;
-            cx.tell_lock_home(lock, ToLockHome::Keeping(self.visit));
-        }
-        self.tries.end_asking();
         cx.counters.tokens += 1;
         self.learn(lock, update, merge, cx);
     }
@@ -324,57 +351,120 @@ impl Token {
         merge: &mut impl FnMut(NewBytes, &mut Context),
         cx: &mut Context,
     ) {
-        if update.clock > self.state.clock {
+        if update.clock > self.releases.clock() {
             self.learn(lock, update, merge, cx);
             self.tidy(cx);
         }
-        if let Some(token) = self.early.take() {
+        if let Whereabouts::Coming(request) = &mut self.whereabouts
+            && let Some(token) = request.early.take()
+        {
             self.handle_token(lock, *token, false, merge, cx);
         }
     }
 
-    /// What was unsaved here is either saved by now or in the update, so the update replaces it.
     fn learn(
         &mut self,
         lock: LockId,
-        mut update: LockUpdate,
+        update: LockUpdate,
         merge: &mut impl FnMut(NewBytes, &mut Context),
         cx: &mut Context,
     ) {
+        let since = self.releases.clock();
         cx.counters.received_bytes += update.changes.len() as u64;
         cx.counters.lazy_grants += u64::from(!update.lazy.is_empty());
-        if update.clock > self.state.clock {
+        if update.clock > since {
             merge(NewBytes::Present { lock, changes: &update.changes }, cx);
             let named = update.lazy.iter().map(Extent::pages);
-            self.note_dirty(lock, update.changes.pages().map(|page| page..page.next()).chain(named), cx);
+            self.past.note_dirty(lock, update.changes.pages().map(|page| page..page.next()).chain(named), cx);
         }
-        for extent in update.lazy.iter().filter(|extent| extent.through > self.state.clock) {
-            merge(NewBytes::Omitted { lock, since: self.state.clock, extent }, cx);
+        for extent in update.lazy.iter().filter(|extent| extent.through > since) {
+            merge(NewBytes::Omitted { lock, since, extent }, cx);
         }
-        update.saved = update.saved.max(self.state.saved);
-        self.state = update;
+        self.releases.replace(update);
     }
 
     pub fn handle_follow(&mut self, visit: Visit, successor: Successor) {
-        if self.is_current(visit) {
-            self.successor = Some(successor);
+        self.whereabouts.follow(visit, successor);
+    }
+
+    /// Says whether another node's [try](super::tries) must fail, or helps it on its way.
+    pub fn handle_probe(&mut self, lock: LockId, probe: Probe, cx: &mut Context) {
+        let Probe { trier, visit, is_first } = probe;
+        let (is_busy, is_current) = (self.is_in_demand(), self.whereabouts.visit() == Some(visit));
+        planted::bug!(TryRefusedByAPlace => let is_busy = is_busy || (is_current && self.whereabouts.errand().is_some()));
+        planted::bug!(TryWaitsForAHolder => let is_first = true);
+        match self.whereabouts {
+            Whereabouts::Here(Stay { usage: Usage::Biased(_), .. }) => self.probes.push(probe),
+            _ if is_busy => cx.tell_lock_user(trier.node, lock, ToLockUser::Busy(trier.token_request.visit)),
+            Whereabouts::Here(_) if is_current => {
+                self.give_back(lock, cx);
+                cx.tell_lock_home(lock, ToLockHome::Try(trier));
+            }
+            Whereabouts::Coming(_) if is_current && is_first => self.probes.push(probe),
+            Whereabouts::Coming(_) if is_current => cx.tell_lock_home(lock, ToLockHome::Vacant(trier)),
+            _ => cx.tell_lock_home(lock, ToLockHome::Passed(visit, trier)),
         }
+    }
+
+    /// Gives the workers whose tries have failed.
+    pub fn handle_busy(&mut self, visit: Visit) -> Vec<WorkerId> {
+        if self.whereabouts.visit() != Some(visit) {
+            return Vec::new();
+        }
+        self.whereabouts.refuse();
+        self.tries.take_refused()
     }
 
     /// Reports to the lock's home in a new epoch. The token survives only if a worker is using it.
     pub fn enter(&mut self, lock: LockId, cx: &mut Context) {
-        self.sent_to_witness = Clock::ZERO;
-        if !self.is_saved(self.state.clock) {
-            self.gathered = Some(self.state.unsaved());
-            self.submit(lock, cx);
-        }
+        self.releases.enter(lock, cx);
         self.tries.end_asking();
-        self.tries.parked.clear();
-        if self.holder.is_some() {
-            (self.keep, self.successor) = (false, None);
-            cx.tell_lock_home(lock, ToLockHome::Holding { visit: self.visit, since: self.state.since });
-        } else {
-            self.depart(cx);
+        self.probes.clear();
+        if self.holder().is_none() {
+            return self.depart(cx);
+        }
+        let stay = self.whereabouts.stay_mut();
+        (stay.is_kept, stay.successor) = (false, None);
+        cx.tell_lock_home(lock, ToLockHome::Holding { visit: stay.visit, since: self.releases.since() });
+    }
+
+    /// The bytes that it takes. A table may be half empty.
+    pub fn cost(&self) -> usize {
+        2 * size_of::<(LockId, Self)>() + self.releases.cost() + self.past.cost()
+    }
+
+    /// Whether nobody here has a use for it, and all that it has shown is in the pages.
+    pub fn is_spent(&self) -> bool {
+        let is_coming = matches!(self.whereabouts, Whereabouts::Coming(_));
+        let is_idle = self.holder().is_none() && self.is_unwanted() && !is_coming && self.watchers.is_empty();
+        planted::bug!(TokenForgottenDirty => return is_idle && self.releases.are_all_saved());
+        is_idle && self.releases.are_all_saved() && self.releases.clock() <= self.releases.written_back()
+    }
+
+    /// Ends a token that is spent.
+    pub fn forget(mut self, lock: LockId, cx: &mut Context) {
+        cx.counters.locks_forgotten += 1;
+        if self.whereabouts.stay().is_some() {
+            self.give_back(lock, cx);
+        }
+    }
+
+    /// What holds between any two of a node's steps.
+    pub fn check_invariants(&self, cx: &Context) {
+        self.releases.check_invariants(self.whereabouts.stay().is_some());
+        assert!(self.holder().is_none_or(|holder| !self.waiters.contains(&holder)), "a holder does not wait");
+        match &self.whereabouts {
+            Whereabouts::Away => assert!(self.is_unwanted(), "a token that is wanted has been asked for"),
+            Whereabouts::Coming(Request { early, .. }) => {
+                let lacks_bytes = |token: &LockUpdate| token.since > self.releases.clock();
+                assert!(early.as_deref().is_none_or(lacks_bytes), "a token is put aside only for earlier bytes");
+            }
+            Whereabouts::Here(stay) => match stay.usage {
+                Usage::Free => assert!(stay.is_kept && self.is_unwanted(), "only an unwanted token rests"),
+                Usage::Held(_) => assert!(self.tries.is_empty() && self.probes.is_empty(), "a try never waits for a section"),
+                Usage::Biased(_) => assert!(cx.job.runs_ahead(), "a bias needs unlocks that run ahead"),
+                Usage::Draining => assert!(self.has_successor() && !self.releases.are_all_saved(), "a token drains for its successor"),
+            },
         }
     }
 }

@@ -1,36 +1,89 @@
-//! The releases made under a token: how they gather, go to the home or the witness, and come to be known as saved.
+//! The releases of one lock that a node knows: how its own gather, go to the home or the witness, and come to be saved.
+//!
+//! Why it is safe. A node keeps every release that it has made or been shown, whole, until it hears that it is saved,
+//! and submits them all again in each new epoch. So the next holder can start before a release is saved: if the
+//! releaser dies, it is saved anyway.
 
-use super::{NewBytes, Token};
 use crate::LockId;
 use crate::context::Context;
-use crate::wire::{ReleaseBatch, ToLockHome};
+use crate::wire::{LockUpdate, ReleaseBatch, Successor, ToLockHome};
 use lockclock_memory::{Changes, Clock};
 use std::sync::Arc;
 
-impl Token {
-    /// Makes the holder's changes the lock's next release, and gives the clock that must be saved.
-    pub fn commit(
-        &mut self,
-        lock: LockId,
-        mut changes: Changes,
-        nested: bool,
-        merge: &mut impl FnMut(NewBytes, &mut Context),
-        cx: &mut Context,
-    ) -> Clock {
-        if changes.is_empty() {
-            self.predicted.clear();
-            self.await_saved(lock, cx);
-            return self.state.clock;
-        }
-        let (after, through) = (self.state.clock, self.state.clock.next());
-        changes.set_clock(through);
-        merge(NewBytes::Present { lock, changes: &changes }, cx);
-        self.note_dirty(lock, changes.pages().map(|page| page..page.next()), cx);
-        self.state.changes.merge(&changes);
-        self.state.clock = through;
-        self.state.nested |= nested;
+/// About what a diff takes besides its bytes.
+const DIFF_BYTES: usize = 256;
+
+#[derive(Default)]
+pub(in crate::lock) struct Releases {
+    /// The node's pages have the lock's bytes, or gaps for them, through `known.clock`. The changes themselves are
+    /// kept only while they may have to be passed on or submitted.
+    known: LockUpdate,
+    /// Releases made here and not yet submitted, which will be saved as one.
+    gathered: Option<ReleaseBatch>,
+    /// The home will tell this node when this clock is saved.
+    awaited: Clock,
+    /// The last release that was sent to this epoch's witness, and the last that any witness has answered for.
+    sent_to_witness: Clock,
+    witnessed: Clock,
+    /// Through this clock the lock is known to be written back.
+    written_back: Clock,
+    /// Bytes in the last section that was made here.
+    section: usize,
+}
+
+/// Who waits for a token at the moment of a release.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Demand {
+    /// No worker of this node.
+    Elsewhere,
+    /// Workers of this node, and no other node.
+    Here,
+    Everywhere,
+}
+
+impl Releases {
+    pub fn clock(&self) -> Clock {
+        self.known.clock
+    }
+
+    pub fn saved(&self) -> Clock {
+        self.known.saved
+    }
+
+    pub fn is_saved(&self, clock: Clock) -> bool {
+        clock <= self.saved()
+    }
+
+    pub fn are_all_saved(&self) -> bool {
+        self.is_saved(self.clock())
+    }
+
+    pub fn written_back(&self) -> Clock {
+        self.written_back
+    }
+
+    pub fn note_written_back(&mut self, clock: Clock) {
+        self.written_back = self.written_back.max(clock);
+    }
+
+    /// The clock since which this node can pass the lock's bytes on.
+    pub(super) fn since(&self) -> Clock {
+        self.known.since
+    }
+
+    /// The bytes that they take on the heap. A diff of one byte takes some lines.
+    pub(super) fn cost(&self) -> usize {
+        let lazy = self.known.lazy.iter().map(|extent| size_of_val(extent) + size_of_val(&extent.sieve[..]));
+        self.known.changes.len() + self.known.changes.page_count() * DIFF_BYTES + lazy.sum::<usize>()
+    }
+
+    /// Adds a release that is made here. Its bytes have the next clock.
+    pub(super) fn add(&mut self, changes: Changes, nested: bool) {
+        let (after, through) = (self.clock(), self.clock().next());
+        self.known.changes.merge(&changes);
+        self.known.clock = through;
+        self.known.nested |= nested;
         self.section = changes.len();
-        self.predict(&changes);
         match &mut self.gathered {
             Some(batch) => {
                 planted::bug!(GatheredReleaseDropped => let changes = Changes::default());
@@ -39,38 +92,44 @@ impl Token {
             }
             None => self.gathered = Some(ReleaseBatch { after, through, changes, nested }),
         }
-        if self.is_due(cx) {
-            self.submit(lock, cx);
-        }
-        through
     }
 
-    /// Whether the releases that have gathered should go now. Those that nobody waits for gather until they are many.
-    fn is_due(&self, cx: &Context) -> bool {
+    /// Takes what another node has sent. What was unsaved here is either saved by now or in the update.
+    pub(super) fn replace(&mut self, mut update: LockUpdate) {
+        update.saved = update.saved.max(self.saved());
+        self.known = update;
+    }
+
+    /// Whether the releases that have gathered should go now.
+    ///
+    /// Those that no unlock waits for gather until they are many. Others gather while a submission is on its way and
+    /// more sections follow here. If another node waits too, the turns come first: a worker whose unlock returned would
+    /// only compete with them for the processor. But one that holds another lock may have a line of its own.
+    pub(super) fn are_due(&self, demand: Demand, cx: &Context) -> bool {
+        let Some(batch) = &self.gathered else { return false };
+        let (is_idle, most) = (self.is_saved(self.awaited), cx.job.limits.unsaved_bytes);
         if cx.job.runs_ahead() || self.is_with_witness(self.clock()) {
-            let is_large = |batch: &ReleaseBatch| batch.changes.len() >= cx.job.limits.unsaved_bytes;
-            return self.is_saved(self.awaited) && self.gathered.as_ref().is_some_and(is_large);
+            return is_idle && batch.changes.len() >= most;
         }
-        (self.is_saved(self.awaited) && !self.is_rushed(cx)) || self.waiters.is_empty()
+        match demand {
+            Demand::Elsewhere => true,
+            Demand::Here => is_idle,
+            Demand::Everywhere => is_idle && (batch.nested || batch.changes.len() >= most / 2),
+        }
     }
 
-    /// Whether workers here and another node are all waiting. Then the turns come first: a worker whose unlock
-    /// returned would only compete with them for the processor, while the whole line waits. But one that holds
-    /// another lock may have a line of its own.
-    fn is_rushed(&self, cx: &Context) -> bool {
-        let can_wait =
-            |batch: &ReleaseBatch| !batch.nested && batch.changes.len() < cx.job.limits.unsaved_bytes / 2;
-        self.successor.is_some() && !self.waiters.is_empty() && self.gathered.as_ref().is_none_or(can_wait)
-    }
-
-    /// Whether it keeps releases back that nothing else will make it submit.
-    pub fn is_holding_back(&self) -> bool {
+    /// Whether some are kept back that nothing else will have submitted.
+    pub fn are_held_back(&self) -> bool {
         self.gathered.is_some() && (self.is_saved(self.awaited) || self.is_with_witness(self.clock()))
     }
 
     /// The bytes that wait to be submitted.
     pub fn gathered_bytes(&self) -> usize {
         self.gathered.as_ref().map_or(0, |batch| batch.changes.len())
+    }
+
+    pub(super) fn unsaved_bytes(&self) -> usize {
+        self.known.changes.len_since(self.saved())
     }
 
     pub fn submit(&mut self, lock: LockId, cx: &mut Context) {
@@ -93,32 +152,65 @@ impl Token {
 
     /// Makes sure that this node will hear when all that it has is saved.
     pub fn await_saved(&mut self, lock: LockId, cx: &mut Context) {
-        if self.gathered.is_none() && self.state.clock > self.awaited.max(self.state.saved) {
-            self.awaited = self.state.clock;
+        if self.gathered.is_none() && self.clock() > self.awaited.max(self.saved()) {
+            self.awaited = self.clock();
             cx.tell_lock_home(lock, ToLockHome::Await(self.awaited));
         }
     }
 
-    pub fn handle_saved(&mut self, lock: LockId, clock: Clock, cx: &mut Context) {
-        self.note_saved(clock, cx);
+    pub(super) fn note_saved(&mut self, clock: Clock) {
+        self.known.saved = self.saved().max(clock.min(self.clock()));
+        self.known.nested &= !self.are_all_saved();
+    }
+
+    /// Submits what has gathered behind the last submission, once that is saved.
+    pub(super) fn submit_next(&mut self, lock: LockId, cx: &mut Context) {
         planted::bug!(GatheredNeverSubmitted => return);
         if self.is_saved(self.awaited) && !self.is_with_witness(self.clock()) {
             self.submit(lock, cx);
         }
     }
 
-    pub(super) fn note_saved(&mut self, clock: Clock, cx: &Context) {
-        self.state.saved = self.state.saved.max(clock.min(self.state.clock));
-        self.tidy(cx);
+    /// What a token brings its successor.
+    pub(super) fn update_for(&self, successor: Successor, cx: &Context) -> LockUpdate {
+        let mut update = self.known.clone();
+        update.trim(successor.since);
+        update.forget_through(successor.written_back);
+        planted::bug!(PassForgetsSavedBytes => update.forget_through(successor.saved));
+        update.lighten(cx.job.limits.push_limit(self.section));
+        update
     }
 
-    /// Gives the release that these changes will be, if a witness can stand for its home. The token must be staying,
-    /// and all earlier releases be saved or with the witness.
+    /// Keeps the saved bytes only while a successor could be sent them. A token that `is_resting` may stay for good,
+    /// like thousands of others, and so keeps fewer.
+    pub(super) fn lighten(&mut self, is_resting: bool, cx: &Context) {
+        let pushed = cx.job.limits.push_limit(self.section).max(cx.job.limits.unsaved_bytes);
+        self.known.lighten(if is_resting { self.section + self.section / 2 } else { pushed });
+    }
+
+    /// Keeps only the clock, if all is saved. The token is not here.
+    pub(super) fn forget_if_saved(&mut self) {
+        if self.are_all_saved() {
+            let clock = self.clock();
+            self.known = LockUpdate { since: clock, saved: clock, clock, ..LockUpdate::default() };
+        }
+    }
+
+    /// Submits again all that may be unsaved, for a new epoch. That has a new witness.
+    pub(super) fn enter(&mut self, lock: LockId, cx: &mut Context) {
+        self.sent_to_witness = Clock::ZERO;
+        if !self.are_all_saved() {
+            self.gathered = Some(self.known.unsaved());
+            self.submit(lock, cx);
+        }
+    }
+
+    /// Gives the release that these changes will be, for the witness, if all before it are saved or with the witness.
     pub fn offer_to_witness(&mut self, changes: &Changes) -> Option<ReleaseBatch> {
         let (after, through) = (self.clock(), self.clock().next());
         let has_gap = self.saved().max(self.sent_to_witness) < after;
         planted::bug!(WitnessedOverAGap => let has_gap = false);
-        if !self.keep || self.successor.is_some() || has_gap {
+        if has_gap {
             return None;
         }
         self.sent_to_witness = through;
@@ -139,5 +231,15 @@ impl Token {
 
     pub fn handle_witnessed(&mut self, clock: Clock) {
         self.witnessed = self.witnessed.max(clock.min(self.sent_to_witness));
+    }
+
+    pub(super) fn check_invariants(&self, is_here: bool) {
+        let LockUpdate { since, saved, clock, .. } = self.known;
+        assert!(since <= saved && saved <= clock, "a node has all the unsaved releases that it knows of");
+        assert!(self.awaited.max(self.sent_to_witness).max(self.witnessed) <= clock, "only known clocks are sent");
+        if let Some(batch) = &self.gathered {
+            assert!(is_here, "a token leaves only once its releases are submitted");
+            assert!(batch.through == clock && batch.after < clock, "the releases that gather are the last ones");
+        }
     }
 }

@@ -24,7 +24,7 @@ impl LockUser {
     /// Whether an unlock may return before its release is saved.
     pub fn may_run_ahead(&self, lock: LockId, cx: &Context) -> bool {
         let limits = &cx.job.limits;
-        let gathered = || self.tokens.get(&lock).map_or(0, |token| token.gathered_bytes());
+        let gathered = || self.tokens.get(&lock).map_or(0, |token| token.releases.gathered_bytes());
         cx.job.runs_ahead()
             && self.ahead.locks.len() <= limits.locks_ahead
             && gathered() <= limits.bytes_ahead
@@ -35,9 +35,9 @@ impl LockUser {
         let locks: Vec<LockId> = self.ahead.locks.iter().copied().collect();
         planted::bug!(RoundMissesReleasesAhead => let locks = Vec::new());
         let flush = |lock| {
-            let token = self.tokens.get_mut(&lock)?;
-            let clock = token.flush(lock, cx);
-            token.await_saved(lock, cx);
+            let releases = &mut self.tokens.get_mut(&lock)?.releases;
+            let clock = releases.flush(lock, cx);
+            releases.await_saved(lock, cx);
             Some((lock, clock))
         };
         self.ahead.flushing = Some(locks.into_iter().filter_map(flush).collect());
@@ -46,7 +46,7 @@ impl LockUser {
 
     /// More of a lock's releases may be saved.
     pub(super) fn note_progress(&mut self, lock: LockId, cx: &mut Context) {
-        if !self.ahead.locks.is_empty() && self.tokens[&lock].is_saved(self.tokens[&lock].clock()) {
+        if !self.ahead.locks.is_empty() && self.tokens[&lock].releases.are_all_saved() {
             self.ahead.locks.remove(&lock);
         }
         self.advance_flush(cx);
@@ -57,7 +57,7 @@ impl LockUser {
         // A token that has been forgotten was saved, and a new one for its lock starts at zero.
         let is_saved = |&mut (lock, clock): &mut (LockId, Clock)| {
             !self.ahead.locks.contains(&lock)
-                || self.tokens.get(&lock).is_none_or(|token| token.is_saved(clock))
+                || self.tokens.get(&lock).is_none_or(|token| token.releases.is_saved(clock))
         };
         while awaited.pop_if(is_saved).is_some() {}
         if awaited.is_empty() {

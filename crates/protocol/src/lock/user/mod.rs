@@ -104,8 +104,8 @@ impl LockUser {
         let busy = self.tokens.iter().filter(|(_, token)| token.is_in_demand());
         busy.map(|(&lock, token)| LockStatus {
             lock,
-            holder: token.holder,
-            waiters: token.waiters.clone().into(),
+            holder: token.holder(),
+            waiters: token.waiters().collect(),
         })
         .collect()
     }
@@ -156,12 +156,12 @@ impl LockUser {
         match message {
             ToLockUser::Token { lock_update, keep, past } => {
                 cx.rounds.were_deferred |= past.tells_of_deferral();
-                token.past = past;
+                token.past.remote = past;
                 token.handle_token(lock, lock_update, keep, &mut merge, cx)
             }
             ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, &mut merge, cx),
             ToLockUser::Saved(clock) => token.handle_saved(lock, clock, cx),
-            ToLockUser::Witnessed(clock) => token.handle_witnessed(clock),
+            ToLockUser::Witnessed(clock) => token.releases.handle_witnessed(clock),
             ToLockUser::Probe(probe) => token.handle_probe(lock, probe, cx),
             ToLockUser::Follow(visit, successor) => token.handle_follow(visit, successor),
             ToLockUser::Busy(visit) => return LockEvent::Refused(token.handle_busy(visit)),
@@ -177,17 +177,10 @@ impl LockUser {
     /// if the worker will not `wait`, and another worker here holds the lock or waits for it.
     pub fn acquire(&mut self, worker: WorkerId, lock: LockId, wait: bool) -> Option<&[Page]> {
         let token = self.tokens.entry(lock).or_default();
-        if wait {
-            token.waiters.push_back(worker);
-        } else if token.is_in_demand() && !token.is_biased {
+        if !token.enqueue(worker, wait) {
             return None;
-        } else {
-            token.tries.add(worker);
         }
-        if token.clock() == Clock::ZERO && token.predicted.is_empty() && self.mutex_page_writes.is_usual() {
-            token.predicted.push(lock.0.page());
-        }
-        Some(&token.predicted)
+        Some(token.predicted(self.mutex_page_writes.is_usual().then(|| lock.0.page())))
     }
 
     /// A worker waits for a lock. If its token had to be sent for, sends for those that will probably be wanted next.
@@ -201,26 +194,22 @@ impl LockUser {
 
     /// Takes a worker out of a lock's queue.
     pub fn withdraw(&mut self, worker: WorkerId, lock: LockId) {
-        let token = self.token(lock);
-        token.waiters.retain(|&waiter| waiter != worker);
-        token.tries.withdraw(worker);
+        self.token(lock).withdraw(worker);
     }
 
     /// Gives the next local worker its turn; or else moves the token on, or sends for it.
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<Grant> {
         let publishing = self.is_publishing(lock, cx);
         let token = self.token(lock);
-        let holder = token.advance(lock, cx);
-        token.resume_probes(lock, cx);
-        let (holder, refused) = (holder?, token.tries.take_losers());
+        let (holder, refused) = (token.advance(lock, cx)?, token.take_losers());
         let grant = Grant {
             holder,
             refused,
-            predicted: token.predicted.to_vec(),
+            predicted: token.predicted(None).to_vec(),
             awaited: token.has_successor(),
             publishing,
         };
-        let shown = token.clock();
+        let shown = token.releases.clock();
         self.note_turn(lock, cx);
         self.learn_past(holder, lock, cx);
         self.sections(holder).begin(lock, shown, publishing);
@@ -228,10 +217,9 @@ impl LockUser {
     }
 
     fn note_turn(&mut self, lock: LockId, cx: &Context) {
-        let token = self.tokens.get_mut(&lock).expect("the token is here");
         self.turns += 1;
-        let last = token.last_turn.replace(self.turns);
-        self.revisits.note(last.is_some_and(|last| self.turns - last <= cx.job.limits.revisit_sections));
+        let since = self.tokens.get_mut(&lock).expect("the token is here").note_turn(self.turns);
+        self.revisits.note(since.is_some_and(|since| since <= cx.job.limits.revisit_sections));
     }
 
     /// Notes what a section has written.
@@ -251,26 +239,27 @@ impl LockUser {
         let unsaved = held
             .filter(|held| Some(held.lock) != except)
             .map(|held| (held.lock, held.shown))
-            .find(|&(lock, clock)| !self.tokens[&lock].is_saved(clock));
+            .find(|&(lock, clock)| !self.tokens[&lock].releases.is_saved(clock));
         unsaved.is_none_or(|(lock, clock)| self.await_saved(worker, lock, clock, cx))
     }
 
     /// Whether a clock is saved. If not, the worker becomes one of the lock's [watchers](Self::take_watchers).
     pub fn await_saved(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
         let token = self.token(lock);
-        if (token.holder == Some(worker) || cx.job.runs_ahead()) && token.is_holding_back() {
-            token.submit(lock, cx);
+        if (token.holder() == Some(worker) || cx.job.runs_ahead()) && token.releases.are_held_back() {
+            token.releases.submit(lock, cx);
         }
-        if !token.is_saved(clock) && !token.watchers.contains(&worker) {
-            token.await_saved(lock, cx);
-            token.watchers.push(worker);
+        let is_saved = token.releases.is_saved(clock);
+        if !is_saved {
+            token.releases.await_saved(lock, cx);
+            token.watch(worker);
         }
-        token.is_saved(clock)
+        is_saved
     }
 
     /// The workers that wait for some clock of this lock to be saved, and should look again.
     pub fn take_watchers(&mut self, lock: LockId) -> SmallVec<[WorkerId; 2]> {
-        std::mem::take(&mut self.token(lock).watchers)
+        self.token(lock).take_watchers()
     }
 
     /// Makes a worker's release, and gives the clock that must be saved. Unless the worker is to `keep` the lock,
@@ -289,14 +278,14 @@ impl LockUser {
         let is_witnessed = !nested && !keep && self.send_to_witness(lock, &changes, cx);
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
         let clock = token.commit(lock, changes, nested, &mut merge, cx);
-        if token.is_holding_back() {
+        if token.releases.are_held_back() {
             self.holding_back.insert(lock);
         }
-        if is_witnessed || (cx.job.runs_ahead() && !token.is_saved(clock)) {
+        if is_witnessed || (cx.job.runs_ahead() && !token.releases.is_saved(clock)) {
             self.ahead.locks.insert(lock);
         }
-        if !keep && !token.is_biased {
-            token.holder = None;
+        if !keep {
+            token.end_section();
         }
         self.note_shown(worker, lock, cx);
         clock
@@ -311,11 +300,27 @@ impl LockUser {
     ) -> Option<LockId> {
         let held = self.sections.get_mut(&worker)?.held.pop()?;
         let token = self.tokens.get_mut(&held.lock).expect("the lock is held");
-        token.holder = None;
         // These bytes are saved already, so nobody need wait for this release.
         token.commit(held.lock, Arc::unwrap_or_clone(held.owed.unwrap_or_default()), false, &mut merge, cx);
-        token.submit(held.lock, cx);
+        token.releases.submit(held.lock, cx);
+        token.end_section();
         Some(held.lock)
+    }
+
+    /// What holds between any two of a node's steps.
+    pub fn check_invariants(&self, cx: &Context) {
+        for (lock, token) in &self.tokens {
+            token.check_invariants(cx);
+            if let Some(holder) = token.holder().filter(|_| !token.is_biased()) {
+                assert!(self.sections[&holder].holds(*lock), "a lock's holder is in its section");
+            }
+            let is_forgotten = token.releases.are_held_back() && !self.holding_back.contains(lock);
+            assert!(!is_forgotten, "releases that are held back go with the next tick");
+        }
+        for &worker in self.sections.keys() {
+            let is_holder = |lock| self.tokens[&lock].holder() == Some(worker);
+            assert!(self.held_by(worker).all(is_holder), "a worker in a section holds its token");
+        }
     }
 
     pub fn wants_tick(&self) -> bool {
@@ -325,7 +330,7 @@ impl LockUser {
     /// An unlock must not wait for the end of a later section, however long that takes.
     pub fn submit_held_back(&mut self, cx: &mut Context) {
         for lock in std::mem::take(&mut self.holding_back) {
-            self.tokens.get_mut(&lock).into_iter().for_each(|token| token.submit(lock, cx));
+            self.tokens.get_mut(&lock).into_iter().for_each(|token| token.releases.submit(lock, cx));
         }
     }
 

@@ -35,7 +35,7 @@ impl LockUser {
         let locks: BTreeSet<LockId> = heard.flat_map(|(_, sections)| sections.not_written_back()).collect();
         self.owed.forget_clean(&cx.rounds);
         for lock in locks {
-            for range in self.tokens.get_mut(&lock).map(|token| token.dirty_ranges(cx)).unwrap_or_default() {
+            for range in self.tokens.get_mut(&lock).map(|token| token.past.owed(&token.releases, cx)).unwrap_or_default() {
                 cx.rounds.were_deferred = true;
                 self.owed.add(range, &cx.job.limits);
             }
@@ -51,7 +51,7 @@ impl LockUser {
 
     /// What a lock's next holder must see at once, and this node may lack.
     pub fn published_before(&self, lock: LockId) -> &DirtyRanges {
-        &self.tokens[&lock].past.published
+        &self.tokens[&lock].past.remote.published
     }
 
     /// Adds to a token's past that of a worker which is making a release. It has heard of the `published` ranges.
@@ -59,23 +59,23 @@ impl LockUser {
         let sections = self.sections.entry(worker).or_default();
         let (token, limits) = (self.tokens.get_mut(&lock).expect("the lock is held"), &cx.job.limits);
         match &sections.shown {
-            Some(shown) => token.local_past.heard.ranges.add_all(shown, Some(lock), &cx.rounds, limits),
+            Some(shown) => token.past.local.heard.ranges.add_all(shown, Some(lock), &cx.rounds, limits),
             None if sections.has_used_another(lock) => {
-                token.local_past.heard.needed_round = cx.rounds.covering()
+                token.past.local.heard.needed_round = cx.rounds.covering()
             }
             None => {}
         }
-        token.local_past.add(lock, &sections.local_heard, &sections.owed, &cx.rounds, limits);
+        token.past.local.add(lock, &sections.local_heard, &sections.owed, &cx.rounds, limits);
         planted::bug!(HeardRangesNotPassedOn => let published = &DirtyRanges::default());
-        token.past.add(lock, &sections.heard, published, &cx.rounds, limits);
+        token.past.remote.add(lock, &sections.heard, published, &cx.rounds, limits);
     }
 
     /// A worker has been granted a lock. A token's past is lost with its epoch, so the next round stands in for that.
     pub(super) fn learn_past(&mut self, worker: WorkerId, lock: LockId, cx: &Context) {
         let (token, sections) = (&self.tokens[&lock], self.sections.entry(worker).or_default());
         sections.heard.needed_round = sections.heard.needed_round.max(RoundNumber::start_of(cx.view.epoch));
-        sections.heard.add(&token.past.heard, None, &cx.rounds, &cx.job.limits);
-        sections.local_heard.add(&token.local_past.heard, None, &cx.rounds, &cx.job.limits);
+        sections.heard.add(&token.past.remote.heard, None, &cx.rounds, &cx.job.limits);
+        sections.local_heard.add(&token.past.local.heard, None, &cx.rounds, &cx.job.limits);
         self.learn_owed(worker, lock, cx);
         self.note_shown(worker, lock, cx);
     }
@@ -84,13 +84,13 @@ impl LockUser {
     fn learn_owed(&mut self, worker: WorkerId, lock: LockId, cx: &Context) {
         let (token, sections) = (&self.tokens[&lock], self.sections.entry(worker).or_default());
         let (rounds, limits) = (&cx.rounds, &cx.job.limits);
-        let learned = if sections.has_used_any() { &token.local_past.published } else { &self.owed };
+        let learned = if sections.has_used_any() { &token.past.local.published } else { &self.owed };
         planted::bug!(NeighboursBarrierNotPassedOn => let learned = if sections.has_used_any() { &DirtyRanges::default() } else { learned });
         sections.owed.add_all(learned, None, rounds, limits);
 
-        let round = token.past.own_round.max(token.local_past.own_round);
+        let round = token.past.remote.own_round.max(token.past.local.own_round);
         planted::bug!(OwnBytesNotPassedOn => return);
-        for range in token.dirty.pending(rounds).filter(|_| round > rounds.over) {
+        for range in token.past.dirty(cx).filter(|_| round > rounds.over) {
             sections.owed.add(DirtyRange { round, ..range.clone() }, limits);
             self.owed.add(DirtyRange { round, ..range.clone() }, limits);
         }
@@ -106,8 +106,7 @@ impl LockUser {
         if let Some(shown) = &mut self.sections.entry(worker).or_default().shown {
             planted::bug!(ShownPagesNotNamed => return);
             self.tokens[&lock]
-                .dirty
-                .pending(&cx.rounds)
+                .past.dirty(cx)
                 .for_each(|range| _ = shown.add(range.clone(), &cx.job.limits));
         }
     }

@@ -47,12 +47,14 @@ impl LockUser {
         let Some(witness) = *self.witnessing.own.get_or_insert_with(|| choose(cx)) else { return false };
         let sent = &mut self.witnessing.sent;
         let is_saved =
-            |&&(lock, clock): &&(LockId, Clock)| self.tokens.get(&lock).is_none_or(|it| it.is_saved(clock));
+            |&&(lock, clock): &&(LockId, Clock)| self.tokens.get(&lock).is_none_or(|it| it.releases.is_saved(clock));
         let saved = sent.iter().take_while(is_saved).count();
         planted::bug!(WitnessDropsUnsaved => let saved = sent.len());
-        let token =
-            self.tokens.get_mut(&lock).filter(|_| sent.len() - saved < cx.job.limits.witnessed_releases);
-        let Some(release) = token.and_then(|token| token.offer_to_witness(changes)) else { return false };
+        let token = self.tokens.get_mut(&lock).expect("the lock is held");
+        if !token.stays() || sent.len() - saved >= cx.job.limits.witnessed_releases {
+            return false;
+        }
+        let Some(release) = token.releases.offer_to_witness(changes) else { return false };
         sent.drain(..saved);
         sent.push_back((lock, release.through));
         cx.counters.witnessed += 1;
@@ -69,11 +71,13 @@ impl LockUser {
         cx: &mut Context,
     ) -> bool {
         let token = self.token(lock);
-        if token.is_saved(clock) || !token.is_with_witness(clock) {
+        if token.releases.is_saved(clock) || !token.releases.is_with_witness(clock) {
             return self.await_saved(worker, lock, clock, cx);
         }
-        let is_witnessed = token.is_witnessed(clock);
-        token.watchers.extend((!is_witnessed && !token.watchers.contains(&worker)).then_some(worker));
+        let is_witnessed = token.releases.is_witnessed(clock);
+        if !is_witnessed {
+            token.watch(worker);
+        }
         is_witnessed
     }
 

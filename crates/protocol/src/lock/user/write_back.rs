@@ -34,7 +34,7 @@ impl LockUser {
     }
 
     fn write_back(&mut self, worker: WorkerId, locks: impl IntoIterator<Item = LockId>, cx: &mut Context) {
-        let seen: Vec<_> = locks.into_iter().map(|lock| (lock, self.token(lock).flush(lock, cx))).collect();
+        let seen: Vec<_> = locks.into_iter().map(|lock| (lock, self.token(lock).releases.flush(lock, cx))).collect();
         self.write_back_through(worker, seen, cx);
     }
 
@@ -42,9 +42,8 @@ impl LockUser {
     pub fn write_back_all(&mut self, worker: WorkerId, mut gaps: BTreeMap<LockId, Clock>, cx: &mut Context) {
         for (&lock, token) in &self.tokens {
             // A gap reaches beyond what is saved only for a release that is still on its way.
-            let through = gaps.entry(lock).or_default();
-            *through =
-                if token.is_saved(token.clock()) { token.saved().max(*through) } else { token.saved() };
+            let (through, saved) = (gaps.entry(lock).or_default(), token.releases.saved());
+            *through = if token.releases.are_all_saved() { saved.max(*through) } else { saved };
         }
         self.write_back_through(worker, gaps, cx);
     }
@@ -58,7 +57,7 @@ impl LockUser {
     ) {
         let mut by_shard = BTreeMap::<ShardId, Vec<_>>::new();
         for (lock, clock) in locks {
-            if clock > self.token(lock).written_back {
+            if clock > self.token(lock).releases.written_back() {
                 self.sections(worker).writing_back.push((lock, clock));
                 by_shard.entry(cx.view.shard_of_lock(lock)).or_default().push((lock, clock));
             }
@@ -73,8 +72,7 @@ impl LockUser {
         let Some(sections) = self.sections.get_mut(&worker) else { return };
         sections.end_write_backs();
         for (lock, clock) in std::mem::take(&mut sections.writing_back) {
-            let token = self.token(lock);
-            token.written_back = token.written_back.max(clock);
+            self.token(lock).releases.note_written_back(clock);
         }
     }
 
@@ -85,7 +83,7 @@ impl LockUser {
 
     /// The clock through which a lock is known to be written back.
     pub fn written_back(&self, lock: LockId) -> Clock {
-        self.tokens.get(&lock).map_or(Clock::ZERO, |token| token.written_back)
+        self.tokens.get(&lock).map_or(Clock::ZERO, |token| token.releases.written_back())
     }
 
     /// How many locks this node knows.

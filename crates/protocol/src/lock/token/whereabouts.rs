@@ -1,0 +1,152 @@
+//! Where a lock's token is, as one node knows it.
+//!
+//! ```text
+//!           ask             arrive
+//!   Away ─────────> Coming ────────> Here: Free <──> Held <──> Biased
+//!    ^ ^  refuse      │                     │ └────> Draining
+//!    │ └──────────────┘                     │            │
+//!    └──────────────────────────────────────┴────────────┘ depart
+//! ```
+
+use crate::WorkerId;
+use crate::wire::{LockUpdate, Successor, Visit};
+
+#[derive(Default)]
+pub(super) enum Whereabouts {
+    #[default]
+    Away,
+    Coming(Request),
+    Here(Stay),
+}
+
+/// Why a token was sent for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Errand {
+    /// A worker waits for it, so the node has a place in the line.
+    Wait,
+    /// A worker wants it only if it is free, so the node may be refused.
+    Try,
+    /// No worker wants it yet. It has a place in the line, and stays when it comes.
+    Guess,
+}
+
+/// A token that has been asked for.
+pub(super) struct Request {
+    pub visit: Visit,
+    pub errand: Errand,
+    /// The home may say who follows before the token comes.
+    pub successor: Option<Successor>,
+    /// The token itself, if it has overtaken the bytes that the home sent ahead of it.
+    pub early: Option<Box<LockUpdate>>,
+}
+
+/// A token that is at this node.
+pub(super) struct Stay {
+    pub visit: Visit,
+    pub successor: Option<Successor>,
+    /// It stays while no other node asks, and does not go back to its home.
+    pub is_kept: bool,
+    /// It was asked for on a guess, and no worker has wanted it since.
+    pub is_guessed: bool,
+    /// The sections that it has served.
+    pub turns: u32,
+    pub usage: Usage,
+}
+
+/// What is being done with a token that is here.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Usage {
+    Free,
+    Held(WorkerId),
+    /// The worker takes it and lets it go by itself, so it may or may not be in a section.
+    Biased(WorkerId),
+    /// It goes to its successor as soon as few enough of its bytes are unsaved.
+    Draining,
+}
+
+impl Whereabouts {
+    pub fn ask(&mut self, visit: Visit, errand: Errand) {
+        assert!(matches!(self, Self::Away), "a token is asked for once");
+        *self = Self::Coming(Request { visit, errand, successor: None, early: None });
+    }
+
+    pub fn arrive(&mut self, is_kept: bool) {
+        let Self::Coming(Request { visit, errand, successor, .. }) = *self else {
+            panic!("a token came unasked");
+        };
+        let is_guessed = errand == Errand::Guess;
+        let is_kept = is_kept || is_guessed;
+        *self = Self::Here(Stay { visit, successor, is_kept, is_guessed, turns: 0, usage: Usage::Free });
+    }
+
+    /// A try has failed. A node that has a place in the line keeps that.
+    pub fn refuse(&mut self) {
+        if self.errand() == Some(Errand::Try) {
+            *self = Self::Away;
+        }
+    }
+
+    /// The token has gone on, or has been lost with its epoch.
+    pub fn depart(&mut self) {
+        assert!(self.holder().is_none(), "a token does not leave its holder");
+        *self = Self::Away;
+    }
+
+    /// Notes who gets the token of a visit next, unless that visit is over.
+    pub fn follow(&mut self, followed: Visit, next: Successor) {
+        if let Self::Coming(Request { visit, successor, .. }) | Self::Here(Stay { visit, successor, .. }) = self
+            && *visit == followed
+        {
+            *successor = Some(next);
+        }
+    }
+
+    /// A worker wants the token. Tells whether it would have to be sent for, but for a guess.
+    pub fn take_miss(&mut self) -> bool {
+        match self {
+            Self::Away => true,
+            Self::Coming(Request { errand: errand @ Errand::Guess, .. }) => {
+                *errand = Errand::Wait;
+                true
+            }
+            Self::Coming(_) => false,
+            Self::Here(stay) => std::mem::take(&mut stay.is_guessed),
+        }
+    }
+
+    /// The visit that has been asked for, or is under way.
+    pub fn visit(&self) -> Option<Visit> {
+        match *self {
+            Self::Away => None,
+            Self::Coming(Request { visit, .. }) | Self::Here(Stay { visit, .. }) => Some(visit),
+        }
+    }
+
+    pub fn successor(&self) -> Option<Successor> {
+        match *self {
+            Self::Away => None,
+            Self::Coming(Request { successor, .. }) | Self::Here(Stay { successor, .. }) => successor,
+        }
+    }
+
+    /// Why the token is coming, if it is.
+    pub fn errand(&self) -> Option<Errand> {
+        if let Self::Coming(request) = self { Some(request.errand) } else { None }
+    }
+
+    pub fn stay(&self) -> Option<&Stay> {
+        if let Self::Here(stay) = self { Some(stay) } else { None }
+    }
+
+    pub fn stay_mut(&mut self) -> &mut Stay {
+        let Self::Here(stay) = self else { panic!("the token is not here") };
+        stay
+    }
+
+    pub fn holder(&self) -> Option<WorkerId> {
+        match self.stay()?.usage {
+            Usage::Held(worker) | Usage::Biased(worker) => Some(worker),
+            Usage::Free | Usage::Draining => None,
+        }
+    }
+}
