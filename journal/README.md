@@ -12,6 +12,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 |---|---|
 | each worker's own copy of every page, standing pages, and the service thread | the image, and private copies in sections |
 | pages that were exclusive to a worker, silent stores, and halos sent ahead | pages that a node owns and lends, and subscriptions |
+| serial sections, ties, piggybacks and following moving writes | nothing ([201](201-plain-mutexes.md), [202](202-which-lock-mechanisms-stay.md)) |
 | lulls, circles, charters and rulings | one barrier at the registry, and seats |
 | keepers, spares and delegations | nothing ([290](290-which-mechanisms-stay.md)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
@@ -42,8 +43,10 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 
 ## Locks
 
+- [A plain mutex passes on unlocked writes](201-plain-mutexes.md)
+- [Which of the locks' mechanisms stay](202-which-lock-mechanisms-stay.md)
 - [Handing on a busy lock](04-busy-locks.md)
-- [A busy lock whose writes move](116-writes-that-move.md)
+- [A busy lock whose writes move](116-writes-that-move.md) (undone in [202](202-which-lock-mechanisms-stay.md))
 - [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md) (partly replaced by [86](86-one-image-for-each-node.md))
 - [Three rivals on the wire](05-rivals-on-the-wire.md)
 - [Packets that say next to nothing](68-packets-that-say-nothing.md)
@@ -56,7 +59,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Biased locks](112-biased-locks.md)
 - [Neighbouring locks share a home, and rounds that nobody waits for](113-neighbours-share-a-home.md)
 - [A witness, for tokens that stay](119-witnesses.md)
-- [Barriers made by hand](182-barriers-made-by-hand.md)
+- [Barriers made by hand](182-barriers-made-by-hand.md) (partly undone in [202](202-which-lock-mechanisms-stay.md))
 
 ## Barriers and stencils
 
@@ -85,7 +88,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 ## Failures and the network
 
 - [Going round a stalled path](08-detours.md)
-- [What piggybacks and detours pay](85-what-piggybacks-and-detours-pay.md)
+- [What piggybacks and detours pay](85-what-piggybacks-and-detours-pay.md) (partly undone in [202](202-which-lock-mechanisms-stay.md))
 - [Acknowledge lazily, until loss is proven](15-lazy-acknowledgements.md)
 - [Leases come from a majority of the voters, not from their leader](16-leases-from-a-majority.md)
 - [Send decrees, and let every node compute the view](17-decrees-not-views.md)

@@ -184,9 +184,18 @@ impl Locks {
     /// What holds between any two of a node's steps.
     pub fn check_invariants(&self) {
         for line in self.lines.values() {
-            assert!(!line.places.is_empty() || !line.out, "a token that is out is at a node that has a place");
-            assert!(!line.places.is_empty() || line.pool.is_empty(), "a node waits in the pool only behind others");
-            assert!(line.places.iter().is_sorted_by_key(|place| place.since), "a token brings all that the next place needs");
+            assert!(
+                !line.places.is_empty() || !line.out,
+                "a token that is out is at a node that has a place"
+            );
+            assert!(
+                !line.places.is_empty() || line.pool.is_empty(),
+                "a node waits in the pool only behind others"
+            );
+            assert!(
+                line.places.iter().is_sorted_by_key(|place| place.since),
+                "a token brings all that the next place needs"
+            );
             for (earlier, later) in line.unsaved.iter().zip(line.unsaved.iter().skip(1)) {
                 let follows = later.after <= earlier.through && earlier.through < later.through;
                 assert!(follows, "releases are logged in order, without gaps");

@@ -202,6 +202,7 @@ impl Home {
     }
 
     pub fn check_invariants(&self, cx: &Context) {
+        self.locks.check_invariants();
         if cx.is_primary(ShardId::REGISTRY) {
             self.registry().check_invariants();
             self.coordinator.check_invariants(cx);

@@ -225,7 +225,9 @@ impl Token {
 
     fn give_turn(&mut self, cx: &Context) -> Option<WorkerId> {
         let stays = self.stays();
-        let Whereabouts::Here(stay @ Stay { usage: Usage::Free, .. }) = &mut self.whereabouts else { return None };
+        let Whereabouts::Here(stay @ Stay { usage: Usage::Free, .. }) = &mut self.whereabouts else {
+            return None;
+        };
         if !stays && stay.turns >= cx.job.limits.turns_per_visit {
             return None;
         }
@@ -247,7 +249,10 @@ impl Token {
                 if self.tries.begin_asking() =>
             {
                 let token_request = TokenRequest { visit, known: self.releases.clock() };
-                cx.tell_lock_home(lock, ToLockHome::Try(Trier { node: cx.me, token_request, is_in_line: true }));
+                cx.tell_lock_home(
+                    lock,
+                    ToLockHome::Try(Trier { node: cx.me, token_request, is_in_line: true }),
+                );
             }
             _ => {}
         }
@@ -457,13 +462,22 @@ impl Token {
             Whereabouts::Away => assert!(self.is_unwanted(), "a token that is wanted has been asked for"),
             Whereabouts::Coming(Request { early, .. }) => {
                 let lacks_bytes = |token: &LockUpdate| token.since > self.releases.clock();
-                assert!(early.as_deref().is_none_or(lacks_bytes), "a token is put aside only for earlier bytes");
+                assert!(
+                    early.as_deref().is_none_or(lacks_bytes),
+                    "a token is put aside only for earlier bytes"
+                );
             }
             Whereabouts::Here(stay) => match stay.usage {
                 Usage::Free => assert!(stay.is_kept && self.is_unwanted(), "only an unwanted token rests"),
-                Usage::Held(_) => assert!(self.tries.is_empty() && self.probes.is_empty(), "a try never waits for a section"),
+                Usage::Held(_) => assert!(
+                    self.tries.is_empty() && self.probes.is_empty(),
+                    "a try never waits for a section"
+                ),
                 Usage::Biased(_) => assert!(cx.job.runs_ahead(), "a bias needs unlocks that run ahead"),
-                Usage::Draining => assert!(self.has_successor() && !self.releases.are_all_saved(), "a token drains for its successor"),
+                Usage::Draining => assert!(
+                    self.has_successor() && !self.releases.are_all_saved(),
+                    "a token drains for its successor"
+                ),
             },
         }
     }

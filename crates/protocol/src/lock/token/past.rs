@@ -27,9 +27,15 @@ impl Past {
         past
     }
 
-    pub(super) fn note_dirty(&mut self, lock: LockId, ranges: impl Iterator<Item = Range<Page>>, cx: &Context) {
+    pub(super) fn note_dirty(
+        &mut self,
+        lock: LockId,
+        ranges: impl Iterator<Item = Range<Page>>,
+        cx: &Context,
+    ) {
         for pages in ranges {
-            self.dirty.add(DirtyRange { pages, round: RoundNumber::UNKNOWN, lock: Some(lock) }, &cx.job.limits);
+            self.dirty
+                .add(DirtyRange { pages, round: RoundNumber::UNKNOWN, lock: Some(lock) }, &cx.job.limits);
         }
     }
 

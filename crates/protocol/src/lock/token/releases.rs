@@ -236,10 +236,16 @@ impl Releases {
     pub(super) fn check_invariants(&self, is_here: bool) {
         let LockUpdate { since, saved, clock, .. } = self.known;
         assert!(since <= saved && saved <= clock, "a node has all the unsaved releases that it knows of");
-        assert!(self.awaited.max(self.sent_to_witness).max(self.witnessed) <= clock, "only known clocks are sent");
+        assert!(
+            self.awaited.max(self.sent_to_witness).max(self.witnessed) <= clock,
+            "only known clocks are sent"
+        );
         if let Some(batch) = &self.gathered {
             assert!(is_here, "a token leaves only once its releases are submitted");
-            assert!(batch.through == clock && batch.after < clock, "the releases that gather are the last ones");
+            assert!(
+                batch.through == clock && batch.after < clock,
+                "the releases that gather are the last ones"
+            );
         }
     }
 }

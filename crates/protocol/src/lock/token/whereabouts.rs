@@ -94,7 +94,8 @@ impl Whereabouts {
 
     /// Notes who gets the token of a visit next, unless that visit is over.
     pub fn follow(&mut self, followed: Visit, next: Successor) {
-        if let Self::Coming(Request { visit, successor, .. }) | Self::Here(Stay { visit, successor, .. }) = self
+        if let Self::Coming(Request { visit, successor, .. }) | Self::Here(Stay { visit, successor, .. }) =
+            self
             && *visit == followed
         {
             *successor = Some(next);

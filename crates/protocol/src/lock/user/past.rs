@@ -35,7 +35,12 @@ impl LockUser {
         let locks: BTreeSet<LockId> = heard.flat_map(|(_, sections)| sections.not_written_back()).collect();
         self.owed.forget_clean(&cx.rounds);
         for lock in locks {
-            for range in self.tokens.get_mut(&lock).map(|token| token.past.owed(&token.releases, cx)).unwrap_or_default() {
+            for range in self
+                .tokens
+                .get_mut(&lock)
+                .map(|token| token.past.owed(&token.releases, cx))
+                .unwrap_or_default()
+            {
                 cx.rounds.were_deferred = true;
                 self.owed.add(range, &cx.job.limits);
             }
@@ -105,9 +110,7 @@ impl LockUser {
     pub(super) fn note_shown(&mut self, worker: WorkerId, lock: LockId, cx: &Context) {
         if let Some(shown) = &mut self.sections.entry(worker).or_default().shown {
             planted::bug!(ShownPagesNotNamed => return);
-            self.tokens[&lock]
-                .past.dirty(cx)
-                .for_each(|range| _ = shown.add(range.clone(), &cx.job.limits));
+            self.tokens[&lock].past.dirty(cx).for_each(|range| _ = shown.add(range.clone(), &cx.job.limits));
         }
     }
 }

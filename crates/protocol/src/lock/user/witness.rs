@@ -46,8 +46,9 @@ impl LockUser {
         }
         let Some(witness) = *self.witnessing.own.get_or_insert_with(|| choose(cx)) else { return false };
         let sent = &mut self.witnessing.sent;
-        let is_saved =
-            |&&(lock, clock): &&(LockId, Clock)| self.tokens.get(&lock).is_none_or(|it| it.releases.is_saved(clock));
+        let is_saved = |&&(lock, clock): &&(LockId, Clock)| {
+            self.tokens.get(&lock).is_none_or(|it| it.releases.is_saved(clock))
+        };
         let saved = sent.iter().take_while(is_saved).count();
         planted::bug!(WitnessDropsUnsaved => let saved = sent.len());
         let token = self.tokens.get_mut(&lock).expect("the lock is held");

@@ -34,7 +34,8 @@ impl LockUser {
     }
 
     fn write_back(&mut self, worker: WorkerId, locks: impl IntoIterator<Item = LockId>, cx: &mut Context) {
-        let seen: Vec<_> = locks.into_iter().map(|lock| (lock, self.token(lock).releases.flush(lock, cx))).collect();
+        let seen: Vec<_> =
+            locks.into_iter().map(|lock| (lock, self.token(lock).releases.flush(lock, cx))).collect();
         self.write_back_through(worker, seen, cx);
     }
 

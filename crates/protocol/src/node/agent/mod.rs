@@ -90,6 +90,7 @@ impl Agent {
             _ => None,
         };
         self.barriers.check_invariants(unsent_arrival, cx);
+        self.locks.check_invariants(cx);
     }
 
     pub fn wants_tick(&self) -> bool {
