@@ -159,7 +159,10 @@ impl<'a> Input<'a> {
             scratch.toggle(edge);
             first.get_or_insert(edge);
         }
-        let lines = lines_of(&(first.filter(|_| count % 2 == 0)?..PAGE_SIZE.min(edge + 1)));
+        if count % 2 != 0 {
+            return None;
+        }
+        let lines = lines_of(&(first?..PAGE_SIZE.min(edge + 1)));
         scratch.fill_between_edges(lines.clone());
         Some(lines)
     }

@@ -100,7 +100,10 @@ impl Activity {
     }
 
     pub fn state(&self, id: WorkerId, pid: u32, has_deadline: bool, now: Time) -> WorkerState {
-        let waits = self.waits.or(self.leaving.then_some((Wait::Leave, self.started)));
+        let waits = match self.waits {
+            None if self.leaving => Some((Wait::Leave, self.started)),
+            waits => waits,
+        };
         let waits = waits.map(|(wait, since)| (wait, now - since));
         WorkerState { id, pid, holds: self.holds.clone(), waits, has_deadline, requests: self.requests }
     }

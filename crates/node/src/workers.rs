@@ -256,7 +256,9 @@ impl Workers {
         match &request {
             Ok(request) => {
                 self.last_heard = clock::now();
-                self.waiting.extend(request.is_answered().then_some(id));
+                if request.is_answered() {
+                    self.waiting.insert(id);
+                }
                 worker.activity.handle_request(request, self.last_heard);
                 self.tally.handle_request(&mut worker.activity, request, self.last_heard);
                 self.computing.note(self.workers.len() - self.waiting.len(), self.last_heard);
@@ -294,7 +296,9 @@ impl Workers {
             self.waiting.remove(&id);
             let site = self.switchboard.hints(worker.line).site;
             self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
-            self.awaited.extend((done.awaited && shares_core).then_some(worker.line));
+            if done.awaited && shares_core {
+                self.awaited.push(worker.line);
+            }
         }
         self.switchboard.send(worker.line, reply);
         if reply.is_urgent() {

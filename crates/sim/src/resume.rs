@@ -144,5 +144,8 @@ impl Saga {
 
 /// Why a job ended before it had begun, unless it was stopped.
 fn refusal(world: &World) -> Option<String> {
-    world.ending().filter(|_| world.workers().next().is_none())?.reason.clone()
+    if world.workers().next().is_some() {
+        return None;
+    }
+    world.ending()?.reason.clone()
 }

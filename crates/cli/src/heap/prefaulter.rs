@@ -38,7 +38,11 @@ pub(super) fn note(address: usize) {
         REACHED[page % KNOWN].store(true, Relaxed);
         let count = COUNT.fetch_add(1, Relaxed);
         REPORTED[count % REPORTS].store(page, Relaxed);
-        PREFAULTER.get().filter(|_| count >= SETTLED).inspect(|prefaulter| prefaulter.unpark());
+        if count >= SETTLED
+            && let Some(prefaulter) = PREFAULTER.get()
+        {
+            prefaulter.unpark();
+        }
     }
 }
 

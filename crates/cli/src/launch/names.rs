@@ -78,7 +78,9 @@ impl Names {
 
     /// The source line, or else the function, of the call that returns to `site` bytes past the entry point.
     pub fn source_line(&self, site: i32) -> Option<String> {
-        (site != 0).then_some(())?;
+        if site == 0 {
+            return None;
+        }
         let call = self.symbols().entry.checked_add_signed(i64::from(site) - 1)?;
         self.lines.get_or_init(|| Lines::of(self.program.as_ref()?)).as_ref()?.at(call)
     }

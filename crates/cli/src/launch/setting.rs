@@ -163,7 +163,9 @@ impl Setting {
     pub fn fix_port(&mut self) -> anyhow::Result<()> {
         let may_change = self.port.is_none() && self.cluster.role == Role::Posing;
         for _ in 0..FIRST_PORTS.len() {
-            self.port = self.port.filter(|_| !may_change);
+            if may_change {
+                self.port = None;
+            }
             self.port = Some(self.plan()?.addresses[0].port());
             if !may_change
                 || self.all_addresses()?.into_iter().all(|address| TcpListener::bind(address).is_ok())

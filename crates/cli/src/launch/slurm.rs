@@ -45,7 +45,9 @@ impl Step {
         let step =
             variable("SLURM_STEP_ID")?.parse::<u32>().ok().filter(|&step| step < FIRST_SPECIAL_STEP)?;
         // Under `srun --pty bash`, a command typed at that one shell is not run on the other machines.
-        variable("SLURM_PTY_PORT").is_none().then_some(())?;
+        if variable("SLURM_PTY_PORT").is_some() {
+            return None;
+        }
         Some(Self {
             id: format!("{}.{step}", variable("SLURM_JOB_ID")?),
             node_list: variable("SLURM_STEP_NODELIST")?,

@@ -72,7 +72,9 @@ fn merge(mut pictures: Vec<Picture>) -> Picture {
         if let Some(node) = best.nodes.get_mut(node).filter(|node| node.pid.is_none() && other.pid.is_some())
         {
             node.pid = other.pid;
-            node.workers.extend(other.workers.iter().filter(|_| node.state != State::Down));
+            if node.state != State::Down {
+                node.workers.extend(&other.workers);
+            }
         }
     }
     best

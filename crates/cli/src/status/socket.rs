@@ -73,7 +73,9 @@ pub fn find(job: Option<&str>) -> io::Result<BTreeSet<String>> {
 /// The picture from one socket, unless its launcher is gone, stopped, still starting, or another user's.
 pub fn ask(name: &str) -> Option<Picture> {
     let stream = UnixStream::connect_addr(&SocketAddr::from_abstract_name(name).ok()?).ok()?;
-    (geteuid().is_root() || is_trusted(&stream, false)).then_some(())?;
+    if !geteuid().is_root() && !is_trusted(&stream, false) {
+        return None;
+    }
     stream.set_read_timeout(Some(PATIENCE)).ok()?;
     serde_json::from_str(&io::read_to_string(stream).ok()?).ok()
 }

@@ -78,7 +78,9 @@ unsafe extern "C" fn pthread_sigmask(how: c_int, new: *const sigset_t, old: *mut
     // SAFETY: the caller owes libc pointers that are null or good.
     unsafe {
         let mut allowed = new.as_ref().copied();
-        if let Some(set) = allowed.as_mut().filter(|_| joined()) {
+        if let Some(set) = allowed.as_mut()
+            && joined()
+        {
             FAULTS.into_iter().for_each(|signal| _ = libc::sigdelset(set, signal));
         }
         let mut stage = Stage::default();

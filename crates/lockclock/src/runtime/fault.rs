@@ -50,7 +50,7 @@ pub(super) extern "C" fn handle(signal: c_int, info: *mut siginfo_t, context: *m
     let (info, address, access) = unsafe { (&mut *info, (*info).si_addr(), access(&*context.cast())) };
     let was_sent = info.si_code <= 0;
     let ours = !was_sent && is_shared(address.addr());
-    let Some(access) = access.filter(|_| ours) else {
+    let (true, Some(access)) = (ours, access) else {
         // SAFETY: as above.
         let is_served = |serve: &fn(_, &mut _) -> _| serve(address.addr(), unsafe { &mut *context.cast() });
         if !was_sent && ON_REAL_FAULT.get().is_some_and(is_served) {

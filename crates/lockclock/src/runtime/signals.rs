@@ -77,7 +77,9 @@ pub(crate) fn replace_action(signal: c_int, new: Option<sigaction>) -> Option<si
 /// What the kernel is told when the program asks for `action`.
 fn stand_in(signal: c_int, action: sigaction) -> sigaction {
     let flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-    if let Some(&on_fault) = ON_FAULT.get().filter(|_| FAULTS.contains(&signal)) {
+    if let Some(&on_fault) = ON_FAULT.get()
+        && FAULTS.contains(&signal)
+    {
         sigaction { sa_sigaction: on_fault as usize, sa_flags: flags | libc::SA_NODEFER, ..DEFAULT }
     } else if has_handler(&action) {
         let sa_flags = action.sa_flags & !libc::SA_RESETHAND | flags;

@@ -387,8 +387,11 @@ impl<'a> Daemon<'a> {
     }
 
     fn bury(&mut self, worker: WorkerId) {
+        let Some(remains) = self.workers.reap(worker) else { return };
         // A worker that dies because its whole machine is going must not be reported as dying by itself.
-        let Some(remains) = self.workers.reap(worker).filter(|_| !self.launcher.is_gone()) else { return };
+        if self.launcher.is_gone() {
+            return;
+        }
         info!(worker = worker.0, exit = ?remains.exit, died = remains.died, "a worker's process has ended");
         for request in remains.requests {
             self.node.handle_request(worker, request, now());

@@ -198,8 +198,11 @@ impl Sealer {
 
     /// Begins the session, and says so with a new hello.
     fn handle_answer(&mut self, from: Slot, to: Tag, message: &[u8]) -> Result<Greeted, Refusal> {
+        if from <= self.me {
+            return Err(Refusal::Replayed);
+        }
         let peer = &mut self.peers[from.index()];
-        let hello = peer.hello.as_mut().filter(|_| from > self.me).ok_or(Refusal::Replayed)?;
+        let hello = peer.hello.as_mut().ok_or(Refusal::Replayed)?;
         let session = hello.read_answer(self.me, to, message)?;
         peer.begin(session);
         Ok(Greeted { began: true, reply: Some(self.hello(from)) })

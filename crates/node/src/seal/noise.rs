@@ -88,7 +88,10 @@ impl Credentials {
 
     /// Checks a hello. That takes no Diffie-Hellman operation, so forged ones cost little.
     pub fn read_hello(&self, from: Slot, message: &[u8]) -> Result<ReceivedHello, Refusal> {
-        let tag = *message.last_chunk().filter(|_| message.len() <= MAX_MESSAGE).ok_or(Refusal::Garbage)?;
+        if message.len() > MAX_MESSAGE {
+            return Err(Refusal::Garbage);
+        }
+        let tag = *message.last_chunk().ok_or(Refusal::Garbage)?;
         let head = self.head(from, Kind::Hello);
         let mut noise = builder(&self.key, &head).build_responder().expect("the pattern is supported");
         let mut text = [0; MAX_MESSAGE];

@@ -159,7 +159,7 @@ impl Census<'_> {
             }
         }
         let sources = last.view.shards().map(|shard| self.source(shard, last, &good));
-        let Some(sources) = sources.collect::<Option<Vec<_>>>().filter(|_| has_quorum(last, &good)) else {
+        let (true, Some(sources)) = (has_quorum(last, &good), sources.collect::<Option<Vec<_>>>()) else {
             return Err(Refusal::TooFew(bad.join(", ")));
         };
         let tried = self.disks.iter().flat_map(|disk| &disk.standing.ready_for).map(|run| run.number);

@@ -44,7 +44,7 @@ impl Position {
     /// The fields after `start`, if the header begins with that and is intact.
     fn verify<'a>(self, header: &'a [u8], start: &[u8]) -> Option<&'a [u8]> {
         let (fields, checksum) = header.split_last_chunk()?;
-        fields.strip_prefix(start).filter(|_| self.checksum(fields) == *checksum)
+        if self.checksum(fields) == *checksum { fields.strip_prefix(start) } else { None }
     }
 }
 

@@ -116,8 +116,10 @@ impl<M> LogWriter<M> {
 
     /// Writes pieces for a copy that is being filled.
     pub fn absorb(&mut self, shard: ShardId, pieces: Vec<Piece>, last: bool) {
-        let entries = [Entry::Pieces(pieces)].into_iter().chain(last.then_some(Entry::Whole));
-        self.records.extend(entries.map(|entry| Record::Copy(shard, entry)));
+        self.records.push(Record::Copy(shard, Entry::Pieces(pieces)));
+        if last {
+            self.records.push(Record::Copy(shard, Entry::Whole));
+        }
         self.then(AfterSync::Absorbed { shard, last });
     }
 
@@ -161,8 +163,9 @@ impl<M> LogWriter<M> {
             if let Some(store) = store(shard) {
                 let keys = keys.get_or_insert_with(|| store.keys());
                 let (pieces, bytes) = store.pieces(std::iter::from_fn(|| keys.pop()), room);
-                self.records
-                    .extend((!pieces.is_empty()).then_some(Record::Copy(shard, Entry::Pieces(pieces))));
+                if !pieces.is_empty() {
+                    self.records.push(Record::Copy(shard, Entry::Pieces(pieces)));
+                }
                 room = room.saturating_sub(bytes);
                 if !keys.is_empty() {
                     return;

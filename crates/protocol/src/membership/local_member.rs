@@ -254,8 +254,8 @@ impl LocalMember {
                 ControlMessage::ViewChanges(ViewChanges::after(heartbeat.known, step.configuration)),
             );
         }
-        if let Some(failure_detector) =
-            self.failure_detector.as_mut().filter(|_| step.configuration.is_in(heartbeat.from))
+        if let Some(failure_detector) = self.failure_detector.as_mut()
+            && step.configuration.is_in(heartbeat.from)
         {
             failure_detector.handle_heartbeat(heartbeat, step.configuration, step.now);
             self.leader_policy.iter_mut().for_each(|leader_policy| leader_policy.handle_heartbeat(heartbeat));
@@ -286,8 +286,8 @@ impl LocalMember {
     fn handle_join_request(&mut self, from: Slot, join_request: &JoinRequest, step: &mut Step) {
         let (configuration, job) = (&*step.configuration, step.configuration.job());
         let answer = if join_request.job.agrees_with(job) {
-            if let Some(leader_policy) =
-                self.leader_policy.as_mut().filter(|_| join_request.pledge != Some(self.formation))
+            if let Some(leader_policy) = self.leader_policy.as_mut()
+                && join_request.pledge != Some(self.formation)
             {
                 leader_policy.handle_join_request(from, join_request, configuration);
             }

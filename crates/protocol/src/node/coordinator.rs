@@ -262,7 +262,9 @@ impl Coordinator {
     fn arrive(&mut self, arrival: Arrival, registry: &Registry, cx: &mut Context) {
         let Arrival { worker, number, barrier, needs_round, is_updating } = arrival;
         self.founder.handle_arrival(barrier, cx);
-        self.updating.extend(is_updating.then_some(worker));
+        if is_updating {
+            self.updating.insert(worker);
+        }
         let (gathered, round) =
             self.arrivals.add(worker, barrier, if needs_round { self.begun.next() } else { RoundNumber(0) });
         let count = if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };

@@ -18,8 +18,10 @@ impl Node {
 
     /// The next disk task for the disk, once the last is done. Ask after each batch of inputs and events.
     pub fn poll_disk_task(&mut self) -> Option<DiskTask> {
-        let is_active = self.is_active();
-        self.service.as_mut().filter(|_| is_active)?.engine.poll_disk_task()
+        if !self.is_active() {
+            return None;
+        }
+        self.service.as_mut()?.engine.poll_disk_task()
     }
 
     /// Learns how the last disk task went.

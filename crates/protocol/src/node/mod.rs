@@ -217,7 +217,9 @@ impl Node {
     /// Learns how many pages of memory the machine would like back.
     pub fn handle_shortage(&mut self, pages: usize, now: Time) {
         self.now = now;
-        if let Some(service) = self.service.as_mut().filter(|_| self.membership.is_leased(now)) {
+        if let Some(service) = self.service.as_mut()
+            && self.membership.is_leased(now)
+        {
             service.engine.handle_shortage(pages);
         }
     }
@@ -241,8 +243,10 @@ impl Node {
             self.traffic.count_control_message(transmit.bytes.len());
             return Some(transmit);
         }
-        let is_active = self.is_active();
-        let links = &mut self.service.as_mut().filter(|_| is_active)?.links;
+        if !self.is_active() {
+            return None;
+        }
+        let links = &mut self.service.as_mut()?.links;
         let transmit = links.poll_transmit(now)?;
         self.traffic.count_link_packet(transmit.bytes.len(), links.overhead());
         Some(transmit)
@@ -338,7 +342,10 @@ impl Node {
     }
 
     fn serve_workers(&mut self) {
-        let Some(service) = self.service.as_mut().filter(|_| self.membership.is_leased(self.now)) else {
+        if !self.membership.is_leased(self.now) {
+            return;
+        }
+        let Some(service) = &mut self.service else {
             return;
         };
         while let Some((worker, input)) = self.from_workers.pop_front() {

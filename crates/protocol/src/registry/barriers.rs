@@ -136,9 +136,10 @@ impl Registry {
 
     /// The barriers whose waiters are sure to get `EOWNERDEAD`.
     pub(crate) fn doomed_barriers(&self) -> impl Iterator<Item = Barrier> {
-        let doomed =
-            |barrier: &Barrier| self.barriers.some[barrier].dead > 0 || self.living < count(*barrier);
-        (self.deaths > 0).then_some(&self.barriers.busy).into_iter().flatten().copied().filter(doomed)
+        let is_doomed = |barrier: &Barrier| {
+            self.deaths > 0 && (self.barriers.some[barrier].dead > 0 || self.living < count(*barrier))
+        };
+        self.barriers.busy.iter().copied().filter(is_doomed)
     }
 
     /// Stops waiting for survivors, now and for as long as the barrier is doomed.

@@ -331,8 +331,9 @@ impl Registry {
             return if size == bytes { Ok(Answer::Address(address)) } else { Err(Refusal::WrongSize) };
         }
         let address = self.deal(bytes, job)?;
-        self.facts
-            .extend((name.0 == Term::Scratch).then_some(Fact::Scratch(address..Address(address.0 + bytes))));
+        if name.0 == Term::Scratch {
+            self.facts.push(Fact::Scratch(address..Address(address.0 + bytes)));
+        }
         debug!(name = name.1, address = format_args!("{:#x}", address.0), bytes, "made a region");
         self.regions.insert(name, (address, bytes));
         Ok(Answer::Address(address))

@@ -310,7 +310,9 @@ impl Links {
         if carried > 0 {
             self.paths.handle_sent(to, now, &self.rtt_estimator);
         }
-        if let Some(relay) = self.paths.relay(to).filter(|_| carried <= self.room) {
+        if let Some(relay) = self.paths.relay(to)
+            && carried <= self.room
+        {
             self.detour(to, relay, &bytes);
         }
         Some(bytes)

@@ -39,7 +39,10 @@ impl Worker {
 
     /// Takes a lock without asking, if it is still biased to this worker. Its open pages have been closed.
     pub(super) fn take_biased(&mut self, lock: LockId, memory: &mut impl Memory) -> bool {
-        let Some(bias) = self.bias_on(lock).filter(|_| !self.writes.in_section()) else { return false };
+        if self.writes.in_section() {
+            return false;
+        }
+        let Some(bias) = self.bias_on(lock) else { return false };
         let needs_stamps = self.written.iter().any(|(&block, &pages)| !bias.owns(block, pages));
         if needs_stamps || !bias.word.take(bias.posted, memory.image()) {
             return false;

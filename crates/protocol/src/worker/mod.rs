@@ -286,8 +286,9 @@ impl Worker {
         }
         if let (&Step::Acquire { lock, .. }, Ok(_)) = (step, done.outcome) {
             self.writes.enter(lock, done.publishing);
-            self.publishing
-                .extend((done.publishing && self.consistency == Consistency::Auto).then_some(lock));
+            if done.publishing && self.consistency == Consistency::Auto {
+                self.publishing.insert(lock);
+            }
             self.note_use(lock);
             self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
         }

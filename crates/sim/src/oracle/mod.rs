@@ -479,7 +479,10 @@ impl Oracle {
     fn wake(&mut self, id: WorkerId, cond: CondId, signalled: bool) {
         self.tally.waits += 1;
         let (troubled, worker) = (self.troubled, self.worker_mut(id));
-        if let Some(heard) = worker.signalled.take().filter(|_| signalled && !troubled) {
+        if let Some(heard) = worker.signalled.take()
+            && signalled
+            && !troubled
+        {
             worker.past.heard.learn(&heard);
         }
         if signalled && !self.troubled {

@@ -175,7 +175,7 @@ impl Oracle {
 
     /// Whether unlocking `lock`, or saving all sections if there is none, might save any write.
     pub fn has_writes(&self, id: WorkerId, lock: Option<LockId>) -> bool {
-        !self.bound_to(id, lock.filter(|_| self.outlives_workers)).is_empty()
+        !self.bound_to(id, if self.outlives_workers { lock } else { None }).is_empty()
     }
 
     fn bound_to(&self, id: WorkerId, lock: Option<LockId>) -> Vec<BatchId> {

@@ -147,7 +147,9 @@ impl<'a> Mix<'a> {
             self.thread.lock(lock).await;
             self.use_field().await;
             // Data passes between the worker and the lock, as an item does that is put in a queue or taken from it.
-            if let Some(field) = self.usable_field().filter(|_| self.dice.chance(30)) {
+            if let Some(field) = self.usable_field()
+                && self.dice.chance(30)
+            {
                 field.guard.set(self.dice.pick(&[own, Guard::Lock(lock)]));
             }
             self.thread.unlock(lock).await;

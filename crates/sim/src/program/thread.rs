@@ -188,7 +188,9 @@ impl Thread {
         }
         self.take(Step::Call(call, patience)).await;
         let outcome = self.mailbox.outcome.take().expect("the call has returned");
-        if let Some(lock) = acquired.filter(|_| outcome.is_ok() || released.is_some()) {
+        if let Some(lock) = acquired
+            && (outcome.is_ok() || released.is_some())
+        {
             self.held.borrow_mut().insert(lock);
             self.find_mark(lock).await;
         } else if let Some(lock) = released {

@@ -111,7 +111,9 @@ impl World {
     }
 
     pub(super) fn call_warden_if(&mut self, has_news: bool, slot: Slot) {
-        if let Some(ward) = self.ward.as_mut().filter(|_| has_news) {
+        if let Some(ward) = self.ward.as_mut()
+            && has_news
+        {
             ward.called.insert(self.setup.job.machine_of(slot));
         }
     }

@@ -109,7 +109,10 @@ impl Slabs {
 
     /// Takes a few steps with the crew, in two buffers that take turns.
     pub fn step_with_crew(&mut self, witness: &mut Witness) -> Step {
-        for _ in (0..CREW_STEPS).filter(|_| !self.crew.is_empty()) {
+        if self.crew.is_empty() {
+            return Ok(());
+        }
+        for _ in 0..CREW_STEPS {
             self.step += 1;
             let buffer = |rank: u32| part(self.steps, 2 * rank as usize + self.step as usize % 2, PAGE_WORDS);
             fill(buffer(self.rank), self.step);

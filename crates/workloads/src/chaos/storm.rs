@@ -95,7 +95,9 @@ impl Remains {
                     path.strip_prefix(&work).unwrap_or(&path).into(),
                     (path.metadata()?.mode(), contents),
                 );
-                folders.extend(path.is_dir().then_some(path));
+                if path.is_dir() {
+                    folders.push(path);
+                }
             }
         }
         Ok(Self { status, output: fs::read(folder.join("output"))?, files })

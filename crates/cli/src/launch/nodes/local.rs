@@ -44,7 +44,9 @@ impl NodeOptions {
         let connection = unsafe { UnixStream::from_raw_fd(self.connection) };
         fcntl_setfd(&connection, FdFlags::CLOEXEC)?;
         crate::logging::start(format!("node {}", self.slot))?;
-        if let Some(warden) = process::getppid().filter(|_| std::env::var_os(ADJOURNS_VARIABLE).is_some()) {
+        if let Some(warden) = process::getppid()
+            && std::env::var_os(ADJOURNS_VARIABLE).is_some()
+        {
             // SAFETY: the handler makes one system call.
             unsafe {
                 signal_hook::low_level::register(SIGTERM, move || {
@@ -109,7 +111,7 @@ impl Local {
         };
         let out = gather(Stream::Out)?;
         let err = if style.merged { out.try_clone()? } else { gather(Stream::Err)? };
-        let mut input = Some(input).filter(|_| slots.start == 0);
+        let mut input = if slots.start == 0 { Some(input) } else { None };
         for slot in slots.map(Slot) {
             let (ours, theirs) = UnixStream::pair()?;
             let mut command = node_command(slot, theirs, program)?;

@@ -139,7 +139,11 @@ impl<'a> Supervisor<'a> {
             Event::Signal(signal) if ending.status == 0 => Some(Interrupted(signal).status()),
             _ => None,
         });
-        ending.reason.iter().filter(|_| self.restarts.is_none()).for_each(say);
+        if self.restarts.is_none()
+            && let Some(reason) = &ending.reason
+        {
+            say(reason);
+        }
         caveat.into_iter().for_each(say);
         (Ending { status: late.unwrap_or(ending.status), ..ending }, picture)
     }
@@ -156,7 +160,10 @@ impl<'a> Supervisor<'a> {
             status: Ending::FAILED,
             reason: Some(format!("{what} as the program ended, so what it had buffered may be lost")),
         };
-        self.unflushed.take().filter(|_| counts).map_or(ending, failure)
+        match self.unflushed.take() {
+            Some(what) if counts => failure(what),
+            _ => ending,
+        }
     }
 
     /// The program knows already of workers that the job has gone on without.
@@ -302,7 +309,9 @@ impl<'a> Supervisor<'a> {
         info!("{what}");
         let known = self.survey.at(slot);
         let (was_gone, workers) = (known.gone.replace(how).is_some(), std::mem::take(&mut known.workers));
-        if let Some(&worker) = workers.first().filter(|_| self.ending.is_some()) {
+        if let Some(&worker) = workers.first()
+            && self.ending.is_some()
+        {
             self.note_unflushed(slot, worker, "went down with its node");
         }
         if was_gone || self.ending.is_some() {

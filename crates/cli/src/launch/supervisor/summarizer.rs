@@ -82,7 +82,11 @@ impl<'a> Summarizer<'a> {
             Some(NodeState::Joining) => State::Joining,
             None => State::Down,
         };
-        let workers = snapshot.filter(|_| state != State::Down).into_iter().flat_map(|node| &node.workers);
+        let workers = match snapshot {
+            Some(node) if state != State::Down => &node.workers[..],
+            _ => &[],
+        }
+        .iter();
         NodePicture {
             id: member.map(|member| member.id).or(own_id).map_or(slot.0.into(), |id| id.0),
             slot: slot.0,

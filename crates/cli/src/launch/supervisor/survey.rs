@@ -115,7 +115,7 @@ impl Survey {
         let (own, others): (Vec<_>, Vec<_>) = self.missing(wide).partition(|slot| self.own.contains(&slot.0));
         let order = |others| Order::Survey { round: self.rounds, others };
         let living = self.living();
-        let messenger = living.iter().cycle().nth(attempt as usize).filter(|_| !others.is_empty());
+        let messenger = if others.is_empty() { None } else { living.iter().cycle().nth(attempt as usize) };
         let direct = own.into_iter().filter(|slot| attempt == 0 && Some(slot) != messenger);
         direct
             .map(|slot| (slot, order(Vec::new())))

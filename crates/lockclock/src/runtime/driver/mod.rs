@@ -234,7 +234,7 @@ impl Driver {
         self.current = Some(Current {
             deadline,
             is_barrier: matches!(call, Call::Ask(Question::Barrier(_))),
-            barrier: restart::barrier_of(&call).filter(|_| self.memory.is_tallied()),
+            barrier: if self.memory.is_tallied() { restart::barrier_of(&call) } else { None },
             yields_from: self.least_wait(&call).map(Deadline::after),
             complaint: None,
             impatience: None,

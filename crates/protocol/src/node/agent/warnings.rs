@@ -18,7 +18,9 @@ pub(super) struct Warnings {
 impl Warnings {
     pub fn note_withheld(&mut self, worker: WorkerId, lock: LockId) {
         let locks = self.withholding.entry(worker).or_default();
-        locks.extend((locks.len() < MAX_WITHHOLDING).then_some(lock));
+        if locks.len() < MAX_WITHHOLDING {
+            locks.insert(lock);
+        }
     }
 
     /// The worker has published its unlocked writes, or never will.

@@ -65,7 +65,7 @@ impl Engine {
 
     /// Before it has begun, a node that joins only needs the latest view. Founders all need each other.
     pub(super) fn handle_view_in_startup(&mut self, view: View) {
-        let Some(startup) = self.startup.as_mut().filter(|_| self.cx.is_founder()) else {
+        let (true, Some(startup)) = (self.cx.is_founder(), &mut self.startup) else {
             self.cx.view = view;
             return;
         };
