@@ -136,7 +136,7 @@ fn offset(register: Register) -> u32 {
 }
 
 /// Whether it changes one bit, which need not lie in the word that its operand names.
-pub fn is_on_a_bit(instruction: &Instruction) -> bool {
+fn is_on_a_bit(instruction: &Instruction) -> bool {
     matches!(instruction.mnemonic(), Mnemonic::Bts | Mnemonic::Btr | Mnemonic::Btc)
 }
 

@@ -2,9 +2,9 @@
 //!
 //! Compilers inline atomics, so there is no function to stand in for. Once a program has a second thread, [`scan`]
 //! finds those instructions in its code, [`sites`] makes each of them trap, and the handler here has [`execute`] do
-//! the work. On shared memory that is done under a lock of the job's, named after the word. A site that keeps meeting
-//! private memory gets a [`trampoline`] in place of its trap. Plain loads and stores cannot be found so, and [`spinning`]
-//! does what can be done for threads that poll with them. An OpenMP program's floating-point updates come in [`runs`].
+//! the work. On shared memory that is done under a lock of the job's, named after the word. Plain loads and stores cannot be
+//! found so, and [`spinning`] does what can be done for threads that poll with them. An OpenMP program's floating-point
+//! updates come in [`runs`].
 //!
 //! Why it is safe. The lock puts the changes of a word in one order, and shows each its predecessor's result. Before
 //! the change, the thread publishes and then interrupts all others, which give up their stale pages. So whoever sees the
@@ -20,7 +20,6 @@ pub mod runs;
 mod scan;
 mod sites;
 pub mod spinning;
-mod trampoline;
 
 pub use sites::{Found, adopt, watch};
 
@@ -59,16 +58,11 @@ pub fn serve(context: &mut ucontext_t) -> bool {
 
 fn perform(instruction: &Instruction, kind: Kind, registers: &mut Registers) {
     let word = registers.word_of(instruction);
-    let is_jobs = is_jobs(word);
-    if is_jobs && !solitude::is_solitary() {
+    if is_jobs(word) && !solitude::is_solitary() {
         return runtime::holding_handlers(|| perform_on_shared(instruction, kind, registers, word));
     }
     // SAFETY: the program was about to do just this.
     unsafe { registers.execute(instruction, word) };
-    if is_worker() && !is_jobs {
-        trampoline::note_private(word);
-        sites::note_private(instruction);
-    }
 }
 
 /// A library's own threads run the same code, and so does a forked child.

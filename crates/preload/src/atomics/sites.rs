@@ -4,8 +4,7 @@
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
 use super::scan::Kind;
-use super::trampoline::{self, HLT, JUMP_BYTES, Trampoline};
-use super::{execute, scan, spinning};
+use super::{scan, spinning};
 use crate::base::image::{self, Object};
 use crate::base::stop;
 use crate::heap;
@@ -18,9 +17,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 
+const HLT: u8 = 0xF4;
 const LONGEST_INSTRUCTION: usize = 15;
-/// A site gets a trampoline when it has met private memory so many times. That takes a page, and four system calls.
-const TRAPS_BEFORE_TRAMPOLINE: u32 = 8;
 
 /// Files whose atomics are left alone, by how their names begin. Each keeps the state of one process with them, and
 /// what it would do for shared objects is done by our stand-ins.
@@ -39,16 +37,14 @@ pub struct Found {
 /// An instruction that traps.
 #[derive(Clone, Copy)]
 struct Site {
-    address: usize,
     kind: Kind,
     original: [u8; LONGEST_INSTRUCTION],
-    times_private: u32,
 }
 
 struct Sites {
     /// The files that have been dealt with.
     files: Vec<Found>,
-    /// By where they trap: at their own address, or in a trampoline.
+    /// By address.
     traps: BTreeMap<usize, Site>,
 }
 
@@ -60,10 +56,7 @@ fn with_sites<T>(work: impl FnOnce(&mut Sites) -> T) -> T {
 }
 
 /// Sets the traps in all loaded files that have none yet. Gives what a new thread is to [`adopt`].
-///
-/// It must be called again when memory has become shared.
 pub fn watch() -> Vec<Found> {
-    trampoline::forget_private();
     begin();
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
@@ -117,75 +110,38 @@ fn set_traps(file: Found, found: &[(usize, Kind)]) {
         let (mut original, length) = ([0; LONGEST_INSTRUCTION], LONGEST_INSTRUCTION.min(code.end - site));
         // SAFETY: the bytes lie in the file's code.
         original[..length].copy_from_slice(unsafe { scan::bytes(site..site + length) });
-        (site, Site { address: site, kind, original, times_private: 0 })
+        (site, Site { kind, original })
     });
     with_sites(|sites| {
         sites.traps.extend(traps);
         sites.files.push(file);
     });
     if !found.is_empty() {
+        protect(&code, MprotectFlags::WRITE);
         // SAFETY: each site is the first byte of an instruction that is now in the table.
-        let trap = |&(site, _): &(usize, Kind)| unsafe { (site as *mut u8).write_volatile(HLT) };
-        change_code(code, || found.iter().for_each(trap));
+        found.iter().for_each(|&(site, _)| unsafe { (site as *mut u8).write_volatile(HLT) });
+        protect(&code, MprotectFlags::empty());
     }
 }
 
-/// Runs `change` while this process's copy of some code allows stores.
-fn change_code(code: Range<usize>, change: impl FnOnce()) {
+/// Lets this process's copy of some code be read and run, and allows `more`.
+fn protect(code: &Range<usize>, more: MprotectFlags) {
     let start = code.start / PAGE_SIZE * PAGE_SIZE;
-    let allow = |more| {
-        let flags = MprotectFlags::READ | MprotectFlags::EXEC | more;
-        // SAFETY: the code can be read and run all the while.
-        if let Err(error) = unsafe { mprotect(start as _, code.end - start, flags) } {
-            stop(format_args!(
-                "cannot change its code ({error}), which it must for atomic instructions to work across threads; \
-                 allow the program writable code"
-            ));
-        }
-    };
-    allow(MprotectFlags::WRITE);
-    change();
-    allow(MprotectFlags::empty());
+    let flags = MprotectFlags::READ | MprotectFlags::EXEC | more;
+    // SAFETY: the code can be read and run all the while.
+    if let Err(error) = unsafe { mprotect(start as _, code.end - start, flags) } {
+        stop(format_args!(
+            "cannot change its code ({error}), which it must for atomic instructions to work across threads; \
+             allow the program writable code"
+        ));
+    }
 }
 
 /// The instruction in whose place there is a trap at `address`.
 pub fn instruction_at(address: usize) -> Option<(Instruction, Kind)> {
     with_sites(|sites| {
         let site = sites.traps.get(&address)?;
-        let mut decoder = Decoder::with_ip(64, &site.original, site.address as u64, DecoderOptions::NONE);
+        let mut decoder = Decoder::with_ip(64, &site.original, address as u64, DecoderOptions::NONE);
         Some((decoder.decode(), site.kind))
     })
-}
-
-/// Counts a trap that was for nothing, and after a few puts something cheaper in its place.
-pub fn note_private(instruction: &Instruction) {
-    let address = instruction.ip() as usize;
-    let Some(start) = with_sites(|sites| sites.cheaper_start(instruction)) else { return };
-    // The first byte comes last, so that another thread meets either the trap or the whole jump.
-    let bytes = start.iter().enumerate().rev();
-    // SAFETY: the bytes lie within the instruction, and lead to the same work.
-    let store = |(index, &byte)| unsafe { (address as *mut u8).add(index).write_volatile(byte) };
-    change_code(address..address + start.len(), || bytes.for_each(store));
-}
-
-impl Sites {
-    /// What the instruction should now begin with, if that is to change.
-    fn cheaper_start(&mut self, instruction: &Instruction) -> Option<Vec<u8>> {
-        let address = instruction.ip() as usize;
-        let site = self.traps.get_mut(&address)?;
-        site.times_private = site.times_private.saturating_add(1);
-        let site = Some(*site).filter(|site| site.times_private == TRAPS_BEFORE_TRAMPOLINE)?;
-        // A global that is private stays so.
-        if instruction.is_ip_rel_memory_operand() {
-            return Some(vec![site.original[0]]);
-        }
-        // A jump may end in the next instruction only if that one never changes.
-        let is_crowded = self.traps.range(address + 1..address + JUMP_BYTES).next().is_some();
-        if is_crowded || execute::is_on_a_bit(instruction) {
-            return None;
-        }
-        let Trampoline { jump, trap } = Trampoline::build(instruction, &site.original)?;
-        self.traps.insert(trap, site);
-        Some(jump[..instruction.len().min(JUMP_BYTES)].to_vec())
-    }
 }
