@@ -14,6 +14,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | pages that were exclusive to a worker, silent stores, and halos sent ahead | pages that a node owns and lends, and subscriptions |
 | serial sections, ties, piggybacks and following moving writes | nothing ([201](201-plain-mutexes.md), [202](202-which-lock-mechanisms-stay.md)) |
 | lulls, circles, charters and rulings | one barrier at the registry, and seats |
+| trampolines for atomics, and the matching of libstdc++'s instructions | a trap ([216](216-which-helps-for-atomics-stay.md)), and interrupts ([215](215-a-store-that-interrupts.md)) |
 | keepers, spares and delegations | nothing ([290](290-which-mechanisms-stay.md)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
 
@@ -146,6 +147,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Runs of atomic instructions](109-runs-of-atomics.md)
 - [Threads that need not wait](185-threads-that-need-not-wait.md)
 - [A store that interrupts](215-a-store-that-interrupts.md)
+- [Which helps for atomics stay](216-which-helps-for-atomics-stay.md)
+- [Reductions without a lock](217-reductions-without-a-lock.md)
 - [Regions and rounds on a mesh](170-regions-and-rounds-on-a-mesh.md)
 - [The barriers of a fine-grained program](171-barriers-of-a-fine-grained-program.md)
 
@@ -189,6 +192,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [A timeline and a log](83-timelines-and-logs.md)
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
 - [The second independent check](130-the-second-independent-check.md)
+- [A handler's write that came late](218-a-handlers-write-that-came-late.md)
 - [Three wrong answers that needed no fault](200-three-wrong-answers.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
 - [The first figures of version 0.2](141-the-first-figures-of-0.2.md)

@@ -53,6 +53,14 @@ impl Program {
         }
     }
 
+    /// How many critical sections a run has that gives the native answer.
+    #[track_caller]
+    fn count_sections(&self, arguments: &str) -> u64 {
+        self.compare("--report report.json", arguments).success();
+        let report = std::fs::read(self.sandbox.path("report.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&report).unwrap()["sections"].as_u64().unwrap()
+    }
+
     #[track_caller]
     fn is_stopped(&self, options: &str, arguments: &str, reason: &str) {
         let complaint = self.run(options, arguments).failure();
@@ -152,10 +160,21 @@ fn locks_exclude_and_pass_on_every_write_under_any_consistency() {
 fn floating_updates_share_a_section_and_other_atomics_are_still_fences() {
     let program = Program::new("runs.c");
     program.is_right();
-    program.compare("--report report.json", "scatter").success();
-    let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
-    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
-    assert!(report["sections"].as_u64().unwrap() < 8000 / 4, "{}", report["sections"]);
+    let sections = program.count_sections("scatter");
+    assert!(sections < 8000 / 4, "{sections}");
+}
+
+#[test]
+fn the_leader_makes_the_updates_that_come_just_before_a_barrier() {
+    for flags in [&["-O0"][..], &["-O2", "-fno-plt"], &["-O3", "-march=native", "-fcf-protection"]] {
+        let flags = [flags, &["-fno-stack-protector"]].concat();
+        let program = Program::with_flags("tests/programs/openmp/reductions.c", &flags);
+        program.compare("--workers-per-node 2", "").success();
+        program.compare("--on-failure restart", "").success();
+        // Of some 2,000 updates none may take a lock, but the runtime has a few of its own.
+        let sections = program.count_sections("quick");
+        assert!(sections < 50, "{flags:?}: {sections}");
+    }
 }
 
 #[test]

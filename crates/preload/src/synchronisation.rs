@@ -18,6 +18,8 @@ pub struct Duties {
     pub in_passing: fn(),
     /// Before it sleeps until another process has done something for it.
     pub before_errand: fn(),
+    /// When it sleeps, spins or fences, as it does if it is waiting for another thread's store.
+    pub polling: fn(),
 }
 
 static DUTIES: OnceLock<Duties> = OnceLock::new();
@@ -73,5 +75,11 @@ pub fn refresh() {
 pub fn before_errand() {
     if let Some(duties) = duties() {
         (duties.before_errand)();
+    }
+}
+
+pub fn note_polling() {
+    if let Some(duties) = duties() {
+        (duties.polling)();
     }
 }

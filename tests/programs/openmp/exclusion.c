@@ -158,9 +158,11 @@ static void atomics(void) {
             is_ready = 1;
 #pragma omp flush
         }
-        while (omp_get_thread_num() == 0 && !is_ready) {
-#pragma omp flush
+        for (int has_seen = omp_get_thread_num() != 0; !has_seen; usleep(100)) {
+#pragma omp atomic read
+            has_seen = is_ready;
         }
+#pragma omp flush
 #pragma omp master
         printf("%g %g %lx %d\n", sum, halves, tickets, message);
     }

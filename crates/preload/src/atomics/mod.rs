@@ -21,7 +21,9 @@ mod scan;
 mod sites;
 pub mod spinning;
 
-pub use sites::{Found, adopt, watch};
+pub use execute::Registers;
+pub use scan::Kind;
+pub use sites::{Found, adopt, decode_at, watch};
 
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
@@ -29,14 +31,13 @@ use crate::base::{layout, solitude};
 use crate::libraries::reach;
 use crate::services::thread_locals;
 use crate::synchronisation::synchronise;
-use execute::{Effect, Registers};
+use execute::Effect;
 use iced_x86::Instruction;
 use libc::{REG_RIP, ucontext_t};
 use lockclock::runtime;
 use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
-use scan::Kind;
 
 /// The widest operand. Atomics of different widths that overlap must take the same lock.
 const WIDEST: usize = 16;

@@ -145,3 +145,15 @@ pub fn instruction_at(address: usize) -> Option<(Instruction, Kind)> {
         Some((decoder.decode(), site.kind))
     })
 }
+
+/// The instruction at an address of the program's code as it was compiled, with its kind if it traps.
+pub fn decode_at(address: usize) -> (Instruction, Option<Kind>) {
+    if let Some((instruction, kind)) = instruction_at(address) {
+        return (instruction, Some(kind));
+    }
+    let end =
+        with_sites(|sites| sites.files.iter().find(|it| it.code.contains(&address)).map(|it| it.code.end));
+    // SAFETY: the bytes lie in a file's code, or there are none.
+    let code = unsafe { scan::bytes(address..end.unwrap_or(address).min(address + LONGEST_INSTRUCTION)) };
+    (Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE).decode(), None)
+}

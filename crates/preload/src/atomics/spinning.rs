@@ -10,6 +10,7 @@
 use super::{is_worker, kept, refresh, runs, sites};
 use crate::base::context::{Solo, in_program, is_alone, me};
 use crate::base::{actions, commons, image, stop};
+use crate::synchronisation::note_polling;
 use crate::{heap, restart};
 use libc::{REG_RIP, REG_RSP, c_int, siginfo_t, ucontext_t};
 use lockclock::runtime::{self, Deadline};
@@ -122,6 +123,7 @@ pub fn around_fence(context: &ucontext_t, fence: impl FnOnce()) {
         ));
     }
     fence();
+    note_polling();
     SAME_FENCES.store(count, Relaxed);
 }
 
@@ -134,6 +136,7 @@ pub fn rest() {
         pass_on_stores();
     }
     refresh();
+    note_polling();
 }
 
 /// To be told of each `sched_yield` before that. libc's function has no frame, so its caller is on top of the stack.
@@ -173,6 +176,7 @@ extern "C" fn tick(_: c_int, info: &siginfo_t, context: &mut ucontext_t) {
     if WATCH.with(|watch| watch.has_seen(state_of(context))) {
         pass_on_stores();
         refresh();
+        note_polling();
         IS_POLLING.store(true, Relaxed);
         note_spin(site);
     }

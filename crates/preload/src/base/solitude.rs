@@ -45,6 +45,11 @@ pub fn in_company(region: impl FnOnce()) {
     IN_COMPANY.store(was, Relaxed);
 }
 
+/// For the leader of such a region: says whether the others are at work, or all wait at a barrier that it has just passed.
+pub fn set_company(is_at_work: bool) {
+    IN_COMPANY.store(is_at_work, Relaxed);
+}
+
 /// Whether this worker holds the lock, in earnest or not.
 pub fn holds(lock: LockId) -> bool {
     let is_elided = in_program() && ELIDED.with(|elided| elided.contains(&lock));

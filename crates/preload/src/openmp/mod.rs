@@ -6,6 +6,7 @@
 //! static loops takes no lock, and adds one small write to the program's own.
 
 mod allocators;
+pub mod continuations;
 mod dealer;
 mod exports;
 mod lineage;

@@ -1,22 +1,19 @@
 //! `parallel` regions: one barrier to begin, which carries what is to be done, and one to end.
 
 use super::dealer::Names;
-use super::exports::{exports, set_call_site};
+use super::exports::exports;
 use super::lineage::Lineage;
 use super::loops::{self, Plan};
 use super::settings::Settings;
 use super::task_reductions::Reductions;
 use super::team::Team;
-use super::{Body, Function, Task, pool, thread_locals, with_task};
+use super::{Body, Function, Task, continuations, pool, thread_locals, with_task};
 use crate::base::context::MAIN;
 use crate::base::solitude;
 use crate::libraries::refuse_private_routine;
-use crate::restart;
-use crate::services::settings;
 use libc::c_void;
 use lockclock::runtime::{self, Note};
 use lockclock_memory::PAGE_SIZE;
-use lockclock_protocol::call::Call;
 use std::hint::black_box;
 use std::mem::MaybeUninit;
 
@@ -30,6 +27,8 @@ pub struct Region {
     /// In a combined construct, such as `parallel for`, the loop has begun when the body does.
     pub first_loop: Option<Plan>,
     pub reductions: Reductions,
+    /// Its leader is `main`, and no thread outside it was running as it began.
+    was_solitary: bool,
 }
 
 impl Region {
@@ -47,7 +46,13 @@ impl Region {
             lineage: Lineage { thread_locals: thread_locals::own(), ..lineage },
             first_loop: None,
             reductions: Reductions::NONE,
+            was_solitary: solitude::is_solitary(),
         }
+    }
+
+    /// The address of its body.
+    pub fn address(&self) -> usize {
+        self.body.0 as usize
     }
 
     /// Runs it, as its leader.
@@ -55,8 +60,8 @@ impl Region {
         if self.team.is_alone() {
             return self.take_part(0, false);
         }
-        refuse_private_routine(self.body.0 as usize);
-        runtime::note_region(self.body.0 as usize, true);
+        refuse_private_routine(self.address());
+        runtime::note_region(self.address(), true);
         further_down(|| {
             solitude::in_company(|| {
                 pool::fork(self, self.lineage.active_level);
@@ -71,19 +76,12 @@ impl Region {
     pub fn take_part(&self, number: u32, stays: bool) {
         let team = self.team.seen_by(number);
         if number > 0 {
-            runtime::note_region(self.body.0 as usize, false);
+            runtime::note_region(self.address(), false);
         }
         let task = Task::new(self.settings, self.lineage.within(team), team, self.reductions);
-        Task { loop_names: Names::new(self.body.0 as usize), ..task }.run(|| {
+        Task { loop_names: Names::new(self.address()), ..task }.run(|| {
             self.first_loop.inspect(|&plan| loops::begin(plan));
-            self.body.run();
-            // The last barrier has no call of its own, and is named as if by one at the body's first byte.
-            set_call_site(self.body.0 as usize + 1);
-            if stays && !restart::is_active() {
-                runtime::call(Call::Stay).expect("a promise is never refused");
-                return settings::putting_off(|| team.barrier());
-            }
-            team.barrier();
+            continuations::run(self.body, team, self.was_solitary, stays);
         });
     }
 }

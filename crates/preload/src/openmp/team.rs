@@ -4,6 +4,7 @@
 //! goes with a barrier is written to one of two mailboxes, in turn, before it, and read before the next. A
 //! mailbox is therefore never written again until all have read it.
 
+use super::continuations::Snapshot;
 use super::exports::call_site;
 use super::{allocate, call, dealer, ordered};
 use crate::base::context::Solo;
@@ -11,11 +12,23 @@ use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
 use lockclock_protocol::call::{Barrier, Call, Question};
 use lockclock_protocol::{CondId, LockId};
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use std::mem::MaybeUninit;
 
 /// Room for whatever is broadcast with one barrier.
 type Mailbox = MaybeUninit<[u64; 64]>;
+
+/// Something that any member can tell the others with a barrier.
+#[derive(Clone, Copy)]
+pub enum Flag {
+    /// The leader is to look for [continuations](super::continuations).
+    Deferred,
+    /// It has come only to object to that.
+    Objection,
+}
+
+/// The last few barriers for which a flag was raised, each at its number modulo the length. One may be raised a barrier ahead.
+type Raised = [u64; 4];
 
 /// What is changed only under the team's lock. It has pages to itself, so that the mailboxes never belong to a lock.
 #[repr(C, align(4096))]
@@ -25,9 +38,11 @@ pub struct Guarded {
 }
 
 /// A team's record in the shared heap. It starts as zeroes, and its address names the barrier and the lock.
+/// Each member's snapshot follows it, and then the changes to each.
 #[repr(C)]
 struct Record {
     mailboxes: [Mailbox; 2],
+    flags: [Raised; 2],
     guarded: Guarded,
 }
 
@@ -37,6 +52,10 @@ pub struct History {
     barriers: u64,
     pub next_turn: ordered::Turn,
     pub deals: dealer::History,
+    /// The bodies of the regions in which a member has objected.
+    pub objections: FxHashSet<usize>,
+    /// In the leader: the barriers and bodies after which, last time, the next barrier had continuations.
+    pub heralds: FxHashSet<usize>,
 }
 
 static HISTORIES: Solo<FxHashMap<*mut Record, History>> = Solo::new(FxHashMap::with_hasher(FxBuildHasher));
@@ -56,11 +75,17 @@ impl Team {
 
     /// A new team, as its leader sees it.
     pub fn new(size: u32) -> Self {
-        Self { record: allocate(size_of::<Record>(), PAGE_SIZE).cast(), size, number: 0 }
+        let bytes = size_of::<Record>() + 2 * size as usize * size_of::<Snapshot>();
+        Self { record: allocate(bytes, PAGE_SIZE).cast(), size, number: 0 }
     }
 
     pub fn seen_by(self, number: u32) -> Self {
         Self { number, ..self }
+    }
+
+    /// The team as each of its members sees it, in order.
+    pub fn members(self) -> impl Iterator<Item = Self> {
+        (0..self.size).map(move |number| self.seen_by(number))
     }
 
     pub fn is_alone(self) -> bool {
@@ -75,12 +100,47 @@ impl Team {
         HISTORIES.with(|histories| work(histories.entry(self.record).or_default()))
     }
 
-    /// The program's barrier.
-    pub fn barrier(self) {
+    /// Passes the team's barrier, and gives the number of that meeting.
+    pub fn barrier(self) -> u64 {
+        let number = self.next_barrier();
         if !self.is_alone() {
-            self.next_mailbox();
             self.wait();
         }
+        number
+    }
+
+    pub fn next_barrier(self) -> u64 {
+        self.history(|history| history.barriers + 1)
+    }
+
+    /// Raises a flag for the barrier of that number, which is the next or the one after.
+    pub fn raise(self, flag: Flag, number: u64) {
+        if !self.is_raised(flag, number) {
+            // SAFETY: all who write there before that barrier write the same.
+            unsafe { self.cell(flag, number).write_volatile(number) }
+        }
+    }
+
+    /// Whether a member has raised it for the barrier of that number. That is sure once the barrier has been passed.
+    pub fn is_raised(self, flag: Flag, number: u64) -> bool {
+        // SAFETY: the cell is in the record.
+        unsafe { self.cell(flag, number).read_volatile() == number }
+    }
+
+    fn cell(self, flag: Flag, number: u64) -> *mut u64 {
+        // SAFETY: a team of several has a record.
+        let raised = unsafe { &raw mut (*self.record).flags[flag as usize] };
+        raised.cast::<u64>().wrapping_add(number as usize % Raised::default().len())
+    }
+
+    /// The page on which this member leaves its snapshot.
+    pub fn snapshot(self) -> *mut Snapshot {
+        self.record.wrapping_add(1).cast::<Snapshot>().wrapping_add(self.number as usize)
+    }
+
+    /// The page on which the leader tells it what has become of that.
+    pub fn changes(self) -> *mut Snapshot {
+        self.snapshot().wrapping_add(self.size as usize)
     }
 
     /// A barrier that brings every member what the leader has composed.
@@ -104,17 +164,13 @@ impl Team {
         self.broadcast(|| unreachable!("the leader sends"))
     }
 
-    /// Counts a barrier, and gives its mailbox.
     fn next_mailbox(self) -> *mut Mailbox {
-        let number = self.history(|history| {
-            history.barriers += 1;
-            history.barriers
-        });
         // SAFETY: a team of several has a record.
-        unsafe { &raw mut (*self.record).mailboxes[number as usize % 2] }
+        unsafe { &raw mut (*self.record).mailboxes[self.next_barrier() as usize % 2] }
     }
 
     fn wait(self) {
+        self.history(|history| history.barriers += 1);
         runtime::called_from(call_site());
         // A record is never freed, so no other barrier will have its address.
         call(Call::Ask(Question::Barrier(Barrier::At {

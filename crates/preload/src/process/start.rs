@@ -63,7 +63,7 @@ unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> 
     streams::note_jobs_files();
     exit::start();
     children::start();
-    runtime::on_trap(atomics::serve);
+    runtime::on_trap(|context| crate::openmp::continuations::serve(context) || atomics::serve(context));
     share_memory();
     plots::choose(launch.whole_stack_bytes(), &launch.lenders);
     heap::malloc::start();

@@ -251,8 +251,9 @@ pub fn suspended<R>(work: impl FnOnce() -> R) -> R {
 }
 
 /// Runs `work` without following, which takes a lock.
-pub fn putting_off(work: impl FnOnce()) {
+pub fn putting_off<T>(work: impl FnOnce() -> T) -> T {
     IS_PUT_OFF.store(true, Relaxed);
-    work();
+    let result = work();
     IS_PUT_OFF.store(false, Relaxed);
+    result
 }

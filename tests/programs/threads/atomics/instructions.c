@@ -84,9 +84,8 @@ static void try_all(uint64_t *w, struct state before, uint64_t filling) {
 
 static void *try_everywhere(void *unused) {
     const uint64_t odd = 0x8877665544332211;
-    /* Private memory comes often, since a site that keeps meeting it is served in another way. */
-    for (int round = 0; round < 20; round++) {
-        uint64_t *w = round % 19 ? local : global;
+    for (int round = 0; round < 2; round++) {
+        uint64_t *w = round ? local : global;
         try_all(w, (struct state){odd, -5, 0x1ffffffff, odd, 0}, odd);
         try_all(w, (struct state){0xabcdef0000000001, 1, 0x7fffffff, 1ul << 63, ALL}, -1);
     }

@@ -77,16 +77,22 @@ impl Object {
     }
 
     /// The variables of libraries that the loader has moved here.
-    fn copies(&self) -> impl Iterator<Item = (&CStr, Range<usize>)> {
+    fn copies(&self) -> impl Iterator<Item = (&'static CStr, Range<usize>)> {
         self.named_places(R_X86_64_COPY)
     }
 
     /// The words in which the loader has put the addresses of functions and variables, each with its symbol.
-    pub(super) fn address_slots(&self) -> impl Iterator<Item = (&CStr, *mut usize)> {
+    pub(super) fn address_slots(&self) -> impl Iterator<Item = (&'static CStr, *mut usize)> {
         self.named_places(R_X86_64_GLOB_DAT).map(|(name, place)| (name, place.start as *mut usize))
     }
 
-    fn named_places(&self, kind: u32) -> impl Iterator<Item = (&CStr, Range<usize>)> {
+    /// The symbol whose address the loader puts in this word, now or at its first call.
+    pub fn name_in_slot(&self, slot: usize) -> Option<&'static CStr> {
+        let mut slots = self.named_places(R_X86_64_JUMP_SLOT).chain(self.named_places(R_X86_64_GLOB_DAT));
+        slots.find(|(_, place)| place.start == slot).map(|(name, _)| name)
+    }
+
+    fn named_places(&self, kind: u32) -> impl Iterator<Item = (&'static CStr, Range<usize>)> {
         let symbols = self.address(DT_SYMTAB).unwrap_or(0) as *const Elf64_Sym;
         self.relocations().filter(move |relocation| relocation.kind == kind).map(move |relocation| {
             // SAFETY: such a relocation names a symbol of the table.
