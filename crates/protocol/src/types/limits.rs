@@ -65,10 +65,12 @@ limits! {
     relayed_pages: usize = 8, 1;
     /// The most changes of a page that are sent to a subscriber before faults must prove again that it is read.
     trusted_changes: u16 = 256, 2;
-    /// Changes of a page that is under such a test, after which it counts as unused. A step may change it several times.
-    patient_changes: u8 = 8, 1;
+    /// The bytes that may come for a page that is under such a test. A step may change it in several loops.
+    wasted_bytes: usize = 4096, 300;
     /// Other nodes' updates of a block from one test of whether its owner still writes it to the next.
     updates_per_test: u32 = 64, 3;
+    /// The updates that such a test lasts.
+    updates_in_test: u32 = 8, 1;
     /// Pages that a node may have on their way to their homes. Beyond it, publications wait.
     publishing_pages: usize = 2048, 3;
     /// Publications for which a page may be written without a change. By then, comparing has cost as much as a fault.

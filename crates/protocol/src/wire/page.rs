@@ -187,10 +187,6 @@ impl Sharer {
         Self { node, pages, subscribed: subscribed & pages, writable: PageSet::NONE }
     }
 
-    pub(crate) fn writer(node: NodeId, writable: PageSet) -> Self {
-        Self { node, pages: PageSet::NONE, subscribed: PageSet::NONE, writable }
-    }
-
     pub(crate) fn within(self, pages: PageSet) -> Self {
         let (subscribed, writable) = (self.subscribed & pages, self.writable & pages);
         Self { node: self.node, pages: self.pages & pages, subscribed, writable }

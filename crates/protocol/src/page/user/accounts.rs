@@ -5,8 +5,8 @@
 
 use super::PageUser;
 use super::block::{CachedBlock, Reader};
+use super::predictor::Predictor;
 use super::publish::Publication;
-use super::strides::Strides;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
@@ -39,7 +39,7 @@ pub(super) struct Account {
     pub publication: Option<Publication>,
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
-    pub strides: Strides,
+    pub predictor: Predictor,
     /// Pages that it may not have until a round is over.
     withheld: DirtyRanges,
     /// Those that will be withheld from its next barrier on.

@@ -154,6 +154,12 @@ impl CachedBlock {
         self.readers.iter().find(|reader| reader.worker == worker)
     }
 
+    pub fn add_waiter(&mut self, worker: WorkerId) {
+        if !self.waiters.contains(&worker) {
+            self.waiters.push(worker);
+        }
+    }
+
     /// The pages that some worker could be storing to.
     pub fn writers(&self) -> PageSet {
         self.readers.iter().fold(PageSet::NONE, |all, reader| all | reader.writable | reader.retiring)

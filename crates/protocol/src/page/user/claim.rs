@@ -47,7 +47,7 @@ impl CachedBlock {
     pub(super) fn take_up(&mut self, pages: PageSet) {
         self.drop_frames(pages);
         self.admissions.remove(pages);
-        self.subscription.end(pages);
+        self.subscription.forget(pages);
         self.twins.remove(pages & !self.needs_twins());
     }
 }

@@ -2,8 +2,8 @@
 
 use super::PageUser;
 use super::block::CachedBlock;
-use super::read_ahead::Stream;
-use super::state::State::Owned;
+use super::predictor::{Forecast, Predictor, Run};
+use super::state::State::{Absent, Owned};
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
@@ -24,6 +24,16 @@ pub(crate) enum Need {
 pub(crate) struct Fault {
     pub page: Page,
     pub need: Need,
+}
+
+/// What a node remembers of the page that a worker has faulted on.
+#[derive(Clone, Copy, PartialEq)]
+enum History {
+    New,
+    /// Workers here have used it, and another node has changed it since.
+    Expired,
+    /// It is up to date, and was taken from the worker only to see whether it would come back.
+    Kept,
 }
 
 impl Fault {
@@ -53,117 +63,122 @@ impl PageUser {
             return (!done.stale.is_empty() || !done.closed.is_empty()).then_some(done);
         }
         let mut done = self.take_back(worker, false, cx);
-        let stream = self.stream(worker, fault, cx);
-        let window =
-            if cx.job.cache.is_none() { self.bring_next_rows(worker, fault, stream, cx) } else { None };
-        let stream = window.map_or(stream, |pages| stream.with_window(pages));
-        self.bring(fault, stream, cx);
-        if let Some(pages) = stream.to_expect().filter(|_| cx.job.cache.is_none()) {
-            cx.image.expect(pages);
-        }
+        let history = self.history(worker, fault);
+        let forecast = self.forecast(worker, fault, history, cx);
+        self.bring(fault, history, &forecast, cx);
         let cached = self.block(fault.page.block());
         if fault.can_have(cached).contains(fault.page) {
-            let is_lone = stream.is_new() && window.is_none() && matches!(fault.need, Need::InSection(_));
-            if is_lone && self.glimpse(worker, fault.page, &mut done, cx) {
-                return Some(done);
-            }
-            for (block, pages) in Block::covering(stream.to_grant()) {
-                self.grant_stream(worker, fault, stream, (block, pages), &mut done, cx);
+            let is_stray = forecast.is_lone && matches!(fault.need, Need::InSection(_));
+            if !(is_stray && self.glimpse(worker, fault.page, &mut done, cx)) {
+                for window in Block::covering(forecast.grant) {
+                    self.grant_window(worker, fault, window, &forecast.trusted, &mut done, cx);
+                }
             }
             return Some(done);
         }
         if done.stale.is_empty() && done.closed.is_empty() {
-            cached.waiters.extend((!cached.waiters.contains(&worker)).then_some(worker));
+            cached.add_waiter(worker);
             return None;
         }
         Some(done)
     }
 
-    /// What a node writes does not lead up to a page that has expired. So a slab that ends in a halo is not taken to
-    /// go on through its neighbour's.
-    fn stream(&mut self, worker: WorkerId, fault: &Fault, cx: &Context) -> Stream {
-        let has_expired = self.has_expired(fault.page);
-        let passed = |block| {
+    fn history(&self, worker: WorkerId, fault: &Fault) -> History {
+        let Some(cached) = self.blocks.get(&fault.page.block()) else { return History::New };
+        let written = cached.find_reader(worker).map_or(PageSet::NONE, |reader| reader.long_writable);
+        let is_here = fault.can_have(cached).contains(fault.page);
+        if is_here && cached.subscription.pages().contains(fault.page) {
+            History::Kept
+        } else if cached.subscription.expired().contains(fault.page) {
+            History::Expired
+        } else if is_here && fault.access() == Access::Write && written.contains(fault.page) {
+            History::Kept
+        } else {
+            History::New
+        }
+    }
+
+    fn forecast(&mut self, worker: WorkerId, fault: &Fault, history: History, cx: &mut Context) -> Forecast {
+        let own = self.block(fault.page.block()).states[Owned];
+        // What a node owns does not lead up to another's page that it has had before. So a slab that ends in a halo is
+        // not taken to go on through its neighbour's.
+        let is_halo = history != History::New && !own.contains(fault.page);
+        let had = |block| {
             let Some(cached) = self.blocks.get(&block) else { return PageSet::NONE };
             let Some(reader) = cached.find_reader(worker) else { return PageSet::NONE };
             let had = if fault.access() == Access::Write { reader.writable } else { reader.granted };
-            let own = (cached.states[Owned] | cached.writers()) & !cached.subscription.expired;
-            if has_expired { had & !own } else { had }
+            if is_halo { had & !cached.states[Owned] } else { had }
         };
-        Stream::at(
-            fault.page,
-            passed,
-            has_expired || matches!(fault.need, Need::InSection(_)),
-            &cx.job.limits,
-        )
+        let sparing = is_halo || matches!(fault.need, Need::InSection(_));
+        let run = Run::before(fault.page, had, sparing, &cx.job.limits);
+        if history == History::Kept || cx.job.cache.is_some() {
+            return Predictor::forecast_within_row(run, &cx.job.limits);
+        }
+        let is_absent = self.block(fault.page.block()).states[Absent].contains(fault.page);
+        let forecast = self.accounts.of(worker).predictor.forecast(run, is_absent, &cx.job.limits);
+        forecast.expected.clone().into_iter().for_each(|pages| cx.image.expect(pages));
+        forecast
     }
 
-    fn has_expired(&self, page: Page) -> bool {
-        self.blocks.get(&page.block()).is_some_and(|cached| cached.subscription.expired.contains(page))
-    }
-
-    /// Asks for what the stream lacks.
-    fn bring(&mut self, fault: &Fault, stream: Stream, cx: &mut Context) {
-        let (home_block, page) = (fault.page.block(), PageSet::of(fault.page));
-        let has_expired = self.has_expired(fault.page);
-        let is_subscribed = self.block(home_block).subscription.pages().contains(fault.page);
-        for (block, mut window) in stream.to_fetch() {
-            let cached = self.block(block);
-            if block == home_block && has_expired && matches!(fault.need, Need::Unlocked(_)) {
-                window |= cached.subscription.expired_around(fault.page);
+    /// Asks for the fault's page, and for those of the forecast that have the same history. A loop that comes round
+    /// again touches what it touched before, and one that is new has no use for that.
+    fn bring(&mut self, fault: &Fault, history: History, forecast: &Forecast, cx: &mut Context) {
+        if history == History::Kept {
+            return;
+        }
+        let mut windows = vec![(fault.page.block(), PageSet::of(fault.page))];
+        if history == History::Expired && matches!(fault.need, Need::Unlocked(_)) {
+            windows[0].1 |= self.block(fault.page.block()).subscription.expired_around(fault.page);
+        }
+        for (block, pages) in forecast.fetch.iter().cloned().flat_map(Block::covering) {
+            match windows.last_mut() {
+                Some((last, window)) if *last == block => *window |= pages,
+                _ => windows.push((block, pages)),
             }
-            let ahead = match (is_subscribed, has_expired) {
-                (true, _) => window & cached.subscription.pages(),
-                (false, true) => window,
-                (false, false) => window & !cached.subscription.expired,
+        }
+        for (block, window) in windows {
+            let cached = self.block(block);
+            let expired = cached.subscription.expired();
+            let ahead = match (history, fault.need) {
+                (History::Expired, Need::InSection(_)) => window,
+                (History::Expired, Need::Unlocked(_)) => window & expired,
+                _ => window & !expired,
             };
-            let need = if block == home_block { page & !fault.can_have(cached) } else { PageSet::NONE };
+            let page = if block == fault.page.block() { PageSet::of(fault.page) } else { PageSet::NONE };
+            let need = page & !fault.can_have(cached);
             self.request(block, need, ahead, fault.may_borrow(), cx);
             self.read_gaps(block, ahead, PageSet::NONE, cx);
         }
     }
 
-    /// If the fault is in a box of an array, asks for the rows that will follow, and gives the pages left in its own.
-    fn bring_next_rows(
+    fn grant_window(
         &mut self,
         worker: WorkerId,
         fault: &Fault,
-        stream: Stream,
-        cx: &mut Context,
-    ) -> Option<u64> {
-        let rows = self.accounts.of(worker).strides.note(fault.page, stream.is_new())?;
-        for (block, pages) in rows.ahead.into_iter().flat_map(Block::covering) {
-            self.request(block, PageSet::NONE, pages, fault.may_borrow(), cx);
-            self.read_gaps(block, pages, PageSet::NONE, cx);
-        }
-        Some(rows.rest)
-    }
-
-    fn grant_stream(
-        &mut self,
-        worker: WorkerId,
-        fault: &Fault,
-        stream: Stream,
         (block, window): (Block, PageSet),
+        trusted: &Range<Page>,
         done: &mut Done,
         cx: &mut Context,
     ) {
         let Some(cached) = self.blocks.get_mut(&block) else { return };
         let (subscription, owned) = (&cached.subscription, cached.states[Owned]);
-        let is_unlocked = matches!(fault.need, Need::Unlocked(_));
-        let hidden = if is_unlocked {
-            subscription.expired & !subscription.pages() & !owned
-        } else {
-            subscription.unproven()
-        };
-        let asked = if block == fault.page.block() { PageSet::of(fault.page) } else { PageSet::NONE };
+        // To grant one of these counts as proof that it is used, which has other nodes send its changes.
+        let lapsed = subscription.expired() & !subscription.pages();
+        let doubtful = subscription.unproven()
+            | match fault.need {
+                Need::Unlocked(Access::Write) => lapsed | (cached.twins.idle() & !owned),
+                Need::Unlocked(Access::Read) => lapsed,
+                Need::InSection(_) => PageSet::NONE,
+            };
+        let trusted = Block::covering(trusted.clone()).find(|&(other, _)| other == block);
         // Pages that are in the image cost nothing to grant, unless they would have to be compared.
         let free = match fault.access() {
             Access::Write => owned & !cached.needs_twins(),
-            Access::Read => cached.ready() & (cached.plain() | cached.imaged),
+            Access::Read => owned | (cached.whole() & cached.imaged) | subscription.pages(),
         };
-        let pages = fault.can_have(cached) & (((window | free) & !hidden) | stream.to_trust(block) | asked);
-        if is_unlocked {
+        let pages = ((window | free) & !doubtful) | trusted.map_or(PageSet::NONE, |(_, pages)| pages);
+        let pages = pages & fault.can_have(cached);
+        if let Need::Unlocked(_) = fault.need {
             cached.subscription.note_use(pages & !owned, &cx.job.limits);
         }
         self.grant(worker, (block, pages, fault.access()), done, cx);
@@ -215,7 +230,7 @@ impl PageUser {
             } else if !cached.ownership.private.contains(page) {
                 let rest = (Address(range.end.0 - 1).page().0 - page.0).min(u64::from(u32::MAX) - 1) as u32;
                 let pages = PageSet::run(page, rest + 1) & !cached.ownership.private;
-                cached.waiters.extend((!cached.waiters.contains(&worker)).then_some(worker));
+                cached.add_waiter(worker);
                 self.make_homed(block, pages, cx);
                 return self.request(block, PageSet::of(page), pages, false, cx);
             }

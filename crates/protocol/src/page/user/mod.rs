@@ -18,13 +18,12 @@ mod glimpses;
 mod in_flight;
 mod merge;
 mod owner;
+mod predictor;
 mod publish;
-mod read_ahead;
 mod scratch;
 mod sharers;
 mod spill;
 mod state;
-mod strides;
 mod subscription;
 mod twins;
 mod unpublished;
@@ -41,7 +40,7 @@ use crate::{Epoch, NodeId, WorkerId};
 use accounts::Accounts;
 use block::CachedBlock;
 use in_flight::{InFlight, Sent};
-use lockclock_memory::{Block, Clock, Page, PageBytes, PageSet};
+use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageBytes, PageSet};
 use owner::Change;
 use rustc_hash::FxHashMap;
 use state::State::{Absent, Cached, Fetching, Owned, Shared};
@@ -180,7 +179,8 @@ impl PageUser {
     fn expire(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
         self.invalidate(block, pages);
         let cached = self.block(block);
-        let wanted = cached.subscription.note_change(pages & !cached.states[Owned], &cx.job.limits);
+        let wanted =
+            cached.subscription.note_change(pages & !cached.states[Owned], PAGE_SIZE, &cx.job.limits);
         self.request(block, PageSet::NONE, wanted, true, cx);
     }
 

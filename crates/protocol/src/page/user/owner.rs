@@ -104,7 +104,7 @@ impl PageUser {
                 Change::Admit(writer, pages) => {
                     let cached = self.block(block);
                     cached.ownership.private &= !pages;
-                    cached.ownership.sharers.add(Sharer::writer(writer, pages & cached.states[Owned]));
+                    cached.ownership.sharers.admit(writer, pages & cached.states[Owned]);
                     *claims.entry(writer).or_default() |= pages;
                 }
                 Change::Surrender(id, pages) => self.send_home(block, id, pages, cx),
@@ -158,11 +158,11 @@ impl PageUser {
         pages & self.in_use_as_owner(block, cx)
     }
 
-    /// The pages that workers here may write, or that they are in the habit of writing and have only just given up.
+    /// The pages that workers here may write, or that they are in the habit of writing and have not failed a test for.
     fn in_use_as_owner(&self, block: Block, cx: &Context) -> PageSet {
-        let (cached, patience) = (&self.blocks[&block], u32::from(cx.job.limits.patient_changes));
-        let is_under_test = (1..=patience).contains(&cached.ownership.updates);
-        cached.writers() | if is_under_test { cached.ownership.habitual } else { PageSet::NONE }
+        let cached = &self.blocks[&block];
+        let has_failed = cached.ownership.updates > cx.job.limits.updates_in_test;
+        cached.writers() | if has_failed { PageSet::NONE } else { cached.ownership.habitual }
     }
 
     /// Offers a writer those of the pages that it has `claimed` which this node has done with.

@@ -64,6 +64,12 @@ impl Sharers {
         }
     }
 
+    /// Lets a node write these pages. It will probably write them again, so it is sent their diffs until it declines.
+    pub fn admit(&mut self, node: NodeId, writable: PageSet) {
+        let pages = self.lent_to(node) & writable;
+        self.add(Sharer { node, pages, subscribed: pages, writable });
+    }
+
     /// Changes every entry, and drops those that are then empty.
     fn change(&mut self, mut change: impl FnMut(&mut Sharer)) {
         self.0.retain(|sharer| {

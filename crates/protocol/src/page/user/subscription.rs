@@ -1,29 +1,34 @@
 //! Which of a block's pages are worth having again as soon as another node changes them.
 //!
-//! A node subscribes to a page that its workers fault on after it has changed, as they do on a stencil's halo. Reads
+//! A node subscribes to a page that its workers write, or fault on after it has changed, as they do on a stencil's halo. Reads
 //! of a page that is mapped cannot be seen. So now and then the page is taken from the workers, though its bytes keep
-//! coming. A fault within the next few changes proves that it is still used, and the next such test comes later. If none
-//! comes, the subscription ends. No barrier is counted, since a program may pass any number between two reads.
+//! coming. A fault proves that it is still used, and the next such test comes later. The subscription ends once the bytes
+//! have cost as much as fetching the page again. No barrier is counted, since a program may pass any number between two reads.
 
 use crate::Limits;
-use lockclock_memory::{BLOCK_PAGES, Page, PageSet};
+use lockclock_memory::{BLOCK_PAGES, PAGE_SIZE, Page, PageSet};
 
-/// Each proof lets so many times more changes pass before the next test.
-const TRUST_FACTOR: u16 = 4;
+/// Each proof lets so many times more changes pass before the next test. Each subscription that ends without one makes
+/// the node fetch the pages so many times more often before it tries again.
+const BACKOFF: u16 = 4;
+/// A change costs at least one part in this many of a page, for its message.
+const LEAST_COST: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Subscription {
     /// The pages that workers have used outside sections, and those of them that have changed since.
     used: PageSet,
-    pub expired: PageSet,
+    expired: PageSet,
     pages: PageSet,
-    /// The pages under test.
+    /// The pages under test, and the bytes that have come for each since it began.
     unproven: PageSet,
+    wasted: usize,
     /// Changes that may still pass before the next test, and how many could after the last.
     credit: u16,
     trust: u16,
-    /// Changes that have passed in this test.
-    misses: u8,
+    /// Notices that must still come before it subscribes again, and how many had to last time.
+    wait: u16,
+    doubt: u16,
 }
 
 impl Subscription {
@@ -31,9 +36,13 @@ impl Subscription {
         self.pages
     }
 
+    pub fn expired(&self) -> PageSet {
+        self.expired
+    }
+
     /// The pages whose diffs it asks for when it fetches them.
     pub fn wanted(&self) -> PageSet {
-        self.pages | self.expired
+        if self.wait == 0 { self.pages | self.expired } else { self.pages }
     }
 
     pub fn unproven(&self) -> PageSet {
@@ -47,26 +56,41 @@ impl Subscription {
         PageSet::run(run.start, (run.end.0 - run.start.0) as u32)
     }
 
+    /// This node has become a writer of these pages, and is sent their diffs unasked.
+    pub fn begin(&mut self, pages: PageSet) {
+        if self.wait == 0 {
+            self.pages |= pages;
+        }
+    }
+
     /// A worker has faulted on these pages, or is about to.
     pub fn note_use(&mut self, pages: PageSet, limits: &Limits) {
         if !(self.unproven & pages).is_empty() && self.credit == 0 {
-            self.trust = (self.trust.max(1) * TRUST_FACTOR).min(limits.trusted_changes);
-            (self.credit, self.misses) = (self.trust, 0);
+            self.trust = (self.trust.max(1) * BACKOFF).min(limits.trusted_changes);
+            (self.credit, self.doubt) = (self.trust, 0);
         }
         self.unproven &= !pages;
         self.used |= pages;
-        self.pages |= pages & self.expired;
+        self.pages |= pages & self.wanted();
     }
 
-    /// Another node has changed these pages. Gives those that are still wanted.
-    pub fn note_change(&mut self, pages: PageSet, limits: &Limits) -> PageSet {
+    /// Another node has changed so many `bytes` of each of these pages. Gives those that are still wanted.
+    pub fn note_change(&mut self, pages: PageSet, bytes: usize, limits: &Limits) -> PageSet {
         self.expired |= pages & self.used;
-        if !(pages & self.unproven).is_empty() {
-            self.misses += 1;
-            if self.misses >= limits.patient_changes {
-                self.misses = 0;
-                self.end(self.unproven);
+        if !(pages & self.used & !self.pages).is_empty() {
+            self.wait = self.wait.saturating_sub(1);
+        }
+        if self.unproven.is_empty() {
+            self.wasted = 0;
+        } else if !(pages & self.unproven).is_empty() {
+            self.wasted += bytes.max(PAGE_SIZE / LEAST_COST);
+        }
+        if self.wasted >= limits.wasted_bytes {
+            if self.trust == 0 {
+                self.doubt = (self.doubt.max(1) * BACKOFF).min(limits.trusted_changes);
+                self.wait = self.doubt;
             }
+            self.end(self.unproven);
         }
         let wanted = pages & self.pages;
         match self.credit.checked_sub(1) {
@@ -82,5 +106,11 @@ impl Subscription {
         if self.pages.is_empty() {
             (self.credit, self.trust) = (0, 0);
         }
+    }
+
+    /// These pages have come to be owned here.
+    pub fn forget(&mut self, pages: PageSet) {
+        self.end(pages);
+        self.expired &= !pages;
     }
 }

@@ -69,6 +69,10 @@ impl Twins {
         self.idle |= pages & self.pages;
     }
 
+    pub fn idle(&self) -> PageSet {
+        self.idle
+    }
+
     /// A worker asks to write these pages. If they were idle, it stores the values that are already there, as it does
     /// in a wavefield that the wave has yet to reach.
     pub fn note_opened(&mut self, pages: PageSet) {

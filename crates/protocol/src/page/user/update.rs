@@ -70,7 +70,8 @@ impl PageUser {
             cached.twins.merge(page, diff);
             if writers.contains(page) { cx.image.store(page, diff) } else { cx.image.blend(page, diff) }
         });
-        let wanted = cached.subscription.note_change(sent & shared, &cx.job.limits);
+        let bytes = update.diff.len() / sent.len().max(1);
+        let wanted = cached.subscription.note_change(sent & shared, bytes, &cx.job.limits);
         self.accounts.outdate(block, cached, wanted & cached.subscription.unproven());
         self.expire(block, update.stale & shared, cx);
         let kept = self.weigh_ownership(block, sent & owned, cx);

@@ -97,7 +97,9 @@ impl PageUser {
             return;
         }
         for (owner, id) in std::mem::take(&mut cached.admissions.unanswered) {
-            cached.admissions.remove(cached.admissions.from(owner) & !cached.twins.pages());
+            cached
+                .admissions
+                .remove(cached.admissions.from(owner) & cached.states[Absent] & !cached.twins.pages());
             cx.tell_sharer(owner, block, ToSharer::Answer(id, cached.admissions.from(owner)));
         }
     }
@@ -109,6 +111,7 @@ impl PageUser {
         cached.admissions.resume(owner, resume.pages, &sharers);
         if resume.epoch == cx.view.epoch {
             cached.claims.end(resume.claimed);
+            cached.subscription.begin(resume.claimed & resume.pages & cached.states[Shared]);
             self.make_plain(block, resume.claimed & resume.pages, cx);
         }
         if let Some((id, offered)) = resume.offer {
@@ -149,6 +152,7 @@ impl PageUser {
         planted::bug!(HeirForgetsSharers => let sharers = &sharers[..0]);
         sharers.iter().for_each(|sharer| cached.ownership.sharers.add(sharer.within(pages)));
         cached.take_up(pages);
+        cached.ownership.habitual |= pages;
         cx.counters.pages_moved += pages.len() as u64;
         self.send(block, Sent::Moved { pages, offer: (owner, id) }, cx);
         self.recharge(block, cx);
