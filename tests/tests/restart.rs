@@ -111,7 +111,7 @@ fn output_to_a_terminal_does_not_wait_for_a_checkpoint() {
     if installed(&["script"]) {
         let sandbox = Sandbox::new();
         sandbox.compile("tests/programs/tethered.c", &[]);
-        let run = format!("./lockclock run {RESTART} {NO_CHECKPOINTS} -- ./tethered watched");
+        let run = format!("./lockclock run --quiet {RESTART} {NO_CHECKPOINTS} -- ./tethered watched");
         let job = sandbox.shell(&format!("exec script -qec '{run}' /dev/null"));
         job.await_output("awaiting");
         fs::write(sandbox.path("go"), "").unwrap();
