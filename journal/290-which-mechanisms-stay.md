@@ -57,6 +57,11 @@ on a link of 200 MB/s that is 0.7 s against 4.7.
 So they did what [they were built for](91-keepers.md). But `wave` cannot go on without a thread, and the README gives such programs `restart`. A stencil that does handle
 deaths can [mark its slabs](291-marked-scratch.md), and its halos then cross once, with no keeper. The last commit that had keepers is `f8364a2`.
 
+## Teams' priorities: kept, and not timed again
+
+They matter only when a node's own teams compete for its cores, which a host shared with other work cannot show. [Entry 89](89-teams-take-turns.md) has them switched off alone on
+real machines, in one pair: `survey` with `continue` and four threads to a core took 122 s without them and 103 with. That is short of five pairs.
+
 ## Detours: kept
 
 They cost nothing and gain nothing until a path stalls, which [real rentals did](08-detours.md). [Entry 85](85-what-piggybacks-and-detours-pay.md) has them switched off alone, in the

@@ -21,6 +21,20 @@ the scratch pages that it could have written: their home recalls them and logs t
 must know of every mark, so a mark is a fact of the registry and is answered after a round. A section that is already being saved when its memory is marked is not protected, so
 the documents say to mark first.
 
+The first version pinned every page of which the section had a copy. Seed 44 then stopped a job for a lost page that had only been predicted, and never touched. A page that
+the section has not changed is now passed over if it is lost. It is still pinned otherwise, since a store of the value that was there cannot be seen.
+
 ## What it costs a program that marks nothing
 
 It stays right, and is safer than before, but each publication sends all that it has changed to two machines. The last commit with streaks and samples is `cff789b`.
+
+## What was measured
+
+`survey --threads 32 --shots 16 --steps 300` with `continue`, on 4 nodes under `--link 2ms,200M`. Five pairs in turn, without link-time optimisation, on a host whose load was about 90 of 32 cores.
+
+| | Seconds | Median | MB |
+|---|---|---|---|
+| `2dec6c4`, with streaks and samples | 31.1, 29.1, 29.8, 24.2, 31.5 | 29.8 | 716 to 720 |
+| `a2d8194`, with its wavefields marked | 33.8, 31.0, 28.1, 25.5, 23.1 | 28.1 | 694 to 704 |
+
+At `a2d8194`, one smaller run (`--threads 16 --shots 16 --steps 200 --area 288`, no link) sent 389 MB with the mark and 598 without it.

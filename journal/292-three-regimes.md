@@ -21,3 +21,13 @@ with `--data` the node said yes and the worker said no, and the simulator had ne
 
 The registry has one copy too, so after a death the survivors cannot ask it who ran where. They name a rank or `main`, whose places follow from the job, and otherwise only the node.
 A launcher that saw the node's process end still names the thread.
+
+## What was measured
+
+`survey --threads 8 --team 2 --shots 8 --steps 300` with `--run-ahead`, on 4 nodes under `--link 2ms,200M`. Five pairs in turn, without link-time optimisation, on a host whose load was about 90 of
+32 cores, so the times say little. The later commit also lacks [delegations](290-which-mechanisms-stay.md).
+
+| | Seconds | Median | MB |
+|---|---|---|---|
+| `2dec6c4`, two copies | 7.1, 9.0, 7.3, 14.0, 10.9 | 9.0 | 79 to 83 |
+| `a2d8194`, one | 6.5, 7.2, 9.1, 9.1, 10.8 | 9.1 | 50 to 51 |

@@ -24,7 +24,7 @@ pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Vi
 pub use mail::{Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use page::{
-    Borrowing, Claim, Claimed, Fetched, Lent, Origin, Resume, Sharer, Surrender, ToPageHome, ToPageUser,
+    Borrowing, Claim, Claimed, Fetched, Lent, Origin, Pin, Resume, Sharer, Surrender, ToPageHome, ToPageUser,
     ToSharer, Update,
 };
 pub use purpose::Purpose;

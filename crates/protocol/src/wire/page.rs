@@ -41,8 +41,9 @@ pub enum ToPageHome {
         /// Which.
         notice_batch: u64,
     },
-    /// A write to these scratch pages is about to be saved. Recall them, let nobody own them again, and acknowledge that.
-    Pin(RequestId, PageSet),
+    /// A write to these scratch pages may be about to be saved. Recall them, and let nobody own them again. The
+    /// acknowledgement has those that are pinned.
+    Pin(RequestId, Pin),
 }
 
 /// To a node that uses a block. It is from the block's home, unless it says otherwise.
@@ -253,4 +254,13 @@ pub struct Surrender {
     pub contents: Excerpts,
     /// Who has copies of some.
     pub sharers: Vec<(NodeId, PageSet)>,
+}
+
+/// The scratch pages that a section could have stored to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pin {
+    /// Those that it has changed. The job stops if one is lost.
+    pub changed: PageSet,
+    /// The others, which it may never have touched. Those that are lost are passed over.
+    pub unchanged: PageSet,
 }

@@ -86,6 +86,25 @@ fn a_page_that_another_node_writes_too_goes_home() {
 }
 
 #[test]
+fn a_section_that_only_might_have_written_a_lost_page_is_saved() {
+    let mut story = Story::new(4, 4);
+    let (page, other) = (story.page_at(&[3, 0]), story.page_at(&[0, 3]));
+    let lock = story.lock_at(&[0, 3], other);
+    story.marks(1, page);
+    // Worker 2 stores the value that is there, so its section has a copy of the page and changes nothing in it.
+    story.does(2, async move |t| {
+        t.lock(lock).await;
+        t.set(after(page, 8), 0).await;
+        t.set(other, 7).await;
+    });
+    assert!(rewrite(&mut story, page));
+    story.crash(1);
+    story.does(2, async move |t| t.unlock(lock).await);
+
+    assert_eq!(story.reads(0, lock, other), 7);
+}
+
+#[test]
 fn an_owned_page_outlives_the_worker_that_wrote_it() {
     let mut story = Story::new(4, 4);
     let page = story.page_at(&[3, 0]);

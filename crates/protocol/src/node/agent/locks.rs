@@ -126,7 +126,11 @@ impl Agent {
             return false;
         }
         while self.pages.await_requests(worker, release.after) {
-            if !release.opened.iter().any(|&page| self.pages.needs_pin(page)) {
+            if !release
+                .opened
+                .iter()
+                .any(|&page| self.pages.needs_pin(page) && release.changes.get(page).is_some())
+            {
                 return cx.pending.count(worker) == 0
                     && self.locks.await_shown_saved(worker, Some(release.lock), cx);
             }

@@ -91,6 +91,7 @@ impl Agent {
         };
         self.barriers.check_invariants(unsent_arrival, cx);
         self.locks.check_invariants(cx);
+        self.pages.check_invariants();
     }
 
     pub fn wants_tick(&self) -> bool {

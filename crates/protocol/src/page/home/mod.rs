@@ -100,6 +100,14 @@ impl Pages {
                 let fetch = ToPageHome::Fetch { need: need & rest, ahead: ahead & rest, have, borrowing };
                 self.serve(block, (from, fetch), chains, cx);
             }
+            ToPageHome::Pin(id, mut pin) => {
+                for (owner, owned) in chains.store(shard).home_block(block).owners() {
+                    if !cx.view.has(owner) {
+                        pin.unchanged &= !owned;
+                    }
+                }
+                self.serve(block, (from, ToPageHome::Pin(id, pin)), chains, cx);
+            }
             _ => self.serve(block, (from, message), chains, cx),
         }
     }
@@ -182,8 +190,8 @@ impl Pages {
             ToPageHome::WriteBack(changes, origins) => {
                 (write(changes, Source::WriteBack), Then::WrittenBack(from, origins))
             }
-            ToPageHome::Pin(id, pages) => {
-                let op = write(Arc::default(), Source::Pin(pages));
+            ToPageHome::Pin(id, _) => {
+                let op = write(Arc::default(), Source::Pin(need));
                 (op, Then::Acknowledge(from, id))
             }
             ToPageHome::Surrender(id, surrender) => {
@@ -220,7 +228,8 @@ impl Pages {
                 Some((node, acknowledgement(block, id, offer), came.fetches))
             }
             Some(Then::Acknowledge(node, id)) => {
-                Some((node, acknowledgement(block, id, PageSet::NONE), Vec::new()))
+                let pinned = if let Source::Pin(pages) = write.source { pages } else { PageSet::NONE };
+                Some((node, acknowledgement(block, id, pinned), Vec::new()))
             }
             Some(Then::WrittenBack(node, _)) => {
                 Some((node, Message::PageUser(block, ToPageUser::WrittenBack), Vec::new()))

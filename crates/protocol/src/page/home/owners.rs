@@ -139,7 +139,7 @@ pub(super) fn wants(message: &ToPageHome, stored: &HomeBlock) -> (PageSet, PageS
             (changes.pages().collect::<PageSet>() & !stored.bygone(), PageSet::NONE)
         }
         ToPageHome::Publish(_, changes) => (changes.pages().collect(), PageSet::NONE),
-        ToPageHome::Pin(_, pages) => (*pages, PageSet::NONE),
+        ToPageHome::Pin(_, pin) => (pin.changed | pin.unchanged, PageSet::NONE),
         _ => Default::default(),
     }
 }

@@ -5,7 +5,7 @@
 //! epoch. Those that go to a sharer hold in any epoch, for as long as that node lives.
 
 use crate::context::Context;
-use crate::wire::{Claim, RequestId, Surrender, ToPageHome};
+use crate::wire::{Claim, Pin, RequestId, Surrender, ToPageHome};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, EncodedDiff, PageSet, Stamp};
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +25,7 @@ pub(super) enum Sent {
     /// A surrender that waits for the pages' writers to pause.
     Leaving(PageSet),
     Surrender(Arc<Surrender>),
-    Pin(PageSet),
+    Pin(Pin),
     Update {
         node: NodeId,
         /// A barrier may leave it to that node to wait for it.
@@ -67,7 +67,7 @@ impl Sent {
             Self::Claim(claim) => ToPageHome::Claim(id, *claim),
             Self::Moved { pages, .. } => ToPageHome::Moved(id, *pages),
             Self::Surrender(surrender) => ToPageHome::Surrender(id, surrender.clone()),
-            Self::Pin(pages) => ToPageHome::Pin(id, *pages),
+            Self::Pin(pin) => ToPageHome::Pin(id, *pin),
             Self::Leaving(_) | Self::Update { .. } | Self::Pause(_) | Self::Offer(..) => return,
         };
         cx.tell_page_home(block, message);

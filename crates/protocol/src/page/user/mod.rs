@@ -130,10 +130,11 @@ impl PageUser {
                 unreachable!("write-backs are the home's")
             }
         }
-        if cfg!(debug_assertions) {
-            self.block(block).check_invariants();
-        }
         PageEvent::Progressed
+    }
+
+    pub fn check_invariants(&self) {
+        self.blocks.values().for_each(|cached| cached.check_invariants());
     }
 
     /// A request has been answered with these pages.
@@ -146,7 +147,7 @@ impl PageUser {
                 cached.claims.invited |= pages & cached.imaged;
                 self.claim_written(block, cx);
             }
-            Sent::Pin(pinned) => cached.pinned |= pinned,
+            Sent::Pin(_) => cached.pinned |= pages,
             Sent::Moved { pages, offer: (owner, id) } => {
                 cx.tell_sharer(owner, block, ToSharer::Answer(id, pages))
             }

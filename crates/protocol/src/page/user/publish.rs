@@ -257,11 +257,11 @@ impl PageUser {
         opened: &[Page],
         cx: &mut Context,
     ) -> RequestId {
-        self.pin(opened, cx);
+        opened.iter().for_each(|&page| self.unpublished.carry(page, lock, changes));
+        self.pin(opened, changes, cx);
         let mut must_wait = false;
         for &page in opened {
             let (block, pages) = (page.block(), PageSet::of(page));
-            self.unpublished.carry(page, lock, changes);
             if changes.get(page).is_some() {
                 self.make_homed(block, pages, cx);
             }

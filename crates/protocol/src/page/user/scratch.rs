@@ -10,7 +10,8 @@
 use super::PageUser;
 use super::in_flight::Sent;
 use crate::context::Context;
-use lockclock_memory::{Block, Page, PageSet};
+use crate::wire::Pin;
+use lockclock_memory::{Block, Changes, Page, PageSet};
 use rangemap::RangeSet;
 use std::ops::Range;
 
@@ -59,12 +60,14 @@ impl PageUser {
             && !self.blocks.get(&page.block()).is_some_and(|cached| cached.pinned.contains(page))
     }
 
-    /// Asks the homes to pin those of these pages that need it.
-    pub(super) fn pin(&mut self, pages: &[Page], cx: &mut Context) {
-        for near in pages.chunk_by(|one, other| one.block() == other.block()) {
-            let unpinned: PageSet = near.iter().copied().filter(|&page| self.needs_pin(page)).collect();
-            if !unpinned.is_empty() {
-                self.send(near[0].block(), Sent::Pin(unpinned), cx);
+    /// Asks the homes to pin those of a release's `opened` pages that need it.
+    pub(super) fn pin(&mut self, opened: &[Page], changes: &Changes, cx: &mut Context) {
+        for near in opened.chunk_by(|one, other| one.block() == other.block()) {
+            let unpinned = || near.iter().copied().filter(|&page| self.needs_pin(page));
+            let changed: PageSet = unpinned().filter(|&page| changes.get(page).is_some()).collect();
+            let unchanged = unpinned().collect::<PageSet>() & !changed;
+            if !(changed | unchanged).is_empty() {
+                self.send(near[0].block(), Sent::Pin(Pin { changed, unchanged }), cx);
             }
         }
     }
