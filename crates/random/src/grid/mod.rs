@@ -4,6 +4,7 @@
 //! `grid.c` checks every read, and `source.rs` decides who runs which iteration.
 
 mod source;
+mod tails;
 
 use crate::Feature;
 use crate::dice::Dice;

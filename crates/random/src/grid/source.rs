@@ -1,6 +1,6 @@
 //! Writes a solver as C: with a region for each loop, with one region around them all, or with POSIX threads.
 
-use super::{ARRAYS, Access, Effect, Loop, Solver};
+use super::{ARRAYS, Access, Effect, Loop, Solver, tails};
 use crate::Feature;
 use crate::dice::Dice;
 use crate::job::{Consistency, Job};
@@ -87,7 +87,8 @@ const WITH_POSIX: [Gathering; 4] = [
     TRACES,
 ];
 
-const OPENMP_PRELUDE: &str = "#include <omp.h>
+const OPENMP_PRELUDE: &str = "#include \"tails.h\"
+#include <omp.h>
 
 static omp_lock_t lock;
 static __thread volatile double spent;
@@ -107,7 +108,10 @@ pub(super) fn write(dice: &mut Dice, job: &Job, is_openmp: bool, solver: &Solver
     let tables = tables(dice, solver);
     let irregular = dice.pick(&[0, 0, 30, 100]);
     let mut writer = Writer { dice, solver, form, irregular, globals: String::new(), ending: String::new() };
-    let step: String = (0..solver.loops.len()).map(|number| writer.stage(number)).collect();
+    let mut step: String = (0..solver.loops.len()).map(|number| writer.stage(number)).collect();
+    if is_openmp {
+        step.extend((0..writer.dice.pick(&[0, 0, 1, 4])).map(|number| writer.tail(number)));
+    }
     let steps = format!("for (int step = 0; step < {}; step++) {{\n{step}}}", solver.steps);
     let marks = if job.marks_scratch { "mark_arrays_as_scratch();\nmeet();\n" } else { "" };
     let (work, run) = match form {
@@ -192,6 +196,12 @@ impl Writer<'_> {
         };
         format!("if (is_due(@, step)) {{\n/* {} */\n{}\n}}\n", it.name, text.trim_end())
             .replace('@', &number.to_string())
+    }
+
+    fn tail(&mut self, number: usize) -> String {
+        let (globals, stage) = tails::stage(self.dice, self.form == Form::OneRegion);
+        self.globals += &globals.replace('@', &number.to_string());
+        stage.replace('@', &number.to_string())
     }
 
     fn serial(&mut self, statement: &str) -> String {
