@@ -39,6 +39,9 @@ pub(super) struct Ownership {
     paused: Vec<NodeId>,
     /// The master copies of the pages that will go home once the writers have paused.
     leaving: BTreeMap<Page, Box<PageBytes>>,
+    /// The pages whose last offer was declined, and that nobody has written since. Each offer has the other writers claim
+    /// its pages again, so writers with old copies would otherwise be offered them in turn for ever.
+    declined: PageSet,
     /// How many updates of owned pages other nodes have sent.
     updates: u32,
 }
@@ -151,6 +154,7 @@ impl PageUser {
             return pages;
         }
         let cached = self.blocks.entry(block).or_default();
+        cached.ownership.declined &= !pages;
         cached.ownership.updates = (cached.ownership.updates + 1) % cx.job.limits.updates_per_test;
         if cached.ownership.updates == 1 {
             self.accounts.close(block, cached, cached.states[Owned] & cached.ownership.sharers.writable());
@@ -176,7 +180,7 @@ impl PageUser {
         let unused = claimed & !self.in_use_as_owner(block, cx);
         planted::bug!(OfferedUnderAWriter => let unused = claimed);
         let cached = self.blocks.entry(block).or_default();
-        let pages = unused & cached.ownership.sharers.lent_to(heir);
+        let pages = unused & cached.ownership.sharers.lent_to(heir) & !cached.ownership.declined;
         let pages =
             cached.states.change(pages & !cached.twins.changed(pages, &mut *cx.image), Owned, Offered);
         if pages.is_empty() {
@@ -194,6 +198,7 @@ impl PageUser {
         let cached = self.block(block);
         cached.states.change(taken, Offered, Absent);
         cached.states.change(offered, Offered, Owned);
+        cached.ownership.declined |= offered & !taken;
         cached.ownership.sharers.remove(taken);
         cached.ownership.leaving.retain(|&page, _| !taken.contains(page));
     }

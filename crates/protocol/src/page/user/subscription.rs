@@ -20,7 +20,7 @@ pub(super) struct Subscription {
     used: PageSet,
     expired: PageSet,
     pages: PageSet,
-    /// The pages under test, and the bytes that have come for each since it began.
+    /// The pages under test, and the bytes that have come for them since it began.
     unproven: PageSet,
     wasted: usize,
     /// Changes that may still pass before the next test, and how many could after the last.
@@ -82,10 +82,9 @@ impl Subscription {
         }
         if self.unproven.is_empty() {
             self.wasted = 0;
-        } else if !(pages & self.unproven).is_empty() {
-            self.wasted += bytes.max(PAGE_SIZE / LEAST_COST);
         }
-        if self.wasted >= limits.wasted_bytes {
+        self.wasted += (pages & self.unproven).len() * bytes.max(PAGE_SIZE / LEAST_COST);
+        if self.wasted > self.unproven.len() * limits.wasted_bytes {
             if self.trust == 0 {
                 self.doubt = (self.doubt.max(1) * BACKOFF).min(limits.trusted_changes);
                 self.wait = self.doubt;
