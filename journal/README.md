@@ -135,6 +135,9 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Starting threads together](96-starting-threads-together.md)
 - [What a process keeps for its threads](184-what-a-process-keeps.md)
 - [Right, or refused: what libc keeps for a process](240-right-or-refused.md)
+- [One list of duties, and layers](241-duties-and-layers.md)
+- [What the shortcuts of `preload` earn](242-what-preloads-shortcuts-earn.md)
+- [Writes that are sent ahead](243-writes-sent-ahead.md)
 
 ## OpenMP and atomics
 

@@ -532,6 +532,7 @@ fn what_cannot_work_stops_the_job_with_its_reason() {
         program.run("--on-failure continue", "mapped-section").failure().contains("while it held a lock")
     );
     program.is_stopped("flockfile", "stdout locked with flockfile");
+    program.is_stopped("protection", "handler for SIGSEGV");
     program.is_stopped("cancel", "pthread_cancel");
     program.is_stopped("fork", "fork without exec");
     program.is_stopped("stack", "stack");

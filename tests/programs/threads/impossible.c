@@ -62,6 +62,7 @@ int main(int argc, char **argv) {
     if (!strcmp(argv[1], "mapped-handler")) map_a_file(), finish(start(write_in_handler, NULL));
     if (!strcmp(argv[1], "mapped-section")) finish(start(map_in_section, NULL));
     if (!strcmp(argv[1], "flockfile")) finish(start(unlock_within_flockfile, NULL));
+    if (!strcmp(argv[1], "protection")) signal(SIGSEGV, write_to_file), mprotect(valloc(4096), 4096, PROT_READ);
     if (!strcmp(argv[1], "cancel")) pthread_cancel(start(sleep_on, NULL));
     if (!strcmp(argv[1], "fork")) fork() ? wait(NULL) : (_exit(0), 0);
     if (!strcmp(argv[1], "code")) finish(start(run_code, make_code()));

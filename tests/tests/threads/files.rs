@@ -24,6 +24,18 @@ fn a_descriptor_works_from_any_thread() {
 }
 
 #[test]
+fn writes_that_are_sent_ahead_are_done_before_anyone_can_look_or_else_stop_the_job() {
+    let program = Program::new("write_series.c");
+    for options in ["--link 2ms", "--on-failure restart --checkpoint-every 50ms"] {
+        for story in ["records", "mapped", "large", "stream"] {
+            program.compare(options, story).success();
+        }
+    }
+    program.is_stopped("failing", "could not write to another thread's file (Invalid argument");
+    program.compare("--on-failure continue", "failing");
+}
+
+#[test]
 fn a_stream_and_a_folder_work_from_any_thread() {
     let program = Program::new("any_stream.c");
     let run = |command: &str| {

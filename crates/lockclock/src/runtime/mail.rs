@@ -25,17 +25,17 @@ pub(super) fn post(request: Request) {
     });
 }
 
-/// Has the next response of this worker kept for [`response`]. A process awaits one response at a time.
+/// Has the responses of this worker kept for [`response`]. A process awaits those of one worker at a time.
 pub fn expect(worker: WorkerId) {
-    on_private_stack(move || with_driver(|driver| driver.mailbox().awaited = Some((worker, None))));
+    on_private_stack(move || with_driver(|driver| driver.mailbox().expect(worker)));
 }
 
-/// The expected [`Mail::Response`], or [`Mail::Gone`]. It may give up before the deadline, as for a signal.
+/// The next [`Mail::Response`], or [`Mail::Gone`]. It may give up before the deadline, as for a signal.
 pub fn response(deadline: Option<Deadline>) -> Option<Mail> {
     let take = || {
         with_driver(|driver| {
             driver.sort_mail();
-            driver.mailbox().awaited.take_if(|(_, response)| response.is_some())?.1
+            driver.mailbox().responses.pop_front()
         })
     };
     on_private_stack(move || {

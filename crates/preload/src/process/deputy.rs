@@ -7,11 +7,12 @@
 use crate::base::context::IS_DEPUTY;
 use crate::base::signals;
 use crate::remote::descriptors;
-use crate::remote::pieces::{Piece, Pieces};
+use crate::remote::pieces::{Kind, Line};
 use crate::remote::{INTERRUPT, Runner};
 use crate::trap::dispatch;
 use lockclock::runtime::{self, mail};
 use lockclock_protocol::wire::{Mail, Peer};
+use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -20,11 +21,11 @@ use std::sync::{Arc, OnceLock};
 
 const STACK_BYTES: usize = 1 << 20;
 
-/// How many deputies have taken up a piece of an errand, and have yet to answer it.
+/// How many deputies have taken up an errand, and have yet to answer it.
 static BUSY: AtomicUsize = AtomicUsize::new(0);
 
 struct Deputy {
-    pieces: Sender<(Peer, Piece)>,
+    pieces: Sender<(Peer, ByteBuf)>,
     thread: Arc<OnceLock<libc::pid_t>>,
 }
 
@@ -56,23 +57,23 @@ fn deal_requests() {
             deputies.remove(&caller.worker).inspect(Deputy::interrupt);
             continue;
         };
-        let deputy = deputies.entry(caller.worker).or_insert_with(Deputy::hire);
-        match Piece::decode(bytes) {
-            Piece::Interrupt => deputy.interrupt(),
-            piece => deputy.pieces.send((caller, piece)).expect("a deputy stays until it is dropped"),
+        let deputy = deputies.entry(caller.worker).or_insert_with(|| Deputy::hire(caller));
+        match Kind::of(&bytes) {
+            Kind::Interrupt => deputy.interrupt(),
+            _ => deputy.pieces.send((caller, bytes)).expect("a deputy stays until it is dropped"),
         }
     }
 }
 
 impl Deputy {
-    fn hire() -> Self {
+    fn hire(caller: Peer) -> Self {
         let ((pieces, queue), thread) = (mpsc::channel(), Arc::new(OnceLock::new()));
         let own = thread.clone();
         spawn(move || {
             IS_DEPUTY.set(true);
             own.get_or_init(signals::own_thread);
             dispatch::watch_thread();
-            serve(queue);
+            serve(ToCaller { caller, queue });
             dispatch::stop_watching();
         });
         Self { pieces, thread }
@@ -83,20 +84,30 @@ impl Deputy {
     }
 }
 
-fn serve(queue: Receiver<(Peer, Piece)>) {
-    let (mut request, mut response) = (Vec::new(), Pieces::default());
-    for (caller, piece) in queue {
+struct ToCaller {
+    /// As of its latest mail, since it may be on another node after a restart.
+    caller: Peer,
+    queue: Receiver<(Peer, ByteBuf)>,
+}
+
+impl Line for ToCaller {
+    fn send(&mut self, mail: ByteBuf) {
+        mail::send(self.caller, Mail::Response(mail));
+    }
+
+    fn receive(&mut self) -> Option<ByteBuf> {
+        let mail;
+        (self.caller, mail) = self.queue.recv().ok()?;
+        Some(mail)
+    }
+}
+
+fn serve(mut line: ToCaller) {
+    while let Some(request) = line.receive_whole() {
         BUSY.fetch_add(1, SeqCst);
-        if piece.add_to(&mut request) {
-            response = Pieces::of(run(&std::mem::take(&mut request)));
-        }
-        let piece = response.next();
-        let is_done = matches!(piece, Piece::Last(_));
-        mail::send(caller, Mail::Response(piece.encode()));
+        line.send_whole(&run(&request));
         BUSY.fetch_sub(1, SeqCst);
-        if is_done {
-            descriptors::end_if_all_closed();
-        }
+        descriptors::end_if_all_closed();
     }
 }
 

@@ -8,6 +8,7 @@ use crate::base::context::{in_program, program_or_libc};
 use crate::base::layout::{self, Plot};
 use crate::base::{plots, stop, trampolines};
 use crate::services::{mappings, output, streams};
+use crate::trap::series;
 use crate::{fortran, libraries};
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
@@ -37,8 +38,9 @@ pub fn start() {
         runtime::at_once(0);
     }
     runtime::at_exit(|_| {
-        mappings::transfers::before_exit();
         streams::send_held_back();
+        series::end();
+        mappings::transfers::before_exit();
         output::flush_own();
     });
     runtime::on_real_fault(serve_fault);

@@ -20,7 +20,7 @@ use crate::services::{mappings, settings, streams};
 use crate::synchronisation;
 use crate::trap::dispatch::is_watched;
 use crate::trap::opens::Opens;
-use crate::trap::{attachments, channels, delivery, forward, numbers, pointers};
+use crate::trap::{attachments, channels, delivery, forward, numbers, pointers, series};
 use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, c_int, ucontext_t};
 use lockclock::runtime;
 
@@ -75,8 +75,11 @@ unsafe fn consider(call: SystemCall) -> Emulated {
         }
         refuse_impossible(call);
         pointers::refuse_others(call, signature);
-        if !only_allocates(call) {
+        if !only_allocates(call) && call.number != libc::SYS_rt_sigreturn {
             streams::send_held_back();
+            if let sent @ Some(_) = series::go_on(call, signature) {
+                return sent;
+            }
         }
         make_for_program(call, signature)
     }

@@ -1,68 +1,105 @@
-//! A request or a response goes in pieces, each answered before the next, so that a large one holds up no link.
+//! A request or a response goes in pieces. Only a few are on their way at once, so that a large one holds up no link.
+//!
+//! A piece is acknowledged only if a later one waits for that. So no mail is left over when an errand ends.
 
 use serde_bytes::ByteBuf;
 
 const PIECE_BYTES: usize = 256 << 10;
+/// How many pieces may be unacknowledged.
+const WINDOW: usize = 8;
+pub const WINDOW_BYTES: usize = WINDOW * PIECE_BYTES;
 
-/// One mail between a caller and its deputy.
-pub enum Piece {
-    /// More follows. With no bytes, it only asks for the other's next piece.
-    Part(Vec<u8>),
-    Last(Vec<u8>),
+/// What one mail between a caller and its deputy is. That is said by its last byte.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Kind {
+    Part,
+    /// A part that is to be acknowledged.
+    Paced,
+    Last,
+    Acknowledgement,
     /// The caller wants its errand to stop sleeping. It is not answered.
     Interrupt,
 }
 
-impl Piece {
-    pub fn encode(self) -> ByteBuf {
-        let (mut bytes, kind) = match self {
-            Self::Part(bytes) => (bytes, 0),
-            Self::Last(bytes) => (bytes, 1),
-            Self::Interrupt => (Vec::new(), 2),
-        };
-        bytes.push(kind);
-        bytes.into()
+impl Kind {
+    const ALL: [Self; 5] = [Self::Part, Self::Paced, Self::Last, Self::Acknowledgement, Self::Interrupt];
+
+    pub fn of(mail: &[u8]) -> Self {
+        Self::ALL[usize::from(*mail.last().expect("the same library wrote it"))]
     }
 
-    pub fn decode(mut bytes: ByteBuf) -> Self {
-        match bytes.pop() {
-            Some(0) => Self::Part(bytes.into_vec()),
-            Some(1) => Self::Last(bytes.into_vec()),
-            _ => Self::Interrupt,
-        }
-    }
-
-    /// True if that makes it whole.
-    pub fn add_to(self, whole: &mut Vec<u8>) -> bool {
-        if let Self::Part(bytes) | Self::Last(bytes) = &self {
-            whole.extend_from_slice(bytes);
-        }
-        matches!(self, Self::Last(_))
+    pub fn with(self, bytes: &[u8]) -> ByteBuf {
+        [bytes, &[self as u8]].concat().into()
     }
 }
 
-/// Something that is being sent.
-#[derive(Default)]
-pub struct Pieces {
-    whole: Vec<u8>,
-    sent: usize,
-}
+/// The way to the other of the two, which keeps the order of mail.
+pub trait Line {
+    fn send(&mut self, mail: ByteBuf);
 
-impl Pieces {
+    /// `None` if the other has ended.
+    fn receive(&mut self) -> Option<ByteBuf>;
+
     /// `whole` is not empty.
-    pub fn of(whole: Vec<u8>) -> Self {
-        Self { whole, sent: 0 }
+    fn send_whole(&mut self, whole: &[u8]) -> Option<()> {
+        let count = whole.len().div_ceil(PIECE_BYTES);
+        for (index, bytes) in whole.chunks(PIECE_BYTES).enumerate() {
+            if index >= WINDOW {
+                assert_eq!(Kind::of(&self.receive()?), Kind::Acknowledgement);
+            }
+            let kind = match count - index {
+                1 => Kind::Last,
+                ..=WINDOW => Kind::Part,
+                _ => Kind::Paced,
+            };
+            self.send(kind.with(bytes));
+        }
+        Some(())
     }
 
-    /// Its next piece, and after the last an empty one.
-    pub fn next(&mut self) -> Piece {
-        let rest = &self.whole[self.sent..];
-        if (1..=PIECE_BYTES).contains(&rest.len()) {
-            let Self { whole, sent } = std::mem::take(self);
-            return Piece::Last(whole[sent..].to_vec());
+    fn receive_whole(&mut self) -> Option<Vec<u8>> {
+        let mut whole = Vec::new();
+        loop {
+            let mail = self.receive()?;
+            whole.extend_from_slice(&mail[..mail.len() - 1]);
+            match Kind::of(&mail) {
+                Kind::Last => return Some(whole),
+                Kind::Paced => self.send(Kind::Acknowledgement.with(&[])),
+                _ => {}
+            }
         }
-        let part = rest[..rest.len().min(PIECE_BYTES)].to_vec();
-        self.sent += part.len();
-        Piece::Part(part)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+
+    struct End(SyncSender<ByteBuf>, Receiver<ByteBuf>);
+
+    impl Line for End {
+        fn send(&mut self, mail: ByteBuf) {
+            self.0.try_send(mail).expect("no more than a window is on its way");
+        }
+
+        fn receive(&mut self) -> Option<ByteBuf> {
+            self.1.recv().ok()
+        }
+    }
+
+    #[test]
+    fn a_whole_of_any_length_arrives_within_the_window_and_leaves_no_mail() {
+        for length in [1, PIECE_BYTES, PIECE_BYTES + 1, WINDOW_BYTES, WINDOW_BYTES + 1, 3 * WINDOW_BYTES] {
+            let (there, back) = (sync_channel(WINDOW), sync_channel(WINDOW));
+            let (mut sender, mut receiver) = (End(there.0, back.1), End(back.0, there.1));
+            let whole: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
+            std::thread::scope(|scope| {
+                let (sender, whole) = (&mut sender, &whole);
+                scope.spawn(move || sender.send_whole(whole));
+                assert!(receiver.receive_whole().as_ref() == Some(whole));
+            });
+            assert!(sender.1.try_recv().is_err() && receiver.1.try_recv().is_err());
+        }
     }
 }

@@ -4,7 +4,7 @@
 
 use super::forwarded::{Forwarded, descriptors_of};
 use super::opens::Opens;
-use super::{channels, polling};
+use super::{channels, polling, series};
 use crate::base::signals;
 use crate::base::signature::Signature;
 use crate::base::system_call::{Emulated, SystemCall};
@@ -67,7 +67,10 @@ unsafe fn make_for_program(
         }
         synchronisation::refresh();
         Some(result.and_then(|result| {
-            mapped.into_iter().for_each(|mapped| transfers::after(call, mapped, result));
+            if let Some(mapped) = mapped {
+                transfers::after(call, mapped, result);
+            }
+            series::note(owner, call);
             Opens::of(call).map_or(Ok(result), |opens| opens.renumber(owner, result))
         }))
     }

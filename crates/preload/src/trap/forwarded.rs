@@ -42,7 +42,7 @@ struct Buffer {
 /// What the call returned, and each of its buffers that it may have written.
 #[derive(Serialize, Deserialize)]
 pub struct Returned {
-    result: Result<usize, c_int>,
+    pub result: Result<usize, c_int>,
     buffers: Vec<ByteBuf>,
 }
 
@@ -101,6 +101,11 @@ impl Forwarded {
         }
         let descriptors = descriptors_of(call, signature).collect();
         Self { number: call.number, arguments: call.arguments, buffers, descriptors }
+    }
+
+    /// How many bytes go with it.
+    pub fn carried_bytes(&self) -> usize {
+        self.buffers.iter().map(|buffer| buffer.contents.len()).sum()
     }
 
     /// Has `owner` make the call, and stores what it wrote. `None` if the descriptors are not that worker's any more.

@@ -11,3 +11,4 @@ pub mod numbers;
 pub mod opens;
 pub mod pointers;
 mod polling;
+pub mod series;

@@ -24,7 +24,7 @@ pub(crate) enum Presence {
 pub(crate) struct Post {
     /// For a worker of this node and another that it has had mail with, the other's node.
     contacts: BTreeMap<(WorkerId, WorkerId), NodeId>,
-    /// Mail for workers that are [`Presence::Expected`]. Each sender waits for its response, which keeps this short.
+    /// Mail for workers that are [`Presence::Expected`]. Each sender soon waits for a response, which keeps this short.
     early: Vec<(Peer, WorkerId, Mail)>,
     /// For a worker of this node that is interrupting all others, the nodes that have yet to do so.
     interrupting: BTreeMap<WorkerId, BTreeSet<NodeId>>,

@@ -7,8 +7,9 @@ use std::collections::VecDeque;
 #[derive(Default)]
 pub struct Mailbox {
     pub requests: VecDeque<(Peer, Mail)>,
-    /// The worker that was last sent a request, and its response once that has come.
-    pub awaited: Option<(WorkerId, Option<Mail>)>,
+    /// The worker that was last sent a request, and those of its responses that have not been taken.
+    awaited: Option<WorkerId>,
+    pub responses: VecDeque<Mail>,
 }
 
 impl Mailbox {
@@ -18,10 +19,14 @@ impl Mailbox {
             Mail::Gone => self.requests.push_back((from, Mail::Gone)),
             Mail::Response(_) => {}
         }
-        if let Some((worker, response @ None)) = &mut self.awaited
-            && *worker == from.worker
-        {
-            *response = Some(mail);
+        if self.awaited == Some(from.worker) {
+            self.responses.push_back(mail);
+        }
+    }
+
+    pub fn expect(&mut self, worker: WorkerId) {
+        if self.awaited.replace(worker) != Some(worker) {
+            self.responses.clear();
         }
     }
 }

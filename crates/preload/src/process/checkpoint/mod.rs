@@ -106,6 +106,7 @@ fn is_adjourned_by_termination(blocked: Signals) -> bool {
 fn stand_still() {
     runtime::privately(|| {
         let blocked = surroundings::block(surroundings::ALL_BUT_TRAPS);
+        remote::ahead::wait();
         let mut order = ToWorker::LookAgain;
         while let ToWorker::LookAgain = order {
             order = ask_control(&FromWorker::Paused(pause::settle()));

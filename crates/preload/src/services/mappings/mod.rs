@@ -14,8 +14,10 @@ mod writers;
 pub use file::before_leaving;
 
 use crate::base::context::{in_program, is_alone};
+use crate::base::program::program;
 use crate::base::{commons, layout, stop};
 use crate::heap;
+use crate::remote::ahead;
 use crate::remote::descriptors;
 use crate::remote::identity::status;
 use crate::remote::opened::{Opened, Reopened};
@@ -24,7 +26,7 @@ use file::Occasion;
 use header::{Header, Kind};
 use libc::{MAP_FAILED, c_int, c_void, off_t};
 use lockclock::interpose::fail;
-use lockclock::next;
+use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use rustix::fs::{FileType, OFlags, fcntl_getfl};
@@ -236,9 +238,15 @@ unsafe extern "C" fn mmap(
             _ => return privately(),
         }
     }
+    if access == libc::PROT_NONE {
+        refuse_awaited_faults();
+    }
     let is_fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
     if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
         return mapped(Err(Errno::INVAL));
+    }
+    if file.is_some() {
+        ahead::finish();
     }
     if let Some(earlier) = file.and_then(|_| MappedFile::here(descriptor)) {
         earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));
@@ -337,6 +345,15 @@ unsafe extern "C" fn sbrk(increment: isize) -> *mut c_void {
     unsafe { next!(fn sbrk(isize) -> *mut c_void)(increment) }
 }
 
+/// Protection is ignored. That matters only to a program that means to handle the faults, and go on.
+fn refuse_awaited_faults() {
+    if program().executable.extent().contains(&runtime::action_of(libc::SIGSEGV).sa_sigaction) {
+        stop(format_args!(
+            "protected shared memory while it has a handler for SIGSEGV, which would never be called; do without the protection"
+        ));
+    }
+}
+
 /// Does what a system call asks of shared pages. Their protection and their residence are the runtime's.
 ///
 /// # Safety
@@ -344,6 +361,7 @@ unsafe extern "C" fn sbrk(increment: isize) -> *mut c_void {
 pub unsafe fn advise(number: i64, range: Range<usize>, advice: c_int) {
     let mapping = || Header::around(range.start);
     match number {
+        libc::SYS_mprotect if advice & libc::PROT_WRITE == 0 => refuse_awaited_faults(),
         libc::SYS_msync => {
             let occasion = if advice & libc::MS_SYNC == 0 { Occasion::Reading } else { Occasion::Syncing };
             if let Some(header) = mapping() {

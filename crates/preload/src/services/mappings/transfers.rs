@@ -160,6 +160,10 @@ impl MappedFile {
         for_each(is_its, |header| header.write_back(header.showing(&offsets), Occasion::Reading));
     }
 
+    fn catch_up(&self) {
+        self.refresh(WHOLE_FILE, |header, part, file| header.locked(|header| header.catch_up(part, file)));
+    }
+
     fn read_again(&self, offsets: Range<u64>) {
         self.refresh(offsets, Header::read_again);
     }
@@ -296,6 +300,19 @@ fn target_of_copy(call: SystemCall) -> Option<c_int> {
     }
 }
 
+/// Whether this thread can write to files with no look at their mappings, until it calls [`after_unwatched_writes`].
+pub fn are_surely_none() -> bool {
+    writers::is_enrolled() && MAPPED.seems_empty()
+}
+
+/// Has the mappings that were made meanwhile show what has been written through these descriptors.
+pub fn after_unwatched_writes(descriptors: impl Iterator<Item = c_int>) {
+    if !are_surely_none() {
+        writers::enrol();
+        descriptors.filter_map(MappedFile::of).for_each(|mapped| mapped.catch_up());
+    }
+}
+
 /// Has the mappings show what a call that gave `result` has written.
 pub fn after(call: SystemCall, Target(known): Target, result: usize) {
     let [first, second, _, fourth, ..] = call.arguments;
@@ -305,7 +322,7 @@ pub fn after(call: SystemCall, Target(known): Target, result: usize) {
         return;
     };
     if target_of_copy(call).is_some() {
-        mapped.refresh(WHOLE_FILE, |header, part, file| header.locked(|header| header.catch_up(part, file)));
+        mapped.catch_up();
     } else if call.number == libc::SYS_ftruncate {
         mapped.read_again(second as u64..mapped.size.max(second as u64));
     } else if is_positioned(call) {

@@ -1,11 +1,12 @@
 //! A stream that stands for another thread's, at the same address.
 
-use super::visit::{Describe, Description, Operation, Report, Visit};
+use super::visit::{Describe, Description, Operation, Report, Unawaited, Visit};
 use super::*;
 use crate::base::context::{MAIN, Solo, in_program, me};
 use crate::base::signals;
 use crate::base::{layout, plots, stop};
 use crate::remote;
+use crate::remote::ahead;
 use crate::remote::mapped;
 use crate::synchronisation;
 use libc::{c_char, c_void, off_t};
@@ -85,6 +86,7 @@ fn build(stream: usize) {
         descriptor: -2,
         orientation: -1,
         is_channel: false,
+        is_file: false,
         is_read_ahead_by_cin: false,
     };
     let Some(real) = remote::ask(owner, &Describe(stream)).unwrap_or(Some(lost)) else {
@@ -199,7 +201,7 @@ impl Proxy {
         self.drain();
         let differs = (self.real.flags ^ *self.flags()) & STATUS != 0;
         if self.is_locked || differs || !self.ahead.is_empty() || !self.held_back.is_empty() {
-            _ = self.visit(Operation::Nothing);
+            _ = self.catch_up();
         }
     }
 
@@ -258,11 +260,25 @@ impl Proxy {
     fn write(&mut self, bytes: &[u8]) -> Result<i64, c_int> {
         self.held_back.extend_from_slice(bytes);
         let ends_line = bytes.ends_with(b"\n");
-        let is_due = self.real.flags & UNBUFFERED != 0
-            || ends_line && (self.real.flags & LINE_BUFFERED != 0 || self.held_back.len() >= BATCH_BYTES)
-            || self.held_back.len() >= LARGEST_BATCH;
         HAS_HELD_BACK.store(true, Relaxed);
-        if is_due { self.visit(Operation::Nothing).result } else { Ok(0) }
+        if self.real.flags & UNBUFFERED != 0 || ends_line && self.real.flags & LINE_BUFFERED != 0 {
+            self.visit(Operation::Nothing).result
+        } else if ends_line && self.held_back.len() >= BATCH_BYTES || self.held_back.len() >= LARGEST_BATCH {
+            self.catch_up()
+        } else {
+            Ok(0)
+        }
+    }
+
+    /// Has the real stream catch up with this one. It need not wait for a regular file.
+    fn catch_up(&mut self) -> Result<i64, c_int> {
+        if !(self.real.is_file && ahead::is_allowed()) {
+            return self.visit(Operation::Nothing).result;
+        }
+        let visit = self.pack(Operation::Nothing, *self.flags());
+        self.real.flags = self.real.flags & !STATUS | *self.flags() & STATUS;
+        remote::send_ahead(self.owner, &Unawaited(visit));
+        Ok(0)
     }
 }
 

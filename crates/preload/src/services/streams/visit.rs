@@ -5,6 +5,7 @@ use crate::base::iostreams;
 use crate::remote::descriptors;
 use crate::remote::{self, Errand};
 use lockclock::interpose::fail;
+use rustix::fs::FileType;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -41,6 +42,10 @@ pub enum Operation {
     ClosePipe,
 }
 
+/// A visit that is sent ahead.
+#[derive(Serialize, Deserialize)]
+pub struct Unawaited(pub Visit);
+
 /// How a visit went.
 #[derive(Serialize, Deserialize)]
 pub struct Report {
@@ -61,6 +66,7 @@ pub struct Description {
     pub descriptor: c_int,
     pub orientation: c_int,
     pub is_channel: bool,
+    pub is_file: bool,
     pub is_read_ahead_by_cin: bool,
 }
 
@@ -103,7 +109,8 @@ impl Errand for Describe {
             exists(self.0).then(|| unsafe { fields(self.0) })?;
         let is_read_ahead_by_cin = self.0 == standard_input() && iostreams::is_input_private();
         let is_channel = descriptors::is_channel(descriptor);
-        Some(Description { flags, descriptor, orientation, is_channel, is_read_ahead_by_cin })
+        let is_file = descriptors::kind_of(descriptor) == Some(FileType::RegularFile);
+        Some(Description { flags, descriptor, orientation, is_channel, is_file, is_read_ahead_by_cin })
     }
 }
 
@@ -156,6 +163,14 @@ impl Errand for Visit {
             }
             Report { result: written.and(result), read, flags }
         }
+    }
+}
+
+impl Errand for Unawaited {
+    type Outcome = Result<(), c_int>;
+
+    fn run(self) -> Self::Outcome {
+        self.0.run().result.map(drop)
     }
 }
 

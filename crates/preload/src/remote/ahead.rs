@@ -1,0 +1,118 @@
+//! Writes that are sent *ahead*: their thread goes on before they are done, so that they follow each other closely.
+//!
+//! Why it is safe. One deputy does all of a caller's errands in order. The caller waits for the last before it has another
+//! process do anything, synchronises, makes any other system call, or stands still for a checkpoint. So nobody can tell
+//! that they were late. One that fails stops the job, since the program has been told otherwise. A job that outlives its
+//! workers sends none, since a write that had returned could die with its thread's machine.
+
+use super::caller::{Caller, locate};
+use super::pieces::{Line, WINDOW_BYTES};
+use crate::base::context::Solo;
+use crate::base::stop;
+use libc::c_int;
+use lockclock::runtime::{self, pause};
+use lockclock_protocol::WorkerId;
+use lockclock_protocol::call::{Call, Question};
+use lockclock_protocol::wire::Peer;
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// Small writes count as this large, which bounds their number.
+const LEAST_BYTES: usize = 1 << 10;
+
+struct Ahead {
+    to: Option<Peer>,
+    /// The size of each request that has yet to be answered, and their sum.
+    sizes: VecDeque<usize>,
+    bytes: usize,
+    failure: Option<Failure>,
+}
+
+enum Failure {
+    Error(c_int),
+    Gone(WorkerId),
+}
+
+static AHEAD: Solo<Ahead> = Solo::new(Ahead { to: None, sizes: VecDeque::new(), bytes: 0, failure: None });
+/// False only if there is nothing to wait for or to report. Every call and system call asks.
+static MAY_HAVE_ANY: AtomicBool = AtomicBool::new(false);
+
+pub fn is_allowed() -> bool {
+    !runtime::welcome().job.outlives_workers()
+}
+
+fn with_ahead<R>(work: impl FnOnce(&mut Ahead) -> R) -> R {
+    pause::forbidden(|| AHEAD.with(work))
+}
+
+/// Sends an encoded errand, whose outcome is a `Result<(), c_int>`.
+pub(super) fn send(worker: WorkerId, request: &[u8]) {
+    let peer = locate(worker);
+    let has_failed = with_ahead(|ahead| {
+        MAY_HAVE_ANY.store(true, Relaxed);
+        let size = request.len().max(LEAST_BYTES);
+        // The acknowledgements of one that is longer than the window would come after the answers to earlier ones.
+        ahead.wait_until(if ahead.to == peer && size <= WINDOW_BYTES { WINDOW_BYTES } else { 0 });
+        match peer {
+            Some(peer) if Caller::new(peer, &|| false).send_whole(request).is_some() => {
+                ahead.sizes.push_back(size);
+                (ahead.to, ahead.bytes) = (Some(peer), ahead.bytes + size);
+            }
+            _ => ahead.failure = Some(Failure::Gone(worker)),
+        }
+        ahead.failure.is_some()
+    });
+    if has_failed {
+        finish();
+    }
+}
+
+/// Waits until all have been answered. It makes no call, so it can be used in the middle of one.
+pub fn wait() {
+    if MAY_HAVE_ANY.load(Relaxed) {
+        with_ahead(|ahead| ahead.wait_until(0));
+    }
+}
+
+/// The same, and stops the job if any has failed.
+pub fn finish() {
+    if !MAY_HAVE_ANY.load(Relaxed) {
+        return;
+    }
+    let failure = with_ahead(|ahead| {
+        MAY_HAVE_ANY.store(false, Relaxed);
+        ahead.wait_until(0);
+        ahead.failure.take()
+    });
+    let error = match failure {
+        None => return,
+        Some(Failure::Error(error)) => error,
+        Some(Failure::Gone(worker)) => {
+            // If that end is the job's, this must not be reported as the cause.
+            let _ = runtime::call(Call::Ask(Question::Join(worker)));
+            libc::EIO
+        }
+    };
+    stop(format_args!(
+        "could not write to another thread's file ({}), and had already gone on as if it had",
+        std::io::Error::from_raw_os_error(error)
+    ));
+}
+
+impl Ahead {
+    fn wait_until(&mut self, bytes: usize) {
+        while self.bytes > bytes
+            && let (Some(peer), Some(size)) = (self.to, self.sizes.pop_front())
+        {
+            self.bytes -= size;
+            let Some(response) = Caller::new(peer, &|| false).receive_whole() else {
+                (self.bytes, self.sizes, self.failure) =
+                    (0, VecDeque::new(), Some(Failure::Gone(peer.worker)));
+                return;
+            };
+            if let Err::<(), _>(error) = postcard::from_bytes(&response).expect("the same library wrote it") {
+                self.failure.get_or_insert(Failure::Error(error));
+            }
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The caller's end of an errand.
+
+use super::pieces::{Kind, Line};
+use crate::base::context::{MAIN, Solo};
+use lockclock::runtime::{self, Deadline, mail};
+use lockclock_protocol::call::{Answer, Call, Question};
+use lockclock_protocol::wire::{Mail, Peer};
+use lockclock_protocol::{NodeId, WorkerId};
+use lockclock_sys::process::JOB_ENDED;
+use serde_bytes::ByteBuf;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+/// How often a caller looks whether its errand should be interrupted, and says so again if it should.
+const INTERRUPT_POLL: Duration = Duration::from_millis(10);
+
+static NODES: Solo<BTreeMap<WorkerId, NodeId>> = Solo::new(BTreeMap::new());
+
+/// Says that workers may have moved, as they do when the job restarts.
+pub fn forget_nodes() {
+    NODES.with(BTreeMap::clear);
+}
+
+/// Finding `main` takes no call, so a signal handler can print while its thread waits.
+pub fn locate(worker: WorkerId) -> Option<Peer> {
+    let ask = || match runtime::call(Call::Ask(Question::Locate(worker))) {
+        Ok(Answer::Node(node)) => Some(node),
+        _ => None,
+    };
+    let node = match NODES.with(|nodes| nodes.get(&worker).copied()) {
+        _ if worker == MAIN => runtime::welcome().job.first_workers().next()?.1,
+        Some(node) => node,
+        None => ask().inspect(|&node| _ = NODES.with(|nodes| nodes.insert(worker, node)))?,
+    };
+    Some(Peer { worker, node })
+}
+
+pub struct Caller<'a> {
+    peer: Peer,
+    interrupts: &'a dyn Fn() -> bool,
+}
+
+impl<'a> Caller<'a> {
+    pub fn new(peer: Peer, interrupts: &'a dyn Fn() -> bool) -> Self {
+        mail::expect(peer.worker);
+        Self { peer, interrupts }
+    }
+}
+
+impl Line for Caller<'_> {
+    fn send(&mut self, mail: ByteBuf) {
+        mail::send(self.peer, Mail::Request(mail));
+    }
+
+    fn receive(&mut self) -> Option<ByteBuf> {
+        loop {
+            match mail::response(Some(Deadline::after(INTERRUPT_POLL))) {
+                Some(Mail::Response(mail)) => return Some(mail),
+                Some(_) => return None,
+                None if runtime::deferred().any(|signal| signal == JOB_ENDED) => return None,
+                None if (self.interrupts)() => self.send(Kind::Interrupt.with(&[])),
+                None => {}
+            }
+        }
+    }
+}
