@@ -11,7 +11,7 @@
 //! or else after a tick or two of its timer.
 
 use super::execute::Effect;
-use super::{is_worker, may_save, runs, spinning};
+use super::{is_worker, may_save, runs};
 use crate::base::context::Solo;
 use crate::heap;
 use crate::synchronisation::synchronise;
@@ -37,7 +37,7 @@ static MAY_HAVE_ONE: AtomicBool = AtomicBool::new(false);
 /// Whether a lock can be kept now. A handler may return into a wait, and giving the lock up will save all that is written
 /// meanwhile.
 pub fn is_possible() -> bool {
-    spinning::is_watched() && !runtime::in_handler() && may_save()
+    !runtime::in_handler() && may_save()
 }
 
 /// Keeps a lock that is held, after an instruction with this effect.
@@ -63,7 +63,14 @@ pub fn give_up_for(call: &Call) {
         return give_up();
     }
     runs::end_gap();
-    give_up_if(|_| true, |call| _ = (call != Call::Publish).then(|| synchronise(call)));
+    give_up_if(
+        |_| true,
+        |call| {
+            if call != Call::Publish {
+                _ = synchronise(call);
+            }
+        },
+    );
 }
 
 /// The same for a thread that may be in the middle of using a stream, which must then not be flushed.

@@ -23,12 +23,11 @@ pub mod spinning;
 
 pub use execute::Registers;
 pub use scan::Kind;
-pub use sites::{Found, adopt, decode_at, watch};
+pub use sites::{Found, decode_at};
 
 use crate::base::context::{in_program, is_child, me};
 use crate::base::stack::is_still_private;
 use crate::base::{layout, solitude};
-use crate::libraries::reach;
 use crate::services::thread_locals;
 use crate::synchronisation::synchronise;
 use execute::Effect;
@@ -43,6 +42,22 @@ use lockclock_protocol::call::Call;
 const WIDEST: usize = 16;
 /// So much larger than the header of a queue that hardly any header lies in two.
 const NEIGHBOURHOOD: usize = 64 << 10;
+
+/// Makes the atomic instructions of all loaded files trap. Gives what a new thread is to [`adopt`].
+pub fn watch() -> Vec<Found> {
+    if !sites::are_any() {
+        spinning::start();
+    }
+    sites::watch()
+}
+
+/// Follows this thread's creator in that.
+pub fn adopt(files: &[Found]) {
+    if !files.is_empty() {
+        spinning::start();
+        sites::adopt(files);
+    }
+}
 
 /// Does the work of the instruction that has trapped, and steps over it. False if the trap is none of ours.
 pub fn serve(context: &mut ucontext_t) -> bool {
@@ -73,7 +88,11 @@ pub fn is_worker() -> bool {
 
 /// Whether other threads may use this word.
 fn is_jobs(word: usize) -> bool {
-    reach(word);
+    if layout::LIBRARIES.contains(&word) && !runtime::is_shared(word) {
+        // If another thread has loaded the library, this fault loads it here, and shares its globals.
+        // SAFETY: the program was about to use the word.
+        unsafe { (word as *const u8).read_volatile() };
+    }
     is_worker() && runtime::is_shared(word) && !is_still_private(word)
 }
 
@@ -122,7 +141,7 @@ fn perform_on_shared(instruction: &Instruction, kind: Kind, registers: &mut Regi
         Effect::Seized => true,
         Effect::Other => false,
     };
-    if is_worth_keeping && kept::is_possible() {
+    if is_worth_keeping && spinning::is_watched() && kept::is_possible() {
         if effect == Effect::Seized && !is_in_run {
             publish();
         }

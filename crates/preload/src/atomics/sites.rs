@@ -3,8 +3,7 @@
 //! The first byte of each instruction becomes `hlt`, which a program may not execute. That raises `SIGSEGV`, which the
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
-use super::scan::Kind;
-use super::{scan, spinning};
+use super::scan::{self, Kind};
 use crate::base::image::{self, Object};
 use crate::base::stop;
 use crate::heap;
@@ -57,7 +56,6 @@ fn with_sites<T>(work: impl FnOnce(&mut Sites) -> T) -> T {
 
 /// Sets the traps in all loaded files that have none yet. Gives what a new thread is to [`adopt`].
 pub fn watch() -> Vec<Found> {
-    begin();
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
         if with_sites(|sites| sites.files.iter().all(|file| file.code != code)) {
@@ -72,10 +70,6 @@ pub fn watch() -> Vec<Found> {
 
 /// Sets the traps of this thread's creator, in those of its files that were loaded at the start.
 pub fn adopt(files: &[Found]) {
-    if files.is_empty() {
-        return;
-    }
-    begin();
     let loaded: Vec<_> = image::objects().iter().map(|object| object.span(libc::PF_X)).collect();
     for file in files.iter().filter(|file| loaded.contains(&file.code)) {
         let (list, length) = file.list;
@@ -86,10 +80,8 @@ pub fn adopt(files: &[Found]) {
     }
 }
 
-fn begin() {
-    if with_sites(|sites| sites.files.is_empty()) {
-        spinning::start();
-    }
+pub fn are_any() -> bool {
+    with_sites(|sites| !sites.files.is_empty())
 }
 
 /// Whether this is the code of a file that has been given its traps.

@@ -1,12 +1,8 @@
 //! `ordered`: a turn that passes from each chunk of a loop to the next, and from one such loop to the next.
 
 use super::call;
-use super::team::Team;
+use super::team::{Team, Turn};
 use lockclock_protocol::call::Call;
-
-/// Counts the chunks of all of a team's ordered loops.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub struct Turn(u64);
 
 /// One member's state in an ordered loop. Chunks go round the team, so it knows whose turn follows its own.
 #[derive(Clone, Copy)]
@@ -39,7 +35,7 @@ impl Queue {
     pub fn await_turn(&mut self, team: Team) {
         if let Some((chunk, has_turn @ false)) = &mut self.running {
             let turn = Turn(self.first.0 + *chunk);
-            team.when(|guarded| (guarded.turn == turn).then_some(()));
+            team.when(|guarded| if guarded.turn == turn { Some(()) } else { None });
             *has_turn = true;
         }
     }

@@ -4,7 +4,7 @@
 //! of each array stay on its machine.
 
 use super::continuations;
-use super::regions::Region;
+use super::region::Region;
 use super::settings::Settings;
 use super::team::Team;
 use crate::base::context::{MAIN, Solo};
@@ -88,7 +88,7 @@ fn place_for(team: Team, depth: usize, settings: &Settings) -> Option<Place> {
     let places = u64::from(job.slots()) * u64::from(job.workers_per_node.get());
     let (number, size) = (u64::from(team.number), u64::from(team.size));
     let room = if settings.max_active_levels > 1 { places.max(size) } else { size };
-    (*worker == MAIN).then_some(Place((number * room / size) as u32))
+    if *worker == MAIN { Some(Place((number * room / size) as u32)) } else { None }
 }
 
 fn recruit(whole: Team, depth: usize, settings: &Settings) {

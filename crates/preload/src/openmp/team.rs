@@ -4,9 +4,8 @@
 //! goes with a barrier is written to one of two mailboxes, in turn, before it, and read before the next. A
 //! mailbox is therefore never written again until all have read it.
 
-use super::continuations::Snapshot;
 use super::exports::call_site;
-use super::{allocate, call, dealer, ordered};
+use super::{allocate, call, decks};
 use crate::base::context::Solo;
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE};
@@ -30,11 +29,15 @@ pub enum Flag {
 /// The last few barriers for which a flag was raised, each at its number modulo the length. One may be raised a barrier ahead.
 type Raised = [u64; 4];
 
+/// Counts the chunks of all of a team's ordered loops.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Turn(pub u64);
+
 /// What is changed only under the team's lock. It has pages to itself, so that the mailboxes never belong to a lock.
 #[repr(C, align(4096))]
 pub struct Guarded {
-    pub turn: ordered::Turn,
-    pub decks: dealer::Decks,
+    pub turn: Turn,
+    pub decks: decks::Decks,
 }
 
 /// A team's record in the shared heap. It starts as zeroes, and its address names the barrier and the lock.
@@ -50,8 +53,8 @@ struct Record {
 #[derive(Default)]
 pub struct History {
     barriers: u64,
-    pub next_turn: ordered::Turn,
-    pub deals: dealer::History,
+    pub next_turn: Turn,
+    pub deals: decks::History,
     /// The bodies of the regions in which a member has objected.
     pub objections: FxHashSet<usize>,
     /// In the leader: the barriers and bodies after which, last time, the next barrier had continuations.
@@ -75,7 +78,7 @@ impl Team {
 
     /// A new team, as its leader sees it.
     pub fn new(size: u32) -> Self {
-        let bytes = size_of::<Record>() + 2 * size as usize * size_of::<Snapshot>();
+        let bytes = size_of::<Record>() + 2 * size as usize * PAGE_SIZE;
         Self { record: allocate(bytes, PAGE_SIZE).cast(), size, number: 0 }
     }
 
@@ -134,13 +137,13 @@ impl Team {
     }
 
     /// The page on which this member leaves its snapshot.
-    pub fn snapshot(self) -> *mut Snapshot {
-        self.record.wrapping_add(1).cast::<Snapshot>().wrapping_add(self.number as usize)
+    pub fn snapshot_page(self) -> *mut u8 {
+        self.record.wrapping_add(1).wrapping_byte_add(self.number as usize * PAGE_SIZE).cast()
     }
 
     /// The page on which the leader tells it what has become of that.
-    pub fn changes(self) -> *mut Snapshot {
-        self.snapshot().wrapping_add(self.size as usize)
+    pub fn changes_page(self) -> *mut u8 {
+        self.snapshot_page().wrapping_byte_add(self.size as usize * PAGE_SIZE)
     }
 
     /// A barrier that brings every member what the leader has composed.

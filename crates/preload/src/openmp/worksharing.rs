@@ -3,7 +3,7 @@
 
 use super::exports::exports;
 use super::loops::{self, Ordering, Ordering::*, Plan};
-use super::regions::Region;
+use super::region::Region;
 use super::schedule::{Iterations, Kind, Schedule};
 use super::task_reductions::Reductions;
 use super::{Body, Function, allocate, continuations, free, team, with_task};
@@ -44,7 +44,8 @@ extern "C" fn share(reductions: Reductions, scratch: Scratch) {
         let block = team.broadcast(|| allocate(scratch.addr(), align_of::<u128>()));
         *scratch = block;
         // After that barrier, nobody is still in the team's last construct.
-        let last = with_task(|task| std::mem::replace(&mut task.scratch, team.is_leader().then_some(block)));
+        let kept = if team.is_leader() { Some(block) } else { None };
+        let last = with_task(|task| std::mem::replace(&mut task.scratch, kept));
         last.into_iter().for_each(free);
     }
 }

@@ -30,8 +30,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tail::{End, Start};
 
-pub use snapshot::Snapshot;
-
 /// A thread that polls looks for waiting continuations after so many polls, and no more often than this. It objects if
 /// it finds some twice running.
 const POLLS_PER_LOOK: u32 = 8;

@@ -54,6 +54,16 @@ static TOP: AtomicUsize = AtomicUsize::new(0);
 /// What [`switch`] switches to.
 static OTHER: Solo<Option<Processor>> = Solo::new(None);
 
+impl Team {
+    fn snapshot(self) -> *mut Snapshot {
+        self.snapshot_page().cast()
+    }
+
+    fn changes(self) -> *mut Snapshot {
+        self.changes_page().cast()
+    }
+}
+
 impl Processor {
     fn of(context: &ucontext_t) -> Self {
         // SAFETY: the kernel saves these with every signal.

@@ -1,13 +1,12 @@
 //! `parallel` regions: one barrier to begin, which carries what is to be done, and one to end.
 
-use super::dealer::Names;
 use super::exports::exports;
 use super::lineage::Lineage;
-use super::loops::{self, Plan};
+use super::region::Region;
 use super::settings::Settings;
 use super::task_reductions::Reductions;
 use super::team::Team;
-use super::{Body, Function, Task, continuations, pool, thread_locals, with_task};
+use super::{Body, Function, Task, pool, thread_locals, with_task};
 use crate::base::context::MAIN;
 use crate::base::solitude;
 use crate::libraries::refuse_private_routine;
@@ -16,20 +15,6 @@ use lockclock::runtime::{self, Note};
 use lockclock_memory::PAGE_SIZE;
 use std::hint::black_box;
 use std::mem::MaybeUninit;
-
-/// All that a thread needs to take part in a region.
-#[derive(Clone, Copy)]
-pub struct Region {
-    body: Body,
-    pub team: Team,
-    settings: Settings,
-    lineage: Lineage,
-    /// In a combined construct, such as `parallel for`, the loop has begun when the body does.
-    pub first_loop: Option<Plan>,
-    pub reductions: Reductions,
-    /// Its leader is `main`, and no thread outside it was running as it began.
-    was_solitary: bool,
-}
 
 impl Region {
     /// `threads` is what the `num_threads` clause asks for, or 0.
@@ -50,11 +35,6 @@ impl Region {
         }
     }
 
-    /// The address of its body.
-    pub fn address(&self) -> usize {
-        self.body.0 as usize
-    }
-
     /// Runs it, as its leader.
     pub fn lead(self) {
         if self.team.is_alone() {
@@ -69,20 +49,6 @@ impl Region {
             })
         });
         runtime::note(Note::RegionEnd);
-    }
-
-    /// A thread `stays` if it will next wait for its orders at this team's barrier. The region's end and the next one's
-    /// beginning then take one hop to the leader's machine, and one back.
-    pub fn take_part(&self, number: u32, stays: bool) {
-        let team = self.team.seen_by(number);
-        if number > 0 {
-            runtime::note_region(self.address(), false);
-        }
-        let task = Task::new(self.settings, self.lineage.within(team), team, self.reductions);
-        Task { loop_names: Names::new(self.address()), ..task }.run(|| {
-            self.first_loop.inspect(|&plan| loops::begin(plan));
-            continuations::run(self.body, team, self.was_solitary, stays);
-        });
     }
 }
 
