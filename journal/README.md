@@ -12,6 +12,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 |---|---|
 | each worker's own copy of every page, standing pages, and the service thread | the image, and private copies in sections |
 | pages that were exclusive to a worker, silent stores, and halos sent ahead | pages that a node owns and lends, and subscriptions |
+| a worker's footprint, and counting a large block as written when it is dealt again | discards ([305](305-dead-memory.md)) |
 | serial sections, ties, piggybacks and following moving writes | nothing ([201](201-plain-mutexes.md), [202](202-which-lock-mechanisms-stay.md)) |
 | lulls, circles, charters and rulings | one barrier at the registry, and seats |
 | trampolines for atomics, and the matching of libstdc++'s instructions | a trap ([216](216-which-helps-for-atomics-stay.md)), and interrupts ([215](215-a-store-that-interrupts.md)) |
@@ -75,6 +76,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 ## Pages and memory
 
 - [Three cliffs: many locks, freed scratch and large blocks](115-three-cliffs.md)
+- [Dead memory is never moved](305-dead-memory.md)
 - [An old copy of a page can still be written](51-old-copies.md) (partly replaced by [87](87-owned-pages.md))
 - [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md) (partly replaced by [87](87-owned-pages.md))
 - [What "barrier after barrier" means](71-barrier-after-barrier.md) (replaced by [291](291-marked-scratch.md))

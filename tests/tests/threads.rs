@@ -567,15 +567,30 @@ fn running_ahead_is_refused_where_saved_writes_are_relied_on() {
     }
 }
 
+/// The batches have 400 MB in all, of which only what is read ahead into another thread's part should move.
+#[test]
+fn memory_that_is_freed_and_allocated_again_is_zeroes_and_is_not_sent() {
+    let program = Program::new("batches.c");
+    for on_failure in ["stop", "restart"] {
+        program.compare(&format!("--on-failure {on_failure} --report report.json"), "4 100").success();
+        let sent = wire_bytes(&program);
+        assert!(sent < 200 << 20, "the batches sent {sent} bytes with {on_failure}");
+    }
+    program.compare("--on-failure continue", "4 20").success();
+}
+
+fn wire_bytes(program: &Program) -> u64 {
+    let report = fs::read(program.sandbox.path("report.json")).unwrap();
+    serde_json::from_slice::<serde_json::Value>(&report).unwrap()["wire_bytes"].as_u64().unwrap()
+}
+
 #[test]
 fn many_locks_freed_scratch_and_large_blocks_send_about_what_is_kept() {
     let program = Program::new("cliffs.c");
     for (pattern, most_megabytes) in [("lock_all", 60), ("freed_scratch", 20), ("large_blocks", 20)] {
         for on_failure in ["stop", "continue"] {
             program.compare(&format!("--on-failure {on_failure} --report report.json"), pattern).success();
-            let report = fs::read(program.sandbox.path("report.json")).unwrap();
-            let sent =
-                serde_json::from_slice::<serde_json::Value>(&report).unwrap()["wire_bytes"].as_u64().unwrap();
+            let sent = wire_bytes(&program);
             assert!(sent < most_megabytes << 20, "{pattern} with {on_failure} sent {sent} bytes");
         }
     }

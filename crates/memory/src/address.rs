@@ -123,6 +123,12 @@ impl Block {
         })
     }
 
+    /// Its part of a range of pages.
+    pub fn part_of(self, pages: &Range<Page>) -> PageSet {
+        let part = pages.start.max(self.start())..pages.end.min(self.next().start());
+        Self::covering(part).next().map_or(PageSet::NONE, |(_, set)| set)
+    }
+
     /// The pages that `set` names in this block, in order.
     pub fn pages(self, set: PageSet) -> impl Iterator<Item = Page> {
         let mut rest = set.0;

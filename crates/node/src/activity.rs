@@ -87,7 +87,9 @@ impl Activity {
                 Wait::Answer
             }
             Request::Sleep => self.queue.map_or(Wait::Answer, Wait::Signal),
-            Request::Fetch { .. } | Request::Rewrite { .. } | Request::Refresh => Wait::Page,
+            Request::Fetch { .. } | Request::Rewrite { .. } | Request::Discard(_) | Request::Refresh => {
+                Wait::Page
+            }
             Request::Publish { .. } | Request::Spawn { .. } => Wait::Publication,
             Request::Arrive { .. } | Request::DeferRound => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),

@@ -10,6 +10,24 @@ pub enum Bug {
     EmptyNodeServes,
     /// In a job that outlives its workers, a node owns pages that it has not marked as scratch.
     UnmarkedPageOwned,
+    /// A node merges a lock's bytes into a page that has been discarded since they were written.
+    DeadLockBytesMerged,
+    /// A home takes in bytes of a page that has been discarded since they were written.
+    DeadBytesReachHome,
+    /// A node keeps a loan that was on its way when its pages were discarded.
+    DeadLoanKept,
+    /// A node says that it has frozen pages, while their bytes are still on their way from it.
+    FreezeAnsweredEarly,
+    /// An owner clears discarded pages without a word, though other nodes have had them.
+    LentPageClearedAlone,
+    /// A node that loses the claim to a fresh page takes what its workers have written for the page's twin.
+    LostFirstWrite,
+    /// An owner keeps offering a page to writers that cannot take it.
+    DeclinedPageOfferedAgain,
+    /// A node that joins the job does not learn which pages have been discarded.
+    JoinerLacksTombstones,
+    /// A checkpoint keeps the old bytes of pages that have been discarded.
+    CheckpointKeepsDeadBytes,
     /// A scratch page may stay with its node although it holds a saved write.
     SavedPageNotPinned,
     /// A node keeps a page through a write-back, though it has only older bytes of that lock.

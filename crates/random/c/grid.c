@@ -94,6 +94,7 @@ long visit(int loop, int step, long i) {
 void replace(int loop, int step) {
     uint8_t **array = &arrays[array_in(loops[loop].target.role, step)];
     free(*array - grid.skew);
+    if ((loop + step) % 3) hasten_discards();
     *array = loops[loop].effect == FREE_AND_CALLOC ? calloc(1, block_bytes()) : malloc(block_bytes());
     *array += grid.skew;
 }

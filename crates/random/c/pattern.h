@@ -45,3 +45,9 @@ void mark_scratch(const void *start, size_t bytes);
             exit(1);                                \
         }                                           \
     } while (0)
+
+/* The heap discards freed blocks only once they have many bytes. An untouched one adds to those, and costs nothing else. */
+static inline void hasten_discards(void) {
+    void *volatile ballast = malloc(300 << 20);
+    free(ballast);
+}

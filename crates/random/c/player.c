@@ -79,6 +79,7 @@ VERB(add, field, writes, length, least) {
 VERB(replace, field, how, length, _) {
     uint8_t *old = fields[field];
     if (how == MALLOC || how == CALLOC) free(old);
+    if (length > 100000 && length % 2) hasten_discards();
     fields[field] = how == REALLOC ? realloc(old, length) : how == CALLOC ? calloc(1, length) : malloc(length);
     if (how == MALLOC_FIRST) free(old);
     EXPECT(fields[field]);

@@ -53,7 +53,7 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
             (per_node.try_into().expect("none is zero"), true);
         RandomProgram::draw_teams(setup.job.mode, workers, per_node.into(), &mut dice)
     } else {
-        RandomProgram::draw(setup.job.mode, workers, &mut dice)
+        RandomProgram::draw(setup.job.mode, workers, &mut dice).with_discards()
     };
     if trial == Trial::Halos {
         (setup.job.copies, setup.job.cache) = (2, None);

@@ -52,6 +52,8 @@ tally! {
     bytes_checked,
     /// Owned pages that went back to their homes.
     recalls,
+    /// Discards that returned.
+    discards,
     /// Freed blocks that could not be used again, for a lost page.
     reuses_refused,
     /// Entries for blocks that nodes forgot, to stay within `--cache`.

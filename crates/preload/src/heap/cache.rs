@@ -1,8 +1,8 @@
 //! A worker's own stock of blocks, kept in private memory, so that most allocations need no message.
 //!
 //! Why it is safe. A block freed in a section waits until every lock then held has been saved: if the worker
-//! dies first, the block is still in use as far as others know. And a used block is counted as written in
-//! full when it is handed out, since this worker's view of it may differ from others' in ways that a twin
+//! dies first, the block is still in use as far as others know. And a used block, unless it has been [discarded](super::large), is
+//! counted as written in full when it is handed out, since this worker's view of it may differ from others' in ways that a twin
 //! cannot see. Neither is needed for a block that was handed out since the worker last synchronised, because
 //! nobody else can know of it. But the open sections may have bytes of such a block, which would hide its next user's
 //! from this worker. So nothing goes to the depot until those are saved.
@@ -12,12 +12,12 @@
 
 use super::class::{self, Class};
 use super::depot::{self, Batch};
-use super::unshared::Unshared;
+use super::large::{DISCARDED_BYTES, Large, TOLERATED_BYTES};
 use crate::base::stores::rewrite;
 use lockclock::runtime;
 use lockclock_memory::{Address, PAGE_SIZE, Page};
 use lockclock_protocol::LockId;
-use lockclock_protocol::call::{Call, Refusal};
+use lockclock_protocol::call::{Call, Question, Refusal};
 use lockclock_protocol::job::OnFailure;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -59,16 +59,13 @@ pub struct Cache {
     /// The pages that it has found lost, and the bytes given up for that of which the depot has not heard.
     lost: BTreeSet<Page>,
     written_off: usize,
-    pub unshared: Unshared,
+    large: Large,
 }
 
 /// What a block that is handed out holds.
 #[derive(PartialEq)]
 pub enum Contents {
     Zeroes,
-    /// What this worker wrote since it last synchronised.
-    Own,
-    /// Anything.
     Unknown,
 }
 
@@ -84,44 +81,43 @@ impl Cache {
             unsaved: BTreeSet::new(),
             lost: BTreeSet::new(),
             written_off: 0,
-            unshared: Unshared::new(),
+            large: Large::new(),
         }
     }
 
-    pub fn take(&mut self, class: Class) -> Option<(usize, Contents)> {
+    /// A block of a class, or else a vast one of this size. If memory is exhausted, the dead blocks make room.
+    pub fn take(&mut self, class: Option<Class>, size: usize) -> Option<(usize, Contents)> {
         self.settle();
+        if size >= DISCARDED_BYTES {
+            self.recycle_beyond(TOLERATED_BYTES);
+        }
+        let take = |cache: &mut Self| match class {
+            Some(class) => cache.take_of(class).inspect(|&(block, _)| cache.large.hand_out(block, class)),
+            None => depot::take_vast(size).map(|block| (block, Contents::Zeroes)),
+        };
+        take(self).or_else(|| {
+            self.recycle_all();
+            take(self)
+        })
+    }
+
+    fn take_of(&mut self, class: Class) -> Option<(usize, Contents)> {
+        if let Some(block) = self.large.take_own(class) {
+            self.mark(block);
+            return Some((block, Contents::Unknown));
+        }
         loop {
             let (block, is_fresh) = self.stocks[class.0].take(class, &mut self.written_off)?;
             let (bytes, was_recent) = (block..block + class.size(), self.mark(block));
-            self.unshared.hand_out(bytes.clone(), is_fresh);
-            let usable = if is_fresh {
-                self.has_sound_ends(bytes).then_some(Contents::Zeroes)
-            } else if was_recent {
-                Some(Contents::Own)
-            } else {
-                self.unshared.written(bytes).all(|part| self.rewrite(part)).then_some(Contents::Unknown)
-            };
-            match usable {
-                Some(contents) => return Some((block, contents)),
-                None => self.written_off += class.size(),
+            if is_fresh || class.size() >= DISCARDED_BYTES {
+                if self.has_sound_ends(bytes) {
+                    return Some((block, Contents::Zeroes));
+                }
+            } else if was_recent || self.rewrite(bytes) {
+                return Some((block, Contents::Unknown));
             }
+            self.written_off += class.size();
         }
-    }
-
-    /// A block that is too large for any class. A used one is dealt again only if that costs no more than one of a class.
-    pub fn take_vast(&mut self, size: usize) -> Option<(usize, Contents)> {
-        let spare = self.unshared.take_vast(size, class::LARGEST);
-        let block = depot::take_vast(size, spare)?;
-        self.mark(block);
-        self.unshared.hand_out(block..block + size, true);
-        if spare != Some(block) {
-            return Some((block, Contents::Zeroes));
-        }
-        if self.unshared.written(block..block + size).all(|part| self.rewrite(part)) {
-            return Some((block, Contents::Unknown));
-        }
-        depot::free_vast(block);
-        self.take_vast(size)
     }
 
     /// Notes an address as met in this generation, and tells whether it had been.
@@ -155,25 +151,36 @@ impl Cache {
     /// Takes any heap block.
     pub fn free(&mut self, block: usize) {
         self.settle();
+        if let Some(ousted) = self.large.keep(block) {
+            return ousted.into_iter().for_each(|block| self.retire(block));
+        }
         let is_recent = (block, self.generation) == *self.recent(block);
         let held = self.held.get_or_insert_with(|| runtime::inspect(|worker| worker.held().collect()));
         if is_recent {
             self.unsaved.extend(held.iter());
-            self.unshared.free(block);
-            return self.restock(block);
+            return self.retire(block);
         }
         match self.waiting.last_mut() {
-            _ if held.is_empty() => self.restock(block),
+            _ if held.is_empty() => self.retire(block),
             Some(waiting) if waiting.locks == *held => waiting.blocks.push(block),
             _ => self.waiting.push(Waiting { locks: held.clone(), blocks: vec![block] }),
         }
+    }
+
+    /// Whether a block has been freed, and is still with this worker.
+    pub fn has_freed(&self, block: usize) -> bool {
+        self.large.has(block)
+            || Class::at(block).is_some_and(|class| self.stocks[class.0].used.contains(&block))
     }
 
     /// Notes a synchronisation that is about to be made.
     pub fn before(&mut self, call: &Call) {
         self.generation += 1;
         self.held = None;
-        self.unshared.note_synchronisation();
+        self.large.note_synchronisation();
+        if !matches!(call, Call::Ask(Question::End { .. })) {
+            self.large.discard_beyond(TOLERATED_BYTES);
+        }
         if let Call::Unlock(saved) | Call::UnlockOwn(saved) | Call::Wait { lock: saved, .. } = call {
             self.waiting.iter_mut().for_each(|waiting| waiting.locks.retain(|lock| lock != saved));
             self.unsaved.remove(saved);
@@ -183,12 +190,12 @@ impl Cache {
     /// Gives all to the depot, for a thread that is ending.
     pub fn give_back(&mut self) {
         self.settle();
+        self.recycle_all();
         let mut runs = Vec::new();
         for (index, stock) in self.stocks.iter_mut().enumerate() {
             runs.extend(stock.take_used(Class(index), 0));
             runs.extend(Some(std::mem::take(&mut stock.fresh)).filter(|fresh| !fresh.is_empty()));
         }
-        self.unshared.give_back(&runs);
         if runs.iter().map(Range::len).sum::<usize>() > NEGLIGIBLE_BYTES {
             depot::give_back(&runs);
         }
@@ -203,8 +210,28 @@ impl Cache {
     fn settle(&mut self) {
         if self.held.is_none() && !self.waiting.is_empty() {
             let saved: Vec<_> = self.waiting.extract_if(.., |waiting| waiting.locks.is_empty()).collect();
-            saved.into_iter().flat_map(|waiting| waiting.blocks).for_each(|block| self.restock(block));
+            saved.into_iter().flat_map(|waiting| waiting.blocks).for_each(|block| self.retire(block));
         }
+    }
+
+    /// Takes a block that nobody will use again. A worker keeps no more dead bytes than one block of a class can have.
+    fn retire(&mut self, block: usize) {
+        if Class::at(block).is_some_and(|class| class.size() < DISCARDED_BYTES) {
+            return self.restock(block);
+        }
+        super::block_around(block).into_iter().for_each(|block| self.large.bury(block));
+        self.recycle_beyond(class::LARGEST);
+    }
+
+    fn recycle_all(&mut self) {
+        self.large.take_all_own().into_iter().for_each(|block| self.retire(block));
+        self.recycle_beyond(0);
+    }
+
+    /// Discards the dead blocks if they have more than so many bytes, and restocks all that have been.
+    fn recycle_beyond(&mut self, bytes: usize) {
+        self.large.discard_beyond(bytes);
+        self.large.take_discarded().into_iter().for_each(|block| self.restock(block.start));
     }
 
     fn restock(&mut self, block: usize) {
@@ -216,7 +243,6 @@ impl Cache {
             let runs = stock.take_used(class, stock.used.len() / 2);
             // Another worker may now use them, and they may come back within this generation.
             self.generation += 1;
-            self.unshared.give_back(&runs);
             depot::give_back(&runs);
         }
     }

@@ -6,7 +6,6 @@
 use super::class::{self, Class};
 use crate::base::commons::{List, Place, Record};
 use crate::base::layout::{CLASS_BYTES, VAST};
-use crate::base::stop;
 use lockclock::runtime;
 use std::ops::Range;
 
@@ -22,9 +21,8 @@ struct Depot {
     held: usize,
     /// Bytes of each class's area that have ever been dealt.
     dealt: [usize; class::COUNT],
-    /// The start and the size of each vast block ever made, in order. The size of a freed one is 0.
+    /// The start and the size of each vast block, in order.
     vast: List<[usize; 2], GRANULES>,
-    granules_dealt: usize,
     spare: [List<[usize; 2], MAX_RUNS>; class::COUNT],
 }
 
@@ -35,18 +33,13 @@ static DEPOT: Record<Depot> = unsafe { Record::at(Place::Depot) };
 pub enum Batch {
     /// Never used, and so all zeroes everywhere.
     Fresh(Range<usize>),
+    /// Large ones have been discarded.
     Used(Range<usize>),
 }
 
 impl Depot {
     fn room(&self) -> usize {
         (runtime::welcome().job.memory as usize).saturating_sub(self.held)
-    }
-
-    fn vast_around(&mut self, address: usize) -> Option<&mut [usize; 2]> {
-        let blocks = self.vast.items();
-        let later = blocks.partition_point(|&[start, _]| start <= address);
-        blocks[..later].last_mut().filter(|[start, size]| address < start + size)
     }
 }
 
@@ -89,38 +82,44 @@ pub fn give_back(runs: &[Range<usize>]) {
     });
 }
 
-/// The block at `freed` again, if `size` bytes fit before the next. Otherwise a fresh one.
-pub fn take_vast(size: usize, freed: Option<usize>) -> Option<usize> {
+/// A block at the first addresses that have room for it. It is all zeroes, since freed ones are discarded.
+pub fn take_vast(size: usize) -> Option<usize> {
     DEPOT.with(|depot| {
-        if size > depot.room() {
+        let (mut index, mut place) = (0, VAST.start);
+        for &[start, taken] in &*depot.vast.items() {
+            if place + size <= start {
+                break;
+            }
+            (index, place) = (index + 1, (start + taken).next_multiple_of(GRANULE));
+        }
+        if size > depot.room() || place + size > VAST.end {
             return None;
         }
         depot.held += size;
-        let (blocks, fresh) = (depot.vast.items(), VAST.start + depot.granules_dealt * GRANULE);
-        if let Some(start) = freed {
-            let index = blocks.partition_point(|&[other, _]| other < start);
-            if start + size <= blocks.get(index + 1).map_or(fresh, |&[next, _]| next) {
-                blocks[index] = [start, size];
-                return freed;
-            }
-        }
-        depot.granules_dealt += size.div_ceil(GRANULE);
-        if depot.granules_dealt > GRANULES {
-            stop(format_args!(
-                "has used up the addresses for blocks of over 256 MB, which cannot be used again once other threads \
-                 may have seen them; keep such blocks, and do not allocate them anew in each step"
-            ));
-        }
-        depot.vast.push([fresh, size]).expect("each has a granule or more");
-        Some(fresh)
+        depot.vast.push([place, size]).expect("each has a granule or more");
+        depot.vast.items()[index..].rotate_right(1);
+        Some(place)
     })
 }
 
 /// The vast block that holds `address`.
 pub fn vast_around(address: usize) -> Option<Range<usize>> {
-    DEPOT.with(|depot| depot.vast_around(address).map(|&mut [start, size]| start..start + size))
+    DEPOT.with(|depot| {
+        depot
+            .vast
+            .items()
+            .iter()
+            .map(|&[start, size]| start..start + size)
+            .find(|block| block.contains(&address))
+    })
 }
 
 pub fn free_vast(block: usize) {
-    DEPOT.with(|depot| depot.held -= depot.vast_around(block).map_or(0, |[_, size]| std::mem::take(size)));
+    DEPOT.with(|depot| {
+        let blocks = depot.vast.items();
+        if let Ok(index) = blocks.binary_search_by_key(&block, |&[start, _]| start) {
+            blocks[index..].rotate_left(1);
+            depot.held -= depot.vast.pop().map_or(0, |[_, size]| size);
+        }
+    });
 }

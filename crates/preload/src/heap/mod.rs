@@ -4,13 +4,13 @@ mod cache;
 mod class;
 mod depot;
 mod handed;
+mod large;
 mod libcs;
 pub mod malloc;
 pub mod pages;
-mod unshared;
 
 use crate::base::context::Solo;
-use crate::base::stop;
+use crate::base::{layout, stop};
 use cache::{Cache, Contents};
 use class::Class;
 use lockclock::runtime;
@@ -20,30 +20,40 @@ use std::ops::Range;
 /// What `malloc` promises.
 const ALIGNMENT: usize = 16;
 
+/// A larger block that `calloc` deals again may have hardly been touched, so it is discarded and not filled.
+const FILLED_BYTES: usize = 16 << 20;
+
 static CACHE: Solo<Cache> = Solo::new(Cache::new());
 
 /// A block of at least `size` bytes, or `None` if the job's memory is exhausted.
 pub fn allocate(size: usize, alignment: usize, zeroed: bool) -> Option<usize> {
-    let (block, contents) = CACHE.with(|cache| match Class::fitting(size, alignment) {
-        Some(class) => cache.take(class),
-        None if alignment <= class::LARGEST && size as u64 <= runtime::welcome().job.memory => {
-            cache.take_vast(size)
-        }
-        None => None,
-    })?;
+    let class = Class::fitting(size, alignment);
+    if class.is_none() && (alignment > class::LARGEST || size as u64 > runtime::welcome().job.memory) {
+        return None;
+    }
+    let (block, contents) = CACHE.with(|cache| cache.take(class, size))?;
     runtime::note_allocation(block..block + size);
     if zeroed && contents != Contents::Zeroes {
-        for part in written(block..block + size) {
+        if size > FILLED_BYTES {
+            large::discard(std::slice::from_ref(&(block..block + size)));
+        } else {
             // SAFETY: the block is ours, and at least that long.
-            unsafe { (part.start as *mut u8).write_bytes(0, part.len()) };
+            unsafe { (block as *mut u8).write_bytes(0, size) };
         }
     }
     Some(block)
 }
 
-/// The parts of some shared bytes that may ever have been written. The rest is zero.
-pub fn written(bytes: Range<usize>) -> impl Iterator<Item = Range<usize>> {
-    CACHE.with(|cache| cache.unshared.written(bytes))
+/// Makes whole pages of a block zeroes, and gives their memory back. False if it has not: they are too few, or a death
+/// could leave them half done for those who go on.
+pub fn discard(pages: Range<usize>) -> bool {
+    let welcome = runtime::welcome();
+    let is_worth_it = layout::is_heap(pages.start) && pages.len() >= large::DISCARDED_BYTES;
+    let may_discard = is_worth_it && welcome.job.death_ends_job(welcome.worker);
+    if may_discard {
+        large::discard(&[pages]);
+    }
+    may_discard
 }
 
 pub fn free(block: usize) {
@@ -57,10 +67,15 @@ pub fn free(block: usize) {
 /// The block that holds an address of the heap.
 pub fn block_around(address: usize) -> Option<Range<usize>> {
     let Some(class) = Class::at(address) else {
-        return CACHE.with(|cache| cache.unshared.around(address)).or_else(|| depot::vast_around(address));
+        return depot::vast_around(address);
     };
     let start = class.block_around(address);
     Some(start..start + class.size())
+}
+
+/// Whether an address of the heap is known to be in no block that is in use.
+pub fn is_free(address: usize) -> bool {
+    block_around(address).is_none_or(|block| CACHE.with(|cache| cache.has_freed(block.start)))
 }
 
 /// A copy in the heap, for the runtime's own use.

@@ -1,5 +1,6 @@
 //! What the agent and the home both know, and the outbox that both write to.
 
+mod dead_bytes;
 mod pending_requests;
 
 use crate::disk::LogWriter;
@@ -14,6 +15,7 @@ use crate::wire::{
     Message, Peer, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit,
 };
 use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
+use dead_bytes::DeadBytes;
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
 use serde::{Deserialize, Serialize};
@@ -109,6 +111,8 @@ pub struct Counters {
     pub pages_lent: u64,
     /// Lent pages that it compared with their twins.
     pub pages_compared: u64,
+    /// Pages whose memory it gave back, because they were discarded.
+    pub pages_discarded: u64,
     /// Blocks that it evicted to stay within `--cache`.
     pub blocks_evicted: u64,
     /// Owned pages that it freed for lack of memory, since they were zeroes.
@@ -134,6 +138,7 @@ pub(crate) struct Context {
     pub time: Stamp,
     /// Every write earlier than this is at its page's home, and every cache of it has had a notice.
     pub low_watermark: Stamp,
+    pub dead_bytes: DeadBytes,
     pub rounds: Rounds,
     pub counters: Counters,
     /// The last request for any token. A token cannot count its own, since it may be forgotten.
@@ -159,6 +164,7 @@ impl Context {
             image,
             time: Stamp::ZERO,
             low_watermark: Stamp::ZERO,
+            dead_bytes: DeadBytes::default(),
             rounds: Rounds::default(),
             counters: Counters::default(),
             visit: Visit::default(),

@@ -18,6 +18,7 @@ use crate::wire::{
 use crate::{CondId, Epoch, LockId, NodeId, ShardId};
 use lockclock_memory::{Block, Clock, Page, PageSet};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// Who asks for which locks to be written back, through which clocks.
@@ -129,6 +130,10 @@ impl Home {
 
     pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageHome, cx: &mut Context) {
         self.pages.handle(from, block, message, &mut self.chains, cx);
+    }
+
+    pub fn known_within(&self, pages: &[Range<Page>], cx: &Context) -> Vec<(Block, PageSet)> {
+        self.pages.known_within(pages, &self.chains, cx)
     }
 
     pub fn handle_cond(
@@ -279,7 +284,11 @@ impl Home {
         }
         match (then, self.stage) {
             (Some(Then::WriteBack), _) => self.write_backs.handle_acknowledged(),
-            (Some(Then::Recover), Stage::Confirming(shards)) => self.confirming(shards - 1),
+            (Some(Then::Recover), Stage::Confirming(shards)) => {
+                // A tombstone must be later than the bytes that dead nodes have left, too.
+                cx.time = cx.time.max(self.chains.store(shard).latest());
+                self.confirming(shards - 1)
+            }
             _ => {}
         }
         match (op, effect) {

@@ -327,6 +327,11 @@ impl Node {
         self.service.as_mut().expect("the node is a member").engine.read_ahead(pages);
     }
 
+    /// As [`Engine::take_discarded`], likewise.
+    pub fn take_discarded(&mut self) -> lockclock_memory::PageMap {
+        self.service.as_mut().expect("the node is a member").engine.take_discarded()
+    }
+
     /// The latest view that this node knows, once it is a member.
     pub fn view(&self) -> Option<&View> {
         self.service.as_ref().map(|_| self.membership.configuration().view())

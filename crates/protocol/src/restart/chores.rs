@@ -23,7 +23,7 @@ pub enum Chore {
     LetGo,
     /// Only answer.
     ReadRoster,
-    /// Say where the master copies of its shards' pages are.
+    /// Say where the master copies of its shards' pages are, and which pages have been discarded.
     Locate,
     /// Start a checkpoint's threads.
     Reinstate(Roster),
@@ -38,6 +38,8 @@ pub struct Findings {
     pub has_unregistered_threads: bool,
     /// What [`Chore::Locate`] has found.
     pub masters: Masters,
+    /// The pages that it has found discarded since the last time.
+    pub discarded: PageMap,
 }
 
 /// Takes one node through one chore at a time. Each function gives the findings if the chore is now done.
@@ -67,7 +69,8 @@ impl Chores {
             Chore::LetGo => node.handle_exit(WorkerId::CHECKPOINTER, Exit::Status(0), now),
             Chore::ReadRoster => {}
             Chore::Locate => {
-                return Some(Findings { masters: node.engine()?.masters(), ..Findings::default() });
+                let (masters, discarded) = (node.engine()?.masters(), node.take_discarded());
+                return Some(Findings { masters, discarded, ..Findings::default() });
             }
             Chore::Reinstate(roster) => node.reinstate(roster),
         }
@@ -100,7 +103,7 @@ impl Chores {
         Some(Findings {
             roster: engine.roster(),
             has_unregistered_threads: engine.has_unregistered_threads(),
-            masters: Masters::new(),
+            ..Findings::default()
         })
     }
 }

@@ -26,7 +26,7 @@ struct Member<'a, D, H> {
     last: Portion,
     next: Portion,
     attempt: CheckpointId,
-    /// What its workers may have written since the last.
+    /// What its workers may have written or discarded since the last.
     written: PageMap,
     /// What has been read for the next, and the pages that were dealt to each machine for that.
     read: Vec<Share>,
@@ -186,8 +186,12 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
 
     async fn locate(&mut self, report: &mut Report) -> Result<(), Failure> {
         let findings = self.host.do_chore(Which::All, Chore::Locate).await?;
-        for (machine, pages) in findings.into_iter().flat_map(|it| it.masters) {
-            report.masters.entry(machine).or_default().add(pages.blocks());
+        for found in findings {
+            for (machine, pages) in found.masters {
+                report.masters.entry(machine).or_default().add(pages.blocks());
+            }
+            planted::bug!(CheckpointKeepsDeadBytes => continue);
+            self.written.add(found.discarded.blocks());
         }
         Ok(())
     }
@@ -209,10 +213,11 @@ impl<D: Driver, H: Host> Member<'_, D, H> {
         self.attempt = id;
         planted::bug!(PutOffForgetsWrites => self.written = PageMap::default());
         self.host.prepare(id, &mut self.written, report).await?;
-        report.written = self.written.clone();
         self.host.flush_output().await?;
         self.publish(Which::All).await?;
-        self.locate(report).await
+        self.locate(report).await?;
+        report.written = self.written.clone();
+        Ok(())
     }
 
     /// Reads what may have changed.

@@ -1,7 +1,8 @@
 //! A block's stored state: its published bytes, and which of its pages a node owns.
 
 use super::op::{PageWrite, Seq, Source};
-use crate::{Limits, NodeId};
+use crate::NodeId;
+use crate::types::job::Job;
 use lockclock_memory::{
     Address, Block, Clock, EncodedDiff, PAGE_SIZE, Page, PageBytes, PageDiff, PageSet, Stamp,
 };
@@ -24,6 +25,8 @@ pub struct HomeBlock {
     /// Each page's last change of owner. While a page is owned, its bytes here are its twin.
     owners: BTreeMap<Page, (Seq, Option<NodeId>)>,
     owned: PageSet,
+    /// Each page's last discard. A piece from before that must not bring the page back.
+    discards: Vec<(Seq, PageSet)>,
 }
 
 impl HomeBlock {
@@ -97,13 +100,13 @@ impl HomeBlock {
     }
 
     /// Applies a write, and gives the pages that it changed. Only a whole copy can rely on the low watermark.
-    pub(super) fn write(&mut self, seq: Seq, write: &PageWrite, whole: bool, limits: &Limits) -> PageSet {
+    pub(super) fn write(&mut self, seq: Seq, write: &PageWrite, whole: bool, job: &Job) -> PageSet {
         self.version = self.version.next();
         let mut changed = PageSet::NONE;
         write.changes.for_each(|page, diff| {
             self.pages.get(&page.next()).inspect(|next| next.prefetch());
             let stored = self.pages.entry(page).or_default();
-            if whole && stored.layers() > limits.stamps_per_page {
+            if whole && stored.layers() > job.limits.stamps_per_page {
                 stored.collapse(write.low_watermark);
             }
             if stored.merge_at(diff, self.version) {
@@ -117,8 +120,33 @@ impl HomeBlock {
             }
             Source::Pin(pages) => self.saved |= pages,
             Source::Surrender(pages) => self.set_owner(seq, write.block, pages, None),
+            Source::Discard(pages) => {
+                self.discard(seq, pages);
+                // Nodes remember which pages they have pinned.
+                if !job.outlives_workers() {
+                    self.saved &= !pages;
+                }
+                changed = pages;
+            }
         }
         changed
+    }
+
+    fn discard(&mut self, seq: Seq, pages: PageSet) {
+        self.pages.retain(|&page, _| !pages.contains(page));
+        self.owners.retain(|&page, _| !pages.contains(page));
+        self.owned &= !pages;
+        self.discards.retain_mut(|(earlier, discarded)| {
+            if *earlier <= seq {
+                *discarded &= !pages;
+            }
+            !discarded.is_empty()
+        });
+        self.discards.push((seq, pages));
+    }
+
+    fn last_discard(&self, page: Page) -> Option<Seq> {
+        self.discards.iter().filter(|(_, pages)| pages.contains(page)).map(|&(seq, _)| seq).max()
     }
 
     pub(super) fn set_owner(&mut self, seq: Seq, block: Block, pages: PageSet, owner: Option<NodeId>) {
@@ -153,12 +181,37 @@ impl HomeBlock {
     /// Takes in another state of the same block, as when a new copy is filled.
     pub(super) fn absorb(&mut self, other: &Self) {
         self.version = self.version.next();
-        for (&page, diff) in &other.pages {
+        let outdated: PageSet = (other.pages.keys().chain(other.owners.keys()).copied())
+            .filter(|&page| other.last_discard(page) < self.last_discard(page))
+            .collect();
+        for (&page, diff) in other.pages.iter().filter(|(page, _)| !outdated.contains(**page)) {
             self.pages.entry(page).or_default().merge_at(diff, self.version);
         }
         self.saved |= other.saved;
-        for (&page, &(seq, owner)) in &other.owners {
+        self.discards.extend(&other.discards);
+        for (&page, &(seq, owner)) in other.owners.iter().filter(|(page, _)| !outdated.contains(**page)) {
             self.note_owner(page, seq, owner);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_brings_a_discarded_page_only_if_it_is_from_after_the_discard() {
+        let (page, diff) = (Page(0), PageDiff::written(0, &[7], Stamp(1)));
+        let (mut old_copy, mut new_copy) = (HomeBlock::default(), HomeBlock::default());
+        old_copy.pages.insert(page, diff.clone());
+        old_copy.set_owner(Seq(1), page.block(), PageSet::of(page), Some(NodeId(1)));
+        new_copy.discard(Seq(2), PageSet::of(page));
+        new_copy.absorb(&old_copy);
+        assert_eq!(new_copy.unwritten(), PageSet::ALL);
+
+        old_copy.discard(Seq(2), PageSet::of(page));
+        old_copy.pages.insert(page, diff);
+        new_copy.absorb(&old_copy);
+        assert_eq!(new_copy.unwritten(), !PageSet::of(page));
     }
 }

@@ -17,7 +17,7 @@ pub use op::{Op, PageWrite, Seq, Source};
 use crate::registry::Registry;
 use crate::types::job::Job;
 use crate::{LockId, NodeId, ShardId, WorkerId};
-use lockclock_memory::{Address, Block, Clock, PageSet};
+use lockclock_memory::{Address, Block, Clock, PageSet, Stamp};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -68,6 +68,16 @@ impl Store {
         self.blocks.get(&block).unwrap_or_else(|| &UNUSED)
     }
 
+    pub fn blocks(&self) -> &FxHashMap<Block, HomeBlock> {
+        &self.blocks
+    }
+
+    /// The greatest stamp of any byte.
+    pub fn latest(&self) -> Stamp {
+        let locks = self.locks.values().map(|lock_state| lock_state.changes().latest());
+        locks.chain(self.blocks.values().map(HomeBlock::time)).max().unwrap_or_default()
+    }
+
     /// The pages that have ever been written, by the node that has their master copies: their owner, or else `home`.
     pub fn masters(&self, home: NodeId) -> impl Iterator<Item = (NodeId, Block, PageSet)> {
         self.blocks.iter().flat_map(move |(&block, stored)| {
@@ -88,7 +98,7 @@ impl Store {
             Op::Forget(locks) => self.forget(locks),
             Op::Write(write) => {
                 let home_block = self.blocks.entry(write.block).or_default();
-                return Effect::Changed(home_block.write(seq, write, whole, &job.limits));
+                return Effect::Changed(home_block.write(seq, write, whole, job));
             }
             Op::Own(block, pages, owner) => {
                 self.blocks.entry(*block).or_default().set_owner(seq, *block, *pages, Some(*owner));

@@ -52,13 +52,15 @@ pub enum Source {
     Surrender(PageSet),
     /// There are none yet, but these pages are about to have saved ones.
     Pin(PageSet),
+    /// There are none, and these pages lose theirs and their owners.
+    Discard(PageSet),
 }
 
 impl PageWrite {
-    /// The pages that it has bytes for, pins, or changes the owner of.
+    /// The pages that it has bytes for, pins, discards, or changes the owner of.
     pub(crate) fn pages(&self) -> PageSet {
         let named = match self.source {
-            Source::Surrender(pages) | Source::Pin(pages) => pages,
+            Source::Surrender(pages) | Source::Pin(pages) | Source::Discard(pages) => pages,
             Source::Publication(_) | Source::WriteBack => PageSet::NONE,
         };
         named | self.changes.pages().collect()

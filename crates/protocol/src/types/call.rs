@@ -56,12 +56,14 @@ pub enum Call {
         /// The time of the worker that gave them up.
         after: Stamp,
     },
-    /// Has the worker keep its [footprint](crate::worker::Worker::footprint) from now on.
-    KeepFootprint,
+    /// Makes these pages zeroes everywhere, as if nobody had ever written them, and gives their memory back. All their
+    /// writes must have come before this call, and nobody may use them until it is done. No section's loss takes it back,
+    /// and if the worker dies meanwhile they may hold anything.
+    Discard(Vec<Range<Page>>),
     /// Promises that after its next barrier the worker only reads, and comes straight back to that barrier. It may then be
     /// kept at the first meeting until the second is over. No checkpoint could be taken meanwhile.
     Stay,
-    /// These pages have been freed. Takes back what was stored to private copies of them since the last comparison.
+    /// These pages have been freed. Takes back those of the worker's stores to them that have not reached the image.
     Undo(Range<Page>),
     /// Answered by [`Answer::Alive`], without a message between nodes.
     Alive(WorkerId),

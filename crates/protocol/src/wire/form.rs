@@ -1,14 +1,15 @@
 //! Whether a message makes sense in itself: no sum with its numbers overflows, and its parts agree.
 
 use super::{
-    Fetched, FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCoordinator, ToCopy,
-    ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer,
+    Discarding, Fetched, FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCoordinator,
+    ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer,
 };
 use crate::Limits;
 use crate::registry::Ask;
 use crate::types::call::Question;
 use crate::types::past::{CausalPast, DirtyRange};
 use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, Stamp};
+use std::ops::Range;
 
 /// No clock, stamp or log gets this far. It is well above the stamps that a node takes from its own workers.
 const LAST_COUNT: u64 = u64::MAX / 4 * 3;
@@ -25,6 +26,11 @@ impl WellFormed for Message {
             Self::LockUser(_, message) => message.is_well_formed(),
             Self::PageHome(block, message) => block.is_well_formed() && message.stays_in(*block),
             Self::PageUser(block, message) => block.is_well_formed() && message.stays_in(*block),
+            Self::Discard(_, Discarding::Freeze(pages)) => pages.iter().all(Range::is_well_formed),
+            Self::Discard(_, Discarding::Frozen(time) | Discarding::Thaw(time)) => time.is_well_formed(),
+            Self::Reported { tombstones, .. } => {
+                tombstones.iter().all(|(pages, time)| pages.is_well_formed() && time.is_well_formed())
+            }
             Self::Witness { release, .. } => release.is_well_formed(),
             Self::Copy(_, message) => message.is_well_formed(),
             Self::Coordinator(ToCoordinator::RoundDone { time, .. })
@@ -169,6 +175,12 @@ impl WellFormed for Changes {
 impl WellFormed for Page {
     fn is_well_formed(&self) -> bool {
         *self < Page::END
+    }
+}
+
+impl WellFormed for Range<Page> {
+    fn is_well_formed(&self) -> bool {
+        self.start < self.end && self.end.is_well_formed()
     }
 }
 

@@ -24,8 +24,8 @@ pub use lock::{Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Vi
 pub use mail::{Mail, Peer};
 pub use mesh::{Founding, MeshId, News, ToMesh};
 pub use page::{
-    Borrowing, Claim, Claimed, Fetched, Lent, Origin, Pin, Resume, Sharer, Surrender, ToPageHome, ToPageUser,
-    ToSharer, Update,
+    Borrowing, Claim, Claimed, Discarding, Fetched, Lent, Origin, Pin, Resume, Sharer, Surrender, ToPageHome,
+    ToPageUser, ToSharer, Update,
 };
 pub use purpose::Purpose;
 
@@ -35,6 +35,7 @@ use crate::types::past::RoundNumber;
 use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Clock, Page, Stamp};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// The protocol's version, which the handshake compares. It grows with each release that changes any message.
 pub const VERSION: u16 = 3;
@@ -54,6 +55,8 @@ pub enum Message {
         facts: u32,
         /// Whether it has ever known of a round that was deferred.
         were_rounds_deferred: bool,
+        /// When pages were last discarded, for a node that has joined since.
+        tombstones: Vec<(Range<Page>, Stamp)>,
     },
     /// To a lock's home.
     LockHome(LockId, ToLockHome),
@@ -63,6 +66,8 @@ pub enum Message {
     PageHome(Block, ToPageHome),
     /// To a node that uses a block.
     PageUser(Block, ToPageUser),
+    /// About the pages that this worker discards.
+    Discard(WorkerId, Discarding),
     /// To a condition variable's home.
     Cond(RequestId, CondId, ToCondHome),
     /// A worker has been taken from a condition variable's queue.
@@ -247,6 +252,7 @@ impl Message {
             }
             Self::PageHome(..) => !self.is_timeless(),
             Self::WriteBack(..)
+            | Self::Discard(_, Discarding::Freeze(_))
             | Self::Coordinator(_)
             | Self::FromCoordinator(FromCoordinator::Round { .. }) => true,
             _ => false,

@@ -4,6 +4,7 @@ use super::RequestId;
 use crate::{Epoch, LockId, NodeId};
 use lockclock_memory::{Clock, EncodedDiff, Excerpts, Page, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// To a block's home.
@@ -44,6 +45,21 @@ pub enum ToPageHome {
     /// A write to these scratch pages may be about to be saved. Recall them, and let nobody own them again. The
     /// acknowledgement has those that are pinned.
     Pin(RequestId, Pin),
+    /// From the home's own node: these pages are being discarded. Forget them once they are back, and acknowledge that.
+    Clear(RequestId, PageSet),
+}
+
+/// Between the node of a worker that discards pages, and every node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Discarding {
+    /// Forget these pages, and take in nothing of them.
+    Freeze(Vec<Range<Page>>),
+    /// That is done, and nothing of them is on its way from me. This is my time.
+    Frozen(Stamp),
+    /// From now on refuse only their bytes that are stamped no later than this.
+    Thaw(Stamp),
+    /// That is done.
+    Thawed,
 }
 
 /// To a node that uses a block. It is from the block's home, unless it says otherwise.

@@ -78,7 +78,7 @@ impl Message {
             Self::PageHome(..) | Self::PageUser(..) | Self::WriteBack(..) | Self::Done(_) => {
                 Purpose::Publications
             }
-            Self::Interrupt(_) | Self::Interrupted(_) => Purpose::Publications,
+            Self::Interrupt(_) | Self::Interrupted(_) | Self::Discard(..) => Purpose::Publications,
             Self::Mail { .. } => Purpose::Files,
             Self::Cond(..) | Self::Wake(_) => Purpose::Conditions,
             Self::Copy(_, ToCopy::Append(..) | ToCopy::Confirmed(_) | ToCopy::Synced(_)) => {

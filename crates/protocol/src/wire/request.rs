@@ -33,6 +33,8 @@ pub enum Request {
         /// Their stamp must be later than this.
         after: Stamp,
     },
+    /// Make these pages as new, at every node.
+    Discard(Vec<Range<Page>>),
     /// Give me this lock.
     Acquire {
         /// The lock.
@@ -182,6 +184,7 @@ impl Request {
         match self {
             Self::Fetch { page, .. } => *page < Page::END,
             Self::Rewrite { range, after } => range.end.page() < Page::END && *after <= LAST_STAMP,
+            Self::Discard(pages) => pages.iter().all(super::WellFormed::is_well_formed),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
             Self::Release { changes, opened, .. } => {
                 changes.pages().chain(opened.iter().copied()).all(|page| page < Page::END)

@@ -153,16 +153,6 @@ impl Copies {
             .map(|(&page, copy)| (page, PageDiff::diff(&copy.twin, memory.bytes(page), Stamp::ZERO)))
     }
 
-    /// Takes back what the program has stored to copies of these pages since the last comparison. Such stores earn
-    /// a copy no patience: while it lasts it is in the footprint.
-    pub fn undo(&mut self, pages: Range<Page>, memory: &mut impl Memory) {
-        for (&page, copy) in self.copies.range_mut(pages) {
-            copy.is_for_store = false;
-            let diff = PageDiff::diff(memory.bytes(page), &copy.twin, Stamp::ZERO);
-            memory.patch(page, &diff);
-        }
-    }
-
     /// Takes into a copy the bytes in which `fresh` differs from its twin. What the program has stored since the last
     /// comparison stays.
     pub fn refresh(&mut self, page: Page, fresh: &PageBytes, memory: &mut impl Memory) {

@@ -96,13 +96,7 @@ impl Mappings {
 
     /// Opens `page`, and more of its writable neighbours with each fault. A program that writes one page between two
     /// sections then has only that one to close, and one that writes a whole array soon has all of it open.
-    /// Gives the pages that it has opened.
-    pub fn open(
-        &mut self,
-        page: Page,
-        eligible: impl Fn(Block) -> PageSet,
-        memory: &mut impl Memory,
-    ) -> Range<Page> {
+    pub fn open(&mut self, page: Page, eligible: impl Fn(Block) -> PageSet, memory: &mut impl Memory) {
         let size = 1_u64.checked_shl(2 * self.openings).map_or(REACH, |size| size.min(REACH));
         self.openings = self.openings.saturating_add(1).min(u64::BITS);
         let closed = |block| self.sets(block).writable & !self.sets(block).open & eligible(block);
@@ -110,10 +104,7 @@ impl Mappings {
         let run = run.start.max(Page(first))..run.end.min(Page(first + size));
         memory.map(run.clone(), Access::Write);
         self.open_blocks.extend(Block::covering(run.clone()).map(|(block, _)| block));
-        self.change(run.clone(), |sets, pages| {
-            (sets.mapped, sets.open) = (sets.mapped | pages, sets.open | pages)
-        });
-        run
+        self.change(run, |sets, pages| (sets.mapped, sets.open) = (sets.mapped | pages, sets.open | pages));
     }
 
     pub fn note_written(&mut self, block: Block) {

@@ -12,7 +12,6 @@
 
 mod bias;
 mod copies;
-mod footprint;
 mod mappings;
 mod meetings;
 mod pages;
@@ -28,7 +27,6 @@ use crate::types::job::{Consistency, Job};
 use crate::wire::request::{Done, Reply, Request, Unlocked, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
-use footprint::Footprint;
 use lockclock_memory::{Block, Changes, Page, PageDiff, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
@@ -56,11 +54,12 @@ pub struct Worker {
     /// Whether it may have created threads that the registry does not have yet.
     has_spawned: bool,
     time: Stamp,
+    /// Its time at its last release that had any bytes.
+    last_release: Stamp,
     mappings: Mappings,
     copies: Copies,
     tables: pages::RecentTables,
     writes: Writes,
-    footprint: Footprint,
     meetings: Meetings,
     bias: Option<bias::Granted>,
     /// The closed pages of the image that it may have written since its last acquire or publication.
@@ -94,11 +93,11 @@ impl Worker {
             has_held_back: false,
             has_spawned: false,
             time: Stamp::ZERO,
+            last_release: Stamp::ZERO,
             mappings: Mappings::default(),
             copies: Copies::default(),
             tables: Default::default(),
             writes: Writes::default(),
-            footprint: Footprint::default(),
             meetings: Meetings::default(),
             bias: None,
             written: BTreeMap::new(),
@@ -178,6 +177,11 @@ impl Worker {
         self.time
     }
 
+    /// Changes whenever a release takes bytes from the worker.
+    pub fn last_release(&self) -> Stamp {
+        self.last_release
+    }
+
     /// Whether the worker's turn is near, at a lock that is on its node.
     pub fn is_next(&self) -> bool {
         self.next
@@ -226,8 +230,11 @@ impl Worker {
             Step::Touch { page, access } => return self.touch(page, access, memory),
             Step::Compare => self.compare(self.copies.pages(), memory),
             Step::Close => self.close(memory),
-            Step::KeepFootprint => self.keep_footprint(memory),
-            Step::Undo(ref pages) => self.copies.undo(pages.clone(), memory),
+            Step::Undo(ref pages) => self.undo(pages, memory),
+            Step::Discard(ref pages) => {
+                pages.iter().for_each(|range| self.undo(range, memory));
+                return Some(Request::Discard(pages.clone()));
+            }
             Step::Rewrite { ref range, after } => {
                 return Some(Request::Rewrite { range: range.clone(), after });
             }
@@ -358,6 +365,9 @@ impl Worker {
         let keep = ending == Ending::Keep;
         let is_posted = !keep && self.may_post(lock, memory);
         let (changes, opened) = self.writes.take_section(lock);
+        if !changes.is_empty() {
+            self.last_release = self.time;
+        }
         if self.writes.would_repeat(self.limits.repeated_bytes) {
             self.steps.push_front(Step::ForgetRepeated);
             self.steps.push_front(Step::Publish(None));

@@ -56,16 +56,13 @@ impl Worker {
         let own: Vec<Page> = self.writes.pages().chain(memory.unshareable()).collect();
         let covered: Vec<_> = memory.ranges().collect();
         let eligible = |block: Block| {
-            let clip =
-                |range: &Range<Page>| range.start.max(block.start())..range.end.min(block.next().start());
-            let inside = covered.iter().filter_map(|range| Block::covering(clip(range)).next());
-            let inside = inside.fold(PageSet::NONE, |all, (_, pages)| all | pages);
+            let inside = covered.iter().fold(PageSet::NONE, |all, range| all | block.part_of(range));
             let own: PageSet = own.iter().copied().filter(|page| page.block() == block).collect();
             inside & !own & !self.copies.in_block(block)
         };
         match access {
             Access::Read => self.mappings.map(page, eligible, memory),
-            Access::Write => self.footprint.add(self.mappings.open(page, eligible, memory)),
+            Access::Write => self.mappings.open(page, eligible, memory),
         }
         if access == Access::Write {
             self.has_written = true;
@@ -126,9 +123,6 @@ impl Worker {
         self.time = self.time.next(self.id.0);
         for page in pages {
             let diff = self.copies.compare(page, self.time, self.writes.in_section(), memory);
-            if !diff.is_empty() {
-                self.footprint.add(page..page.next());
-            }
             self.writes.bind(page, diff);
         }
     }
@@ -147,6 +141,12 @@ impl Worker {
                 self.writes.bind(page, PageDiff::written(start.offset(), bytes, self.time));
             }
         }
+    }
+
+    /// Drops the copies of pages that have been freed, with all that was stored to them.
+    pub(super) fn undo(&mut self, pages: &Range<Page>, memory: &mut impl Memory) {
+        self.drop_copies(self.copies.within(pages.clone()).collect(), memory);
+        self.writes.forget(pages);
     }
 
     /// Takes the unlocked writes that were made in copies to the image, or asks for the right to.

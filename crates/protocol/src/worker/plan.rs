@@ -18,7 +18,7 @@ pub(super) enum Step {
     /// Binds what has been written in private copies to the locks now held, or to none.
     Compare,
     Close,
-    KeepFootprint,
+    Discard(Vec<Range<Page>>),
     Undo(Range<Page>),
     Rewrite {
         range: Range<Address>,
@@ -105,7 +105,7 @@ impl Worker {
                 self.mappings.note_written(range.start.page().block());
                 self.then(Step::Rewrite { range, after });
             }
-            Call::KeepFootprint => self.then(Step::KeepFootprint),
+            Call::Discard(pages) => self.then(Step::Discard(pages)),
             Call::Stay => self.meetings.stays = true,
             Call::Undo(pages) => self.then(Step::Undo(pages)),
             Call::Lock(lock) if self.holds(lock) => return Err(Refusal::Deadlock),
@@ -141,7 +141,7 @@ impl Worker {
     /// Whether another worker could learn through this call of the threads that this one has created.
     fn may_be_heard(&self, call: &Call) -> bool {
         match call {
-            Call::Touch { .. } | Call::Rewrite { .. } | Call::KeepFootprint | Call::Undo(_) => false,
+            Call::Touch { .. } | Call::Rewrite { .. } | Call::Discard(_) | Call::Undo(_) => false,
             Call::Stay => false,
             Call::Ask(Question::Spawn { .. }) => self.writes.in_section(),
             _ => true,

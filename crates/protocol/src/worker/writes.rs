@@ -9,6 +9,7 @@ use crate::LockId;
 use crate::types::shared::{Shared, are_same, change_all};
 use lockclock_memory::{Changes, Page, PageBytes, PageDiff};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// A lock that is held.
@@ -57,6 +58,15 @@ impl Writes {
     /// Forgets the open sections, with their writes.
     pub fn abandon(&mut self) {
         (self.sections, self.unreleased) = Default::default();
+    }
+
+    /// Forgets the bytes of these pages that have yet to leave the worker.
+    pub fn forget(&mut self, pages: &Range<Page>) {
+        for layer in [&mut self.unlocked, &mut self.unreleased] {
+            let dead = Vec::from_iter(layer.pages().filter(|page| pages.contains(page)));
+            dead.into_iter().for_each(|page| _ = layer.remove(page));
+        }
+        self.sections.iter_mut().for_each(|section| section.pages.retain(|page, _| !pages.contains(page)));
     }
 
     /// Binds a compared page's changes to every lock held, or to none.

@@ -268,6 +268,19 @@ impl Oracle {
         }
     }
 
+    /// Freed pages have become zeroes, as if the worker had stored and published those, whatever locks it holds.
+    fn discard(&mut self, id: WorkerId, pages: &[Range<Page>]) {
+        let batch = self.history.new_batch(id, Vec::new());
+        self.history.batches[batch].fate = Fate::Offered;
+        for range in pages {
+            addresses(range.start.start()..range.end.start())
+                .for_each(|at| self.history.record(at, batch, Some(0)));
+        }
+        self.worker_mut(id).known.add(batch);
+        self.published.add(batch);
+        self.tally.discards += 1;
+    }
+
     /// A rewrite got only as far as `page`.
     fn refuse(&mut self, id: WorkerId, range: Range<Address>, page: Page) {
         let is_within = range.start.page() <= page && page.start() < range.end;
@@ -387,6 +400,7 @@ impl Oracle {
             (&Call::Signal { publishes, .. }, Ok(Answer::Done)) => self.signal(id, publishes, just_unlocked),
             (Call::Publish, Ok(Answer::Done)) => self.publish(id),
             (Call::Stay, Ok(Answer::Done)) => {}
+            (Call::Discard(pages), Ok(Answer::Done)) => self.discard(id, pages),
             (Call::Rewrite { range, .. }, Ok(_)) => self.rewrite(id, range.clone()),
             (Call::Rewrite { range, .. }, Err(Refusal::Lost(page))) => self.refuse(id, range.clone(), page),
             (Call::Ask(Question::Leave { .. }), Ok(_)) => self.publish(id),

@@ -83,6 +83,11 @@ impl Arena {
         self.take(PAGE, PAGE).start
     }
 
+    /// So many fresh pages.
+    pub fn run(&mut self, pages: u64) -> Range<Address> {
+        self.take(pages * PAGE, PAGE)
+    }
+
     /// A fresh page that is too far from the last to be read ahead with it.
     pub fn lone_page(&mut self) -> Address {
         self.take(PAGE, 8 * PAGE).start

@@ -3,6 +3,7 @@
 mod arena;
 mod bulletin;
 mod cascade;
+mod churn;
 mod grid;
 mod mix;
 mod pot;

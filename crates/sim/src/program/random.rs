@@ -3,6 +3,7 @@
 use super::arena::Arena;
 use super::bulletin::Bulletin;
 use super::cascade::Cascade;
+use super::churn::Churn;
 use super::grid::Grid;
 use super::mix::{Habits, Mix};
 use super::pot::Pot;
@@ -57,6 +58,7 @@ enum Stage {
     Scramble(Scramble),
     Grid(Grid),
     Cascade(Cascade),
+    Churn(Churn),
     Bulletin(Bulletin),
     Rota(Rota),
     Shots(Shots),
@@ -175,7 +177,19 @@ impl RandomProgram {
         }
     }
 
-    /// The same for a job that takes checkpoints, whose workers never stay at a barrier.
+    /// Has some programs discard pages, which a job with disks cannot.
+    #[must_use]
+    pub fn with_discards(mut self) -> Self {
+        let dice = &mut Dice::new(self.seed.rotate_left(32));
+        for _ in 0..dice.pick(&[0, 0, 0, 1, 2]) {
+            let churn = Churn::draw(self.workers, &mut self.arena, dice);
+            tracing::info!("{churn:?}");
+            self.stages.insert(1 + dice.index(self.stages.len()), Stage::Churn(churn));
+        }
+        self
+    }
+
+    /// For a job that takes checkpoints, whose workers never stay at a barrier.
     #[must_use]
     pub fn without_regions(mut self) -> Self {
         for stage in &mut self.stages {
@@ -268,6 +282,7 @@ impl RandomProgram {
                 Stage::Rota(rota) => rota.run(mix, self.everyone).await,
                 Stage::Bulletin(bulletin) => bulletin.run(mix, self.everyone).await,
                 Stage::Cascade(cascade) => cascade.run(mix, self.everyone).await,
+                Stage::Churn(churn) => churn.run(mix, self.everyone).await,
                 Stage::Shots(shots) => shots.run(mix, self.team_of(mix.thread.id).map(|it| it.barrier)).await,
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
@@ -411,7 +426,7 @@ impl RandomProgram {
 }
 
 /// A short piece of a range that starts within `reach` of its start.
-fn piece(range: &Range<Address>, reach: u64, dice: &mut Dice) -> Range<Address> {
+pub(super) fn piece(range: &Range<Address>, reach: u64, dice: &mut Dice) -> Range<Address> {
     let start = range.start.0 + dice.roll(0..=reach.min(range.end.0 - range.start.0) - 1);
     Address(start)..range.end.min(Address(start + dice.roll(1..=300)))
 }

@@ -160,7 +160,7 @@ impl Thread {
     }
 
     /// Takes bytes out of use, if it can do that without a race.
-    pub(crate) fn free(&self, range: Range<Address>) -> bool {
+    pub fn free(&self, range: Range<Address>) -> bool {
         let mut verdicts = self.mailbox.verdicts.borrow_mut();
         if self.mailbox.is_replaying.get() {
             return verdicts.pop_front().expect("it does the same again");

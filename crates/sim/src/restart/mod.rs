@@ -115,7 +115,9 @@ pub fn run(limits: Limits, mut dice: Dice) -> Tally {
     let mut setup = draw_setup(workers, Trial::Restarts, limits, &mut dice);
     setup.job.mode = dice.pick(&[Mode::Threads, Mode::Ranks(workers)]);
     let mode = setup.job.mode;
-    let draw = move || Rc::new(RandomProgram::draw(mode, workers, &mut Dice::new(seed)).without_regions());
+    let draw = move || {
+        Rc::new(RandomProgram::draw(mode, workers, &mut Dice::new(seed)).with_discards().without_regions())
+    };
     setup.unshareable = draw().draw_pages(&mut dice);
     let program = move || {
         let program = draw();

@@ -4,6 +4,7 @@ mod ahead;
 mod conditions;
 mod deferred;
 mod detours;
+mod discards;
 mod failures;
 mod found;
 mod golden;

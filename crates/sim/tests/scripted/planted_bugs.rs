@@ -14,6 +14,7 @@ macro_rules! catches {
 use crate::ahead::*;
 use crate::conditions::*;
 use crate::deferred::*;
+use crate::discards::*;
 use crate::handovers::*;
 use crate::loans::*;
 use crate::meshes::*;
@@ -22,6 +23,7 @@ use crate::races::*;
 use crate::restarts::*;
 use crate::seats::*;
 use crate::sharing::*;
+use crate::spills::*;
 use crate::tenure::*;
 use crate::witnesses::*;
 
@@ -80,6 +82,14 @@ catches! {
     lost_signal: LeavesBeforeItsSignals by a_member_does_not_leave_while_another_node_still_needs_its_signal,
     unlisted_reader: RelayedReaderUnlisted by a_second_reader_has_the_page_from_the_first_and_its_notice_from_the_owner,
     untold_borrower: BorrowersNotTold by a_page_that_a_section_takes_home_has_the_diff_that_was_on_its_way,
+    endless_offers: DeclinedPageOfferedAgain by writers_that_have_evicted_a_page_do_not_keep_each_other_from_publishing,
+    dead_grant: DeadLockBytesMerged by a_grant_does_not_bring_back_the_bytes_of_a_discarded_page,
+    dead_write_back: DeadBytesReachHome by a_write_back_does_not_bring_back_the_bytes_of_a_discarded_page,
+    dead_publication: FreezeAnsweredEarly by a_publication_that_is_on_its_way_does_not_outlast_a_discard,
+    dead_loan: DeadLoanKept by a_loan_that_is_on_its_way_does_not_outlast_a_discard,
+    lone_clearing: LentPageClearedAlone by a_discard_reaches_the_sharers_of_its_own_node_s_page,
+    ignorant_joiner: JoinerLacksTombstones by a_node_that_joins_later_refuses_the_bytes_of_a_discarded_page,
+    private_twice: LostFirstWrite by of_two_first_writers_of_a_discarded_page_neither_loses_its_bytes,
     given_up_pages: GivenUpPagesForgotten by a_job_goes_on_with_fewer_copies_where_memory_is_short,
     rebound_write: RedoneUnderAllLocks by an_inner_unlock_after_a_restart_saves_nothing_of_the_outer_section,
     forgotten_unlock: LastUnlockForgotten by a_signal_after_a_restart_makes_the_mutex_that_was_just_unlocked_publish,

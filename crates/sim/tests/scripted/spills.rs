@@ -60,3 +60,26 @@ fn a_lent_page_that_is_closed_early_is_compared_though_a_neighbour_may_still_wri
     story.meet(&[2, 4]);
     assert_eq!(story.gets(4, x), 1);
 }
+
+#[test]
+pub fn writers_that_have_evicted_a_page_do_not_keep_each_other_from_publishing() {
+    let mut story = Story::in_pairs_with(OnFailure::Stop, |setup| setup.job.limits.unspilled_blocks = 0);
+    let (x, writers) = (story.page_at(&[0, 4]), [4, 6, 8]);
+    story.sets(2, x, 1);
+    story.meet(&[2, 4, 6, 8]);
+    lets_go(&mut story, 2);
+    writers.into_iter().for_each(|writer| _ = story.gets(writer, x));
+    // Their claims wait while their machines run short.
+    (2..=4).for_each(|machine| story.cut(machine, 0));
+    writers.into_iter().for_each(|writer| story.sets(writer, after(x, 8 * u64::from(writer)), 2));
+    (2..=4).for_each(|slot| story.world.run_short(Slot(slot), 1000));
+    story.world.mend();
+    story.settle();
+    let before = story.world.tally().packets;
+    story.settle();
+    assert!(story.total(|it| it.pages_moved) == 0, "a writer has kept its copy");
+    assert!(story.world.tally().packets < before + 50, "the claims and the offers do not end");
+    story.meet(&[2, 4, 6, 8]);
+
+    assert_eq!(writers.map(|writer| story.gets(2, after(x, 8 * u64::from(writer)))), [2; 3]);
+}

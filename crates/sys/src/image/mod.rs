@@ -136,6 +136,9 @@ impl Image for ImageFile {
         );
         retry_on_intr(|| fallocate(&self.file, flags, pages.start.start().0, length))
             .expect("cannot free pages of the image");
+        if let Some(prefaulter) = &mut self.prefaulter {
+            prefaulter.forget(pages);
+        }
     }
 
     fn word(&self, word: Word) -> &AtomicU32 {

@@ -4,8 +4,8 @@
 //! an array from one thread leaves the other cores idle, so they do that part, in huge pages where Linux has them.
 
 use lockclock_memory::{HUGE_PAGES, PAGE_SIZE, Page};
-use rustc_hash::FxHashSet;
 use rustix::mm::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
@@ -21,7 +21,7 @@ pub(super) struct Prefaulter {
     /// One for each thread.
     queues: Vec<Sender<Page>>,
     /// The first page of each huge page that has been queued.
-    asked: FxHashSet<Page>,
+    asked: BTreeSet<Page>,
 }
 
 impl Prefaulter {
@@ -32,7 +32,7 @@ impl Prefaulter {
             queues.push(queue);
             std::thread::Builder::new().name("prefault".into()).spawn(move || serve(&file, &work))?;
         }
-        Ok(Self { queues, asked: FxHashSet::default() })
+        Ok(Self { queues, asked: BTreeSet::new() })
     }
 
     /// Queues the huge pages that lie wholly within these, and have not been queued before.
@@ -42,6 +42,11 @@ impl Prefaulter {
                 _ = self.queues[self.asked.len() % self.queues.len()].send(Page(number * HUGE_PAGES));
             }
         }
+    }
+
+    /// These pages have been freed, and may be asked for again.
+    pub fn forget(&mut self, pages: Range<Page>) {
+        self.asked.extract_if(pages, |_| true).for_each(drop);
     }
 }
 

@@ -63,7 +63,7 @@ impl Header {
 
     /// Whether `address` was in a mapping that is wholly unmapped, and whose block may be dealt again.
     pub fn was_around(address: usize) -> bool {
-        marked(address, RELEASED).is_some()
+        marked(address, RELEASED).is_some() || heap::is_free(address)
     }
 
     pub fn make(length: usize, kind: Kind) -> Result<&'static mut Self, Errno> {

@@ -372,9 +372,10 @@ pub unsafe fn advise(number: i64, range: Range<usize>, advice: c_int) {
             if advice == libc::MADV_DONTNEED
                 && mapping().is_none_or(|header| header.kind == Kind::PrivateZeroes) =>
         {
-            for part in heap::written(range.start..range.end.next_multiple_of(PAGE_SIZE)) {
+            let pages = range.start..range.end.next_multiple_of(PAGE_SIZE);
+            if !heap::discard(pages.clone()) {
                 // SAFETY: the caller's promise.
-                clear(unsafe { bytes(part) });
+                clear(unsafe { bytes(pages) });
             }
         }
         _ => {}

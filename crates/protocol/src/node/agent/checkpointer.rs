@@ -47,6 +47,10 @@ impl Agent {
         self.pages.read_ahead(pages, cx);
     }
 
+    pub fn take_discarded(&mut self) -> PageMap {
+        self.pages.take_discarded()
+    }
+
     pub fn reinstate(&mut self, roster: Roster, cx: &mut Context) {
         self.spawns.reinstate();
         if cx.view.primary(ShardId::REGISTRY) == cx.me {

@@ -22,6 +22,8 @@ pub(super) enum Task {
         range: Range<Address>,
         after: Stamp,
     },
+    /// For every node to have discarded some pages.
+    Discard,
     /// For a round, before this request can be begun.
     Round(RoundNumber, Box<Request>),
     Acquire(LockId),

@@ -13,6 +13,7 @@ impl Agent {
         match message {
             Message::LockUser(lock, message) => self.locks.expects(*lock, message),
             Message::PageUser(block, message) => self.pages.expects(from, *block, message),
+            Message::Discard(worker, message) => self.discards.expects(from, *worker, message, cx),
             Message::Done(request_id) => cx.pending.has(*request_id),
             Message::Wake(worker) => is_known(worker),
             Message::FromCoordinator(FromCoordinator::Answers(answers)) => {

@@ -7,6 +7,7 @@ mod biases;
 mod checkpointer;
 mod client;
 mod clients;
+mod discards;
 mod expects;
 mod locks;
 mod meshes;
@@ -41,6 +42,7 @@ pub(crate) struct Agent {
     biases: biases::Biases,
     condvars: CondWaiters,
     pages: PageUser,
+    discards: discards::Discards,
     barriers: BarrierUser,
     meshes: Meshes,
     sweep: sweep::Sweep,
@@ -150,6 +152,7 @@ impl Agent {
     /// Reports what this node holds, and asks again for all that it was waiting for.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         self.pages.enter(previous, cx);
+        self.discards.enter(cx);
         cx.resend_requests();
         self.barriers.enter();
         self.meshes.enter(cx);
@@ -226,6 +229,9 @@ impl Agent {
             Task::Acquire(_) => {
                 self.pages.advance_publication(worker, cx);
                 return Break(Some(task));
+            }
+            Task::Discard if !self.discards.is_under_way(worker) => {
+                (Ok(Answer::Done), self.pages.take_back(worker, false, cx))
             }
             Task::Rewrite { range, .. } if range.is_empty() => {
                 (Ok(Answer::Done), self.pages.take_back(worker, false, cx))

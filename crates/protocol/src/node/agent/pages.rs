@@ -23,6 +23,7 @@ impl Agent {
             self.advance(worker, cx);
         }
         self.report_updates(cx);
+        self.answer_freezes(cx);
     }
 
     pub fn handle_shortage(&mut self, pages: usize, cx: &mut Context) {

@@ -82,6 +82,10 @@ impl Agent {
                 self.sweep.begin_if_due(worker, &mut self.locks, &mut self.pages, cx);
             }
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
+            Request::Discard(pages) => {
+                client.task = Task::Discard;
+                self.begin_discard(worker, &pages, cx);
+            }
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
             }
@@ -198,6 +202,8 @@ impl Agent {
             _ if !request.is_in_range() => false,
             Request::Cancel => true,
             _ if !matches!(self.clients.get(worker), Some(Client { task: Task::Idle, .. })) => false,
+            // A job that resumes this one would have no tombstones.
+            Request::Discard(_) => cx.log_writer.is_none(),
             Request::Fetch { .. }
             | Request::Rewrite { .. }
             | Request::Spawn { .. }

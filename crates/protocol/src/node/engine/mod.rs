@@ -19,7 +19,8 @@ use crate::types::job::{Death, Ending, Exit, Job, Mode};
 use crate::types::view::View;
 use crate::wire::request::Request;
 use crate::wire::{
-    FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, ToPageUser, WellFormed,
+    Discarding, FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, ToPageUser,
+    WellFormed,
 };
 use crate::{Epoch, Machine, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Image, PageMap};
@@ -149,6 +150,11 @@ impl Engine {
         self.run();
     }
 
+    /// The pages that have been discarded since the last call, of which an earlier checkpoint may have bytes.
+    pub fn take_discarded(&mut self) -> PageMap {
+        self.agent.take_discarded()
+    }
+
     /// Starts to fetch the pages that a checkpoint is to read here.
     pub fn read_ahead(&mut self, pages: &lockclock_memory::PageMap) {
         self.agent.read_ahead(pages, &mut self.cx);
@@ -209,6 +215,7 @@ impl Engine {
         self.cx.view = view;
         self.cx.rounds.enter(self.cx.view.epoch);
         self.cx.unreported_fills = self.cx.has_witnesses().then(Vec::new);
+        self.cx.dead_bytes.enter();
         self.parked.clear();
         self.cx.greet_joiners();
         self.cx.broadcast(&Message::Entered(self.cx.view.epoch));
@@ -216,7 +223,8 @@ impl Engine {
         self.agent.enter(previous, &mut self.cx);
         self.post.enter(&mut self.cx);
         let (facts, were_rounds_deferred) = (self.agent.facts(), self.cx.rounds.were_deferred);
-        self.cx.broadcast_once_synced(&Message::Reported { facts, were_rounds_deferred });
+        let tombstones = self.cx.dead_bytes.tombstones();
+        self.cx.broadcast_once_synced(&Message::Reported { facts, were_rounds_deferred, tombstones });
         for (from, epoch, message) in std::mem::take(&mut self.early) {
             self.admit(from, epoch, message);
         }
@@ -324,7 +332,10 @@ impl Engine {
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
             Message::Entered(_) | Message::Disk(_) => {}
-            Message::Reported { facts, were_rounds_deferred } => {
+            Message::Reported { facts, were_rounds_deferred, tombstones } => {
+                planted::bug!(JoinerLacksTombstones => let tombstones = Vec::new());
+                cx.time = tombstones.iter().fold(cx.time, |latest, &(_, time)| latest.max(time));
+                cx.dead_bytes.learn(tombstones);
                 home.handle_report(from, facts, were_rounds_deferred, cx)
             }
             Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
@@ -339,6 +350,15 @@ impl Engine {
                 agent.handle_witness(from, (lock, release), saved, cx)
             }
             Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
+            Message::Discard(worker, Discarding::Freeze(pages)) => {
+                agent.handle_freeze((from, worker), &pages, home.known_within(&pages, cx), cx)
+            }
+            Message::Discard(worker, Discarding::Frozen(time)) => {
+                cx.time = cx.time.max(time);
+                agent.handle_discarded(from, worker, cx)
+            }
+            Message::Discard(worker, Discarding::Thaw(time)) => agent.handle_thaw((from, worker), time, cx),
+            Message::Discard(worker, Discarding::Thawed) => agent.handle_discarded(from, worker, cx),
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.presence(to), cx)
             }

@@ -48,6 +48,15 @@ impl Copyset {
         self.published.iter_mut().for_each(|published| *published &= !pages);
     }
 
+    /// These pages have been discarded, so nobody writes an old copy.
+    pub fn forget(&mut self, pages: PageSet) {
+        self.unlist(pages);
+        self.users.retain(|(_, used)| {
+            *used &= !pages;
+            !used.is_empty()
+        });
+    }
+
     /// Tells every cacher but the writer, and gives those told and the pages that they had. A node that may already
     /// have the new bytes of a page stays listed for it.
     pub fn send_notices(

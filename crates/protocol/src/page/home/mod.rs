@@ -12,6 +12,7 @@ mod owners;
 
 use crate::NodeId;
 use crate::context::Context;
+use crate::page::blocks_within;
 use crate::replication::chain::{Chains, Then};
 use crate::store::HomeBlock;
 use crate::wire::{
@@ -19,11 +20,12 @@ use crate::wire::{
     ToPageUser,
 };
 use copyset::Copyset;
-use lockclock_memory::{Block, Clock, Page, PageSet};
+use lockclock_memory::{Block, Clock, Page, PageMap, PageSet};
 use notice_batches::NoticeBatches;
 use owners::{Handovers, wants};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 /// What only the primary knows of a block.
@@ -53,6 +55,20 @@ fn acknowledgement(block: Block, id: RequestId, offer: PageSet) -> Message {
     Message::PageUser(block, ToPageUser::Acknowledged(id, offer))
 }
 
+/// Only a lock keeps bytes beyond the discard of their pages. All others have arrived before those thaw.
+fn drop_dead_bytes(block: Block, message: &mut ToPageHome, cx: &Context) {
+    planted::bug!(DeadBytesReachHome => return);
+    let frozen = cx.dead_bytes.frozen(block);
+    match message {
+        ToPageHome::WriteBack(changes, _) => cx.dead_bytes.sift(changes),
+        ToPageHome::Publish(_, changes) if !frozen.is_empty() => cx.dead_bytes.sift(changes),
+        ToPageHome::Surrender(_, surrender) if !(surrender.changed & frozen).is_empty() => {
+            Arc::make_mut(surrender).changed &= !frozen
+        }
+        _ => {}
+    }
+}
+
 impl Pages {
     pub fn enter(&mut self, cx: &Context) {
         self.directory.retain(|&block, entry| {
@@ -61,6 +77,26 @@ impl Pages {
             cx.is_primary(cx.view.shard_of_block(block))
         });
         self.notice_batches.enter(cx);
+    }
+
+    /// Those of these pages of which it has a record, or is about to.
+    pub fn known_within(
+        &self,
+        pages: &[Range<Page>],
+        chains: &Chains,
+        cx: &Context,
+    ) -> Vec<(Block, PageSet)> {
+        let mut known = PageMap::default();
+        known.add(blocks_within(&self.directory, pages));
+        for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
+            known.add(blocks_within(chains.store(shard).blocks(), pages));
+            for op in chains.unconfirmed(shard) {
+                if let Op::Write(PageWrite { block, .. }) = *op {
+                    known.add(pages.iter().map(|range| (block, block.part_of(range))));
+                }
+            }
+        }
+        known.blocks().collect()
     }
 
     fn entry(&mut self, block: Block) -> &mut DirectoryEntry {
@@ -163,13 +199,20 @@ impl Pages {
     fn serve(
         &mut self,
         block: Block,
-        (from, message): (NodeId, ToPageHome),
+        (from, mut message): (NodeId, ToPageHome),
         chains: &mut Chains,
         cx: &mut Context,
     ) {
         let shard = cx.view.shard_of_block(block);
         let (entry, stored) =
             (self.directory.entry(block).or_default(), chains.store(shard).home_block(block));
+        drop_dead_bytes(block, &mut message, cx);
+        // Every living owner gives up pages that are being discarded, unasked and without their bytes.
+        if let ToPageHome::Clear(_, pages) = message
+            && !(pages & entry.with_living_owners(stored, cx)).is_empty()
+        {
+            return entry.handovers.parked.push((from, message));
+        }
         let (need, ahead) = wants(&message, stored);
         if !(need & entry.away(stored)).is_empty() {
             entry.handovers.parked.push((from, message));
@@ -193,6 +236,9 @@ impl Pages {
             ToPageHome::Pin(id, _) => {
                 let op = write(Arc::default(), Source::Pin(need));
                 (op, Then::Acknowledge(from, id))
+            }
+            ToPageHome::Clear(id, pages) => {
+                (write(Arc::default(), Source::Discard(pages)), Then::Acknowledge(from, id))
             }
             ToPageHome::Surrender(id, surrender) => {
                 let (pages, changes) = entry.handovers.handle_surrender(block, &surrender, from, stored);
@@ -219,6 +265,9 @@ impl Pages {
         let returned = if let Source::Surrender(pages) = write.source { pages } else { PageSet::NONE };
         let origins = if let Some(Then::WrittenBack(_, origins)) = &then { &origins[..] } else { &[] };
         self.begin_notice_batch(block, changed | returned, writer, origins, cx);
+        if let Source::Discard(pages) = write.source {
+            self.entry(block).copyset.forget(pages);
+        }
         let answer = match then {
             Some(Then::Published(node, id)) => {
                 let entry = self.entry(block);

@@ -102,6 +102,12 @@ impl DirectoryEntry {
         stored.owned() | self.handovers.reserved
     }
 
+    /// The same, but for those that have died with their owners.
+    pub(super) fn with_living_owners(&self, stored: &HomeBlock, cx: &Context) -> PageSet {
+        let living = stored.owners().into_iter().filter(|&(owner, _)| cx.view.has(owner));
+        living.fold(self.handovers.reserved, |all, (_, pages)| all | pages)
+    }
+
     /// The homed pages that a node may come to own.
     pub(super) fn invited(&self, stored: &HomeBlock) -> PageSet {
         (stored.unwritten() | self.copyset.often_published()) & !stored.saved() & !self.away(stored)

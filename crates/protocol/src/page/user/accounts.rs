@@ -36,6 +36,8 @@ pub(super) struct Account {
     /// Pages that its next answer is to close, and the blocks of which earlier answers took pages back.
     pub closing: Vec<(Block, PageSet)>,
     revoked: Vec<Block>,
+    /// Pages that have been discarded since it was granted them.
+    discarded: Vec<(Block, PageSet)>,
     pub publication: Option<Publication>,
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
@@ -101,6 +103,21 @@ impl Accounts {
     pub fn close(&mut self, block: Block, cached: &CachedBlock, pages: PageSet) {
         for reader in cached.readers.iter().filter(|reader| !(reader.writable & pages).is_empty()) {
             self.of(reader.worker).closing.push((block, reader.writable & pages));
+        }
+    }
+
+    /// Ends every grant of these pages here and now. Each worker hears of that with its next answer.
+    pub fn cancel_grants(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
+        self.outdate(block, cached, pages);
+        for reader in &mut cached.readers {
+            if !(reader.granted & pages).is_empty() {
+                self.of(reader.worker).discarded.push((block, reader.granted & pages));
+            }
+            for had in
+                [&mut reader.granted, &mut reader.writable, &mut reader.retiring, &mut reader.long_writable]
+            {
+                *had &= !pages;
+            }
         }
     }
 
@@ -197,7 +214,8 @@ impl PageUser {
     pub fn take_back(&mut self, worker: WorkerId, synchronising: bool, cx: &mut Context) -> Done {
         let account = self.accounts.of(worker);
         let (closed, costly) = (std::mem::take(&mut account.closing), std::mem::take(&mut account.costly));
-        let mut done = Done { closed, costly, ..Done::default() };
+        let mut done =
+            Done { closed, costly, stale: std::mem::take(&mut account.discarded), ..Done::default() };
         if std::mem::take(&mut account.is_pressed) || synchronising {
             for block in std::mem::take(&mut account.outdated) {
                 let stale = self.take_stale(worker, block, cx);

@@ -50,10 +50,14 @@ impl Loans {
 
 impl PageUser {
     /// The pages on which this node has no stamped bytes that their home lacks, and could so have plain.
-    pub(super) fn can_borrow(&self, block: Block) -> PageSet {
+    pub(super) fn can_borrow(&self, block: Block, cx: &Context) -> PageSet {
         let cached = &self.blocks[&block];
         let written = cached.writers() & cached.imaged;
-        !(cached.locked() | written | self.unsent(block) | self.in_flight.surrendering(block))
+        !(cx.dead_bytes.frozen(block)
+            | cached.locked()
+            | written
+            | self.unsent(block)
+            | self.in_flight.surrendering(block))
     }
 
     /// Sends a reader the pages `given`, as the other nodes know them.
@@ -77,7 +81,7 @@ impl PageUser {
     pub(super) fn handle_lent(&mut self, block: Block, lent: &Lent, cx: &mut Context) {
         cx.time = cx.time.max(lent.time);
         self.block(block);
-        let pages = lent.given & self.can_borrow(block);
+        let pages = lent.given & self.can_borrow(block, cx);
         let cached = self.block(block);
         let pages = cached.states.change(pages & !cached.loans.outdated(lent.time), Fetching, Shared);
         cached.loans.wants_direct |= pages != lent.asked;

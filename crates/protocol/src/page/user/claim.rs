@@ -65,7 +65,7 @@ impl PageUser {
         if (homed | shared).is_empty() {
             return;
         }
-        let ownable = self.scratch.ownable(block, cx);
+        let ownable = self.scratch.ownable(block, cx) & !cx.dead_bytes.frozen(block);
         let homed = homed & ownable & self.same_as_at_home(block) & !self.in_flight.surrendering(block);
         self.make_homed(block, shared & !ownable, cx);
         self.claim(block, Claim { homed, shared: shared & ownable }, cx);

@@ -26,6 +26,7 @@ pub(super) enum Sent {
     Leaving(PageSet),
     Surrender(Arc<Surrender>),
     Pin(Pin),
+    Clear(PageSet),
     Update {
         node: NodeId,
         /// A barrier may leave it to that node to wait for it.
@@ -68,6 +69,7 @@ impl Sent {
             Self::Moved { pages, .. } => ToPageHome::Moved(id, *pages),
             Self::Surrender(surrender) => ToPageHome::Surrender(id, surrender.clone()),
             Self::Pin(pin) => ToPageHome::Pin(id, *pin),
+            Self::Clear(pages) => ToPageHome::Clear(id, *pages),
             Self::Leaving(_) | Self::Update { .. } | Self::Pause(_) | Self::Offer(..) => return,
         };
         cx.tell_page_home(block, message);
@@ -205,12 +207,14 @@ impl InFlight {
     }
 
     /// Sends the requests for homes again, and gives those whose sharers have been dropped, each with the pages that it
-    /// offered. A claim now asks for nothing, but is still acknowledged only after the notices that it caused.
+    /// offered. A claim or a clearing now asks for nothing, but is still acknowledged only after the notices that it caused.
     pub fn enter(&mut self, cx: &mut Context) -> Vec<(Block, RequestId, PageSet)> {
         let mut orphans = Vec::new();
         for (&id, (block, sent)) in &mut self.requests {
-            if let Sent::Claim(claim) = sent {
-                *claim = Claim::default();
+            match sent {
+                Sent::Claim(claim) => *claim = Claim::default(),
+                Sent::Clear(pages) => *pages = PageSet::NONE,
+                _ => {}
             }
             sent.send(id, *block, cx);
             if sent.sharer().is_some_and(|node| !cx.view.has(node)) {

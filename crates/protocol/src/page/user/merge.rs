@@ -84,6 +84,9 @@ impl PageUser {
     /// Merges bytes of a lock.
     pub fn merge(&mut self, changes: &Changes, lock: LockId, cx: &mut Context) {
         for (page, diff) in changes.iter() {
+            let living = cx.dead_bytes.living(page, diff);
+            planted::bug!(DeadLockBytesMerged => let living = Some(std::borrow::Cow::Borrowed(diff)));
+            let Some(diff) = living.as_deref() else { continue };
             self.make_homed(page.block(), PageSet::of(page), cx);
             let cached = self.blocks.entry(page.block()).or_default();
             let locks = &mut cached.frames.entry(page).or_default().locks;
@@ -170,7 +173,7 @@ impl PageUser {
             let versions =
                 block.pages(asked).filter_map(|page| Some((page, cached.frames.get(&page)?.version)));
             let have = versions.filter(|&(_, version)| version > Clock::ZERO).collect();
-            let pages = if may_borrow { asked & self.can_borrow(block) } else { PageSet::NONE };
+            let pages = if may_borrow { asked & self.can_borrow(block, cx) } else { PageSet::NONE };
             let cached = self.block(block);
             let (subscribed, is_direct) =
                 (pages & cached.subscription.wanted(), cached.loans.take_wish_for_owner());
@@ -202,9 +205,9 @@ impl PageUser {
         let given = fetched.given & self.block(block).states[Fetching];
         self.make_homed(block, given, cx);
         let cached = self.blocks.entry(block).or_default();
-        let mut unmentioned = given;
+        let (mut unmentioned, living) = (given, given & !cx.dead_bytes.frozen(block));
         fetched.changes.for_each(|page, diff| {
-            if page.block() == block && given.contains(page) {
+            if page.block() == block && living.contains(page) {
                 unmentioned &= !PageSet::of(page);
                 cached.merge_fetched(page, diff, cx);
             }

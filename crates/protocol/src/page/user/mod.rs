@@ -11,6 +11,7 @@ mod accounts;
 mod block;
 mod borrow;
 mod claim;
+mod discard;
 mod evict;
 mod fault;
 mod forget;
@@ -40,7 +41,7 @@ use crate::{Epoch, NodeId, WorkerId};
 use accounts::Accounts;
 use block::CachedBlock;
 use in_flight::{InFlight, Sent};
-use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageBytes, PageSet};
+use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageBytes, PageMap, PageSet};
 use owner::Change;
 use rustc_hash::FxHashMap;
 use state::State::{Absent, Cached, Fetching, Owned, Shared};
@@ -68,6 +69,8 @@ pub(crate) struct PageUser {
     charge: usize,
     spill: spill::Spill,
     pub scratch: scratch::Scratch,
+    /// The pages that it has cleared, here or at its home, since a checkpoint last asked.
+    discarded: PageMap,
     /// The last few pages of which workers were given glimpses.
     glimpsed: VecDeque<Page>,
     /// For pages that are copied out of the image.
@@ -159,7 +162,7 @@ impl PageUser {
             }
             Sent::Pause(writer) => cached.ownership.sharers.dismiss(!pages, |node| node == writer),
             Sent::Offer(_, offered) => self.handle_taken(block, offered, pages & offered),
-            Sent::Claim(_) | Sent::Leaving(_) | Sent::Surrender(_) => {}
+            Sent::Claim(_) | Sent::Clear(_) | Sent::Leaving(_) | Sent::Surrender(_) => {}
         }
         self.answer_pauses(block, cx);
         self.make_changes(block, cx);

@@ -42,6 +42,8 @@ pub(super) struct Ownership {
     /// The pages whose last offer was declined, and that nobody has written since. Each offer has the other writers claim
     /// its pages again, so writers with old copies would otherwise be offered them in turn for ever.
     declined: PageSet,
+    /// The pages that will go home then with no bytes, since they have been discarded.
+    dead: PageSet,
     /// How many updates of owned pages other nodes have sent.
     updates: u32,
 }
@@ -199,8 +201,10 @@ impl PageUser {
         cached.states.change(taken, Offered, Absent);
         cached.states.change(offered, Offered, Owned);
         cached.ownership.declined |= offered & !taken;
+        planted::bug!(DeclinedPageOfferedAgain => cached.ownership.declined = PageSet::NONE);
         cached.ownership.sharers.remove(taken);
         cached.ownership.leaving.retain(|&page, _| !taken.contains(page));
+        cached.ownership.dead &= !taken;
     }
 
     /// Makes owned pages homed. Workers that are writing them go on, and what they write after this snapshot is
@@ -218,9 +222,24 @@ impl PageUser {
             cached.ownership.leaving.insert(page, Box::new(*now));
         }
         cached.twins.remove(pages);
-        cached.ownership.private &= !pages;
         self.accounts.expose(block, cached, pages);
         self.accounts.outdate(block, cached, pages);
+        self.begin_leaving(block, pages, cx);
+    }
+
+    /// The same for pages that have been discarded. Their sharers need no notice, since each has that from the discard.
+    pub(super) fn disown(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        let cached = self.block(block);
+        let pages = cached.states.change(pages, Owned, Absent) | cached.states.change(pages, Offered, Absent);
+        if !pages.is_empty() {
+            cx.freeze_biases();
+            cached.ownership.dead |= pages;
+            self.begin_leaving(block, pages, cx);
+        }
+    }
+
+    fn begin_leaving(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        self.block(block).ownership.private &= !pages;
         let id = self.send(block, Sent::Leaving(pages), cx);
         self.handle_change(block, Change::Surrender(id, pages), cx);
     }
@@ -234,8 +253,10 @@ impl PageUser {
             contents.add(page, &bytes);
         }
         let sharers = ownership.sharers.of(changed).map(|sharer| (sharer.node, sharer.pages)).collect();
-        ownership.sharers.remove(changed);
-        let surrender = Surrender { pages: changed, changed, contents, sharers };
+        let pages = changed | (pages & ownership.dead);
+        ownership.dead &= !pages;
+        ownership.sharers.remove(pages);
+        let surrender = Surrender { pages, changed, contents, sharers };
         self.in_flight.replace(id, block, Sent::Surrender(Arc::new(surrender)), cx);
     }
 }

@@ -280,6 +280,10 @@ impl PageUser {
         are_done
     }
 
+    pub fn are_acknowledged(&self, through: RequestId) -> bool {
+        self.in_flight.are_done(through)
+    }
+
     /// The updates that have yet to be acknowledged, each with its borrower.
     pub fn unacknowledged_updates(&self) -> &BTreeMap<RequestId, NodeId> {
         self.in_flight.updates()

@@ -42,13 +42,8 @@ impl Scratch {
         if !cx.job.outlives_workers() {
             return PageSet::ALL;
         }
-        let (start, end) = (block.start(), block.next().start());
-        let mut ownable = PageSet::NONE;
-        for marked in self.here.overlapping(start..end) {
-            let (first, last) = (marked.start.max(start), marked.end.min(end));
-            ownable |= PageSet::run(first, (last.0 - first.0) as u32);
-        }
-        ownable
+        let marked = self.here.overlapping(block.start()..block.next().start());
+        marked.fold(PageSet::NONE, |all, range| all | block.part_of(range))
     }
 }
 

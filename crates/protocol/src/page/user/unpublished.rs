@@ -38,6 +38,12 @@ impl Unpublished {
         Some((EncodedDiff::of(taken.iter().map(|(page, bytes)| (*page, &bytes.diff))), oldest))
     }
 
+    pub fn remove(&mut self, block: Block, pages: PageSet) {
+        self.0
+            .extract_if(block.start()..block.next().start(), |&page, _| pages.contains(page))
+            .for_each(drop);
+    }
+
     /// Adds to a release of `lock` what that lock has not yet carried of a page.
     pub fn carry(&mut self, page: Page, lock: LockId, release: &mut Changes) {
         if let Some(bytes) = self.0.get_mut(&page) {

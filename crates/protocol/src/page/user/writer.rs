@@ -127,7 +127,10 @@ impl PageUser {
         let pages = pages & self.same_as_at_home(block);
         let cached = self.blocks.entry(block).or_default();
         let written = pages & cached.writers();
-        block.pages(written).for_each(|page| cached.twins.insert(page, &cached.twin(page)));
+        planted::bug!(LostFirstWrite => cached.twins.make(block, written, &mut self.buffer, &mut *cx.image));
+        block
+            .pages(written & !cached.twins.pages())
+            .for_each(|page| cached.twins.insert(page, &cached.twin(page)));
         cached.states.change(written, Cached, Absent);
         cached.drop_frames(written);
         self.accounts.outdate(block, cached, written);

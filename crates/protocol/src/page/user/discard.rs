@@ -1,0 +1,70 @@
+//! The pages' part in a discard: forgetting pages whose bytes nobody will read again, and giving their memory back.
+//!
+//! Why it is safe. No worker stores to such a page before its node has granted it anew. So its grants can end at once, with
+//! no last comparison, and a page that has neither a frame nor memory is all zeroes.
+
+use super::PageUser;
+use super::in_flight::Sent;
+use super::state::State::Fetching;
+use crate::context::Context;
+use crate::page::blocks_within;
+use lockclock_memory::{Block, Page, PageMap, PageSet, runs};
+use rangemap::RangeSet;
+use std::ops::Range;
+
+impl PageUser {
+    /// Clears those of these pages that no other node has ever had, and gives the others.
+    pub fn clear_private(&mut self, pages: &[Range<Page>], cx: &mut Context) -> Vec<Range<Page>> {
+        let mut private = RangeSet::new();
+        for (block, pages) in blocks_within(&self.blocks, pages) {
+            let own = pages & self.block(block).ownership.private;
+            planted::bug!(LentPageClearedAlone => let own = pages & self.owned(block));
+            self.take_from_workers(block, own, cx);
+            self.discarded.add([(block, own)]);
+            private.extend(runs(block.pages(own)));
+        }
+        private.iter().for_each(|run| cx.image.free(run.clone()));
+        pages.iter().flat_map(|range| private.gaps(range)).collect()
+    }
+
+    /// Forgets all that this node has of these pages, and what it has asked for.
+    pub fn let_go(&mut self, pages: &[Range<Page>], cx: &mut Context) {
+        pages.iter().for_each(|range| cx.image.free(range.clone()));
+        for (block, pages) in blocks_within(&self.blocks, pages) {
+            self.take_from_workers(block, pages, cx);
+            self.invalidate(block, pages);
+            self.unpublished.remove(block, pages);
+            let cached = self.block(block);
+            cached.resident &= !pages;
+            cached.drop_frames(pages);
+            cached.twins.remove(pages);
+            cached.claims.disturb(pages);
+            cached.subscription.forget(pages);
+            cached.gaps.iter_mut().for_each(|gap| gap.pages &= !pages);
+            cached.gaps.retain(|gap| !(gap.pages | gap.reading).is_empty());
+            let fetching = pages & cached.states[Fetching];
+            planted::bug!(DeadLoanKept => let fetching = PageSet::NONE);
+            cached.loans.spoil(fetching);
+            self.disown(block, pages, cx);
+            self.recharge(block, cx);
+        }
+    }
+
+    /// Has this node's own home clear pages, as soon as their owners have given them up.
+    pub fn clear_at_home(&mut self, pages: Vec<(Block, PageSet)>, cx: &mut Context) {
+        self.discarded.add(pages.iter().copied());
+        pages.into_iter().for_each(|(block, pages)| _ = self.send(block, Sent::Clear(pages), cx));
+    }
+
+    /// The pages that may have become zeroes with no store, since the last call.
+    pub fn take_discarded(&mut self) -> PageMap {
+        std::mem::take(&mut self.discarded)
+    }
+
+    fn take_from_workers(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        let cached = self.blocks.entry(block).or_default();
+        self.accounts.cancel_grants(block, cached, pages);
+        cx.counters.pages_discarded += (pages & cached.resident).len() as u64;
+        cached.ownership.habitual &= !pages;
+    }
+}
