@@ -75,8 +75,8 @@ impl Job {
         }
         let has_cache = dice.percent(20) && mode != Mode::Restart && dice.allows(Feature::Cache);
         if has_cache {
-            // Shrunk limits let a cache go down to one block, which several workers would take from each other for minutes.
-            let least = if is_shrunk && workers_per_node > 1 { "4M" } else { "1M" };
+            // Shrunk limits let a cache go down to one block, and a solver then thrashes for minutes.
+            let least = if is_shrunk { "4M" } else { "1M" };
             others.push(format!("--cache {}", dice.pick(&[least, "4M", "32M"])));
         }
         if dice.percent(10) && hosts >= 3 && mode != Mode::Restart {

@@ -75,7 +75,7 @@ struct Solver {
 
 /// Writes a program that is to be linked with `grid.c`.
 pub fn generate(dice: &mut Dice, job: &Job, is_openmp: bool) -> String {
-    let mut solver = Solver::choose(dice);
+    let mut solver = Solver::choose(dice, job);
     if job.has_cache {
         // A loop over columns goes through its whole array hundreds of times, and would fetch it anew each time.
         solver
@@ -92,13 +92,13 @@ fn access(role: usize, bands: [u8; 3]) -> Access {
 }
 
 impl Solver {
-    fn choose(dice: &mut Dice) -> Self {
+    fn choose(dice: &mut Dice, job: &Job) -> Self {
         let planes = dice.between(14, 70);
         let (rows, columns, cell_bytes) = match dice.below(24) {
             0..3 => (dice.between(7, 12), dice.between(7, 30), dice.pick(&[1, 2, 4])),
             3..6 => (16, dice.pick(&[64, 128]), 4),
             6..9 => (dice.between(7, 16), dice.between(300, 700), 4),
-            9 => (dice.between(40, 80), dice.between(150, 250), 8),
+            9 if !job.has_cache => (dice.between(40, 80), dice.between(150, 250), 8),
             _ => (dice.between(9, 40), dice.between(20, 90), dice.pick(&[4, 4, 8])),
         };
         let cuts = [planes, rows, columns].map(|size| Self::cut(dice, size));
