@@ -205,6 +205,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 ## Tools and figures
 
 - [An emulated link](280-an-emulated-link.md)
+- [A profile](281-a-profile.md)
 - [A timeline and a log](83-timelines-and-logs.md)
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)

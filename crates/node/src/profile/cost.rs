@@ -22,7 +22,7 @@ pub enum Measure {
     RoundTrips,
     /// What the worker's node sent and received meanwhile.
     Bytes,
-    /// How often the place was passed.
+    /// How often the location was passed.
     Passes,
 }
 

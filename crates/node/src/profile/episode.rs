@@ -4,7 +4,7 @@
 //! computed beyond the members' mean is imbalance. The time that is left over is the barrier's own.
 
 use super::Measure::{Barrier, Bytes, Computing, Faults, Imbalance, Passes, Span};
-use super::{Cost, Fault, Kind, Place, Profile};
+use super::{Cost, Fault, Kind, Location, Profile};
 use lockclock_protocol::Slot;
 use serde::{Deserialize, Serialize};
 
@@ -17,12 +17,12 @@ pub struct Phase {
     pub busy: u64,
     /// What its node sent and received in the whole duration.
     pub bytes: u64,
-    /// The bytes that its barrier brought `main` unasked, because `main` keeps reading them alone at that place.
-    pub pushed: Option<(Place, u64)>,
-    /// What belongs to the place where the phase ends.
+    /// The bytes that its barrier brought `main` unasked, because `main` keeps reading them alone at that location.
+    pub pushed: Option<(Location, u64)>,
+    /// What belongs to the location where the phase ends.
     own: Charge,
     /// What belongs to the sections and other calls on the way.
-    others: Vec<(Place, Charge)>,
+    others: Vec<(Location, Charge)>,
 }
 
 /// A phase's part of a row.
@@ -34,20 +34,20 @@ pub struct Charge {
 }
 
 impl Phase {
-    /// What the phase has charged to a place, or else to its own.
-    pub fn charge(&mut self, place: Option<Place>) -> &mut Charge {
-        let Some(place) = place else { return &mut self.own };
-        let index = self.others.iter().position(|(other, _)| *other == place).unwrap_or_else(|| {
-            self.others.push((place, Charge::default()));
+    /// What the phase has charged to a location, or else to its own.
+    pub fn charge(&mut self, location: Option<Location>) -> &mut Charge {
+        let Some(location) = location else { return &mut self.own };
+        let index = self.others.iter().position(|(other, _)| *other == location).unwrap_or_else(|| {
+            self.others.push((location, Charge::default()));
             self.others.len() - 1
         });
         &mut self.others[index].1
     }
 
     /// Where `main` has waited longest for pages, in a phase in which it ran alone.
-    pub fn worst_reader(&self) -> Option<Place> {
-        let readers = self.others.iter().filter(|(place, _)| place.kind == Kind::SerialFault);
-        readers.max_by_key(|(_, charge)| charge.cost[Faults]).map(|&(place, _)| place)
+    pub fn worst_reader(&self) -> Option<Location> {
+        let readers = self.others.iter().filter(|(location, _)| location.kind == Kind::SerialFault);
+        readers.max_by_key(|(_, charge)| charge.cost[Faults]).map(|&(location, _)| location)
     }
 
     fn computing(&self) -> u64 {
@@ -60,8 +60,8 @@ impl Phase {
 pub struct Episode {
     members: u32,
     arrived: u32,
-    /// The busiest member's phase, the place where that ended, and its node.
-    last: (Phase, Place, Slot),
+    /// The busiest member's phase, the location where that ended, and its node.
+    last: (Phase, Location, Slot),
     total_duration: u64,
     total_computing: u64,
     most_computing: u64,
@@ -71,7 +71,7 @@ pub struct Episode {
 
 impl Episode {
     /// One member's part.
-    pub fn new(phase: Phase, place: Place, slot: Slot, members: u32, is_whole_job: bool) -> Self {
+    pub fn new(phase: Phase, location: Location, slot: Slot, members: u32, is_whole_job: bool) -> Self {
         Self {
             members,
             arrived: 1,
@@ -79,7 +79,7 @@ impl Episode {
             total_computing: phase.computing(),
             most_computing: phase.computing(),
             mains: is_whole_job.then(|| Phase { own: Charge::default(), others: Vec::new(), ..phase }),
-            last: (phase, place, slot),
+            last: (phase, location, slot),
         }
     }
 
@@ -100,7 +100,7 @@ impl Episode {
 
     /// Adds the episode to the rows.
     pub fn settle(self, profile: &mut Profile) {
-        let ((phase, place, slot), arrived) = (self.last, u64::from(self.arrived));
+        let ((phase, location, slot), arrived) = (self.last, u64::from(self.arrived));
         // The others may have been kept at an OpenMP region's end until the next began, so `main` keeps the time.
         let (duration, bytes, pushed) = match &self.mains {
             Some(mains) => (mains.duration, mains.bytes, mains.pushed),
@@ -125,9 +125,9 @@ impl Episode {
             profile.row(reader).of_job[Passes] += 1;
         }
         profile.work += self.total_computing;
-        *profile.row(place).laggards.entry(slot).or_default() += imbalance;
-        for (place, Charge { cost, fault }) in others.into_iter().chain([(place, own)]) {
-            let row = profile.row(place);
+        *profile.row(location).laggards.entry(slot).or_default() += imbalance;
+        for (location, Charge { cost, fault }) in others.into_iter().chain([(location, own)]) {
+            let row = profile.row(location);
             match self.mains {
                 Some(_) => row.of_job.add(&cost, 1),
                 None => row.of_workers.add(&cost, arrived),
@@ -143,14 +143,14 @@ impl Episode {
 mod tests {
     use super::*;
 
-    const PLACE: Place = Place { kind: Kind::Barrier, site: None };
+    const LOCATION: Location = Location { kind: Kind::Barrier, site: None };
 
     /// A member of a team of two that leaves its barrier after 100 ns.
     fn member(slot: u16, computing: u64, faults: u64) -> Profile {
         let mut phase = Phase { duration: 100, busy: computing + faults, ..Phase::default() };
         (phase.own.cost[Computing], phase.own.cost[Faults]) = (computing, faults);
         let mut profile = Profile::default();
-        profile.add_arrivals(7, Episode::new(phase, PLACE, Slot(slot), 2, slot == 0));
+        profile.add_arrivals(7, Episode::new(phase, LOCATION, Slot(slot), 2, slot == 0));
         profile
     }
 
@@ -159,7 +159,7 @@ mod tests {
         let mut profile = member(0, 10, 5);
         assert!(profile.rows.is_empty());
         profile.merge(member(1, 30, 60));
-        let row = &profile.rows[&PLACE];
+        let row = &profile.rows[&LOCATION];
         assert_eq!([Computing, Imbalance, Faults, Barrier].map(|it| row.of_job[it]), [20, 10, 60, 10]);
         assert_eq!((profile.work, row.laggards[&Slot(1)]), (40, 10));
     }

@@ -4,7 +4,7 @@
 //! phase that ends at no barrier is an episode with one member.
 
 use super::episode::{Episode, Phase};
-use super::{BULK, Fault, Kind, Measure, Place, Profile};
+use super::{BULK, Fault, Kind, Location, Measure, Profile};
 use lockclock_protocol::job::Mode;
 use lockclock_protocol::{Slot, WorkerId};
 use lockclock_sys::channel::{Change, Flow, Mark, Note, Site, State};
@@ -36,7 +36,7 @@ pub struct Follower {
     since: (u64, Flow),
     is_paused: bool,
     /// The locks that it holds, and where it took them.
-    holds: Vec<(u64, Place)>,
+    holds: Vec<(u64, Location)>,
     /// The OpenMP regions that it is in.
     regions: Vec<Option<Site>>,
     /// Whether its next barrier begins a region, for which the others are waiting already.
@@ -44,7 +44,7 @@ pub struct Follower {
     /// Its latest episode, how many members that had, and the site of its barrier.
     latest: Option<(u64, u32, Option<Site>)>,
     /// Where `main` last read in bulk while it was alone, and the most bytes that it has fetched there.
-    reading: Option<(Place, u64)>,
+    reading: Option<(Location, u64)>,
     phase: Phase,
 }
 
@@ -86,9 +86,9 @@ impl Follower {
             (State::Barrier { .. }, _) => self.leave_state(State::Ended, profile),
             (_, Some((episode, members, site))) if !self.is_serial() && !self.is_forking => {
                 let site = if self.regions.is_empty() { site } else { None };
-                self.end_phase(self.place(site), Some((episode.wrapping_add(1), members)), profile)
+                self.end_phase(self.location(site), Some((episode.wrapping_add(1), members)), profile)
             }
-            _ => self.end_phase(self.place(None), None, profile),
+            _ => self.end_phase(self.location(None), None, profile),
         }
     }
 
@@ -96,15 +96,17 @@ impl Follower {
         self.role == Role::Main(0) && self.regions.is_empty()
     }
 
-    /// The place of a phase that ends at this site.
-    fn place(&self, site: Option<Site>) -> Place {
+    /// The location of a phase that ends at this site.
+    fn location(&self, site: Option<Site>) -> Location {
         match self.regions.last() {
-            None if self.is_serial() => Place { kind: Kind::Serial, site },
+            None if self.is_serial() => Location { kind: Kind::Serial, site },
             None if site.is_none() && !matches!(self.state, State::Barrier { .. }) => {
-                Place { kind: Kind::End, site }
+                Location { kind: Kind::End, site }
             }
-            Some(&region) if site.is_none() || site == region => Place { kind: Kind::Region, site: region },
-            _ => Place { kind: Kind::Barrier, site },
+            Some(&region) if site.is_none() || site == region => {
+                Location { kind: Kind::Region, site: region }
+            }
+            _ => Location { kind: Kind::Barrier, site },
         }
     }
 
@@ -115,7 +117,7 @@ impl Follower {
         let (sent, received) =
             (now.1.sent.saturating_sub(flow.sent), now.1.received.saturating_sub(flow.received));
         if self.is_paused && self.worker == WorkerId(0) {
-            profile.row(Place { kind: Kind::Checkpoint, site: None }).of_job[Measure::Barrier] += time;
+            profile.row(Location { kind: Kind::Checkpoint, site: None }).of_job[Measure::Barrier] += time;
         }
         let has_no_program = matches!(self.state, State::Starting | State::Leave | State::Ended);
         if self.is_paused || has_no_program || self.role == Role::Idle {
@@ -129,10 +131,10 @@ impl Follower {
             }
             profile.main_threaded += time;
         }
-        if let Some(&(_, place)) = self.holds.last()
+        if let Some(&(_, location)) = self.holds.last()
             && matches!(self.state, State::InSection(_) | State::ReadFault(_) | State::WriteFault(_))
         {
-            profile.row(place).held += time;
+            profile.row(location).held += time;
         }
         self.charge(time, sent + received);
         // Pages that are read again and again come with barriers, and no longer fault. Halos flow both ways.
@@ -144,10 +146,10 @@ impl Follower {
     }
 
     fn charge(&mut self, time: u64, bytes: u64) {
-        let (place, measure) = self.account();
+        let (location, measure) = self.account();
         self.phase.duration += time;
         self.phase.bytes += bytes;
-        let charge = self.phase.charge(place);
+        let charge = self.phase.charge(location);
         if !matches!(measure, Measure::Computing | Measure::Imbalance)
             && bytes > 0
             && time >= LEAST_ROUND_TRIP
@@ -164,20 +166,20 @@ impl Follower {
             if self.since.0 % charge.cost[Measure::Faults].max(1) <= time {
                 charge.fault = Fault { address, site: self.site };
             }
-            if place.is_some_and(|place| place.kind == Kind::SerialFault) {
+            if location.is_some_and(|location| location.kind == Kind::SerialFault) {
                 charge.cost[Measure::Passes] = 1;
             }
         }
         self.phase.busy += time;
     }
 
-    /// To which place, if not the phase's own, the time in the present state belongs, and as what.
-    fn account(&self) -> (Option<Place>, Measure) {
-        let section = self.holds.last().map(|&(_, place)| place);
-        let call = Some(Place { kind: Kind::Call, site: self.site });
+    /// To which location, if not the phase's own, the time in the present state belongs, and as what.
+    fn account(&self) -> (Option<Location>, Measure) {
+        let section = self.holds.last().map(|&(_, location)| location);
+        let call = Some(Location { kind: Kind::Call, site: self.site });
         match self.state {
             State::ReadFault(_) | State::WriteFault(_) if section.is_none() && self.is_serial() => {
-                (Some(Place { kind: Kind::SerialFault, site: self.site }), Measure::Faults)
+                (Some(Location { kind: Kind::SerialFault, site: self.site }), Measure::Faults)
             }
             State::ReadFault(_) | State::WriteFault(_) => (section, Measure::Faults),
             State::Computing | State::InSection(_) | State::Unrecorded => (section, Measure::Computing),
@@ -196,22 +198,22 @@ impl Follower {
             (State::Barrier { episode, members }, _) => {
                 self.latest = Some((episode, members, self.site));
                 if std::mem::take(&mut self.is_forking) {
-                    return self.end_phase(self.place(None), None, profile);
+                    return self.end_phase(self.location(None), None, profile);
                 }
                 self.phase.charge(None).cost[Measure::Passes] = 1;
-                self.end_phase(self.place(self.site), Some((episode, members)), profile);
+                self.end_phase(self.location(self.site), Some((episode, members)), profile);
             }
             (State::Acquire(lock), State::InSection(count)) if count as usize > self.holds.len() => {
-                let place = Place { kind: Kind::Call, site: self.site };
-                self.holds.push((lock, place));
-                self.phase.charge(Some(place)).cost[Measure::Passes] += 1;
-                profile.row(place).lock.get_or_insert(lock);
+                let location = Location { kind: Kind::Call, site: self.site };
+                self.holds.push((lock, location));
+                self.phase.charge(Some(location)).cost[Measure::Passes] += 1;
+                profile.row(location).lock.get_or_insert(lock);
             }
             (State::Unlock(lock), _) => self.holds.retain(|held| held.0 != lock),
             _ => {}
         }
         if matches!(next, State::Leave | State::Ended) {
-            self.end_phase(self.place(None), None, profile);
+            self.end_phase(self.location(None), None, profile);
             self.latest = None;
         }
     }
@@ -219,9 +221,12 @@ impl Follower {
     fn handle_note(&mut self, note: &Note, profile: &mut Profile) {
         match *note {
             Note::Region { site, is_leader: true } => {
-                let place =
-                    if self.is_serial() { self.place(site) } else { Place { kind: Kind::Region, site } };
-                self.end_phase(place, None, profile);
+                let location = if self.is_serial() {
+                    self.location(site)
+                } else {
+                    Location { kind: Kind::Region, site }
+                };
+                self.end_phase(location, None, profile);
                 if let Role::Main(threads) = &mut self.role {
                     *threads = 0;
                 }
@@ -232,7 +237,7 @@ impl Follower {
             Note::Threads { count, site } => {
                 if let Role::Main(before) = self.role {
                     if (before == 0) != (count == 0) {
-                        self.end_phase(self.place(site), None, profile);
+                        self.end_phase(self.location(site), None, profile);
                     }
                     self.role = Role::Main(count);
                     profile.threads = profile.threads.max(count);
@@ -243,13 +248,13 @@ impl Follower {
             Note::Paused(is_paused) => self.is_paused = is_paused,
             Note::Allocation { sites, ref range } => {
                 profile.add_allocation(range.start, range.end, sites);
-                profile.row(Place { kind: Kind::Call, site: sites[0] }).allocates = sites[0].is_some();
+                profile.row(Location { kind: Kind::Call, site: sites[0] }).allocates = sites[0].is_some();
             }
             Note::File { file, ref path } => drop(profile.files.insert(file, path.clone())),
         }
     }
 
-    fn end_phase(&mut self, place: Place, episode: Option<(u64, u32)>, profile: &mut Profile) {
+    fn end_phase(&mut self, location: Location, episode: Option<(u64, u32)>, profile: &mut Profile) {
         let phase = std::mem::take(&mut self.phase);
         if phase.duration == 0 {
             return;
@@ -259,7 +264,7 @@ impl Follower {
             self.reading = Some((reader, phase.bytes.max(earlier)));
         }
         let (number, members) = episode.unwrap_or((0, 1));
-        let part = Episode::new(phase, place, self.slot, members, self.role == Role::Main(0));
+        let part = Episode::new(phase, location, self.slot, members, self.role == Role::Main(0));
         profile.add_arrivals(number ^ self.incarnation, part);
     }
 }

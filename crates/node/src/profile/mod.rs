@@ -1,4 +1,4 @@
-//! A node's part of `--profile`: it turns its workers' marks into sums for each place in the program.
+//! A node's part of `--profile`: it turns its workers' marks into sums for each location in the program.
 //!
 //! A worker's life is cut into *phases* by its barriers (`follower`). The phases that end at one *episode* of a barrier
 //! take the same wall time, and all of it is charged to what the busiest of them did (`episode`). So no two machines'
@@ -11,7 +11,7 @@ mod follower;
 mod row;
 
 pub use cost::{Cost, Measure};
-pub use row::{Fault, Kind, Place, Row};
+pub use row::{Fault, Kind, Location, Row};
 
 use crate::plan::Plan;
 use crate::trace::Sample;
@@ -36,8 +36,8 @@ const MAX_ALLOCATIONS: usize = 1 << 16;
 /// Where some workers' time went. Times are in nanoseconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Profile {
-    /// The sums for each place.
-    pub rows: FxHashMap<Place, Row>,
+    /// The sums for each location.
+    pub rows: FxHashMap<Location, Row>,
     /// All that all workers have computed.
     pub work: u64,
     /// The time during which `main` had threads that it had not yet joined, other than OpenMP's.
@@ -48,7 +48,7 @@ pub struct Profile {
     pub threads: u32,
     /// The paths of the files that sites lie in.
     pub files: BTreeMap<u32, String>,
-    /// By its start, the end of the latest allocation there, and the places that asked for it.
+    /// By its start, the end of the latest allocation there, and the locations that asked for it.
     pub allocations: BTreeMap<u64, (u64, [Option<Site>; 2])>,
     unsettled: FxHashMap<u64, Episode>,
 }
@@ -65,7 +65,7 @@ impl Profile {
             .allocations
             .into_iter()
             .for_each(|(start, (end, sites))| self.add_allocation(start, end, sites));
-        other.rows.into_iter().for_each(|(place, row)| self.row(place).merge(row));
+        other.rows.into_iter().for_each(|(location, row)| self.row(location).merge(row));
         other.unsettled.into_iter().for_each(|(number, part)| self.add_arrivals(number, part));
         if self.unsettled.len() > MAX_UNSETTLED {
             self.settle_all();
@@ -77,8 +77,8 @@ impl Profile {
         std::mem::take(&mut self.unsettled).into_values().for_each(|episode| episode.settle(self));
     }
 
-    fn row(&mut self, place: Place) -> &mut Row {
-        self.rows.entry(place).or_default()
+    fn row(&mut self, location: Location) -> &mut Row {
+        self.rows.entry(location).or_default()
     }
 
     fn add_arrivals(&mut self, number: u64, mut episode: Episode) {

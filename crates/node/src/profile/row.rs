@@ -1,4 +1,4 @@
-//! The sums for one place in the program.
+//! The sums for one location in the program.
 
 use super::Cost;
 use lockclock_protocol::Slot;
@@ -9,16 +9,16 @@ use std::collections::BTreeMap;
 /// Faults that a row keeps. A further one counts for the one at the nearest address.
 const MAX_FAULTS: usize = 256;
 
-/// A place in the program.
+/// A location in the program.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Place {
+pub struct Location {
     /// What happens there.
     pub kind: Kind,
     /// Its instruction, if that is known.
     pub site: Option<Site>,
 }
 
-/// What happens at a place. Scripts rely on these names.
+/// What happens at a location. Scripts rely on these names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
@@ -51,7 +51,7 @@ pub struct Fault {
     pub site: Option<Site>,
 }
 
-/// The sums for a place.
+/// The sums for a location.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Row {
     /// What held up the whole job, since `main` was alone or led an OpenMP team.
