@@ -20,6 +20,7 @@ programs, each compared with its native run, found three more. Each now gives th
 | A child did not see stores to a mapped file | Nothing wrote them back | Right |
 | A mapping missed a write by a deputy or a signal handler, or was made within a section under `continue` | None of them can take the lock of the list of mappings | Refused |
 | A fault that `mprotect` should have raised never came | Protection is the runtime's own | Refused, if the executable has a handler for it |
+| `copyin` in a library that was loaded with `dlopen` copied other memory | Its thread-local data lay in libc's heap, which has the same addresses in every process | Refused: that data now has addresses that no other thread maps |
 | Synchronising within `flockfile(stdout)` | The output so far must go out, and others could follow it | Refused |
 
 ## What was not done

@@ -53,6 +53,17 @@ fn loading_a_changed_library_again_stops_the_job() {
 }
 
 #[test]
+fn a_loaded_librarys_thread_local_data_is_each_threads_own_and_stops_the_job_if_another_uses_it() {
+    let sandbox = Sandbox::new();
+    let library = sandbox.compile("tests/programs/libraries/own_data.c", &["-fopenmp", "-shared", "-fPIC"]);
+    fs::rename(library, sandbox.path("libown_data.so")).unwrap();
+    sandbox.compile("tests/programs/libraries/own_data.c", &["-fopenmp", "-ldl"]);
+    assert_eq!(sandbox.run("run -- ./own_data").success(), "10\n");
+    let complaint = sandbox.run("run -- ./own_data copy").failure();
+    assert!(complaint.contains("thread-local data"), "{complaint}");
+}
+
+#[test]
 fn installed_libraries_share_their_globals_but_openblas_may_not_start_threads() {
     if !has_libraries(&["fftw3", "gsl", "openblas"]) {
         return;

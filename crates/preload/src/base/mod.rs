@@ -10,6 +10,7 @@ pub mod errors;
 pub mod image;
 pub mod iostreams;
 pub mod layout;
+pub mod own_addresses;
 pub mod patience;
 pub mod plots;
 pub mod program;

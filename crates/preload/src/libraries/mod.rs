@@ -14,6 +14,7 @@ pub mod loader;
 mod original;
 pub mod startup;
 mod statics;
+mod thread_data;
 
 use crate::atomics;
 use crate::base::context::{IS_PROGRAMS, Solo, is_alone, is_child};
@@ -102,7 +103,10 @@ unsafe fn share_globals(object: &Object, is_shared_variable: impl Fn(&CStr) -> b
 fn take_in(arrivals: &[loader::Arrival], is_first: bool) {
     for arrival in arrivals.iter().filter(|arrival| arrival.constructors.is_some()) {
         // SAFETY: it has just been loaded, and its constructors were withheld.
-        unsafe { share_globals(&arrival.object, |_| false, is_first) };
+        unsafe {
+            share_globals(&arrival.object, |_| false, is_first);
+            thread_data::set_apart(&arrival.object);
+        }
     }
     cores::undo_binding();
     if !is_alone() {

@@ -83,9 +83,9 @@ fn explain_fault(address: usize) {
              compiler has made, compile it ahead of time into a library"
         )),
         None if layout::ATTACHMENTS.contains(&address) => stop(format_args!(
-            "used a named semaphore, a System V segment, a device's memory or an executable mapping at {address:#x}, \
-             which another thread attached, or which is detached. Those exist on one machine only; use sem_init, \
-             and malloc or mmap"
+            "used another thread's named semaphore, System V segment, device or executable mapping at {address:#x}, or \
+             its thread-local data in a library that was loaded with dlopen. Those exist in one process only; use \
+             sem_init, and malloc or mmap, or link the program with that library"
         )),
         _ => {}
     }

@@ -5,17 +5,9 @@
 //! no other worker ever maps. Another thread's use of it is then a fault that can be explained, and not a store
 //! into whatever that thread happens to have there.
 
-use crate::base::commons::{Place, Record};
-use crate::base::layout::ATTACHMENTS;
-use crate::base::stop;
+use crate::base::own_addresses::deal;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::c_int;
-
-/// Attachments start at multiples of this, as huge pages need to.
-const ALIGNMENT: usize = 2 << 20;
-
-// SAFETY: zero bytes have been dealt at first.
-static DEALT: Record<usize> = unsafe { Record::at(Place::Attachments) };
 
 /// Makes a call that attaches such memory, at an address of our choosing.
 pub fn attach(mut call: SystemCall) -> Emulated {
@@ -40,16 +32,4 @@ fn segment_bytes(segment: usize) -> Option<usize> {
     unsafe {
         SystemCall { number: libc::SYS_shmctl, arguments }.make().ok().map(|_| status.assume_init().shm_segsz)
     }
-}
-
-/// `None` for a size that is absurd, which the kernel is left to refuse.
-fn deal(bytes: usize) -> Option<usize> {
-    let bytes = bytes.checked_next_multiple_of(ALIGNMENT).filter(|&bytes| bytes <= ATTACHMENTS.len())?;
-    let start = ATTACHMENTS.start + DEALT.with(|dealt| std::mem::replace(dealt, *dealt + bytes));
-    if start + bytes > ATTACHMENTS.end {
-        stop(format_args!(
-            "has used up the addresses for System V segments, named semaphores and devices; keep them attached"
-        ));
-    }
-    Some(start)
 }

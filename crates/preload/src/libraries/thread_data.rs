@@ -1,0 +1,60 @@
+//! The thread-local data of a library that is loaded with `dlopen`.
+//!
+//! The loader keeps it in libc's own heap, which lies at the same addresses in every process. Another thread that was
+//! given a pointer to it, as `copyin` does, would silently use something of its own. So it is moved to where that faults.
+
+use crate::base::image::Object;
+use crate::base::{layout, own_addresses, stop};
+use libc::{c_int, c_void, dl_phdr_info};
+use lockclock_memory::PAGE_SIZE;
+use std::arch::asm;
+
+unsafe extern "C" {
+    fn __tls_get_addr(module_and_offset: &[usize; 2]) -> *mut u8;
+}
+
+/// An entry of glibc's *dynamic thread vector*, which has one for each module.
+#[repr(C)]
+struct Entry {
+    data: *mut u8,
+    _to_free: *mut u8,
+}
+
+/// # Safety
+/// The library has just been loaded, and none of its code has run in this process.
+pub unsafe fn set_apart(library: &Object) {
+    let Some((_, segment)) = library.segments(libc::PT_TLS).find(|(_, segment)| !segment.is_empty()) else {
+        return;
+    };
+    let module = module_of(library);
+    // SAFETY: the call makes this thread's entry, and the second word of its control block leads to the vector.
+    unsafe {
+        let (data, vector): (_, *mut Entry);
+        data = __tls_get_addr(&[module, 0]);
+        asm!("mov {}, fs:[8]", out(reg) vector, options(nostack, readonly));
+        // A library that asks for it gets room beside the stack, where the executable's data lies.
+        if layout::plot_use(data.addr()).is_some() {
+            return;
+        }
+        let entry = &mut *vector.add(module);
+        // It keeps its place within a page, and so its alignment.
+        let bytes = data.addr() % PAGE_SIZE + segment.len();
+        match own_addresses::deal(bytes).map(|start| start..start + bytes) {
+            Some(place) if entry.data == data && layout::map_private(&place).is_ok() => {
+                entry.data = (place.end - segment.len()) as *mut u8;
+                entry.data.copy_from_nonoverlapping(data, segment.len());
+            }
+            _ => stop(format_args!("cannot keep the thread-local data of {:?} to itself", library.path())),
+        }
+    }
+}
+
+fn module_of(library: &Object) -> usize {
+    unsafe extern "C" fn look(info: *mut dl_phdr_info, _: usize, base: *mut c_void) -> c_int {
+        // SAFETY: the loader describes one of its objects.
+        let info = unsafe { &*info };
+        if info.dlpi_addr as usize == base.addr() { info.dlpi_tls_modid as c_int } else { 0 }
+    }
+    // SAFETY: `look` does not follow the pointer. The walk ends at its first answer that is not 0, and gives that.
+    unsafe { libc::dl_iterate_phdr(Some(look), library.base() as *mut c_void) as usize }
+}
