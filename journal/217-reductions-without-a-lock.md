@@ -17,12 +17,12 @@ Only the last was built.
 | **Stop the thread, and have the leader run the rest of its way to the barrier** | It needs to know only that the way is short and cannot wait. The processor does the arithmetic |
 
 Every worker has the same code at the same addresses, so a continuation is just registers and a few hundred bytes of frames. It serves `critical` and hand-written `atomic` too. Sums are also merged in one
-order now, where they used to vary from run to run.
+order now.
 
 ## Figures
 
 Milliseconds for each pass of a loop with next to no work, on 4 nodes of 4 with `--link 20ms`, in the default mode. One run each, on 32 shared cores at a load of 80 to 95.
-The lock was forced with `-fstack-protector-all`, which makes no tail qualify.
+The lock was forced with `-fstack-protector-all`, which at that time made no tail qualify.
 
 | | By the lock | By the leader |
 |---|---|---|
@@ -55,7 +55,18 @@ A deferred update happens only when all have come to the barrier. A thread that 
 A thread objects only if it holds no lock and no turn of an ordered loop. If another member is asleep on a condition variable or a pipe, waiting for the objector, the job can still deadlock. That takes a
 region with three threads in three different states, and has not been seen.
 
+## A source is a loop
+
+simwave adds its source with 512 atomic updates in a step, and Devito with eight. Both are loops, and so no tails. But a single source is the first iteration, and falls to the leader. The leader needs no snapshot, so its own tail
+may be anything that leads to the barrier. It runs the others' first, in case it waits for them, and gives a long tail up if that takes over 50 ms.
+
+A step of simwave at 136 by 40 by 40 cells, on 4 nodes of 2 with `--link 20ms` under `restart`, fell from 539 ms to 345. It had taken 334 with the `atomic` deleted. Each is the difference of one run of 60 steps and one of 20, at a load of about 100.
+
+We did not let other members have long tails. The leader would fetch all that they read, and nothing tells beforehand how much that is.
+
+The leader now ran continuations from within a handler, on another stack. For a few instructions the kernel believed the handler's stack free, and a signal there crashed one run of some 35. Signals now wait.
+
 ## What is left
 
-Arrays, `nowait` with work after it, and nested teams still take the lock. So do Devito's sources, which are a loop. The leader's work grows with the team: two traps and a mapping for each member.
+Arrays, `nowait` with work after it, and nested teams still take the lock. So do sources that fall to other threads than the leader. The leader's work grows with the team: two traps and a mapping for each member.
 A region's fork still writes two shared pages, the team's mailbox and the program's own frame, and its end writes none without a reduction.

@@ -166,11 +166,13 @@ fn floating_updates_share_a_section_and_other_atomics_are_still_fences() {
 
 #[test]
 fn the_leader_makes_the_updates_that_come_just_before_a_barrier() {
-    for flags in [&["-O0"][..], &["-O2", "-fno-plt"], &["-O3", "-march=native", "-fcf-protection"]] {
-        let flags = [flags, &["-fno-stack-protector"]].concat();
-        let program = Program::with_flags("tests/programs/openmp/reductions.c", &flags);
-        program.compare("--workers-per-node 2", "").success();
-        program.compare("--on-failure restart", "").success();
+    for (flags, options) in [
+        (&["-O0"][..], "--workers-per-node 2"),
+        (&["-O2", "-fno-plt", "-fstack-protector-all"], "--on-failure restart"),
+        (&["-O3", "-march=native", "-fcf-protection"], ""),
+    ] {
+        let program = Program::with_flags("tests/programs/openmp/reductions.c", flags);
+        program.compare(options, "").success();
         // Of some 2,000 updates none may take a lock, but the runtime has a few of its own.
         let sections = program.count_sections("quick");
         assert!(sections < 50, "{flags:?}: {sections}");

@@ -2,7 +2,9 @@
    With an argument, it has only those that should take no lock. */
 #include "common.h"
 
+#include <signal.h>
 #include <stdatomic.h>
+#include <sys/time.h>
 
 enum { CELLS = 1000, STEPS = 50 };
 
@@ -68,6 +70,32 @@ static void by_only_some(int step) {
     }
 }
 
+/* Thread 0 gets the one source, and adds it to the grid in a loop. */
+static void inject(int step, int sources) {
+#pragma omp parallel for schedule(dynamic)
+    for (int source = 0; source < sources; source++)
+        for (int i = source; i < CELLS; i += 100 + step) {
+#pragma omp atomic
+            cells[i] += step;
+        }
+    for (int i = 0; i < CELLS; i++) total += cells[i] * (i % 7);
+}
+
+/* Its loop waits for what the others leave to it. */
+static void awaited_by_the_leader(void) {
+    atomic_int finished = 0;
+#pragma omp parallel
+    {
+        int others = omp_get_num_threads() - 1;
+        if (omp_get_thread_num() > 0) finished++;
+        else {
+#pragma omp atomic
+            total += 1;
+            while (finished < others) continue;
+        }
+    }
+}
+
 /* The leader has no way to these. */
 static void out_of_reach(void) {
 #pragma omp parallel
@@ -114,10 +142,26 @@ static void awaited(int sleeps, int barrier) {
     report("awaited", counts, MOST_THREADS);
 }
 
+static void ignore(int signal) { (void)signal; }
+
+/* A signal may come at any moment of the leader's work for the others. */
+static void under_a_timer(void) {
+    double sum = 0;
+    signal(SIGALRM, ignore);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 500}, {0, 500}}, NULL);
+    for (int step = 0; step < 10 * STEPS; step++) {
+#pragma omp parallel reduction(+ : sum) num_threads(2)
+        sum += step;
+    }
+    setitimer(ITIMER_REAL, &(struct itimerval){0}, NULL);
+    printf("%.0f\n", sum);
+}
+
 int main(int count, char **arguments) {
-    for (int step = 0; step < STEPS; step++) at_the_end_of_a_region(step), by_only_some(step);
+    for (int step = 0; step < STEPS; step++) at_the_end_of_a_region(step), by_only_some(step), inject(step, 1);
     within_a_region();
     if (count > 1) return 0;
-    for (int step = 0; step < 3; step++) out_of_reach(), awaited(step % 2, step);
+    under_a_timer();
+    for (int step = 0; step < 3; step++) out_of_reach(), awaited(step % 2, step), awaited_by_the_leader(), inject(step, 20);
     printf("%.0f\n", total);
 }

@@ -1,5 +1,6 @@
 //! Sets of signals, in the kernel's form.
 
+use super::system_call::SystemCall;
 use libc::{c_int, sigset_t};
 use serde::{Deserialize, Serialize};
 use std::ptr::{null, null_mut};
@@ -12,6 +13,10 @@ pub const SIGNALS: std::ops::RangeInclusive<c_int> = 1..=64;
 pub struct Signals(pub u64);
 
 impl Signals {
+    /// Every signal but those by which the runtime sees faults and system calls.
+    pub const ALL_BUT_TRAPS: Self =
+        Self(!0).without(libc::SIGSYS).without(libc::SIGSEGV).without(libc::SIGBUS);
+
     /// Those that this thread has blocked.
     pub fn blocked() -> Self {
         let mut set = Self(0).into();
@@ -32,6 +37,17 @@ impl Signals {
     pub fn block(self) {
         // SAFETY: it is a whole set.
         unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &self.into(), null_mut()) };
+    }
+
+    /// The same, even for those that libc keeps for itself. It gives the ones that were blocked.
+    pub fn block_exactly(self) -> Self {
+        let mut old = Self(0);
+        let sets = [(&raw const self.0).expose_provenance(), (&raw mut old.0).expose_provenance()];
+        let arguments = [libc::SIG_SETMASK as usize, sets[0], sets[1], size_of::<u64>(), 0, 0];
+        // SAFETY: both are whole sets.
+        unsafe { SystemCall { number: libc::SYS_rt_sigprocmask, arguments }.make_raw() }
+            .expect("they lie in private memory");
+        old
     }
 
     pub fn has(self, signal: c_int) -> bool {

@@ -3,10 +3,10 @@
 //! A compiler merges a reduction with an atomic instruction or under a lock, in the last few instructions before a
 //! barrier. Programmers do the same by hand. Done as written, that takes a lock to every thread in turn, and the barrier then
 //! needs a round. So a member that comes to such a [`tail`] stops there. It leaves a [`snapshot`] of itself on a page of its
-//! own, and goes to the barrier at once. The leader then runs every member's *continuation*, in order, as ordinary code
+//! own, and goes to the barrier at once. The leader then runs every member's *continuation*, and last its own, as ordinary code
 //! on one machine. After a barrier within a region, a second one shows all the result.
 //!
-//! Why it is safe. It is as if each member had been slow to run its tail. A tail makes no call and cannot wait, so nothing but
+//! Why it is safe. It is as if each member had been slow to run its tail. A member's tail makes no call and cannot wait, so nothing but
 //! its stores could tell. The barrier has shown the leader all that was written before, and while it runs the tails, every
 //! other thread stands still. A member that waits for one of those stores would never come to the barrier. So one that
 //! [seems to](note_polling) goes there early and *objects*, after which each member runs its own tails in that region.
@@ -24,6 +24,7 @@ use crate::{atomics, restart};
 use libc::{REG_RIP, REG_RSP, ucontext_t};
 use lockclock::runtime;
 use lockclock_protocol::call::Call;
+use rustix::time::{ClockId, clock_gettime};
 use std::arch::naked_asm;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,6 +35,9 @@ use tail::{End, Start};
 /// it finds some twice running.
 const POLLS_PER_LOOK: u32 = 8;
 const BETWEEN_LOOKS: Duration = Duration::from_millis(300);
+
+/// A long tail runs after the others' work, and no longer beside it. That pays if it takes less of the processor than this.
+const LONGEST_WORK: Duration = Duration::from_millis(50);
 
 /// This thread's part in its innermost region.
 #[derive(Clone, Copy)]
@@ -47,6 +51,8 @@ struct Part {
     may_defer: bool,
     /// The number of the barrier that it has passed before the program called for it.
     passed_early: Option<u64>,
+    /// The long tail that it is running, and the processor time that it had used by then.
+    long_tail: Option<(Start, Duration)>,
     /// Where its last barrier was called for, or else the body.
     latest_site: usize,
     polling: Polling,
@@ -78,7 +84,16 @@ pub(super) fn run(body: Body, team: Team, was_solitary: bool, stays: bool) {
     let (outer, address) = (part(), body.0 as usize);
     let may_defer = was_solitary && !team.is_alone() && team.history(|it| !it.objections.contains(&address));
     let (latest_site, polling) = (address, Polling::default());
-    set_part(Some(Part { team, body: address, stays, may_defer, passed_early: None, latest_site, polling }));
+    set_part(Some(Part {
+        team,
+        body: address,
+        stays,
+        may_defer,
+        passed_early: None,
+        long_tail: None,
+        latest_site,
+        polling,
+    }));
     if may_defer && !team.is_leader() {
         snapshot::run_body(body);
     } else {
@@ -108,29 +123,33 @@ fn pass(end: End) {
     let Some(Part { team, passed_early, .. }) = part().filter(|part| !part.team.is_alone()) else { return };
     let number = passed_early.or_else(|| meet(end)).or_else(|| meet(end)).expect("one objection is the last");
     let Some(part) = part().filter(|part| part.may_defer) else { return };
+    if let Some((start, began)) = part.long_tail
+        && processor_time() - began > LONGEST_WORK
+    {
+        tail::rule_out(start, part.body);
+    }
     if team.is_raised(Flag::Deferred, number) {
-        if team.is_leader() {
+        if team.is_leader() && passed_early.is_none() {
             run_continuations(part, number, end);
         }
         if end == End::Barrier {
+            solitude::set_company(true);
             wait(team);
         }
     }
-    set_part(Some(Part {
-        passed_early: None,
-        latest_site: call_site(),
-        polling: Polling::default(),
-        ..part
-    }));
+    let (latest_site, polling) = (call_site(), Polling::default());
+    set_part(Some(Part { passed_early: None, long_tail: None, latest_site, polling, ..part }));
 }
 
+fn processor_time() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).expect("it is not negative")
+}
+
+/// The leader is then solitary, until it next lets the others go.
 fn run_continuations(Part { team, latest_site, .. }: Part, number: u64, end: End) {
     let site = call_site();
     solitude::set_company(false);
-    for member in team.members().skip(1).filter(|&member| snapshot::is_for(member, number)) {
-        snapshot::visit(member, end);
-    }
-    solitude::set_company(true);
+    snapshot::visit_all(team.members().skip(1).filter(|&member| snapshot::is_for(member, number)), end);
     set_call_site(site);
     let were_any = team.members().any(|member| snapshot::is_for(member, number));
     team.history(
@@ -198,20 +217,21 @@ pub fn serve(context: &mut ucontext_t) -> bool {
 
 /// Passes the barrier now, if what lies between here and there is a tail. True if the thread is to go on from beyond it.
 fn defer(start: Start, context: &mut ucontext_t) -> bool {
-    if !is_free_to_meet() || snapshot::IS_VISITING.load(Relaxed) {
+    if !atomics::is_worker() || snapshot::IS_VISITING.load(Relaxed) {
         return false;
     }
     let Some(part @ Part { team, may_defer: true, passed_early: None, .. }) = part() else { return false };
-    let Some(tail) = tail::from(start, part.body) else { return false };
-    if !snapshot::take(team, &tail, context) {
+    let Some(tail) = tail::from(start, part.body, team.is_leader()) else { return false };
+    if !is_free_to_meet() || !snapshot::take(team, &tail, context) {
         return false;
     }
     team.raise(Flag::Deferred, team.next_barrier());
     set_call_site(start.address());
     let Some(number) = meet(tail.end) else { return false };
     if team.is_leader() {
-        set_part(Some(Part { passed_early: Some(number), ..part }));
-        solitude::set_company(false);
+        run_continuations(part, number, tail.end);
+        let long_tail = if tail.is_long { Some((start, processor_time())) } else { None };
+        set_part(Some(Part { passed_early: Some(number), long_tail, ..part }));
         return false;
     }
     match tail.end {

@@ -3,17 +3,20 @@
 //! Every worker has the same code at the same addresses, and no two have their stacks in one place. So the leader *visits* a
 //! snapshot by putting its frames where they were, and taking its registers. It comes back when the tail reaches its end.
 
-use super::tail::{End, KEPT_BY_CALLS, Tail};
+use super::tail::{CANARY, End, KEPT_BY_CALLS, Tail};
 use crate::atomics::Registers;
 use crate::base::context::Solo;
+use crate::base::signal_set::Signals;
+use crate::base::system_call::SystemCall;
 use crate::base::{layout, plots, stack};
 use crate::openmp::Body;
 use crate::openmp::team::Team;
 use iced_x86::Register;
-use libc::{REG_EFL, REG_RIP, REG_RSP, c_void, greg_t, ucontext_t};
+use libc::{REG_EFL, REG_RIP, REG_RSP, c_void, greg_t, stack_t, ucontext_t};
 use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
-use std::arch::naked_asm;
+use lockclock_sys::stack::Stack;
+use std::arch::{asm, naked_asm};
 use std::slice::{from_raw_parts, from_raw_parts_mut};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -40,6 +43,7 @@ pub struct Snapshot {
     /// The number of the barrier that it was taken for.
     barrier: u64,
     processor: Processor,
+    canary: usize,
     /// Where its frames begin, and their length in words. The last is the address that the region's body returns to.
     bottom: usize,
     words: usize,
@@ -145,9 +149,20 @@ pub fn take(team: Team, tail: &Tail, context: &ucontext_t) -> bool {
     // SAFETY: only this member writes its page, and the leader has done with the last snapshot.
     let snapshot = unsafe { &mut *team.snapshot() };
     (snapshot.barrier, snapshot.processor) = (team.next_barrier(), processor);
-    (snapshot.bottom, snapshot.words) = (bottom, words);
+    // SAFETY: every thread has one.
+    (snapshot.canary, snapshot.bottom, snapshot.words) = (unsafe { *canary() }, bottom, words);
     snapshot.frames[..words].copy_from_slice(frames);
     true
+}
+
+/// The word with which this process's stack protector marks frames. Each process has another.
+fn canary() -> *mut usize {
+    let control_block: *mut usize;
+    // SAFETY: the block begins with its own address.
+    unsafe {
+        asm!("mov {}, qword ptr fs:[0]", out(reg) control_block, options(nostack, readonly, preserves_flags))
+    };
+    control_block.wrapping_byte_add(CANARY)
 }
 
 /// Has this member go on as if its body had returned.
@@ -164,39 +179,74 @@ pub fn is_for(member: Team, barrier: u64) -> bool {
     unsafe { (&raw const (*member.snapshot()).barrier).read_volatile() == barrier }
 }
 
-/// In the leader: runs the tail of a member that has left a snapshot for the barrier just passed.
-pub fn visit(member: Team, end: End) {
+/// In the leader: runs the tails of members that have left snapshots for the barrier just passed.
+///
+/// The caller may be a handler. To the kernel a thread on a visit has left its alternate stack, and the next signal would
+/// overwrite that handler's frames. So traps have the lower half of a spare stack meanwhile, this has the upper, and other signals wait.
+pub fn visit_all(members: impl Iterator<Item = Team>, end: End) {
+    static SPARE: Solo<Option<Stack>> = Solo::new(None);
+    let members: Vec<_> = members.collect();
+    if members.is_empty() {
+        return;
+    }
+    let make = || Stack::new().expect("a stack costs only address space");
+    let spare = SPARE.with(|spare| *spare.get_or_insert_with(make));
+    let work = move || {
+        let usual = swap_signal_stack(stack_t {
+            ss_sp: spare.bottom().cast(),
+            ss_flags: 0,
+            ss_size: Stack::BYTES / 2,
+        });
+        members.into_iter().for_each(|member| visit(member, end));
+        swap_signal_stack(usual);
+    };
+    let block = |signals: Signals| runtime::on_private_stack(move || signals.block_exactly());
+    let blocked = block(Signals::ALL_BUT_TRAPS);
+    // SAFETY: no visit begins within another, and panics abort.
+    runtime::pause::forbidden(|| unsafe { spare.run(work) });
+    block(blocked);
+}
+
+fn swap_signal_stack(new: stack_t) -> stack_t {
+    let mut old = new;
+    let arguments = [(&raw const new).expose_provenance(), (&raw mut old).expose_provenance(), 0, 0, 0, 0];
+    // SAFETY: both are whole descriptions, of stacks that are mapped for good.
+    unsafe { SystemCall { number: libc::SYS_sigaltstack, arguments }.make_raw() }
+        .expect("the thread is on neither");
+    old
+}
+
+fn visit(member: Team, end: End) {
     // SAFETY: the member has written it before the barrier, and now waits.
     let snapshot = unsafe { &*member.snapshot() };
     let Snapshot { bottom, words, .. } = *snapshot;
     let pages =
         bottom / PAGE_SIZE * PAGE_SIZE - ROOM_FOR_CALLS..(bottom + words * WORD).next_multiple_of(PAGE_SIZE);
-    let run = || {
-        layout::map_private(&pages).expect("no two threads have their stacks in one place");
-        // SAFETY: the pages have just been mapped, and nothing refers to them once the tail has ended.
-        unsafe {
-            let frames = from_raw_parts_mut(bottom as *mut usize, words);
-            frames.copy_from_slice(&snapshot.frames[..words]);
-            if end == End::Region {
-                frames[words - 1] = (switch as *const ()).addr();
-            }
-            OTHER.with(|other| *other = Some(snapshot.processor));
-            IS_VISITING.store(true, Relaxed);
-            switch();
-            IS_VISITING.store(false, Relaxed);
-            if end == End::Barrier {
-                let after = OTHER.with(Option::take).expect("the switch back has left it");
-                note_changes(
-                    snapshot,
-                    after,
-                    from_raw_parts(bottom as *const usize, words),
-                    &mut *member.changes(),
-                );
-            }
-            rustix::mm::munmap(pages.start as _, pages.len()).expect("it is a mapping of whole pages");
+    layout::map_private(&pages).expect("no two threads have their stacks in one place");
+    // SAFETY: the pages have just been mapped, and nothing refers to them once the tail has ended.
+    unsafe {
+        let frames = from_raw_parts_mut(bottom as *mut usize, words);
+        frames.copy_from_slice(&snapshot.frames[..words]);
+        if end == End::Region {
+            frames[words - 1] = (switch as *const ()).addr();
         }
-    };
-    runtime::pause::forbidden(|| runtime::holding_handlers(run));
+        OTHER.with(|other| *other = Some(snapshot.processor));
+        IS_VISITING.store(true, Relaxed);
+        let own_canary = canary().replace(snapshot.canary);
+        switch();
+        *canary() = own_canary;
+        IS_VISITING.store(false, Relaxed);
+        if end == End::Barrier {
+            let after = OTHER.with(Option::take).expect("the switch back has left it");
+            note_changes(
+                snapshot,
+                after,
+                from_raw_parts(bottom as *const usize, words),
+                &mut *member.changes(),
+            );
+        }
+        rustix::mm::munmap(pages.start as _, pages.len()).expect("it is a mapping of whole pages");
+    }
 }
 
 /// Notes what a tail has done to its thread, as the bits that it has flipped. Those are usually the same as last time, and

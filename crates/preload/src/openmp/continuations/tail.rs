@@ -4,6 +4,9 @@
 //! Every path must get there with no loop, no call but for OpenMP's own locks, and no use of thread-local data. The one
 //! loop that is allowed is the retrying of a floating-point update. Anything that is not understood makes it no tail, and
 //! the thread then runs it itself.
+//!
+//! The leader runs its own tail, and does so last. So from a floating-point update it may have a *long* one, with any loops and
+//! data. That is how a solver adds a source to its grid.
 
 use crate::atomics::{self, Kind};
 use crate::base::context::Solo;
@@ -14,13 +17,17 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use std::ffi::{CStr, c_void};
 
 /// The most instructions in a tail, and in the way from a failed swap to the next try.
-const LONGEST_TAIL: usize = 400;
+const LONGEST_TAIL: usize = 2000;
 const LONGEST_RETRY: usize = 24;
 
 unsafe extern "C" {
     fn _Unwind_FindEnclosingFunction(address: *const c_void) -> *const c_void;
 }
 
+/// Where a thread keeps the word that the stack protector compares, from the start of its control block.
+pub const CANARY: usize = 0x28;
+
+const NEXT_CHUNK: [&CStr; 2] = [c"GOMP_loop_dynamic_next", c"GOMP_loop_nonmonotonic_dynamic_next"];
 const BARRIERS: [&CStr; 3] = [c"GOMP_barrier", c"GOMP_loop_end", c"GOMP_sections_end"];
 /// These never wait, once only one thread is running.
 const HARMLESS: [&CStr; 8] = [
@@ -60,6 +67,7 @@ pub enum End {
 #[derive(Clone, Copy)]
 pub struct Tail {
     pub end: End,
+    pub is_long: bool,
     /// A bit for each general register whose present value it may use, by number.
     reads: u16,
 }
@@ -76,15 +84,23 @@ type Findings = FxHashMap<(Start, usize), Option<Tail>>;
 static FINDINGS: Solo<Findings> = Solo::new(Findings::with_hasher(FxBuildHasher));
 
 /// The tail that begins there, if there is one, in the region with this body.
-pub fn from(start: Start, body: usize) -> Option<Tail> {
+pub fn from(start: Start, body: usize, is_leader: bool) -> Option<Tail> {
     if let Some(known) = FINDINGS.with(|findings| findings.get(&(start, body)).copied()) {
         return known;
     }
     // SAFETY: it only looks the address up.
     let is_in_body = unsafe { _Unwind_FindEnclosingFunction(start.address() as _) }.addr() == body;
-    let found = Walk::new(start, is_in_body).finish();
+    let mut found = Walk::new(start, is_in_body, false).finish();
+    if found.is_none() && is_leader && atomics::decode_at(start.address()).1 == Some(Kind::FloatingUpdate) {
+        found = Walk::new(start, is_in_body, true).finish();
+    }
     FINDINGS.with(|findings| findings.insert((start, body), found));
     found
+}
+
+/// Counts a tail as none from now on.
+pub fn rule_out(start: Start, body: usize) {
+    FINDINGS.with(|findings| findings.insert((start, body), None));
 }
 
 /// A search of all paths. Its steps give `None` as soon as one shows that this is no tail.
@@ -92,6 +108,7 @@ struct Walk {
     start: Start,
     /// A return from here ends the region.
     is_in_body: bool,
+    is_long: bool,
     /// The instructions met so far, and whether all paths from each have been followed.
     met: FxHashMap<usize, bool>,
     end: Option<End>,
@@ -100,21 +117,21 @@ struct Walk {
 }
 
 impl Walk {
-    fn new(start: Start, is_in_body: bool) -> Self {
+    fn new(start: Start, is_in_body: bool, is_long: bool) -> Self {
         let (met, factory) = (FxHashMap::default(), InstructionInfoFactory::new());
-        Self { start, is_in_body, met, end: None, reads: 0, factory }
+        Self { start, is_in_body, is_long, met, end: None, reads: 0, factory }
     }
 
     fn finish(mut self) -> Option<Tail> {
         self.follow(self.start.address(), None)?;
-        Some(Tail { end: self.end?, reads: self.reads })
+        Some(Tail { end: self.end?, is_long: self.is_long, reads: self.reads })
     }
 
     /// `swap` is the compare-and-swap whose outcome the next branch tests, if there is one.
     fn follow(&mut self, address: usize, swap: Option<usize>) -> Option<()> {
         match self.met.insert(address, false) {
-            Some(false) => return None,
-            Some(true) => {}
+            Some(false) if !self.is_long => return None,
+            Some(_) => {}
             None if self.met.len() > LONGEST_TAIL => return None,
             None => self.step(address, swap)?,
         }
@@ -126,7 +143,7 @@ impl Walk {
         let instruction = self.check(address)?;
         let (next, target) = (instruction.next_ip() as usize, instruction.near_branch_target() as usize);
         match (instruction.flow_control(), swap) {
-            (FlowControl::Next, _) if instruction.mnemonic() == Mnemonic::Cmpxchg => {
+            (FlowControl::Next, _) if instruction.mnemonic() == Mnemonic::Cmpxchg && !self.is_long => {
                 self.follow(next, Some(address))
             }
             (FlowControl::Next, _) => self.follow(next, swap),
@@ -148,7 +165,9 @@ impl Walk {
             (FlowControl::Call | FlowControl::IndirectCall | FlowControl::IndirectBranch, None) => {
                 let callee = callee_of(&instruction)?;
                 match instruction.flow_control() {
+                    _ if callee == c"__stack_chk_fail" => Some(()),
                     _ if BARRIERS.contains(&callee) => self.arrive(End::Barrier),
+                    _ if self.is_long && NEXT_CHUNK.contains(&callee) => self.follow(next, None),
                     _ if !HARMLESS.contains(&callee) => None,
                     FlowControl::IndirectBranch => self.leave(),
                     _ => self.follow(next, None),
@@ -186,6 +205,7 @@ impl Walk {
     fn check(&mut self, address: usize) -> Option<Instruction> {
         let (instruction, kind) = atomics::decode_at(address);
         let is_allowed = match (kind, instruction.mnemonic()) {
+            _ if self.is_long && !instruction.is_invalid() => return Some(instruction),
             (Some(Kind::FloatingUpdate), _) => true,
             // These are what hand-made locks and flags are made of.
             (Some(Kind::Fence), _) | (Some(_), Mnemonic::Xchg) => false,
@@ -199,10 +219,14 @@ impl Walk {
         if !is_allowed {
             return None;
         }
+        let is_absolute =
+            instruction.memory_base() == Register::None && instruction.memory_index() == Register::None;
+        let reads_canary = is_absolute && instruction.memory_displacement64() == CANARY as u64;
         for used in self.factory.info(&instruction).used_registers() {
             let register = used.register();
             match (self.start, register) {
                 _ if matches!(used.access(), OpAccess::Write | OpAccess::CondWrite) => {}
+                (_, Register::FS) if reads_canary => {}
                 (_, Register::FS | Register::GS) => return None,
                 (Start::AfterLock(_), _) if !is_kept_by_calls(register) => {}
                 _ if register.is_gpr() => self.reads |= 1 << register.full_register().number(),

@@ -105,16 +105,16 @@ fn is_adjourned_by_termination(blocked: Signals) -> bool {
 /// Does what the warden says, until it says go.
 fn stand_still() {
     runtime::privately(|| {
-        let blocked = surroundings::block(surroundings::ALL_BUT_TRAPS);
+        let blocked = Signals::ALL_BUT_TRAPS.block_exactly();
         remote::ahead::wait();
         let mut order = ToWorker::LookAgain;
         while let ToWorker::LookAgain = order {
             order = ask_control(&FromWorker::Paused(pause::settle()));
         }
         if let ToWorker::Prepare = order {
-            prepare(Signals(blocked));
+            prepare(blocked);
         }
-        surroundings::block(blocked);
+        blocked.block_exactly();
     });
 }
 

@@ -4,8 +4,9 @@
 //! no worker has anything, and a loop of a few instructions makes them. That loop's own page is mapped again too, but
 //! from the same file at the same address.
 
-use super::{surroundings, threads};
+use super::threads;
 use crate::base::layout;
+use crate::base::signal_set::Signals;
 use libc::*;
 use lockclock_sys::warden::{Backing, Blueprint};
 use rustix::fs::{Mode, OFlags};
@@ -45,7 +46,7 @@ pub fn run(blueprint: &Blueprint, socket: RawFd, handover: &[u8]) -> io::Result<
     }
     let steps = write(blueprint, socket as usize)?;
     layout::map_private(&layout::SCRIPT)?;
-    surroundings::block(!0);
+    Signals(!0).block_exactly();
     // SAFETY: the place is large enough for the most mappings that a process can have. Nothing returns from the script.
     unsafe {
         (layout::SCRIPT.start as *mut u8).copy_from_nonoverlapping(handover.as_ptr(), handover.len());

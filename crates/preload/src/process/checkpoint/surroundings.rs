@@ -9,8 +9,6 @@ use rustix::fs::Mode;
 use std::ffi::CString;
 use std::{fs, io};
 
-/// Every signal but those by which the runtime sees faults and system calls.
-pub const ALL_BUT_TRAPS: u64 = !(1 << (SIGSYS - 1) | 1 << (SIGSEGV - 1) | 1 << (SIGBUS - 1));
 const SET_BYTES: usize = size_of::<u64>();
 
 /// A signal's action, a stack for handlers, a timer or a limit, in the kernel's form.
@@ -39,12 +37,6 @@ fn read(get: impl FnOnce(usize)) -> Words {
 /// What the kernel does with a signal. The handler comes first.
 pub fn action(signal: c_int) -> Words {
     read(|old| call(SYS_rt_sigaction, [signal as usize, 0, old, SET_BYTES]))
-}
-
-/// Sets the calling thread's mask of signals, and gives the old one.
-pub fn block(signals: u64) -> u64 {
-    read(|old| call(SYS_rt_sigprocmask, [SIG_SETMASK as usize, &raw const signals as usize, old, SET_BYTES]))
-        [0] as u64
 }
 
 impl Surroundings {
@@ -82,7 +74,7 @@ impl Surroundings {
         }
         let [start, _, length, _] = self.handlers_stack;
         call(SYS_sigaltstack, [[start, 0, length].as_ptr() as usize, 0, 0, 0]);
-        block(ALL_BUT_TRAPS);
+        Signals::ALL_BUT_TRAPS.block_exactly();
     }
 
     pub fn restore(&self) -> io::Result<()> {
