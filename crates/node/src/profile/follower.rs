@@ -259,7 +259,9 @@ impl Follower {
         if phase.duration == 0 {
             return;
         }
-        if let Some(reader) = phase.worst_reader().filter(|_| phase.bytes >= BULK) {
+        if phase.bytes >= BULK
+            && let Some(reader) = phase.worst_reader()
+        {
             let earlier = self.reading.filter(|earlier| earlier.0 == reader).map_or(0, |earlier| earlier.1);
             self.reading = Some((reader, phase.bytes.max(earlier)));
         }

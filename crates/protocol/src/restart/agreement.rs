@@ -129,8 +129,10 @@ impl Agreement {
     /// What to send to a machine.
     pub fn beat_for(&mut self, machine: u16, now: Duration) -> Beat {
         let place = self.members().iter().position(|member| member.machine == machine);
-        let last =
-            place.filter(|_| self.own.vote.is_none()).and_then(|it| self.heard.get(&self.members()[it]));
+        let last = match place {
+            Some(place) if self.own.vote.is_none() => self.heard.get(&self.members()[place]),
+            _ => None,
+        };
         let echo = last.map(|(beat, _)| beat.sent);
         let election = self.election.as_mut().zip(place).map(|(it, place)| it.take_messages_for(place));
         let latest =
@@ -283,7 +285,9 @@ impl Agreement {
             }
         }
         // Too few hear each other. The network may heal.
-        self.is_majority(machines.len()).then_some(())?;
+        if !self.is_majority(machines.len()) {
+            return None;
+        }
         machines.sort_by_key(|(peer, _)| current.place_of(*peer));
         let is_spare = |beat: &&Beat| current.place_of(beat.from).is_none() && beat.name == self.own.name;
         let mut spares: Vec<_> = self

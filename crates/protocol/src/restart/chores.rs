@@ -81,7 +81,7 @@ impl Chores {
     pub fn handle_reply(&mut self, reply: Reply, node: &mut Node, now: Time) -> Option<Findings> {
         let Reply::Done(done) = reply else { return None };
         if let Some(Gathering { wanted, lacking, access }) = &mut self.0 {
-            let closed = done.closed.iter().filter(|_| *access == Access::Write);
+            let closed = if *access == Access::Write { &done.closed[..] } else { &[] };
             lacking.add(
                 done.stale.iter().chain(closed).map(|&(block, pages)| (block, pages & wanted.of(block))),
             );

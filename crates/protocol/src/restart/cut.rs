@@ -68,7 +68,9 @@ impl Census {
     pub fn add_passes(&mut self, passes: &BTreeMap<BarrierName, u32>) {
         for (&barrier, &more) in passes.iter().filter(|(barrier, _)| **barrier != BARRIER_OF_ALL) {
             let sum = (self.passes.remove(&barrier).unwrap_or(0) + more) % barrier.1;
-            self.passes.extend((sum > 0).then_some((barrier, sum)));
+            if sum > 0 {
+                self.passes.insert(barrier, sum);
+            }
         }
     }
 

@@ -42,7 +42,9 @@ impl Election {
             (self.next_tick, self.has_proposed) = (now + TICK, false);
             consensus::tick(&mut self.raft, turn);
         }
-        if let Some(proposal) = proposal.filter(|_| !self.has_proposed) {
+        if !self.has_proposed
+            && let Some(proposal) = proposal
+        {
             let entry = postcard::to_stdvec(&proposal).expect("a vector has room for it");
             self.has_proposed = self.raft.propose(Vec::new(), entry).is_ok();
         }

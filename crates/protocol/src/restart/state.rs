@@ -115,8 +115,8 @@ impl State {
                 self.commit();
             }
             self.disk = None;
-            self.reserve =
-                self.heritage.take_if(|_| !is_heir).filter(|_| incarnation.reserves.contains(&self.me));
+            let given_up = if is_heir { None } else { self.heritage.take() };
+            self.reserve = if incarnation.reserves.contains(&self.me) { given_up } else { None };
             self.shares.keep_only(checkpoint);
         }
         let is_over = is_resuming || checkpoint.is_none();
@@ -151,7 +151,10 @@ impl State {
                 proposal: self.run.proposal.as_ref().map(|it| it.id),
                 era: self.disk.as_ref().map_or(0, |disk| disk.era),
                 origin: self.disk.as_ref().and_then(|disk| disk.origin.clone()),
-                records: heritage.filter(|_| is_from_disk).map_or(usize::MAX, |it| it.undo.records().count()),
+                records: match heritage {
+                    Some(heritage) if is_from_disk => heritage.undo.records().count(),
+                    _ => usize::MAX,
+                },
                 shares: self.shares.sizes(),
                 room: Some(room),
             };

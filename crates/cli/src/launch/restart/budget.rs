@@ -43,10 +43,11 @@ pub fn room() -> u64 {
 /// Refuses to take more than this machine has room for.
 pub fn afford(bytes: u64, host: &str) -> Result<(), String> {
     let spare = Some(Gauge::new(None).spare()).filter(|&spare| bytes <= spare).unwrap_or_else(room);
-    (bytes <= spare).then_some(()).ok_or_else(|| {
-        let (bytes, spare) = (show_size(bytes as f64), show_size(spare as f64));
-        format!(
-            "{host} needs {bytes} more of memory for its part of the checkpoint, and has {spare} to spare"
-        )
-    })
+    if bytes <= spare {
+        return Ok(());
+    }
+    let (bytes, spare) = (show_size(bytes as f64), show_size(spare as f64));
+    Err(format!(
+        "{host} needs {bytes} more of memory for its part of the checkpoint, and has {spare} to spare"
+    ))
 }

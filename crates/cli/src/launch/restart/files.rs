@@ -161,7 +161,8 @@ fn seal(path: &Path, was: &Was) -> io::Result<()> {
 /// must be `durable`.
 pub fn on_own_disks(places: impl IntoIterator<Item = Place>, disks: u64, durable: bool) -> BTreeSet<Place> {
     let is_kept = |place: &Place| {
-        let paths = [place.path()].into_iter().chain(place.path().parent().filter(|_| durable));
+        let parent = if durable { place.path().parent() } else { None };
+        let paths = [place.path()].into_iter().chain(parent);
         for path in
             paths.filter(|path| (durable || place.disks.is_none()) && (path.is_file() || path.is_dir()))
         {
@@ -254,7 +255,10 @@ impl Recorder {
     fn save_both(&mut self, from: &Path, to: &Path) -> Result<(), String> {
         self.save_name(from)?;
         self.save_name(to)?;
-        let entries = fs::read_dir(from).into_iter().filter(|_| !from.is_symlink()).flatten().flatten();
+        if from.is_symlink() {
+            return Ok(());
+        }
+        let entries = fs::read_dir(from).into_iter().flatten().flatten();
         entries.into_iter().try_for_each(|entry| self.save_both(&entry.path(), &to.join(entry.file_name())))
     }
 
@@ -277,7 +281,7 @@ impl Recorder {
         let (place, length, saved) = self.known.get_mut(path).expect("it has been recorded");
         let bytes = bytes.start..bytes.end.min(*length);
         let pieces =
-            (bytes.start / PIECE_BYTES..bytes.end.div_ceil(PIECE_BYTES)).filter(|_| !bytes.is_empty());
+            if bytes.is_empty() { 0..0 } else { bytes.start / PIECE_BYTES..bytes.end.div_ceil(PIECE_BYTES) };
         for offset in pieces.filter(|&piece| saved.insert(piece)).map(|piece| piece * PIECE_BYTES) {
             let mut piece = vec![0; PIECE_BYTES.min(*length - offset) as usize];
             // What another machine has cut off or removed meanwhile, it has recorded first.

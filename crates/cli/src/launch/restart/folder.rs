@@ -45,10 +45,10 @@ fn next<T: DeserializeOwned>(file: &mut impl Read) -> io::Result<T> {
     let [length, flipped] = lengths.map(u64::from_le_bytes);
     let mut bytes = vec![0; if length == !flipped { length as usize } else { 0 }];
     file.read_exact(&mut bytes)?;
-    postcard::from_bytes(&bytes)
-        .ok()
-        .filter(|_| fingerprint(&bytes) == hash)
-        .ok_or(io::Error::other("it is damaged"))
+    match postcard::from_bytes(&bytes) {
+        Ok(value) if fingerprint(&bytes) == hash => Ok(value),
+        _ => Err(io::Error::other("it is damaged")),
+    }
 }
 
 impl Folder {

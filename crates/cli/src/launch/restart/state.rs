@@ -61,7 +61,8 @@ impl Warden {
         report: Reporter,
         folder: Option<Folder>,
     ) -> Self {
-        let saved = folder.as_ref().filter(|_| setting.data.as_ref().is_some_and(|it| it.resume));
+        let resumes = setting.data.as_ref().is_some_and(|it| it.resume);
+        let saved = if resumes { folder.as_ref() } else { None };
         let logic = restart::State::new(me, &setting.job, saved.map(Folder::saved));
         let (state, changed) = (Mutex::new(State { logic, run: Run::default() }), Condvar::new());
         Self { setting, me, network, streams, report, folder, started: Instant::now(), state, changed }
@@ -112,7 +113,7 @@ pub struct Term {
 
 impl Term {
     fn check(&self, state: &State) -> Result<(), Over> {
-        state.logic.works_for(&self.incarnation).then_some(()).ok_or(Over)
+        if state.logic.works_for(&self.incarnation) { Ok(()) } else { Err(Over) }
     }
 
     /// Changes the state, and delivers the notes that come of that.

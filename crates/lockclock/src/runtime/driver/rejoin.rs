@@ -48,7 +48,9 @@ impl Driver {
 
     /// Where the worker stands, unless it has more to do first.
     pub fn standing(&mut self) -> Option<Standing> {
-        or_abort(self.exchange()).then_some(())?;
+        if !or_abort(self.exchange()) {
+            return None;
+        }
         let barrier = match self.worker.stance() {
             Stance::Busy => return None,
             Stance::Idle => None,
@@ -61,7 +63,7 @@ impl Driver {
     pub fn prepare(&mut self) -> (Resumption, Vec<Range<usize>>) {
         let blocked = match (self.worker.stance(), &self.current) {
             (Stance::Blocked { call, is_timed }, Some(current)) => {
-                Some((self.begun, call, current.deadline.filter(|_| is_timed)))
+                Some((self.begun, call, if is_timed { current.deadline } else { None }))
             }
             _ => None,
         };
