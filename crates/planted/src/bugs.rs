@@ -168,8 +168,8 @@ pub enum Bug {
     LentWithoutPause,
     /// A writer says that it has paused while one of its updates is still on its way.
     PausedWithUpdateOnItsWay,
-    /// A barrier does not wait for a diff that one receiver could overwrite before another has it.
-    ContestedDiffNotAwaited,
+    /// A diff from before a barrier is applied over one from after it, which has come first.
+    OvertakenDiffApplied,
     /// Another node's diff goes into the image but not the twin, and so comes back as this node's own write.
     DiffMissesTwin,
     /// A page that is about to go home misses the diffs that its writers sent before they paused.

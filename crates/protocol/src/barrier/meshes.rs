@@ -108,6 +108,10 @@ impl Meshes {
         });
     }
 
+    pub fn is_sealed(&self) -> bool {
+        self.sealed.is_some()
+    }
+
     pub fn wants_to_arrive(&self) -> bool {
         !self.full.is_empty()
     }

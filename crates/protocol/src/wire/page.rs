@@ -178,11 +178,13 @@ pub struct Lent {
 /// One node's writes to owned pages.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Update {
-    /// The new bytes of the pages that the receiver owns or subscribes to. They have no stamps.
+    /// The new bytes of the pages that the receiver owns or subscribes to.
     pub diff: EncodedDiff,
     /// The others that have changed, whose loan ends.
     pub stale: PageSet,
-    /// The writer's time.
+    /// A third node writes some of the same pages.
+    pub is_contested: bool,
+    /// The stamp of those bytes.
     pub time: Stamp,
 }
 

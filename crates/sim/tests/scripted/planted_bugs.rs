@@ -39,7 +39,7 @@ catches! {
     lost_twin: EvictedUnderAWriter by an_eviction_leaves_a_page_to_the_neighbour_that_writes_it,
     overtaken_loan: OvertakenLoanKept by a_page_that_a_borrower_passes_on_is_dropped_if_its_owner_s_notice_overtakes_it,
     unpaused_loan: LentWithoutPause by a_new_reader_gets_the_diff_that_was_on_its_way_to_the_owner,
-    overtaken_diff: ContestedDiffNotAwaited by a_diff_from_after_a_barrier_does_not_overtake_one_from_before_it,
+    overtaken_diff: OvertakenDiffApplied by a_diff_from_after_a_barrier_does_not_overtake_one_from_before_it,
     echoed_diff: DiffMissesTwin by a_diff_that_is_merged_under_a_writer_does_not_come_back,
     diff_left_behind: LeavingPageMissesDiff by a_page_that_a_section_takes_home_has_the_diff_that_was_on_its_way,
     late_stamp: SharersWritesStampedLate by a_section_overwrites_what_its_worker_stored_to_another_node_s_page,

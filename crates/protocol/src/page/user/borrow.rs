@@ -101,6 +101,7 @@ impl PageUser {
         }
         cached.drop_frames(pages);
         cached.resident |= pages;
+        self.recent_diffs.retain(|&page, _| page.block() != block || !pages.contains(page));
         cx.counters.pages_fetched += pages.len() as u64;
         self.end_fetch(block, lent.asked, cx);
     }

@@ -27,11 +27,7 @@ pub(super) enum Sent {
     Surrender(Arc<Surrender>),
     Pin(Pin),
     Clear(PageSet),
-    Update {
-        node: NodeId,
-        /// A barrier may leave it to that node to wait for it.
-        may_trail: bool,
-    },
+    Update(NodeId),
     Pause(NodeId),
     Offer(NodeId, PageSet),
 }
@@ -56,7 +52,7 @@ impl Sent {
     /// The sharer that is to answer it, unless the block's home is.
     fn sharer(&self) -> Option<NodeId> {
         match *self {
-            Self::Update { node, .. } | Self::Pause(node) | Self::Offer(node, _) => Some(node),
+            Self::Update(node) | Self::Pause(node) | Self::Offer(node, _) => Some(node),
             _ => None,
         }
     }
@@ -70,7 +66,7 @@ impl Sent {
             Self::Surrender(surrender) => ToPageHome::Surrender(id, surrender.clone()),
             Self::Pin(pin) => ToPageHome::Pin(id, *pin),
             Self::Clear(pages) => ToPageHome::Clear(id, *pages),
-            Self::Leaving(_) | Self::Update { .. } | Self::Pause(_) | Self::Offer(..) => return,
+            Self::Leaving(_) | Self::Update(_) | Self::Pause(_) | Self::Offer(..) => return,
         };
         cx.tell_page_home(block, message);
     }
@@ -104,7 +100,7 @@ impl InFlight {
     fn insert(&mut self, id: RequestId, block: Block, sent: Sent, cx: &mut Context) {
         sent.send(id, block, cx);
         self.pages += sent.weight();
-        if let Sent::Update { node, .. } = sent {
+        if let Sent::Update(node) = sent {
             self.updates.insert(id, node);
         }
         self.requests.insert(id, (block, sent));
@@ -148,7 +144,7 @@ impl InFlight {
 
     /// Whether some sharer of a block's pages has yet to hear of a change.
     pub fn is_updating(&self, block: Block) -> bool {
-        self.about(block).any(|sent| matches!(sent, Sent::Update { .. }))
+        self.about(block).any(|sent| matches!(sent, Sent::Update(_)))
     }
 
     /// Whether some sharer of a block's pages has yet to answer, or their home has yet to hear of a move.
@@ -170,11 +166,9 @@ impl InFlight {
         self.requests.first_key_value().is_none_or(|(&id, _)| id > through)
     }
 
-    /// The same, but for the updates that may trail a barrier.
-    pub fn are_done_for_barrier(&self, through: RequestId) -> bool {
-        self.requests
-            .range(..=through)
-            .all(|(_, (_, sent))| matches!(sent, Sent::Update { may_trail: true, .. }))
+    /// The same, but for updates.
+    pub fn are_done_but_for_updates(&self, through: RequestId) -> bool {
+        self.requests.range(..=through).all(|(_, (_, sent))| matches!(sent, Sent::Update(_)))
     }
 
     /// The updates that have yet to be acknowledged, each with its sharer.

@@ -41,7 +41,7 @@ use crate::{Epoch, NodeId, WorkerId};
 use accounts::Accounts;
 use block::CachedBlock;
 use in_flight::{InFlight, Sent};
-use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageBytes, PageMap, PageSet};
+use lockclock_memory::{Block, Clock, PAGE_SIZE, Page, PageBytes, PageDiff, PageMap, PageSet};
 use owner::Change;
 use rustc_hash::FxHashMap;
 use state::State::{Absent, Cached, Fetching, Owned, Shared};
@@ -73,6 +73,9 @@ pub(crate) struct PageUser {
     discarded: PageMap,
     /// The last few pages of which workers were given glimpses.
     glimpsed: VecDeque<Page>,
+    /// Whether the node is sealed at a barrier, and the diffs of contested pages that have come since.
+    is_sealed: bool,
+    recent_diffs: BTreeMap<Page, PageDiff>,
     /// For pages that are copied out of the image.
     buffer: Vec<PageBytes>,
 }
@@ -154,7 +157,7 @@ impl PageUser {
             Sent::Moved { pages, offer: (owner, id) } => {
                 cx.tell_sharer(owner, block, ToSharer::Answer(id, pages))
             }
-            Sent::Update { node, .. } => {
+            Sent::Update(node) => {
                 cached.ownership.sharers.unsubscribe(node, pages);
                 cached.admissions.unsubscribe(node, pages);
                 let shared = pages & cached.admissions.from(node) & cached.states[Shared] & cached.writers();

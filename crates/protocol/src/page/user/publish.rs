@@ -92,9 +92,12 @@ impl PageUser {
                     }
                 }
                 Stage::AwaitingAcknowledgements(last) if self.in_flight.are_done(*last) => return true,
-                // The barrier itself waits for the borrowers, so that their bytes and the arrivals travel together.
+                // The barrier itself waits for the borrowers, so that their bytes and the arrivals travel together. But an
+                // arrival that can outlive its node must not overtake bytes that no other node has.
                 Stage::AwaitingAcknowledgements(last)
-                    if *occasion == Occasion::Barrier && self.in_flight.are_done_for_barrier(*last) =>
+                    if *occasion == Occasion::Barrier
+                        && !cx.job.outlives_workers()
+                        && self.in_flight.are_done_but_for_updates(*last) =>
                 {
                     return true;
                 }

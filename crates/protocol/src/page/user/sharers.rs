@@ -11,7 +11,7 @@ pub(super) struct Delivery {
     /// The pages whose diffs it gets, and those of which it only gets notice.
     pub sent: PageSet,
     pub stale: PageSet,
-    /// A third node gets some of the same diffs, and could overwrite their bytes.
+    /// A third node writes some of the same pages.
     pub is_contested: bool,
 }
 
@@ -105,16 +105,14 @@ impl Sharers {
     pub fn deliver(&mut self, changed: PageSet, written: PageSet, deliveries: &mut Vec<Delivery>) {
         let (mut once, mut twice) = (PageSet::NONE, PageSet::NONE);
         for sharer in &self.0 {
-            twice |= once & sharer.subscribed;
-            once |= sharer.subscribed;
+            twice |= once & sharer.writable;
+            once |= sharer.writable;
         }
-        let contested = twice & self.union(|sharer| sharer.subscribed & sharer.writable);
-        planted::bug!(ContestedDiffNotAwaited => let contested = PageSet::NONE);
         self.change(|sharer| {
             let (sent, stale) = (changed & sharer.subscribed, written & sharer.pages & !sharer.subscribed);
             sharer.pages &= !stale;
             if !(sent | stale).is_empty() {
-                let is_contested = !(sent & contested).is_empty();
+                let is_contested = !(sent & (twice | (once & !sharer.writable))).is_empty();
                 deliveries.push(Delivery { node: sharer.node, sent, stale, is_contested });
             }
         });

@@ -57,9 +57,9 @@ impl Twins {
     }
 
     /// Gives what workers have written to a page, and takes it into the twin. A store that it misses is found next time.
-    pub fn take_diff(&mut self, page: Page, image: &mut dyn Image) -> PageDiff {
+    pub fn take_diff(&mut self, page: Page, stamp: Stamp, image: &mut dyn Image) -> PageDiff {
         let (twin, now) = (self.twins.get_mut(&page).expect("the page has a twin"), image.busy_page(page));
-        let diff = PageDiff::diff(twin, &now, Stamp::ZERO);
+        let diff = PageDiff::diff(twin, &now, stamp);
         **twin = now;
         diff
     }

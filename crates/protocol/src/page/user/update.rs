@@ -1,10 +1,10 @@
 //! Updates: whoever writes an owned page sends the diff straight to its owner and to the sharers that keep using it.
 //!
 //! Why it is safe. The list of sharers grows only while every writer is paused and has no update on its way (`owner`). So
-//! an update reaches every copy, and a publication waits until each has had it. These diffs have no stamps, and are
-//! applied as they come. That keeps their order, because a node can overwrite a byte only once the publication that
-//! brought it is complete. A barrier relaxes this: it lets each node go once that node has its own updates. One node could
-//! then overwrite a byte before a third has it, so such *contested* updates are acknowledged before their writer arrives.
+//! an update reaches every copy, and a publication waits until each has had it. Diffs can be applied as they come, because a
+//! node can overwrite a byte only once the publication that brought it is complete. A mesh relaxes this: it lets each node
+//! go once that node has its own updates. A node that is still *sealed* can then get a diff from after the barrier before
+//! another writer's from before it. So until it passes, it remembers which bytes have come, and the later stamp wins.
 
 use super::PageUser;
 use super::in_flight::Sent;
@@ -14,6 +14,7 @@ use crate::NodeId;
 use crate::context::Context;
 use crate::wire::{RequestId, ToSharer, Update};
 use lockclock_memory::{Block, EncodedDiff, PageSet};
+use std::borrow::Cow;
 
 impl PageUser {
     /// Compares those of these pages that have twins, and tells the other nodes that have them of the changes.
@@ -29,21 +30,27 @@ impl PageUser {
         let mut deliveries = Vec::new();
         cached.sharer_lists().for_each(|sharers| sharers.deliver(changed, written, &mut deliveries));
         let sent = deliveries.iter().fold(PageSet::NONE, |all, delivery| all | delivery.sent);
-        let diffs: Vec<_> =
-            block.pages(sent).map(|page| (page, cached.twins.take_diff(page, &mut *cx.image))).collect();
+        let time = cx.next_stamp();
+        let take_diff = |page| (page, cached.twins.take_diff(page, time, &mut *cx.image));
+        let diffs: Vec<_> = block.pages(sent).map(take_diff).collect();
         cached.readers.iter_mut().for_each(|reader| reader.note_changed(changed));
         cached.twins.remove(pages & !(cached.writers() & cached.needs_twins()));
-        let time = cx.time;
         cached.loans.overtake(changed & cached.states[Fetching], time);
 
         for Delivery { node, sent, stale, is_contested } in deliveries {
             let diffs = diffs.iter().filter(|(page, _)| sent.contains(*page));
             let diff = EncodedDiff::of(diffs.map(|(page, diff)| (*page, diff)));
             cx.counters.published_bytes += diff.len() as u64;
-            // An arrival that can outlive its node must not overtake bytes that only this node has.
-            let may_trail = !is_contested && !cx.job.outlives_workers();
-            let id = self.send(block, Sent::Update { node, may_trail }, cx);
-            cx.tell_sharer(node, block, ToSharer::Update(id, Update { diff, stale, time }));
+            let id = self.send(block, Sent::Update(node), cx);
+            cx.tell_sharer(node, block, ToSharer::Update(id, Update { diff, stale, is_contested, time }));
+        }
+    }
+
+    /// Learns whether this node waits at a barrier that other nodes may have passed.
+    pub fn set_sealed(&mut self, is_sealed: bool) {
+        self.is_sealed = is_sealed;
+        if !is_sealed {
+            self.recent_diffs.clear();
         }
     }
 
@@ -61,9 +68,18 @@ impl PageUser {
         let (fetching, shared, owned) = (states[Fetching], states[Shared], states[Owned]);
         let (present, writers) = (shared | owned | states[Offered], cached.writers());
         cached.loans.overtake((sent | update.stale) & fetching, update.time);
+        let may_be_overtaken = update.is_contested && self.is_sealed;
+        planted::bug!(OvertakenDiffApplied => let may_be_overtaken = false);
         update.diff.for_each(|page, diff| {
+            let mut diff = Cow::Borrowed(diff);
+            if may_be_overtaken {
+                let recent = self.recent_diffs.entry(page).or_default();
+                diff.to_mut().drop_covered(recent);
+                recent.merge(&diff);
+            }
+            let diff = diff.as_ref();
             cached.ownership.merge_into_leaving(page, diff);
-            if !present.contains(page) {
+            if !present.contains(page) || diff.is_empty() {
                 return;
             }
             planted::bug!(DiffMissesTwin => return cx.image.store(page, diff));
