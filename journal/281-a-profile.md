@@ -33,6 +33,8 @@ runtimes, so `memset` within `calloc` gets the program's line with no hook for e
 - That one frame names an allocation. All of `gradient`'s were one line of a wrapper. Two frames are kept, inlined ones included.
 - That advice could go by single rows. seismic_cpml lost its time in some ninety places, none above 13%. Rows with one cause are now added up.
 - That a node could count `main`'s threads. After a restart it had not seen them created, and 43% of the time went to a join. The worker counts them, and tells its new node.
+- That unwinding through our own signal frames was safe. It worked until a change elsewhere put the return trampoline right behind another function, and then every
+  profiled program crashed at its start: an unwinder looks up the byte before a return address. The trampoline now follows a `nop`, as libc's does.
 
 ## What it finds
 
@@ -59,4 +61,4 @@ in seconds. Single wall times strayed by up to 30%, so only the processor times 
 | `wave`, `--run-ahead` | 5.03 | 5.18 | 9.78 | 9.63 |
 
 At first the rings were emptied every 5 ms, as for a trace, and the first three took 7 to 9% more processor time, probably because a node spins after each waking. Now it is every 25 ms.
-A `pthread_barrier_wait`, which unwinds, went from 1.8 to 3.5 µs for a lone thread. With the profile off, a call or a fault tests one more flag.
+A `pthread_barrier_wait`, which unwinds, went from 1.8 to 3.5 µs for a lone thread. With the profile off, a call or a fault tests one more flag; that was not timed apart from other changes.

@@ -7,7 +7,8 @@ use std::ffi::CStr;
 
 /// Libraries that only do what the program asks of them, by how their files' names begin.
 const RUNTIMES: [&str; 8] =
-    ["liblockclock.", "libc.", "libm.", "libpthread.", "libstdc++", "libgfortran", "libgcc_s", "ld-linux"];
+    ["liblockclock.", "libc.", "libm.", "libpthread.", "libstdc++", "libgfortran", "libgcc_s", LOADER];
+const LOADER: &str = "ld-linux";
 /// Frames that are looked at before the search is given up.
 const MAX_FRAMES: usize = 48;
 const GO_ON: c_int = 0;
@@ -31,6 +32,10 @@ pub struct Code {
 impl Code {
     /// The instruction at `address`, unless it is a runtime's.
     pub fn at(address: usize) -> Option<Self> {
+        Self::in_any_file(address).filter(|code| !code.is_in(&RUNTIMES))
+    }
+
+    fn in_any_file(address: usize) -> Option<Self> {
         extern "C" fn visit(object: *mut dl_phdr_info, _: usize, search: *mut c_void) -> c_int {
             // SAFETY: the loader describes an object that is loaded, and `search` is the one below.
             let (object, (address, found)) =
@@ -55,7 +60,7 @@ impl Code {
         let mut search = (address as u64, None::<Self>);
         // SAFETY: `visit` takes its argument for what it is.
         unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut search).cast()) };
-        search.1.filter(|code| !code.is_runtimes())
+        search.1
     }
 
     /// The innermost instructions on this thread's stack that are not a runtime's. It takes a few microseconds.
@@ -70,7 +75,12 @@ impl Code {
                 )
             };
             // A return address may belong to the line after its call.
-            let code = Code::at(if was_interrupted == 0 { next.wrapping_sub(1) } else { next });
+            let code = Code::in_any_file(if was_interrupted == 0 { next.wrapping_sub(1) } else { next });
+            // Our `dlopen` calls the loader with a borrowed return address, from which no unwinder finds its way on.
+            if code.is_some_and(|code| code.is_in(&[LOADER])) {
+                return STOP;
+            }
+            let code = code.filter(|code| !code.is_in(&RUNTIMES));
             *found.iter_mut().find(|it| it.is_none()).expect("the search is not over") = code;
             *frames += 1;
             if found[N - 1].is_some() || *frames == MAX_FRAMES { STOP } else { GO_ON }
@@ -85,8 +95,8 @@ impl Code {
         search.1
     }
 
-    fn is_runtimes(&self) -> bool {
+    fn is_in(&self, libraries: &[&str]) -> bool {
         let name = self.file.to_bytes().rsplit(|&byte| byte == b'/').next().unwrap_or_default();
-        RUNTIMES.iter().any(|runtime| name.starts_with(runtime.as_bytes()))
+        libraries.iter().any(|library| name.starts_with(library.as_bytes()))
     }
 }

@@ -47,15 +47,16 @@ pub fn change_action(signal: c_int, change: impl FnOnce(&mut Action)) {
     };
     exchange(std::ptr::null(), &mut action);
     change(&mut action);
-    action.restorer = (restorer as *const ()).addr();
+    action.restorer = (restorer as *const ()).addr() + 1;
     exchange(&action, std::ptr::null_mut());
 }
 
-/// The same bytes as libc's, by which debuggers and unwinders know a signal's frame.
+/// The same bytes as libc's, by which debuggers and unwinders know a signal's frame. They follow a `nop`, since
+/// an unwinder looks up the byte before a return address, and would take the frame for one of the function that ends there.
 ///
 /// # Safety
-/// Only the return of a signal's handler may come here.
+/// Only the return of a signal's handler may come here, to the second byte.
 #[unsafe(naked)]
 pub unsafe extern "C" fn restorer() {
-    naked_asm!("mov rax, {number}", "syscall", "ud2", number = const libc::SYS_rt_sigreturn)
+    naked_asm!("nop", "mov rax, {number}", "syscall", "ud2", number = const libc::SYS_rt_sigreturn)
 }
