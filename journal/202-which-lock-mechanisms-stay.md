@@ -59,7 +59,7 @@ Three mechanisms save processor time or wake-ups, which this load drowned: `scat
 - **Waking waiters ahead:** [`hot` on one machine made half as many sections](180-sections-again.md) when they slept.
 - **Publishing what many locks would repeat** is a bound, and no benchmark reaches it: [2 MB under 256 mutexes did not end](115-three-cliffs.md).
 
-The last commit with ties is `7cbfd55`, with piggybacks `40ade33`, and with moving writes and whole records `a3b382f`.
+The last commit with ties is `7cbfd55`, with piggybacks `40ade33`, and with moving writes and whole records `22b2133`.
 
 ## A token's states
 
