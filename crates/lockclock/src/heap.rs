@@ -8,13 +8,17 @@ use rustix::mm::{MapFlags, MremapFlags, ProtFlags, mmap_anonymous, mremap, munma
 use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::null_mut;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 /// A block this large is a mapping of its own, so that one big transfer does not stay resident.
 const LARGE_BYTES: usize = 4 << 20;
 
+/// So much of the arena is never given back. A section needs several times the bytes that it changes, and would
+/// otherwise fault all that in afresh each time.
+const KEPT_BYTES: usize = 32 << 20;
+
 static ARENA: Mutex<Dlmalloc<Kernel>> = Mutex::new(Dlmalloc::new_with_allocator(Kernel));
-static IS_IN_USE: AtomicBool = AtomicBool::new(false);
+static ARENA_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// An allocator of private memory that no signal handler interrupts.
 ///
@@ -30,7 +34,7 @@ pub struct Heap;
 
 impl Heap {
     pub(crate) fn is_in_use() -> bool {
-        IS_IN_USE.load(Relaxed)
+        ARENA_BYTES.load(Relaxed) > 0
     }
 
     /// Neither a fault nor a signal handler can come while the lock is held.
@@ -98,7 +102,7 @@ struct Kernel;
 // SAFETY: it gives fresh zeroed mappings, and unmaps only what it is told to.
 unsafe impl dlmalloc::Allocator for Kernel {
     fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
-        IS_IN_USE.store(true, Relaxed);
+        ARENA_BYTES.fetch_add(size, Relaxed);
         (map(size), size, 0)
     }
 
@@ -111,6 +115,10 @@ unsafe impl dlmalloc::Allocator for Kernel {
     }
 
     fn free(&self, start: *mut u8, size: usize) -> bool {
+        if ARENA_BYTES.load(Relaxed) <= KEPT_BYTES {
+            return false;
+        }
+        ARENA_BYTES.fetch_sub(size, Relaxed);
         // SAFETY: `dlmalloc` gives back only what it had from us and no longer uses.
         unsafe { munmap(start.cast(), size) }.is_ok()
     }

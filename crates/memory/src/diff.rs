@@ -101,6 +101,10 @@ impl PageDiff {
     /// Takes each byte of `other`, with its clock, unless this diff has the same or a later stamp for that byte.
     /// Tells whether any was taken.
     pub fn merge(&mut self, other: &Self) -> bool {
+        if self.is_empty() {
+            self.clone_from(other);
+            return !other.is_empty();
+        }
         self.merge_with(other, None)
     }
 
@@ -124,15 +128,16 @@ impl PageDiff {
 
     /// Walks both diffs from the latest layer to the oldest; each byte goes to the first layer that claims it.
     fn merge_with(&mut self, other: &Self, clock: Option<Clock>) -> bool {
+        // Each layer's mask lies somewhere else on the heap, and would be a cache miss of its own.
+        if self.layers.len() > 2 {
+            self.masks().for_each(|mask| line::prefetch(mask.bits()));
+        }
         let contested = other.values.span();
         self.values.widen(contested.clone());
-        let mut claimed = Bitmap::EMPTY;
+        let (mut claimed, mut taken) = (Bitmap::EMPTY, Bitmap::EMPTY);
         let claim = |mask: &mut Mask, claimed: &mut Bitmap| {
             if mask.reaches(&contested) {
-                if mask.meets(claimed) {
-                    mask.retain(|line| !claimed.0[line]);
-                }
-                claimed.add(mask);
+                mask.claim(claimed);
             }
         };
         let own = self.layers.len();
@@ -146,13 +151,15 @@ impl PageDiff {
             let mut mask = theirs.mask.clone();
             claim(&mut mask, &mut claimed);
             if !mask.is_empty() {
-                self.values.copy(&other.values, &mask);
+                taken.add(&mask);
                 self.layers.push(Layer { stamp: theirs.stamp, clock: clock.unwrap_or(theirs.clock), mask });
             }
         }
         if self.layers.len() == own {
             return false;
         }
+        let lines = &mut self.values.lines[contested.start - self.values.first..];
+        line::blend(lines, &other.values.lines, &taken.0[contested.clone()]);
         self.layers[own..].reverse();
         self.layers[..unvisited].iter_mut().for_each(|layer| claim(&mut layer.mask, &mut claimed));
         self.tidy();
@@ -293,8 +300,10 @@ impl PageDiff {
 
     /// A diff of `layers`, which cover only bytes that this one has values for.
     fn part(&self, layers: Vec<Layer>) -> Self {
-        let mut values = Values::blank(hull(layers.iter().map(|layer| layer.mask.span())));
-        layers.iter().for_each(|layer| values.copy(&self.values, &layer.mask));
+        let span = hull(layers.iter().map(|layer| layer.mask.span()));
+        let (mut values, present) =
+            (Values::blank(span.clone()), Bitmap::from_iter(layers.iter().map(|it| &it.mask)));
+        line::blend(&mut values.lines, self.values.of(span.clone()), &present.0[span]);
         let mut part = Self { layers, values, clock: Clock::ZERO };
         part.tidy();
         part

@@ -74,6 +74,22 @@ impl Mask {
         for (word, line) in self.bits.iter_mut().zip(self.first..) {
             *word &= kept(line);
         }
+        self.trim();
+    }
+
+    /// Gives up the members that `claimed` has, and adds the others to it.
+    pub fn claim(&mut self, claimed: &mut Bitmap) {
+        for (word, claimed) in self.bits.iter_mut().zip(&mut claimed.0[self.first..]) {
+            (*word, *claimed) = (*word & !*claimed, *claimed | *word);
+        }
+        self.trim();
+    }
+
+    /// Drops the empty lines at either end.
+    fn trim(&mut self) {
+        if self.bits.first() != Some(&0) && self.bits.last() != Some(&0) {
+            return;
+        }
         let end = self.bits.iter().rposition(|&word| word != 0).map_or(0, |last| last + 1);
         let start = self.bits[..end].iter().position(|&word| word != 0).unwrap_or(0);
         if start > 0 {

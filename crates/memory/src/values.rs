@@ -1,7 +1,7 @@
 //! A page's values, without stamps.
 
-use crate::line::{self, BLANK, Line};
-use crate::mask::{Mask, hull};
+use crate::line::{BLANK, Line};
+use crate::mask::hull;
 use std::ops::Range;
 
 /// A whole page's contents, stored without the zeroes at either end.
@@ -44,18 +44,6 @@ impl Values {
             let mut wider = Self::blank(new);
             wider.lines[old.start - wider.first..][..old.len()].copy_from_slice(&self.lines);
             *self = wider;
-        }
-    }
-
-    /// Takes the bytes in `mask` from `other`. Both must store its lines.
-    pub(crate) fn copy(&mut self, other: &Self, mask: &Mask) {
-        if !mask.is_empty() {
-            let first = mask.span().start;
-            line::blend(
-                &mut self.lines[first - self.first..],
-                &other.lines[first - other.first..],
-                mask.bits(),
-            );
         }
     }
 }

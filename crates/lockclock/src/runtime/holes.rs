@@ -58,13 +58,12 @@ impl Holes {
         shown
     }
 
-    /// A page that is to be installed, as the program is to see it.
-    pub fn fill<'a>(&'a mut self, page: Page, bytes: &'a PageBytes) -> &'a PageBytes {
-        let Some(holed) = self.0.get_mut(&page) else { return bytes };
-        let mut filled = *bytes;
-        holed.copy_holes(&holed.kept, &mut filled);
-        *holed.kept = filled;
-        &holed.kept
+    /// Makes a page that is to be installed what the program is to see.
+    pub fn fill(&mut self, page: Page, bytes: &mut PageBytes) {
+        if let Some(holed) = self.0.get_mut(&page) {
+            holed.copy_holes(&holed.kept, bytes);
+            *holed.kept = *bytes;
+        }
     }
 
     /// Keeps the holes of pages that are about to be discarded.

@@ -118,9 +118,12 @@ impl Memory for SharedMemory {
         unsafe { self.pages.hide(pages) }
     }
 
-    fn install(&mut self, page: Page, bytes: &PageBytes) {
-        self.note(&(page..page.next()), true);
-        unsafe { self.pages.install(page, self.holes.fill(page, bytes)) }
+    fn install(&mut self, first: Page, pages: &mut [PageBytes]) {
+        self.note(&(first..Page(first.0 + pages.len() as u64)), true);
+        for (page, bytes) in (first.0..).map(Page).zip(&mut *pages) {
+            self.holes.fill(page, bytes);
+        }
+        unsafe { self.pages.install(first, pages) }
     }
 
     fn bytes(&self, page: Page) -> &PageBytes {

@@ -37,16 +37,6 @@ pub struct LockUpdate {
 }
 
 impl LockUpdate {
-    /// The releases that may be unsaved.
-    pub(crate) fn unsaved(&self) -> ReleaseBatch {
-        ReleaseBatch {
-            after: self.saved,
-            through: self.clock,
-            changes: self.changes.since(self.saved),
-            nested: self.nested,
-        }
-    }
-
     /// Leaves out what a node that has everything through `clock` does not need.
     pub(crate) fn trim(&mut self, clock: Clock) {
         self.since = self.since.max(clock.min(self.saved));

@@ -236,8 +236,8 @@ pub trait Memory {
     /// Makes mapped pages absent.
     fn unmap(&mut self, pages: Range<Page>);
 
-    /// Makes an absent page a copy.
-    fn install(&mut self, page: Page, bytes: &PageBytes);
+    /// Makes consecutive absent pages copies. Where the worker has bytes of its own, they replace those in `pages`.
+    fn install(&mut self, first: Page, pages: &mut [PageBytes]);
 
     /// The contents of a copy.
     fn bytes(&self, page: Page) -> &PageBytes;

@@ -11,8 +11,6 @@ use lockclock_memory::{BLOCK_PAGES, Block, Page, PageBytes, PageDiff, PageSet, S
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-/// Twins that are kept for reuse. More are freed.
-const SPARE_TWINS: usize = 64;
 /// The most unlocks and publications that a copy outlasts without a change. It earns one with each change.
 const MOST_PATIENCE: u8 = 8;
 /// The same for a copy whose first store changed nothing. More such stores cannot be seen, and each would cost a fault.
@@ -44,7 +42,6 @@ pub(super) struct Idle {
 #[derive(Default)]
 pub(super) struct Copies {
     copies: BTreeMap<Page, Copy>,
-    spare: Vec<Box<PageBytes>>,
     /// Faults outside sections since the last acquire, unless a publication has come since.
     faults: Option<usize>,
     /// The same between the last two acquires.
@@ -113,15 +110,23 @@ impl Copies {
         self.copies.entry(page).and_modify(|copy| copy.is_for_store = true);
     }
 
-    /// Makes an absent page a copy.
-    pub fn make(&mut self, page: Page, bytes: &PageBytes, is_for_load: bool, memory: &mut impl Memory) {
-        if self.disappointments.contains(&page) {
-            self.disappointments.clear();
+    /// Makes consecutive absent pages copies.
+    pub fn make(
+        &mut self,
+        first: Page,
+        pages: &mut [PageBytes],
+        is_for_load: bool,
+        memory: &mut impl Memory,
+    ) {
+        for (page, bytes) in (first.0..).map(Page).zip(&*pages) {
+            if self.disappointments.contains(&page) {
+                self.disappointments.clear();
+            }
+            let twin = Box::new(*bytes);
+            self.copies
+                .insert(page, Copy { twin, changes: 0, patience: 0, is_for_load, is_for_store: false });
         }
-        let mut twin = self.spare.pop().unwrap_or_else(|| Box::new([0; _]));
-        twin.copy_from_slice(bytes);
-        memory.install(page, bytes);
-        self.copies.insert(page, Copy { twin, changes: 0, patience: 0, is_for_load, is_for_store: false });
+        memory.install(first, pages);
     }
 
     /// A copy has been made for a store outside any section.
@@ -185,9 +190,6 @@ impl Copies {
         if copy.changes == 1 {
             self.disappointments.truncate(MOST_DISAPPOINTMENTS - 1);
             self.disappointments.push_front(page);
-        }
-        if self.spare.len() < SPARE_TWINS {
-            self.spare.push(copy.twin);
         }
     }
 }

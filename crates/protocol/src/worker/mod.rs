@@ -315,7 +315,7 @@ impl Worker {
         }
         if !memory.crowded() {
             done.glimpses.iter().for_each(|glimpse| self.take_glimpse(glimpse, memory));
-            done.predicted.iter().for_each(|&page| self.copy(page, Access::Write, memory));
+            done.predicted.iter().for_each(|&page| self.copy(page, 1, Access::Write, memory));
         }
         if done.outcome != Ok(Answer::Done) {
             self.outcome = Some(done.outcome);

@@ -45,7 +45,7 @@ impl Worker {
             let is_section_store = access == Access::Write && self.writes.in_section();
             self.copies.note_fault(self.writes.in_section());
             let count = if is_section_store { self.copies.write_ahead(page) } else { 1 };
-            page.block().pages(PageSet::run(page, count)).for_each(|page| self.copy(page, access, memory));
+            self.copy(page, count, access, memory);
             if is_section_store {
                 self.copies.note_section_store(page);
             } else if access == Access::Write {
@@ -84,12 +84,22 @@ impl Worker {
             || self.writes.in_section() && (access == Access::Write || may_write())
     }
 
-    /// Makes a page a private copy, if the worker may read it.
-    pub(super) fn copy(&mut self, page: Page, access: Access, memory: &mut impl Memory) {
-        let is_covered = memory.ranges().any(|range| range.contains(&page));
-        if is_covered && !self.copies.has(page) && self.mappings.allows(page, Access::Read) {
-            let mut bytes = memory.image().busy_page(page);
-            self.make_copy(page, &mut bytes, access, memory);
+    /// Makes private copies of `count` pages, as far as they are in one block and the worker may read them. A run of
+    /// them takes no more system calls than one.
+    pub(super) fn copy(&mut self, first: Page, count: u32, access: Access, memory: &mut impl Memory) {
+        let is_wanted = |page: &Page| {
+            let is_covered = memory.ranges().any(|range| range.contains(page));
+            is_covered && !self.copies.has(*page) && self.mappings.allows(*page, Access::Read)
+        };
+        let wanted: PageSet = first.block().pages(PageSet::run(first, count)).filter(is_wanted).collect();
+        for run in runs(first.block().pages(wanted)) {
+            if run.end == run.start.next() {
+                self.make_copies(run.start, &mut [memory.image().busy_page(run.start)], access, memory);
+            } else {
+                let mut pages = vec![[0; PAGE_SIZE]; (run.end.0 - run.start.0) as usize];
+                memory.image().read(run.start, &mut pages);
+                self.make_copies(run.start, &mut pages, access, memory);
+            }
         }
     }
 
@@ -100,16 +110,24 @@ impl Worker {
         let can_go = self.writes.in_section() && memory.unshareable().all(|other| other != page);
         if is_covered && can_go && !self.copies.has(page) && self.copies.len() < self.limits.copies_for_loads
         {
-            let mut whole = [0; PAGE_SIZE];
-            whole[offset.into()..][..bytes.len()].copy_from_slice(bytes);
-            self.make_copy(page, &mut whole, Access::Write, memory);
+            let mut whole = [[0; PAGE_SIZE]];
+            whole[0][offset.into()..][..bytes.len()].copy_from_slice(bytes);
+            self.make_copies(page, &mut whole, Access::Write, memory);
         }
     }
 
-    fn make_copy(&mut self, page: Page, bytes: &mut PageBytes, access: Access, memory: &mut impl Memory) {
-        self.mappings.unmap(page.block(), PageSet::of(page), memory);
-        self.writes.overlay(page, bytes);
-        self.copies.make(page, bytes, access == Access::Read, memory);
+    fn make_copies(
+        &mut self,
+        first: Page,
+        pages: &mut [PageBytes],
+        access: Access,
+        memory: &mut impl Memory,
+    ) {
+        self.mappings.unmap(first.block(), PageSet::run(first, pages.len() as u32), memory);
+        for (page, bytes) in (first.0..).map(Page).zip(&mut *pages) {
+            self.writes.overlay(page, bytes);
+        }
+        self.copies.make(first, pages, access == Access::Read, memory);
     }
 
     /// The copies that were made of glimpses. The node would not say when they are stale.

@@ -161,10 +161,12 @@ impl Memory for Pages {
         self.remove(pages, false);
     }
 
-    fn install(&mut self, page: Page, bytes: &PageBytes) {
-        self.written.note(&(page..page.next()), true);
-        let old = self.present.insert(page, Present::Copy(Box::new(*bytes)));
-        assert!(old.is_none(), "{page:?} was installed while present");
+    fn install(&mut self, first: Page, pages: &mut [PageBytes]) {
+        for (page, bytes) in (first.0..).map(Page).zip(pages) {
+            self.written.note(&(page..page.next()), true);
+            let old = self.present.insert(page, Present::Copy(Box::new(*bytes)));
+            assert!(old.is_none(), "{page:?} was installed while present");
+        }
     }
 
     fn bytes(&self, page: Page) -> &PageBytes {

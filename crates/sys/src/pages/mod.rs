@@ -7,7 +7,7 @@
 mod runs;
 mod userfault;
 
-use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes};
+use lockclock_memory::{Block, PAGE_SIZE, Page, PageBytes, PageSet};
 use runs::{Kind, Runs};
 use rustix::mm::{Advice, MapFlags, MprotectFlags, ProtFlags, madvise, mmap, mmap_anonymous, mprotect};
 use std::ffi::c_void;
@@ -148,24 +148,35 @@ impl Pages {
         self.runs.set(pages, Kind::Hidden);
     }
 
-    /// Makes an absent page a private copy.
+    /// Makes consecutive absent pages private copies.
     ///
     /// # Safety
     /// See [`Self::map`].
-    pub unsafe fn install(&mut self, page: Page, bytes: &PageBytes) {
-        let pages = page..page.next();
-        if self.runs.of_image(page.block()).contains(page) {
-            // SAFETY: the caller's promise, and the page is absent.
+    pub unsafe fn install(&mut self, first: Page, bytes: &[PageBytes]) {
+        let pages = first..Page(first.0 + bytes.len() as u64);
+        let is_of_image = |(block, among): (Block, PageSet)| !(self.runs.of_image(block) & among).is_empty();
+        if Block::covering(pages.clone()).any(is_of_image) {
+            // SAFETY: the caller's promise, and the pages are absent.
             unsafe { self.make_absent(&pages, MapFlags::FIXED) }.expect("cannot replace a shared page");
             self.runs.set(pages.clone(), Kind::Replaced);
         }
         if let Some(userfault) = &self.userfault {
-            return userfault.install(page, bytes).expect("cannot copy a shared page; is memory exhausted?");
+            // One request fills only one mapping, and the kernel does not always join those that could be one.
+            let one_by_one = |_| {
+                (first.0..)
+                    .map(Page)
+                    .zip(bytes.chunks(1))
+                    .try_for_each(|(page, bytes)| userfault.install(page, bytes).or_else(already_filled))
+            };
+            return userfault
+                .install(first, bytes)
+                .or_else(one_by_one)
+                .expect("cannot copy a shared page; is memory exhausted?");
         }
-        // SAFETY: the caller's promise, and the page is writable when it is written.
+        // SAFETY: the caller's promise, and the pages are writable when they are written.
         unsafe {
             protect(&pages, MprotectFlags::READ | MprotectFlags::WRITE);
-            span(&pages).0.cast::<PageBytes>().copy_from_nonoverlapping(bytes, 1);
+            span(&pages).0.cast::<PageBytes>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
         }
         self.runs.set(pages, Kind::Copy);
     }
@@ -211,6 +222,11 @@ impl Pages {
         }
         self.runs = Runs::default();
     }
+}
+
+/// A request for several pages may have filled some before it failed.
+fn already_filled(error: io::Error) -> io::Result<()> {
+    if error.kind() == io::ErrorKind::AlreadyExists { Ok(()) } else { Err(error) }
 }
 
 unsafe fn protect(pages: &Range<Page>, flags: MprotectFlags) {

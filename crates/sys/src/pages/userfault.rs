@@ -37,7 +37,7 @@ impl Userfault {
         // SAFETY: the kernel picks a free address.
         let start = unsafe { mmap_anonymous(std::ptr::null_mut(), PAGE_SIZE, access, MapFlags::PRIVATE) }?;
         let page = Page(start as u64 / PAGE_SIZE as u64);
-        let done = self.arm(&(page..page.next())).and_then(|()| self.install(page, &[0; PAGE_SIZE]));
+        let done = self.arm(&(page..page.next())).and_then(|()| self.install(page, &[[0; PAGE_SIZE]]));
         // SAFETY: mapped above, and known to nobody else.
         unsafe { munmap(start, PAGE_SIZE) }?;
         done
@@ -55,15 +55,15 @@ impl Userfault {
         }
     }
 
-    pub fn install(&self, page: Page, bytes: &PageBytes) -> io::Result<()> {
+    pub fn install(&self, first: Page, pages: &[PageBytes]) -> io::Result<()> {
         let copy = kernel::uffdio_copy {
-            dst: page.start().0,
-            src: bytes.as_ptr() as u64,
-            len: PAGE_SIZE as u64,
+            dst: first.start().0,
+            src: pages.as_ptr() as u64,
+            len: size_of_val(pages) as u64,
             mode: COPY_DONT_WAKE,
             copy: 0,
         };
-        // SAFETY: the argument is this request's, and the kernel fills only an absent page of an armed range.
+        // SAFETY: the argument is this request's, and the kernel fills only absent pages of an armed range.
         unsafe { self.request::<UFFDIO_COPY, _>(copy) }
     }
 

@@ -20,8 +20,6 @@ use whereabouts::{Errand, Request, Stay, Usage, Whereabouts};
 
 /// Local waiters that are woken ahead of their turn.
 const WOKEN_AHEAD: usize = 4;
-/// The most pages that a section is predicted to write.
-const PREDICTED_PAGES: usize = 2;
 
 /// Bytes of a lock that this node has just made or learned of. They are lent to a callback, to spare a copy.
 pub(crate) enum NewBytes<'a> {
@@ -45,7 +43,7 @@ pub(super) struct Token {
     /// How many sections the node had begun when it last began one under this lock.
     last_turn: Option<u64>,
     /// Where the next section will probably write.
-    predicted: SmallVec<[Page; PREDICTED_PAGES]>,
+    predicted: SmallVec<[Page; 2]>,
 }
 
 /// The local line.
@@ -145,9 +143,7 @@ impl Token {
 
     fn predict(&mut self, changes: &Changes) {
         self.predicted.clear();
-        if changes.page_count() <= PREDICTED_PAGES {
-            self.predicted.extend(changes.pages());
-        }
+        self.predicted.extend(changes.pages());
     }
 
     /// Makes the holder's changes the lock's next release, and gives the clock that must be saved.
@@ -170,7 +166,8 @@ impl Token {
         self.past.note_dirty(lock, changes.pages().map(|page| page..page.next()), cx);
         self.releases.add(changes, nested);
         let demand = match (self.waiters.is_empty(), self.has_successor()) {
-            (true, _) => Demand::Elsewhere,
+            (true, false) => Demand::Nobody,
+            (true, true) => Demand::Elsewhere,
             (false, false) => Demand::Here,
             (false, true) => Demand::Everywhere,
         };
@@ -285,16 +282,20 @@ impl Token {
     /// is no second copy to wait for.
     fn pass(&mut self, lock: LockId, successor: Successor, cx: &mut Context) {
         self.releases.note_saved(successor.saved);
+        let must_drain = !cx.job.runs_ahead() && self.releases.unsaved_bytes() > cx.job.limits.unsaved_bytes;
+        if !must_drain {
+            let (lock_update, past) = (self.releases.update_for(successor, cx), self.past.take(lock, cx));
+            cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update, keep: false, past });
+            cx.counters.tokens_passed += 1;
+        }
+        // Behind the token, since the whole line waits for that.
         self.releases.submit(lock, cx);
         self.releases.await_saved(lock, cx);
-        if !cx.job.runs_ahead() && self.releases.unsaved_bytes() > cx.job.limits.unsaved_bytes {
+        if must_drain {
             self.whereabouts.stay_mut().usage = Usage::Draining;
-            return;
+        } else {
+            self.depart(cx);
         }
-        let (lock_update, past) = (self.releases.update_for(successor, cx), self.past.take(lock, cx));
-        cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update, keep: false, past });
-        cx.counters.tokens_passed += 1;
-        self.depart(cx);
     }
 
     fn give_back(&mut self, lock: LockId, cx: &mut Context) {

@@ -19,7 +19,7 @@ pub(in crate::lock) struct Releases {
     /// kept only while they may have to be passed on or submitted.
     known: LockUpdate,
     /// Releases made here and not yet submitted, which will be saved as one.
-    gathered: Option<ReleaseBatch>,
+    gathered: Option<Gathered>,
     /// The home will tell this node when this clock is saved.
     awaited: Clock,
     /// The last release that was sent to this epoch's witness, and the last that any witness has answered for.
@@ -31,10 +31,20 @@ pub(in crate::lock) struct Releases {
     section: usize,
 }
 
+/// The last of the known releases.
+#[derive(Clone, Copy)]
+struct Gathered {
+    /// The clock before the first.
+    after: Clock,
+    /// One was made while its worker held another lock.
+    nested: bool,
+}
+
 /// Who waits for a token at the moment of a release.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Demand {
-    /// No worker of this node.
+    Nobody,
+    /// Another node, and no worker of this one.
     Elsewhere,
     /// Workers of this node, and no other node.
     Here,
@@ -79,19 +89,12 @@ impl Releases {
 
     /// Adds a release that is made here. Its bytes have the next clock.
     pub(super) fn add(&mut self, changes: Changes, nested: bool) {
-        let (after, through) = (self.clock(), self.clock().next());
-        self.known.changes.merge(&changes);
-        self.known.clock = through;
-        self.known.nested |= nested;
+        self.gathered.get_or_insert(Gathered { after: self.known.clock, nested }).nested |= nested;
         self.section = changes.len();
-        match &mut self.gathered {
-            Some(batch) => {
-                planted::bug!(GatheredReleaseDropped => let changes = Changes::default());
-                batch.changes.merge(&changes);
-                (batch.through, batch.nested) = (through, batch.nested | nested);
-            }
-            None => self.gathered = Some(ReleaseBatch { after, through, changes, nested }),
-        }
+        planted::bug!(GatheredReleaseDropped => let changes = if self.gathered_bytes() > 0 { Changes::default() } else { changes });
+        self.known.changes.extend(changes);
+        self.known.clock = self.clock().next();
+        self.known.nested |= nested;
     }
 
     /// Takes what another node has sent. What was unsaved here is either saved by now or in the update.
@@ -102,19 +105,20 @@ impl Releases {
 
     /// Whether the releases that have gathered should go now.
     ///
-    /// Those that no unlock waits for gather until they are many. Others gather while a submission is on its way and
-    /// more sections follow here. If another node waits too, the turns come first: a worker whose unlock returned would
-    /// only compete with them for the processor. But one that holds another lock may have a line of its own.
+    /// Those that no unlock waits for gather until they are many, and while more sections follow here, which may well
+    /// write the same bytes again. Others gather while a submission is on its way and more sections follow. If another
+    /// node waits too, the turns come first: a worker whose unlock returned would only compete with them for the
+    /// processor. But one that holds another lock may have a line of its own.
     pub(super) fn are_due(&self, demand: Demand, cx: &Context) -> bool {
-        let Some(batch) = &self.gathered else { return false };
+        let Some(Gathered { nested, .. }) = self.gathered else { return false };
         let (is_idle, most) = (self.is_saved(self.awaited), cx.job.limits.unsaved_bytes);
-        if cx.job.runs_ahead() || self.is_with_witness(self.clock()) {
-            return is_idle && batch.changes.len() >= most;
-        }
         match demand {
-            Demand::Elsewhere => true,
+            _ if self.is_with_witness(self.clock()) => is_idle && self.gathered_bytes() >= most,
+            Demand::Nobody if cx.job.runs_ahead() => is_idle && self.gathered_bytes() >= most,
+            _ if cx.job.runs_ahead() => false,
+            Demand::Nobody | Demand::Elsewhere => true,
             Demand::Here => is_idle,
-            Demand::Everywhere => is_idle && (batch.nested || batch.changes.len() >= most / 2),
+            Demand::Everywhere => is_idle && (nested || self.gathered_bytes() >= most / 2),
         }
     }
 
@@ -123,9 +127,14 @@ impl Releases {
         self.gathered.is_some() && (self.is_saved(self.awaited) || self.is_with_witness(self.clock()))
     }
 
-    /// The bytes that wait to be submitted.
+    /// Whether so much waits to be submitted that unlocks must not run ahead of it. Sections that keep writing the
+    /// same bytes never come to that.
+    pub fn are_backed_up(&self, cx: &Context) -> bool {
+        self.gathered_bytes() > cx.job.limits.bytes_ahead + 2 * self.section
+    }
+
     pub fn gathered_bytes(&self) -> usize {
-        self.gathered.as_ref().map_or(0, |batch| batch.changes.len())
+        self.gathered.map_or(0, |gathered| self.known.changes.len_since(gathered.after))
     }
 
     pub(super) fn unsaved_bytes(&self) -> usize {
@@ -133,8 +142,14 @@ impl Releases {
     }
 
     pub fn submit(&mut self, lock: LockId, cx: &mut Context) {
-        if let Some(batch) = self.gathered.take() {
-            self.awaited = batch.through;
+        if let Some(Gathered { after, nested }) = self.gathered.take() {
+            self.awaited = self.clock();
+            let batch = ReleaseBatch {
+                after,
+                through: self.awaited,
+                changes: self.known.changes.since(after),
+                nested,
+            };
             cx.tell_lock_home(lock, ToLockHome::Submit(Arc::new(batch)));
         }
     }
@@ -200,7 +215,7 @@ impl Releases {
     pub(super) fn enter(&mut self, lock: LockId, cx: &mut Context) {
         self.sent_to_witness = Clock::ZERO;
         if !self.are_all_saved() {
-            self.gathered = Some(self.known.unsaved());
+            self.gathered = Some(Gathered { after: self.saved(), nested: self.known.nested });
             self.submit(lock, cx);
         }
     }
@@ -240,12 +255,9 @@ impl Releases {
             self.awaited.max(self.sent_to_witness).max(self.witnessed) <= clock,
             "only known clocks are sent"
         );
-        if let Some(batch) = &self.gathered {
+        if let Some(Gathered { after, .. }) = self.gathered {
             assert!(is_here, "a token leaves only once its releases are submitted");
-            assert!(
-                batch.through == clock && batch.after < clock,
-                "the releases that gather are the last ones"
-            );
+            assert!((saved..clock).contains(&after), "the releases that gather are not yet saved");
         }
     }
 }

@@ -23,11 +23,8 @@ pub(super) struct Ahead {
 impl LockUser {
     /// Whether an unlock may return before its release is saved.
     pub fn may_run_ahead(&self, lock: LockId, cx: &Context) -> bool {
-        let limits = &cx.job.limits;
-        let gathered = || self.tokens.get(&lock).map_or(0, |token| token.releases.gathered_bytes());
-        cx.job.runs_ahead()
-            && self.ahead.locks.len() <= limits.locks_ahead
-            && gathered() <= limits.bytes_ahead
+        let is_backed_up = || self.tokens.get(&lock).is_some_and(|token| token.releases.are_backed_up(cx));
+        cx.job.runs_ahead() && self.ahead.locks.len() <= cx.job.limits.locks_ahead && !is_backed_up()
     }
 
     /// Submits all that has run ahead, and tells the coordinator when it is saved.

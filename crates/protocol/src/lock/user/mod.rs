@@ -24,6 +24,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::sync::Arc;
 
+/// The most pages that a worker copies for a section before it has touched them.
+const COPIED_AHEAD: usize = 2;
+/// The most ticks and barriers for which releases are held back.
+const MOST_POSTPONEMENTS: u8 = 16;
+
 /// Who holds a lock and who waits for it, among one node's workers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockStatus {
@@ -76,8 +81,8 @@ impl Habit {
 pub(crate) struct LockUser {
     tokens: FxHashMap<LockId, Box<Token>>,
     sections: FxHashMap<WorkerId, Sections>,
-    /// Locks whose releases may be waiting for the end of their token's visit.
-    holding_back: FxHashSet<LockId>,
+    /// Locks whose releases may be waiting for the end of their token's visit, and how often they were passed over.
+    holding_back: FxHashMap<LockId, u8>,
     /// Mutexes that have been used with a condition variable, so that their unlocks publish.
     publishing: FxHashSet<LockId>,
     ahead: ahead::Ahead,
@@ -202,10 +207,11 @@ impl LockUser {
         let publishing = self.is_publishing(lock, cx);
         let token = self.token(lock);
         let (holder, refused) = (token.advance(lock, cx)?, token.take_losers());
+        let predicted = token.predicted(None);
         let grant = Grant {
             holder,
             refused,
-            predicted: token.predicted(None).to_vec(),
+            predicted: if predicted.len() <= COPIED_AHEAD { predicted.to_vec() } else { Vec::new() },
             awaited: token.has_successor(),
             publishing,
         };
@@ -279,7 +285,7 @@ impl LockUser {
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
         let clock = token.commit(lock, changes, nested, &mut merge, cx);
         if token.releases.are_held_back() {
-            self.holding_back.insert(lock);
+            self.holding_back.entry(lock).or_default();
         }
         if is_witnessed || (cx.job.runs_ahead() && !token.releases.is_saved(clock)) {
             self.ahead.locks.insert(lock);
@@ -314,8 +320,8 @@ impl LockUser {
             if let Some(holder) = token.holder().filter(|_| !token.is_biased()) {
                 assert!(self.sections[&holder].holds(*lock), "a lock's holder is in its section");
             }
-            let is_forgotten = token.releases.are_held_back() && !self.holding_back.contains(lock);
-            assert!(!is_forgotten, "releases that are held back go with the next tick");
+            let is_forgotten = token.releases.are_held_back() && !self.holding_back.contains_key(lock);
+            assert!(!is_forgotten, "releases that are held back go with a tick");
         }
         for &worker in self.sections.keys() {
             let is_holder = |lock| self.tokens[&lock].holder() == Some(worker);
@@ -327,11 +333,20 @@ impl LockUser {
         !self.holding_back.is_empty()
     }
 
-    /// An unlock must not wait for the end of a later section, however long that takes.
+    /// An unlock must not wait for the end of a later section, however long that takes. Nor must a fault on a page that
+    /// was evicted. But large releases that have run ahead are passed over a few times, since the next may overwrite them.
     pub fn submit_held_back(&mut self, cx: &mut Context) {
-        for lock in std::mem::take(&mut self.holding_back) {
-            self.tokens.get_mut(&lock).into_iter().for_each(|token| token.releases.submit(lock, cx));
-        }
+        self.holding_back.retain(|&lock, times| {
+            let Some(token) = self.tokens.get_mut(&lock) else { return false };
+            *times += 1;
+            let is_large = token.releases.gathered_bytes() > cx.job.limits.bytes_ahead;
+            let can_stay =
+                cx.job.runs_ahead() && is_large && token.is_in_demand() && *times < MOST_POSTPONEMENTS;
+            if !can_stay {
+                token.releases.submit(lock, cx);
+            }
+            can_stay
+        });
     }
 
     /// Reports to each lock's home in a new epoch, and asks again for the tokens that are wanted.

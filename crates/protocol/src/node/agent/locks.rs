@@ -9,8 +9,7 @@ use crate::types::call::{Answer, Refusal};
 use crate::wire::request::{Done, Reply};
 use crate::wire::{ReleaseBatch, ToLockUser};
 use crate::{LockId, NodeId, WorkerId};
-use lockclock_memory::{Clock, Page};
-use smallvec::SmallVec;
+use lockclock_memory::Clock;
 use std::sync::Arc;
 
 /// Merges a lock's bytes into the node's pages as they appear.
@@ -60,14 +59,8 @@ impl Agent {
         let Some(predicted) = self.locks.acquire(worker, lock, wait) else {
             return self.refuse([worker], cx);
         };
-        predicted.iter().for_each(|&page| self.pages.prefetch(page, cx));
+        self.pages.prefetch(predicted, cx);
         if wait {
-            // What the release would wait for, with the lock held, is begun while the token is on its way.
-            let predicted: SmallVec<[Page; 2]> = predicted.into();
-            if !self.locks.is_publishing(lock, cx) {
-                let lies_beneath = |other| predicted.iter().any(|&page| self.pages.has_bytes_of(page, other));
-                self.locks.write_back_handovers(worker, lock, lies_beneath, cx);
-            }
             self.locks.ask_ahead(worker, lock, cx);
         }
         self.clients.of(worker).task = Task::Acquire(lock);

@@ -190,10 +190,12 @@ impl PageUser {
         *latest = pages.take(latest.inline_size()).collect();
     }
 
-    /// Starts to fetch a page that a section will probably write. Some of the runtime's locks are on no real page.
-    pub fn prefetch(&mut self, page: Page, cx: &mut Context) {
-        if page < Page::END {
-            self.request(page.block(), PageSet::NONE, PageSet::of(page), false, cx);
+    /// Starts to fetch the pages that a section will probably write. Some of the runtime's locks are on no real page.
+    pub fn prefetch(&mut self, pages: &[Page], cx: &mut Context) {
+        for near in
+            pages.chunk_by(|one, other| one.block() == other.block()).filter(|near| near[0] < Page::END)
+        {
+            self.request(near[0].block(), PageSet::NONE, near.iter().copied().collect(), false, cx);
         }
     }
 
@@ -205,8 +207,8 @@ impl PageUser {
     /// The pages' part of the answer to an acquire: what the worker must give up, and what it is `predicted` to write.
     pub fn begin_section(&mut self, worker: WorkerId, predicted: &[Page], cx: &mut Context) -> Done {
         let mut done = self.take_back(worker, true, cx);
+        self.prefetch(predicted, cx);
         for &page in predicted {
-            self.prefetch(page, cx);
             let pages = PageSet::of(page) & self.block(page.block()).ready();
             if !pages.is_empty() && !self.glimpse(worker, page, &mut done, cx) {
                 self.grant(worker, (page.block(), pages, Access::Read), &mut done, cx);
