@@ -71,8 +71,11 @@ impl Locks {
     pub fn enter(&mut self, inherited: &[ShardId], chains: &Chains, cx: &Context) {
         self.inherited.extend(inherited);
         for (lock, line) in self.lines.drain().filter(|(_, line)| line.out || line.debtor.is_some()) {
-            let holders = line.places.iter().filter(|_| line.out).map(|place| place.node);
-            self.former.entry(lock).or_default().extend(holders.chain(line.debtor));
+            let former = self.former.entry(lock).or_default();
+            if line.out {
+                former.extend(line.places.iter().map(|place| place.node));
+            }
+            former.extend(line.debtor);
         }
         for shard in cx.view.shards().filter(|&shard| cx.is_primary(shard)) {
             for op in chains.unconfirmed(shard) {
@@ -279,8 +282,10 @@ impl Line {
             let last = machines().next_back();
             let hops = machines().zip(machines().skip(1)).filter(|(from, to)| from != to).count();
             let beside = self.pool.iter().position(|&(node, _)| Some(machine(node)) == last);
-            let next = beside.or((hops + 1 < MACHINES_AHEAD).then_some(0));
-            let Some((node, token_request)) = next.and_then(|index| self.pool.remove(index)) else { return };
+            if beside.is_none() && hops + 1 >= MACHINES_AHEAD {
+                return;
+            }
+            let (node, token_request) = self.pool.remove(beside.unwrap_or(0)).expect("the pool is not empty");
             self.join(lock, node, token_request, chains, cx);
         }
     }
@@ -357,7 +362,10 @@ impl Line {
     }
 
     fn grant(&mut self, lock: LockId, chains: &Chains, cx: &mut Context) {
-        let Some(&first) = self.places.front().filter(|_| !self.out) else { return };
+        if self.out {
+            return;
+        }
+        let Some(&first) = self.places.front() else { return };
         let lock_state = chains.store(cx.view.shard_of_lock(lock)).lock_state(lock);
         if self.logged(lock_state.clock()) < self.due {
             return;

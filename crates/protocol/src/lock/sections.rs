@@ -48,7 +48,9 @@ impl Sections {
     pub fn begin(&mut self, lock: LockId, shown: Clock, publishing: bool) {
         self.held.push(Held { lock, shown, owed: None });
         self.used.insert(lock);
-        self.used_publishing.extend(publishing.then_some(lock));
+        if publishing {
+            self.used_publishing.insert(lock);
+        }
     }
 
     /// Notes a release, which ends the section unless the worker is to `keep` the lock. True if it is nested in another.

@@ -74,7 +74,9 @@ impl LockState {
             let old = self.changes.get(page).map(PageDiff::clock);
             self.changes.add(page, diff);
             if !self.recent.is_empty() {
-                old.inspect(|&old| _ = self.recent.remove(&(old, page)));
+                if let Some(old) = old {
+                    self.recent.remove(&(old, page));
+                }
                 self.recent.extend(self.changes.get(page).map(|new| (new.clock(), page)));
             } else if self.changes.page_count() > 1 {
                 self.recent.extend(self.changes.iter().map(|(page, diff)| (diff.clock(), page)));

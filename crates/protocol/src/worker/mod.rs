@@ -154,7 +154,9 @@ impl Worker {
     /// Stops waiting on a seat, and has the whole team go to the registry. The barrier may have other users.
     pub fn handle_impatience(&mut self, memory: &mut impl Memory) {
         planted::bug!(SeatWaitsForEver => return);
-        self.arrival().inspect(|arrival| arrival.seat.close(memory.image()));
+        if let Some(arrival) = self.arrival() {
+            arrival.seat.close(memory.image());
+        }
     }
 
     /// The next request for the node.

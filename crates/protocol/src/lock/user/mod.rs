@@ -317,7 +317,9 @@ impl LockUser {
     pub fn check_invariants(&self, cx: &Context) {
         for (lock, token) in &self.tokens {
             token.check_invariants(cx);
-            if let Some(holder) = token.holder().filter(|_| !token.is_biased()) {
+            if let Some(holder) = token.holder()
+                && !token.is_biased()
+            {
                 assert!(self.sections[&holder].holds(*lock), "a lock's holder is in its section");
             }
             let is_forgotten = token.releases.are_held_back() && !self.holding_back.contains_key(lock);

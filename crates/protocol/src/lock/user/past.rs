@@ -95,7 +95,10 @@ impl LockUser {
 
         let round = token.past.remote.own_round.max(token.past.local.own_round);
         planted::bug!(OwnBytesNotPassedOn => return);
-        for range in token.past.dirty(cx).filter(|_| round > rounds.over) {
+        if round <= rounds.over {
+            return;
+        }
+        for range in token.past.dirty(cx) {
             sections.owed.add(DirtyRange { round, ..range.clone() }, limits);
             self.owed.add(DirtyRange { round, ..range.clone() }, limits);
         }
