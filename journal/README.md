@@ -192,6 +192,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [The independent check](50-independent-check.md)
 - [Reading the fast paths again](52-reading-the-fast-paths.md) (partly replaced by [86](86-one-image-for-each-node.md) and [88](88-one-barrier.md))
 - [Stories and planted bugs for a shared image](97-stories-for-a-shared-image.md)
+- [Invariants at each step, and what 50,000 seeds found](293-invariants.md)
 - [What a lost page may cost](98-what-a-lost-page-may-cost.md)
 - [Two deaths that a job went on after](255-deaths-that-end-a-job.md)
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)

@@ -30,6 +30,8 @@ pub enum Bug {
     CheckpointKeepsDeadBytes,
     /// A scratch page may stay with its node although it holds a saved write.
     SavedPageNotPinned,
+    /// An owned page keeps its twin when its last sharer dies.
+    TwinOutlivesItsSharers,
     /// A node keeps a page through a write-back, though it has only older bytes of that lock.
     OlderBytesKeepAPage,
     /// A round that has already begun counts as writing back what is saved now.

@@ -21,6 +21,7 @@ const NEED_FAULTS: &[Bug] = &[
     Bug::ReleaseBeforeItsCauses,
     Bug::SavedPageNotPinned,
     Bug::SpawnsNotAskedAgain,
+    Bug::TwinOutlivesItsSharers,
     Bug::UnmarkedPageOwned,
     Bug::UnsavedBytesPublished,
 ];

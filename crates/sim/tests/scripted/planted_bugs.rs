@@ -69,6 +69,7 @@ catches! {
     early_publication: PublicationLeavesRoundDeferred by a_publication_waits_for_the_round_that_its_team_has_deferred,
     lost_past: DeferredRoundLostWithItsEpoch by word_of_a_deferred_round_is_not_lost_with_its_token,
     unmarked_page: UnmarkedPageOwned by a_page_that_its_writer_has_not_marked_outlives_that_node,
+    orphaned_twin: TwinOutlivesItsSharers by a_page_whose_reader_has_died_is_lent_as_it_is_now,
     unpinned_page: SavedPageNotPinned by a_long_section_keeps_its_page_from_staying_with_a_node,
     stale_seat: SeatIgnoresInvalidations by a_member_passes_on_what_another_barrier_has_shown_it,
     overtaken_halo: MeshOvertakesUpdates by only_the_node_that_lacks_its_halo_waits_for_it,

@@ -105,6 +105,19 @@ fn a_section_that_only_might_have_written_a_lost_page_is_saved() {
 }
 
 #[test]
+pub fn a_page_whose_reader_has_died_is_lent_as_it_is_now() {
+    let mut story = Story::new(5, 5);
+    let page = story.page_at(&[3, 0]);
+    assert!(rewrite_alone(&mut story, page));
+    assert_eq!(story.gets(2, page), 8);
+    story.crash(2);
+    story.until("it is repaired", |world| world.epoch() > Epoch::FIRST && world.is_healthy());
+    rewrite(&mut story, page);
+
+    assert_eq!(story.gets(0, page), 16);
+}
+
+#[test]
 fn an_owned_page_outlives_the_worker_that_wrote_it() {
     let mut story = Story::new(4, 4);
     let page = story.page_at(&[3, 0]);

@@ -274,6 +274,9 @@ impl CachedBlock {
         self.loans = Loans::default();
         self.ownership.enter(cx);
         self.admissions.enter(cx);
+        // A page whose last sharer has died is no longer compared, so its next reader would be lent an old twin.
+        planted::bug!(TwinOutlivesItsSharers => return);
+        self.twins.remove(!self.needs_twins());
     }
 
     /// Panics unless every store that a worker could make now would be found, and sent to the right nodes.
@@ -290,6 +293,7 @@ impl CachedBlock {
                 twinned & !(owned | self.admissions.pages() | self.claims.pages()),
                 "is written without a claim",
             ),
+            (twinned & !self.needs_twins(), "has a twin that no publication keeps up to date"),
             (owned & self.admissions.pages(), "is owned here and by another node"),
             (self.ownership.private & (!owned | sharers.lent() | sharers.writable()), "is not private"),
         ];
