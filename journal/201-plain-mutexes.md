@@ -31,6 +31,8 @@ Five runs each, in turn, on a shared machine at a load of 110 to 130 on 32 cores
 |---|---|---|
 | `survey --passes 10 --run-ahead`, 2 nodes 2 ms apart: seconds | 7.8; 11.6; 13.6; 10.2; 7.9 | 7.8; 10.7; 15.8; 9.3; 8.0 |
 | its median MB sent; µs of processor time for each section | 82.0; 50 | 82.2; 55 |
+| `survey --run-ahead`, 4 nodes of 4 threads 20 ms apart, at `246657e`: seconds | 5.9; 6.1; 5.6; 6.0; 5.2 | 6.2; 5.9; 6.8; 5.6; 5.9 |
+| a small `survey`, `stop`, 4 nodes of 2 threads 10 ms apart, the same: seconds | 10.6; 10.7; 12.5; 10.3; 10.5 | 10.9; 10.4; 11.5; 11.0; 12.4 |
 | spread `records`, `stop`, 8 nodes 10 ms apart: sections a second | 1,181; 1,182; 1,178; 1,136; 1,187 | 1,197; 1,216; 1,151; 1,161; 1,191 |
 
 KMeans of 32,000 points on four nodes now gives the native labels. The oracle asks for more than later holders: the writes must follow any chain of locks.
