@@ -9,6 +9,6 @@ wrote to a copy during the publication, and the answer took that copy back, its 
 - If that call came after the section, the old count overwrote those that the handler had made within it.
 - If it was a nested lock, the worker asked for the right to write the page, which nobody in a section is given. It asked for ever. A debugger showed the stalled thread in that loop.
 
-An acquire now first stores whatever is set aside. The second seed then passed 85 runs of 85. The first is slow, and did not end within 100 s on a crowded machine, but it miscounted in none of three such runs.
+An acquire now first stores whatever is set aside. The second seed then passed 85 runs of 85. The first is slow on a crowded machine: it passed in 106 s, and miscounted in none of three runs that were stopped sooner.
 
 Seeds of the simulator have no handlers, which is why it never found this. A story can now store in the middle of a call, and `found.rs` has this one.

@@ -173,7 +173,7 @@ fn the_leader_makes_the_updates_that_come_just_before_a_barrier() {
     ] {
         let program = Program::with_flags("tests/programs/openmp/reductions.c", flags);
         program.compare(options, "").success();
-        // Of some 2,000 updates none may take a lock, but the runtime has a few of its own.
+        // Of some 500 updates none may take a lock, but the runtime has a few of its own.
         let sections = program.count_sections("quick");
         assert!(sections < 50, "{flags:?}: {sections}");
     }

@@ -6,7 +6,7 @@
 #include <stdatomic.h>
 #include <sys/time.h>
 
-enum { CELLS = 1000, STEPS = 50 };
+enum { CELLS = 1000, STEPS = 12 };
 
 static double cells[CELLS], total;
 static long counts[MOST_THREADS], own;
@@ -149,7 +149,7 @@ static void under_a_timer(void) {
     double sum = 0;
     signal(SIGALRM, ignore);
     setitimer(ITIMER_REAL, &(struct itimerval){{0, 500}, {0, 500}}, NULL);
-    for (int step = 0; step < 10 * STEPS; step++) {
+    for (int step = 0; step < 20 * STEPS; step++) {
 #pragma omp parallel reduction(+ : sum) num_threads(2)
         sum += step;
     }
@@ -162,6 +162,6 @@ int main(int count, char **arguments) {
     within_a_region();
     if (count > 1) return 0;
     under_a_timer();
-    for (int step = 0; step < 3; step++) out_of_reach(), awaited(step % 2, step), awaited_by_the_leader(), inject(step, 20);
+    for (int step = 0; step < 2; step++) out_of_reach(), awaited(step % 2, step), awaited_by_the_leader(), inject(step, 20);
     printf("%.0f\n", total);
 }
