@@ -29,6 +29,7 @@ const NEED_FAULTS: &[Bug] = &[
 /// Bugs in checkpoints, which only a job that takes them can show.
 const NEED_RESTARTS: &[Bug] = &[
     Bug::ChangedBeforeLogged,
+    Bug::CheckpointKeepsDeadBytes,
     Bug::CommitForgetsLaterChanges,
     Bug::CountedBeforeWhole,
     Bug::CutMissesRelease,
