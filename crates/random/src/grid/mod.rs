@@ -167,7 +167,7 @@ impl Solver {
         let role = dice.pick(&[NEXT, NEXT, NEXT, NOW]);
         let update = |name, bands| self.plain(name, Some(access(role, bands)), &[access(role, bands)]);
         let look = |name, bands| self.plain(name, None, &[access(role, bands)]);
-        let mut extra = match dice.below(12) {
+        let mut extra = match dice.below(13) {
             0 => Loop { is_serial: true, ..update("source", [THIN; 3]) },
             1 => update("sponge", dice.pick(&[[ALL, SPONGE, ALL], [ALL, ALL, SPONGE], [SPONGE, ALL, ALL]])),
             2 => {
@@ -181,7 +181,7 @@ impl Solver {
                 Loop { is_serial: true, steps: self.now_and_then(dice), ..look("snapshot", bands) }
             }
             7 => update("scale", [dice.pick(&[ALL, INNER, 0b111_1100]), ALL, ALL]),
-            8 if dice.allows(Feature::Free) => return self.renew(dice),
+            8 | 9 if dice.allows(Feature::Free) => return self.renew(dice),
             _ => self.anything(dice),
         };
         if dice.percent(25) {

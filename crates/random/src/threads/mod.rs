@@ -33,6 +33,7 @@ pub fn generate(dice: &mut Dice, job: &Job) -> String {
         roaming: dice.pick(&[0, 30, 90]),
         gathering: dice.pick(&[0, 0, 30, 100]),
         replacing: if dice.allows(Feature::Free) { dice.pick(&[0, 3, 25]) } else { 0 },
+        growing: dice.pick(&[0, 3, 3, 30]),
     };
     let script = Script::new(&layout, mutexes, job.mode == Mode::Continue);
     let mut author = Author { dice, job, script, layout, locks, temper, outposts: 0, crew: Vec::new() };
@@ -72,6 +73,8 @@ struct Temper {
     gathering: usize,
     /// The percentage of writes that first replace their field's block.
     replacing: usize,
+    /// The percentage of new blocks that may be large enough to be discarded when they are freed.
+    growing: usize,
 }
 
 struct Author<'a> {
@@ -144,9 +147,11 @@ impl Author<'_> {
     fn replace(&mut self, thread: Thread, field: Field) {
         use Replacement::*;
         let how = self.dice.pick(&[Malloc, Malloc, Calloc, Calloc, Realloc, MallocFirst]);
-        let length = match self.dice.below(40) {
-            0 => self.dice.up_to_one_of(&[40_000, 300_000, 1_500_000]),
-            1..20 => self.dice.up_to_one_of(self.layout.lengths),
+        let length = match self.dice.below(100) {
+            roll if roll < self.temper.growing => {
+                self.dice.up_to_one_of(&[40_000, 400_000, 400_000, 1_500_000])
+            }
+            ..60 => self.dice.up_to_one_of(self.layout.lengths),
             _ => self.layout.fields[field].length,
         };
         self.script.replace(thread, field, how, length);
