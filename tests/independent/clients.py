@@ -164,3 +164,11 @@ def chains(**settings):
 
 def regions(**settings):
     return Client("regions", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def quilts(**settings):
+    return Client("quilts", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def batons(**settings):
+    return Client("batons", partial(named_arguments, settings), judge_complaints, aimed=0)

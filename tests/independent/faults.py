@@ -24,7 +24,6 @@ REPAIR_S, RESUME_S = 0.4, 0.3  # about how long these take, for blackouts that a
 AIM_S = 0.5  # how long a fault waits for a worker to be in a section
 WEATHER_S = 0.1, 2
 TAIL = 20_000  # bytes that hold a record's last line, even before the zeroes of a mapped one
-PAGE = 4096
 DETOUR, CALM = "cut-for-a-detour", "calm"
 REBOOTS = ("reboot", "reboot-twice")
 
@@ -347,15 +346,6 @@ class Job:
         said = "".join(machine.log.read_text() for machine in self.spared)
         return (self.folder / "0.rash").exists() and not self.scenario.harmless and "lost" in said
 
-    def lost_a_first_read(self):
-        """Whether the job stopped for a page that a worker was just reading, and had said beforehand might be lost."""
-        said = "".join(machine.log.read_text() for machine in self.spared)
-        pages = [int(page, 16) for page in re.findall(r"data was lost: the page at (0x\w+)", said)]
-        lines = (last_line(path).split() for path in self.folder.glob("*.record"))
-        spans = [(int(line[1], 16), int(line[2], 16)) for line in lines if line[:1] == [b"R"] and len(line) == 3]
-        excused = [any(begin - PAGE < page < end for begin, end in spans) for page in pages]
-        return excused and all(excused) and not self.scenario.harmless
-
     def judge(self):
         if self.scenario.fatal:
             return self.scenario.client.judge(self.folder, finished=False) + self.tally
@@ -371,10 +361,5 @@ def run(scenario, folder, build, isolated):
     """Returns the figures of a good run, and raises Violation for any other."""
     with cluster(scenario.machines, folder, isolated) as machines:
         job = Job(scenario, machines, folder, build)
-        try:
-            job.run(isolated)
-        except Violation:
-            if not job.lost_a_first_read():
-                raise
-            return scenario.client.judge(folder, finished=False) + job.tally + Counter(stopped_at_a_first_read=1)
+        job.run(isolated)
     return job.judge()

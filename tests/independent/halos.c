@@ -8,13 +8,12 @@
  * steps, unless `rest_ms` makes those writes rare.
  *
  * In the end every edge is audited, the dead's too, by workers that never had a copy of it. A resumed
- * job, whose `first` is not 0, starts with that audit of the run before it. An edge whose steady reader is on its
- * own node, by `nodes` and `per_node`, may be lost with that node. Those are read last, once "0.rash" has been made.
+ * job, whose `first` is not 0, starts with that audit of the run before it. `nodes` and `per_node` tell
+ * which teams lie within one node. Nothing is marked as scratch, so no page may be lost.
  *
  * Progress is told through the lengths of files, which publish nothing, so all workers need the same folder.
  * One team can do with folder=- and no locks, if each failure is over before the next.
- * U in the record means that the worker enters a barrier. R gives the addresses of such an edge, which the worker is
- * about to read and did not read the last time that it was written.
+ * U in the record means that the worker enters a barrier.
  */
 #include "client.h"
 
@@ -35,7 +34,6 @@ struct member {
     uint64_t known;
     long steps;
     long last_met[MOST]; /* for the dead, the last step at which they were surely alive; else -1 */
-    long last_read[MOST][2];
 };
 
 static uint64_t *slabs;
@@ -55,7 +53,6 @@ static enum phase phase(long step) { return step / PHASE_STEPS % PHASES; }
 
 static int index_of(int seat) { return seat % (workers / gap) * gap + seat / (workers / gap); }
 static int node_of(int seat) { return (index_of(seat) + !RANKS) / per_node % nodes; }
-static int read_elsewhere(int seat) { return node_of(seat) != node_of(seat / team * team + (seat + team - 1) % team); }
 
 static int changes(int seat, long at, long step) {
     if (phase(step) == SOME_PAGES) return mix(mix(seat, at / PAGE_WORDS), step) % 4 == 0;
@@ -133,22 +130,13 @@ static int neighbour(const struct member *me, int direction) {
     return seat;
 }
 
-static void read_halo(struct member *me, int seat, long step, long count) {
-    long *last = &me->last_read[seat][step & 1];
-    int rash = !read_elsewhere(seat) && *last != step - 2;
-    if (rash) record(&me->worker, "R %p %p\n", (void *)slab(seat, step), (void *)(slab(seat, step) + edge));
-    expect_slab(&me->worker, seat, step, count);
-    if (rash) record(&me->worker, "R\n");
-    *last = step;
-}
-
 /* One reader is steady, so that every edge stays in use. The others come and go. */
 static void read_halos(struct member *me, long step) {
     int stranger = me->first_seat + draw(&me->worker, team);
-    read_halo(me, neighbour(me, 1), step, edge);
-    if (step / 40 % 3) read_halo(me, neighbour(me, -1), step, edge);
+    expect_slab(&me->worker, neighbour(me, 1), step, edge);
+    if (step / 40 % 3) expect_slab(&me->worker, neighbour(me, -1), step, edge);
     if (!draw(&me->worker, 100) && me->last_met[stranger] < 0)
-        read_halo(me, stranger, step, recall ? words : edge);
+        expect_slab(&me->worker, stranger, step, recall ? words : edge);
 }
 
 static void mourn(struct member *me, long step) {
@@ -157,7 +145,7 @@ static void mourn(struct member *me, long step) {
         if (seat / team != me->seat / team || me->last_met[seat] >= 0) continue;
         if (one_team && alive(index)) continue;
         me->last_met[seat] = step - 1;
-        if (!draw(&me->worker, 3) && read_elsewhere(seat)) expect_remains(&me->worker, seat, steps_passed(me, seat));
+        if (!draw(&me->worker, 3)) expect_remains(&me->worker, seat, steps_passed(me, seat));
     }
 }
 
@@ -215,25 +203,21 @@ static void turn_to(int run) {
 }
 
 /* Nothing that follows from the barriers of a team within one node has left it, so they may die with it. */
-static int died_unheard(int seat) {
+static int died_unheard(int seat, int resumed) {
     for (int other = seat / team * team; other < (seat / team + 1) * team; other++)
-        if (node_of(other) != node_of(seat) || alive(index_of(other))) return 0;
+        if (node_of(other) != node_of(seat) || (!resumed && alive(index_of(other)))) return 0;
     return 1;
 }
 
-static void audit_slabs(struct member *me, int safe) {
-    for (int seat = 0; seat < seats; seat++) {
-        if (read_elsewhere(seat) != safe || died_unheard(seat)) continue;
-        if (!safe) close(tally("rash", 0));
-        expect_remains(&me->worker, seat, steps_passed(me, seat));
-    }
+static void audit_slabs(struct member *me, int resumed) {
+    for (int seat = 0; seat < seats; seat++)
+        if (!died_unheard(seat, resumed)) expect_remains(&me->worker, seat, steps_passed(me, seat));
 }
 
 static void audit(struct member *me) {
-    audit_slabs(me, 1);
+    audit_slabs(me, 0);
     read_diary(me, length(me->told));
     record(&me->worker, "K halo_steps %ld\nK audits 1\nE\n", me->steps);
-    audit_slabs(me, 0);
 }
 
 static void set_stage(void) {

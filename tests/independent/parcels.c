@@ -1,11 +1,11 @@
 /* A threads client that keeps the heap and a condition variable busy, and replaces each thread that dies.
  *
- *     parcels hoard=0
+ *     parcels hoard=0 largest=40000
  *
  * A parcel is a block whose every word follows from its label, so one that is dealt twice, or shows an earlier
  * owner's bytes, is noticed. Threads swap parcels on shelves under locks, keep some to themselves, and send others
- * through a queue. With `hoard` they also rewrite a block barrier after barrier, and then free it. Its pages may
- * die with their thread, so then all that others will read is written under a lock.
+ * through a queue. With `hoard` they also rewrite a block barrier after barrier, and then free it. Then all that
+ * others will read is written under a lock. One parcel in 16 has up to `largest` words.
  */
 #include "client.h"
 
@@ -29,7 +29,7 @@ static struct {
     struct parcel parcels[QUEUE];
 } queue;
 
-static int hoards;
+static int hoards, largest;
 
 static void fill(struct worker *me, struct parcel *parcel) {
     parcel->label = mix(me->id, ++me->random);
@@ -37,7 +37,7 @@ static void fill(struct worker *me, struct parcel *parcel) {
 }
 
 static struct parcel pack(struct worker *me) {
-    int zeroed = draw(me, 2), count = 1 + draw(me, draw(me, 16) ? 4 << draw(me, 9) : 40000);
+    int zeroed = draw(me, 2), count = 1 + draw(me, draw(me, 16) ? 4 << draw(me, 9) : largest);
     struct parcel parcel = {zeroed ? calloc(count, 8) : malloc(count * 8), 0, count};
     REQUIRE(me, parcel.words, "heap no memory for %d words", count);
     for (long at = 0; zeroed && at < count; at++)
@@ -117,7 +117,7 @@ static void keep_threads_going(struct worker *me) {
 
 int main(int count, char **arguments) {
     (void)count, configure(arguments);
-    hoards = atoi(setting("hoard", "0"));
+    hoards = atoi(setting("hoard", "0")), largest = atoi(setting("largest", "40000"));
     struct worker me = enrol(workers);
     keep_threads_going(&me);
     for (int at = 0; at < SHELVES; at++) unpack(&me, shelves[at].parcel, "1");

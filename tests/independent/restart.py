@@ -10,7 +10,7 @@ from collections import Counter
 from functools import partial
 
 from clients import atlas, chains, chores, crew, drawers, folios, gates, halos, ledger, parcels, peak, regions, relay
-from clients import rumours, sweeps
+from clients import batons, quilts, rumours, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
@@ -57,6 +57,11 @@ LOADS = {
     "crew-rare": {"client": crew(rare=1, cells=2000), "workers": 12, "per_node": 2},
     "gates": {"client": gates(style="bba"), "workers": 12, "per_node": 2},
     "drawers": {"client": drawers(), "workers": 12, "per_node": 2},
+    "quilts": {"client": quilts(), "workers": 12, "per_node": 2},
+    "quilts-renewed": {"client": quilts(renewed=11), "workers": 12, "per_node": 2},
+    "ranks-quilts": {"client": quilts(), **RANKS},
+    "batons": {"client": batons(), "workers": 12, "per_node": 2},
+    "parcels-large": {"client": parcels(largest=600_000), "workers": 11, "per_node": 2},
 }
 
 

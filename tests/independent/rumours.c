@@ -7,7 +7,7 @@
  * two teams, and for threads p a pipe, a an atomic, g a signal, and e a thread that runs an errand. One that is named
  * twice is taken twice as often. Each team uses only some of them at a time, and ends at its first death.
  *
- * If workers are `mortal`, pulses may be lost with their node, and are read last, once "0.rash" has been made.
+ * If workers are `mortal`, pulses are read only in the end.
  */
 #include "client.h"
 #include "rumours.h"
@@ -201,7 +201,6 @@ static void work(struct teller *me, int index) {
 }
 
 static void read_pulses(struct teller *me) {
-    if (mortal && !quiet) close(tally("rash", 0));
     for (int other = 0; other < workers && !(mortal && quiet); other++)
         for (long step = me->of[other].steps; step > 0; step -= PAGE / 8) read_pulse(me, other, step);
 }

@@ -3,7 +3,7 @@
 import itertools
 
 from clients import atlas, chains, chores, crew, flood, folios, gates, halos, parcels, peak, regions, relay, rumours
-from clients import stills, sweeps, turns
+from clients import batons, quilts, stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -364,3 +364,39 @@ for number, (passes, drop) in enumerate(itertools.product((1, 5), DROPS[:3])):
     load = {"client": stills(restless=1, pages=2600, run=1 + 20 * (number % 3), passes=passes), "workers": 6}
     faults = (*(CALM,) * 6, "kill-worker", drop, *(CALM,) * 6, "kill")
     FULL.append(Scenario(f"stills-passes-{passes}-{drop}", 1140 + number, faults, dither_s=1, **load))
+
+UNLOCKED = {  # pages that several machines write outside locks, and large blocks that are freed
+    "quilts": {"client": quilts(), **THREADED},
+    "quilts-renewed": {"client": quilts(renewed=11), **THREADED},
+    "quilts-ranks": {"client": quilts(pages=24), "workers": 6},
+    "quilts-crowded": {"client": quilts(pages=6, renewed=40), "threads": True, "workers": 12, "machines": 12},
+    "quilts-cache": {"client": quilts(pages=128, renewed=17), "options": SMALL_CACHE, **THREADED},
+    "quilts-mprotect": {"client": quilts(renewed=23), "detection": "mprotect", **THREADED},
+    "batons": {"client": batons(), **THREADED},
+    "batons-large": {"client": batons(words=3000, shelves=3), "threads": True, "workers": 6},
+    "parcels-large": {"client": parcels(largest=600_000), **THREADED},
+}
+for number, (name, load) in enumerate(UNLOCKED.items()):
+    for turn, (mode, options) in enumerate({"stop": (), "ahead": AHEAD}.items()):
+        seed, job = 1200 + 4 * number + 2 * turn, {**load, "options": (*options, *load.get("options", ()))}
+        ending = {**SQUALL, "faults": ("loss", "hiccup"), "fatal": ENDINGS[(number + 3 * turn) % len(ENDINGS)]}
+        FULL.append(Scenario(f"{name}-{mode}-storm", seed, **SQUALL, **job))
+        FULL.append(Scenario(f"{name}-{mode}-fatal", seed + 1, **ending, **job))
+for number, drop in enumerate(DROPS[:3]):
+    faults, job = ("loss", "kill-worker", drop, "hiccup", "kill"), {"workers": 12, "per_node": 2, "dither_s": 1}
+    FULL.append(Scenario(f"quilts-deaths-{drop}", 1250 + number, faults, client=quilts(), **job))
+    client = parcels(largest=600_000)
+    FULL.append(Scenario(f"parcels-large-deaths-{drop}", 1253 + number, faults, client=client, threads=True, **job))
+    client = quilts(marked=1, frail=1)
+    FULL.append(Scenario(f"quilts-marked-{drop}", 1256 + number, (CALM,) * 5, fatal=drop, client=client, **job))
+FULL += [
+    Scenario("quilts-marked-storm", 1260, **STORM, client=quilts(marked=1), workers=12, per_node=2),
+    Scenario("quilts-marked-workers", 1261, ("kill-worker", CALM) * 5, client=quilts(marked=1), workers=12, per_node=2),
+    Scenario("quilts-renewed-continue-storm", 1262, **STORM, client=quilts(renewed=11), **THREADED),
+    Scenario("quilts-renewed-marked-storm", 1263, **STORM, client=quilts(renewed=11, marked=1), **THREADED),
+]
+STOPS = {"on_failure": "stop", "threads": True, **PAIRED}
+SHORT += [
+    Scenario("short-quilts", 14, ("loss", CALM), client=quilts(pages=24, renewed=11), **STOPS),
+    Scenario("short-batons", 15, ("stall", CALM), client=batons(), **STOPS),
+]

@@ -59,6 +59,9 @@ static void hear(const char *cue) { while (!heard(cue)) usleep(1000); }
 static void die(void) { raise(SIGKILL); }
 static void meet(void) { EXPECT(pthread_barrier_wait(&s->all) > 0, 0); }
 
+/* A thread's descriptors are shared, so `tell` may wait for a paused node. This takes none. */
+static void whisper(const char *cue) { syscall(SYS_mkdirat, AT_FDCWD, cue, 0755); }
+
 static void poll_under(int which, uint64_t *word, uint64_t wanted) {
     for (uint64_t seen = ~wanted; seen != wanted;) UNDER(which, seen = *word);
 }
@@ -75,6 +78,7 @@ static void expect_bulk(const uint8_t *bytes, size_t length, uint8_t wanted) {
 }
 
 static scene *chosen;
+static int unwary; /* The scene's name starts so, and it does not say that it handles deaths. */
 
 /* Every role starts with a copy of the words, so that there is something to go stale. */
 static void *perform(void *role) {
@@ -102,7 +106,7 @@ static void await_death(int role) {
 static void play(void) {
     static struct shared global;
     extern void lockclock_handles_deaths(void) __attribute__((weak));
-    if (lockclock_handles_deaths) lockclock_handles_deaths();
+    if (lockclock_handles_deaths && !unwary) lockclock_handles_deaths();
     s = &global;
     set_stage();
     for (intptr_t role = 1; role < ROLES; role++) pthread_create(&threads[role], NULL, perform, (void *)role);
@@ -129,5 +133,6 @@ int main(int count, char **arguments) {
     for (const struct entry *entry = __start_scenes; count == 2 && entry < __stop_scenes; entry++)
         if (!strcmp(entry->name, arguments[1])) chosen = entry->play;
     if (!chosen) return fputs("name a scene\n", stderr), 2;
+    unwary = !strncmp(arguments[1], "unwary", strlen("unwary"));
     play();
 }

@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 from collections import Counter
 from dataclasses import dataclass
 from functools import partial
@@ -22,6 +23,7 @@ LAYOUTS = {
     "run-ahead": ("--run-ahead",),
 }
 STOPPED, NOT_ZERO = 70, -1
+ABANDONED_S = 0.5
 
 
 @dataclass
@@ -33,6 +35,8 @@ class Rule:
     may_stop: bool = False
     says: str = ""
     warns: str = ""
+    reaches: str = ""  # a cue without which the scene has proved nothing
+    too_late: str = ""  # a cue after which the job may no longer stop
     slow: bool = False
     apart: bool = False  # it injures the node of a role, so each role needs its own
 
@@ -74,7 +78,9 @@ RULES = {
     "team_hears_through_a_death_and_a_lock": Rule(options=GO_ON),
     "team_hears_what_the_dead_had_heard": Rule(options=GO_ON),
     "inner_mutex_saves_the_outer_section": Rule(("release",)),
-    "early_unlock_is_never_missed": Rule(options=("--run-ahead", *SOON), ends=NOT_ZERO, says="rank|thread", apart=True),
+    "early_unlock_is_never_missed": Rule(
+        options=("--run-ahead", *SOON), ends=NOT_ZERO, says="rank|thread", reaches="did-abandon-1", apart=True
+    ),
     "atomic_outlives_its_machine": Rule(options=GO_ON, apart=True),
     "atomic_in_a_dead_section": Rule(options=GO_ON),
     "dies_just_after_a_failed_swap": Rule(options=GO_ON),
@@ -86,6 +92,11 @@ RULES = {
     "output_follows_the_locks": Rule(warns="".join(f"line {number}\n" for number in range(60))),
     "deaths_are_named": Rule(options=GO_ON, warns=r"(?s)thread 1.*(KILL|signal 9).*only if the program handles deaths"),
     "ended_threads_machine_dies": Rule(options=SOON, may_stop=True, says="lost", apart=True),
+    "only_copy_dies_untouched": Rule(options=SOON, may_stop=True, says="only copy", too_late="touching", apart=True),
+    "idle_machine_dies_in_a_job_that_runs_ahead": Rule(
+        options=("--run-ahead", "--nodes", "4", *SOON), ends=NOT_ZERO, says="lost", reaches="did-kill-3", apart=True
+    ),
+    "unwary_program_ends_with_its_thread": Rule(options=GO_ON, ends=NOT_ZERO, says=r"(?s)thread 1.*restart"),
 }
 BOTH = ("ranks", "threads")
 FILES = {
@@ -95,22 +106,47 @@ FILES = {
 }
 
 
-def injure(folder, name, nodes):
-    """Does what the files kill-N, pause-N and wake-N ask. A pause stops the nodes and not their workers."""
+def injure(folder, name, first_report):
+    """Does what the files kill-N, drop-N, abandon-N, pause-N and wake-N ask.
+
+    A drop is a kill that the job has acted on. A pause stops the nodes and not their workers. An abandoned node is
+    killed while all others are paused. A scene cannot do that step by step, since threads stall with their nodes.
+    """
     for cue in os.listdir(folder):
         action, *victims = cue.split("-")
-        if action in ("kill", "pause", "wake") and not (folder / f"did-{cue}").exists():
-            nodes[:] = nodes or wait_until("status answers", lambda: status(name))["nodes"]
-            pids = [nodes[int(victim)]["pid"] for victim in victims]
-            if action == "kill":
-                crash([member for pid in pids for member in family(pid)])
+        if action in ("kill", "drop", "abandon", "pause", "wake") and not (folder / f"did-{cue}").exists():
+            first_report.update(first_report or wait_until("status answers", lambda: status(name)))
+            pids = [first_report["nodes"][int(victim)]["pid"] for victim in victims]
+            if action == "abandon":
+                abandon(folder, pids, [node["pid"] for node in first_report["nodes"] if node["pid"] not in pids])
+            elif action in ("kill", "drop"):
+                kill(pids)
             else:
                 send(pids, signal.SIGSTOP if action == "pause" else signal.SIGCONT)
+            if action == "drop":
+                wait_until("the node is dropped", partial(has_dropped, name, first_report["epoch"]))
             (folder / f"did-{cue}").touch()
 
 
+def kill(nodes):
+    crash([member for pid in nodes for member in family(pid)])
+
+
+def abandon(folder, victims, others):
+    send(others, signal.SIGSTOP)
+    (folder / "abandoned").touch()
+    time.sleep(ABANDONED_S)
+    kill(victims)
+    send(others, signal.SIGCONT)
+
+
+def has_dropped(name, epoch):
+    report = status(name)
+    return not report or report["epoch"] > epoch
+
+
 def play(build, scene, style, options, rule, folder):
-    name, nodes = f"{os.getpid()}-{folder.name}", []
+    name, first_report = f"{os.getpid()}-{folder.name}", {}
     ranks = ["--ranks", "3"] if style != "threads" else []
     command = [
         LOCKCLOCK,
@@ -130,7 +166,7 @@ def play(build, scene, style, options, rule, folder):
     goes_on = folder / "goes-on"  # A long scene leaves this now and then, since slowness is no hang.
 
     def over():
-        injure(folder, name, nodes)
+        injure(folder, name, first_report)
         return job.poll() is not None or (folder / "failed").exists()
 
     try:
@@ -147,6 +183,10 @@ def judge(rule, code, folder):
     said = (folder / "log").read_text()
     if (folder / "failed").exists():
         raise Violation((folder / "failed").read_text())
+    if not (folder / rule.reaches).exists():
+        raise Violation(f"the job ended before {rule.reaches}, and said: {said}")
+    if code and rule.too_late and (folder / rule.too_late).exists():
+        raise Violation(f"the job stopped only after {rule.too_late}, and said: {said}")
     if rule.ends is None and not (rule.may_stop and code == STOPPED):
         good = code == rule.finishes_with and (folder / "done").exists() and re.search(rule.warns, said)
     else:

@@ -89,3 +89,14 @@ SCENE(dies_just_after_a_failed_swap) {
     tell(role ? "passed2" : "passed0");
     if (role == 0) await_death(1), EXPECT(ADD(&s->word[0], 1), 1);
 }
+
+/* The readers have old copies of the bulk, and only load. They need not see the store, but if they do, the bulk is new. */
+SCENE(load_sees_what_came_before_a_store) {
+    for (uint64_t turn = 1; turn <= 20; turn++) {
+        expect_bulk(s->bulk, 8 * PAGE, turn - 1), meet();
+        if (role == (int)(turn % ROLES)) memset(s->bulk, turn, 8 * PAGE), __atomic_store_n(&s->word[0], turn, __ATOMIC_SEQ_CST);
+        for (int look = 0; look < 200 && __atomic_load_n(&s->word[0], __ATOMIC_SEQ_CST) != turn; look++) usleep(100);
+        if (__atomic_load_n(&s->word[0], __ATOMIC_SEQ_CST) == turn) expect_bulk(s->bulk, 8 * PAGE, turn);
+        meet();
+    }
+}

@@ -212,6 +212,24 @@ SCENE(ended_threads_machine_dies) {
     expect_bulk(s->bulk, BULK / 4, 7);
 }
 
+/* If those bytes are lost, the job must stop before anyone touches them. */
+SCENE(only_copy_dies_untouched) {
+    if (role == 1) memset(s->bulk, 7, BULK / 4);
+    if (role) return;
+    pthread_join(threads[1], NULL), threads[1] = 0, tell("drop-1"), hear("did-drop-1"), sleep(5);
+    tell("touching"), expect_bulk(s->bulk, BULK / 4, 7);
+}
+
+SCENE(idle_machine_dies_in_a_job_that_runs_ahead) {
+    if (role == 0) tell("kill-3");
+    hear("never");
+}
+
+SCENE(unwary_program_ends_with_its_thread) {
+    if (role == 1) die();
+    if (role == 0) pthread_join(threads[1], NULL), EXPECT(!"the join returned", 1);
+}
+
 /* Each role in turn changes what belongs to the whole program. */
 SCENE(settings_belong_to_all) {
     char name[16], here[PAGE];

@@ -1,4 +1,4 @@
-/* Role 1 stores the values that are already there over many pages, barrier after barrier, and then dies. */
+/* Role 1 stores the values that are already there over many scratch pages, barrier after barrier, and then dies. */
 #include <sys/syscall.h>
 
 #ifdef THREADS
@@ -17,6 +17,7 @@ static void store_again(int page, int value) {
 
 /* After the first step, the page `spared` is left alone. */
 static void stand_still(int role, int spared) {
+    if (role == 1) lockclock_mark_scratch(still_page(0), STILL_PAGES * PAGE);
     for (int step = 0; step < STILL_STEPS; step++) {
         for (int page = 0; role == 1 && page < STILL_PAGES; page++)
             if (!step || page != spared) store_again(page, 7);

@@ -35,11 +35,10 @@ SCENE(inner_mutex_saves_the_outer_section) {
 /* Role 1's last unlock may return while no other node listens. If it does, nobody may go on without that section. */
 SCENE(early_unlock_is_never_missed) {
     for (int turn = 0; role == 1 && turn < 50; turn++) UNDER(A, s->word[0] = 1, s->word[1]++);
-    if (role == 1) hear("ready0"), hear("ready2"), tell("pause-0-2"), hear("did-pause-0-2");
+    if (role == 1) hear("ready0"), hear("ready2"), whisper("abandon-1"), hear("abandoned");
     if (role == 1) UNDER(A, s->word[0] = 2);
-    if (role == 1) tell("returned"), hear("never");
-    tell(role ? "ready2" : "ready0"), hear("did-pause-0-2"), usleep(500000);
-    tell("kill-1"), hear("did-kill-1"), tell("wake-0-2");
+    if (role == 1) whisper("returned"), hear("never");
+    tell(role ? "ready2" : "ready0"), hear("did-abandon-1");
     if (heard("returned")) UNDER(A, EXPECT(s->word[0], 2));
     hear("never");
 }

@@ -234,6 +234,7 @@ SCENE(lost_pages_are_not_dealt_again) {
     enum { BLOCKS = 16, TURNS = 20, AGAIN = 8 };
     static const size_t sizes[] = {600, PAGE, 10 * PAGE, 300 * PAGE};
     for (int at = 0; role == 1 && at < BLOCKS; at++) s->word[at] = (uintptr_t)malloc(sizes[at % 4]);
+    for (int at = 0; role == 1 && at < BLOCKS; at++) lockclock_mark_scratch((void *)s->word[at], sizes[at % 4]);
     for (int turn = 1; turn <= TURNS; turn++) {
         for (int at = 0; role == 1 && at < BLOCKS; at++) memset((void *)s->word[at], turn, sizes[at % 4]);
         meet();

@@ -243,6 +243,21 @@ def wrong_gates_and_drawers(build, folder):
         ("gates_boastful", (), ["seconds=60"], "promise publication word"),
         ("gates_threads", (LOCKCLOCK, "run", "--consistency", "entry", "--"), ["seconds=60"], "promise publication"),
     ]
+    try_clients(build, folder, trials)
+
+
+def wrong_quilts_and_batons(build, folder):
+    """They pass on libc alone. Quilts fail for stores that are not made, and batons where a mutex carries only its own."""
+    trials = [
+        ("quilts_threads", (), ["seconds=1", "renewed=3", "threads=3"], None),
+        ("quilts_boastful", (), ["seconds=60", "threads=3"], "promise publication byte"),
+        ("batons_threads", (), ["seconds=1", "threads=3"], None),
+        ("batons_threads", (LOCKCLOCK, "run", "--consistency", "entry", "--"), ["seconds=60"], "promise plain-mutex"),
+    ]
+    try_clients(build, folder, trials)
+
+
+def try_clients(build, folder, trials):
     for number, (program, launcher, settings, wanted) in enumerate(trials):
         records = folder / str(number)
         records.mkdir()
@@ -433,22 +448,11 @@ def teams_that_never_meet(build, folder):
         require("not 0x7" in said, f"{scene} did not notice: {said}")
 
 
-def first_reads(build, folder):
-    """A stop is excused only for the very page that a worker had just announced."""
-    with cluster(2, folder, False) as machines:
-        job = faults.Job(faults.Scenario("first-read", 1), machines, folder, build)
-    for machine in machines:
-        machine.log.write_text("lockclock: data was lost: the page at 0x5000 was used")
-    for lines, wanted in ("R 0x5000 0x7000", True), ("R 0x5000 0x7000\nR", False), ("R 0x6000 0x7000", False):
-        (folder / "0.record").write_text(f"W 0\n{lines}\n")
-        require(job.lost_a_first_read() == wanted, f"{lines} was misjudged")
-
-
 def checks(build, full):
     short = forgeries, digest_forgeries, native_mutexes, wrong_systems, weaker_consistency, wrong_chores
-    short += (wrong_rumours,)
+    short += (wrong_rumours, wrong_quilts_and_batons)
     long = rolled_back_disks, no_cache_limit, harmful_fault, dying_writers, harmful_floods
-    long += (teams_that_never_meet, first_reads, wrong_chains, wrong_regions, too_many_losses)
+    long += (teams_that_never_meet, wrong_chains, wrong_regions, too_many_losses)
     long += (wrong_folios, wrong_gates_and_drawers)
     chosen = short + (*long, wrong_atlases, misplaced_trust, failed_reboot, survived_death, wrong_restarts) * full
     return ((f"selftest-{check.__name__}", partial(check, build)) for check in chosen)
