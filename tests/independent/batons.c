@@ -1,9 +1,10 @@
 /* Threads that fill buffers outside any lock, and hand them over under plain mutexes. Nothing else publishes.
  *
- *     batons words=150 shelves=8
+ *     batons words=3000 shelves=3
  *
  * Each thread always holds one baton, and swaps it for the one on a shelf. It checks what it got, rewrites it, or passes
  * it on unseen. Batons lie side by side, so several machines write each page. They have few labels, so old words come back.
+ * Small ones arrive even under `entry`, so only large ones show that a mutex passes them on.
  */
 #include "client.h"
 
@@ -63,7 +64,7 @@ static void *work(void *index) {
 int main(int count, char **arguments) {
     pthread_t threads[MOST];
     (void)count, configure(arguments);
-    words = atol(setting("words", "150")), shelf_count = atol(setting("shelves", "8"));
+    words = atol(setting("words", "3000")), shelf_count = atol(setting("shelves", "3"));
     if (workers > MOST || shelf_count > MOST) return fputs("the batons do not fit\n", stderr), 2;
     buffers = shared("buffers", (shelf_count + workers) * words * sizeof *buffers, 0);
     for (int at = 0; at < shelf_count; at++) shelves[at].baton.words = buffers + at * words;

@@ -373,7 +373,7 @@ UNLOCKED = {  # pages that several machines write outside locks, and large block
     "quilts-cache": {"client": quilts(pages=128, renewed=17), "options": SMALL_CACHE, **THREADED},
     "quilts-mprotect": {"client": quilts(renewed=23), "detection": "mprotect", **THREADED},
     "batons": {"client": batons(), **THREADED},
-    "batons-large": {"client": batons(words=3000, shelves=3), "threads": True, "workers": 6},
+    "batons-small": {"client": batons(words=150, shelves=8), "threads": True, "workers": 6},
     "parcels-large": {"client": parcels(largest=600_000), **THREADED},
 }
 for number, (name, load) in enumerate(UNLOCKED.items()):
