@@ -12,6 +12,8 @@ pub enum Bug {
     UnmarkedPageOwned,
     /// A node merges a lock's bytes into a page that has been discarded since they were written.
     DeadLockBytesMerged,
+    /// `main`'s node stores such bytes in a page that no other node has had since.
+    DeadBytesKeptPrivately,
     /// A home takes in bytes of a page that has been discarded since they were written.
     DeadBytesReachHome,
     /// A node keeps a loan that was on its way when its pages were discarded.

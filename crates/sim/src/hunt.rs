@@ -59,6 +59,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnyWitnessWillDo,
     Bug::BiasHidesStalePages,
     Bug::BiasedUnlockPassesNothingOn,
+    Bug::DeadBytesKeptPrivately,
     Bug::DeadLoanKept,
     Bug::DeclinedPageOfferedAgain,
     Bug::FlushMissesPostedReleases,

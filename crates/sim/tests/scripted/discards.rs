@@ -3,8 +3,8 @@
 
 use crate::story::{Story, TIMEOUT, after};
 use lockclock_memory::Address;
-use lockclock_protocol::call::Call;
-use lockclock_protocol::job::OnFailure;
+use lockclock_protocol::call::{Call, Question, Start};
+use lockclock_protocol::job::{Mode, OnFailure, Place};
 use lockclock_protocol::{Epoch, LockId, Machine};
 use lockclock_sim::World;
 use lockclock_sim::program::Thread;
@@ -74,6 +74,27 @@ pub fn a_grant_does_not_bring_back_the_bytes_of_a_discarded_page() {
     assert_eq!(story.reads(8, lock, x), 0);
     story.writes(8, lock, x, 7);
     assert_eq!(story.reads(0, lock, x), 7);
+}
+
+#[test]
+pub fn an_outer_section_does_not_bring_back_the_bytes_of_a_discarded_page() {
+    let mut story = Story::with(3, 1, |setup| {
+        (setup.job.mode, setup.job.regime, setup.mortal) = (Mode::Threads, OnFailure::Stop.into(), false)
+    });
+    let (x, locks) = (story.page_at(&[1]), story.page_at(&[2]));
+    let (outer, inner) = (story.lock_at(&[1], locks), story.lock_at(&[2], locks));
+    let start = Start { bytes: vec![1], place: Some(Place(0)) };
+    story.does(0, async |t| t.just(Call::Ask(Question::Spawn { start })).await);
+    story.until("the thread has started", |world| world.workers().count() == 2);
+    story.does(1, async move |t| t.lock(outer).await);
+    story.writes(1, inner, x, 7);
+    assert_eq!(story.reads(0, inner, x), 7);
+    story.discards(0, x);
+    story.sets(0, after(x, 8), 1);
+    story.settle();
+    story.does(1, async move |t| t.unlock(outer).await);
+
+    assert_eq!(story.gets(0, x), 0);
 }
 
 #[test]

@@ -244,7 +244,10 @@ impl PageUser {
         for page in Vec::from_iter(changes.pages().filter(is_private)) {
             let diff = changes.remove(page).expect("the page was listed");
             cx.time = cx.time.max(diff.latest());
-            cx.image.store(page, &diff);
+            planted::bug!(DeadBytesKeptPrivately => cx.image.store(page, &diff));
+            if let Some(living) = cx.dead_bytes.living(page, &diff) {
+                cx.image.store(page, &living);
+            }
         }
     }
 
