@@ -158,6 +158,14 @@ fn a_vast_block_costs_only_what_is_touched() {
 }
 
 #[test]
+fn memory_that_nobody_has_written_costs_none_to_read() {
+    let program = Program::new("unwritten.c");
+    for on_failure in ["stop", "continue", "restart"] {
+        program.compare(&format!("--on-failure {on_failure}"), "1").success();
+    }
+}
+
+#[test]
 fn reused_blocks_hold_only_their_new_values() {
     Program::new("list.c").compare_under(EVERY_CONSISTENCY, "");
     Program::new("queue.c").compare_under(&["auto", "release"], "");

@@ -26,6 +26,8 @@ pub enum Bug {
     LostFirstWrite,
     /// An owner keeps offering a page to writers that cannot take it.
     DeclinedPageOfferedAgain,
+    /// A worker goes on reading zeroes in place of a page that has since been written on its own node.
+    BlankPageKept,
     /// A node that joins the job does not learn which pages have been discarded.
     JoinerLacksTombstones,
     /// A checkpoint keeps the old bytes of pages that have been discarded.

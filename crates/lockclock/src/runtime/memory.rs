@@ -113,6 +113,10 @@ impl Memory for SharedMemory {
         unsafe { self.pages.map(pages, self.image.as_fd(), access == Access::Write) }
     }
 
+    fn map_zeroes(&mut self, pages: Range<Page>) {
+        unsafe { self.pages.map_zeroes(pages) }
+    }
+
     fn unmap(&mut self, pages: Range<Page>) {
         self.note(&pages, false);
         unsafe { self.pages.hide(pages) }

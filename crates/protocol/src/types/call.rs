@@ -233,6 +233,9 @@ pub trait Memory {
     /// Maps pages that are absent, or changes what mapped ones allow.
     fn map(&mut self, pages: Range<Page>, access: Access);
 
+    /// Maps zeroes that cannot be written, and cost no memory, at pages that are absent.
+    fn map_zeroes(&mut self, pages: Range<Page>);
+
     /// Makes mapped pages absent.
     fn unmap(&mut self, pages: Range<Page>);
 

@@ -302,6 +302,8 @@ pub struct Done {
     pub closed: Vec<(Block, PageSet)>,
     /// Pages of the image that it may use from now on.
     pub granted: Vec<(Block, PageSet, Access)>,
+    /// Those of them that nobody has written, in whose place it is to map zeroes.
+    pub blank: Vec<(Block, PageSet)>,
     /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.
     pub costly: Vec<Block>,
     /// Pages that it may copy for this section, though they are not granted.
@@ -340,6 +342,7 @@ impl Default for Done {
             stale: Vec::new(),
             closed: Vec::new(),
             granted: Vec::new(),
+            blank: Vec::new(),
             costly: Vec::new(),
             glimpses: Vec::new(),
             predicted: Vec::new(),

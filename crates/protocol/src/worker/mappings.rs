@@ -21,6 +21,8 @@ struct Sets {
     writable: PageSet,
     mapped: PageSet,
     open: PageSet,
+    /// Readable pages at which zeroes are mapped, and not the image.
+    blank: PageSet,
     /// Pages that a section has read and left unchanged.
     only_read: PageSet,
 }
@@ -80,17 +82,30 @@ impl Mappings {
         }
     }
 
-    pub fn grant(&mut self, block: Block, pages: PageSet, access: Access) {
+    pub fn grant(&mut self, block: Block, pages: PageSet, access: Access, memory: &mut impl Memory) {
+        self.unmap(block, pages & self.sets(block).blank, memory);
         let sets = self.blocks.entry(block).or_default();
-        sets.readable |= pages;
+        (sets.readable, sets.blank) = (sets.readable | pages, sets.blank & !pages);
         sets.writable |= if access == Access::Write { pages } else { PageSet::NONE };
+    }
+
+    /// These pages have just been granted, and nobody has written them.
+    pub fn note_blank(&mut self, block: Block, pages: PageSet) {
+        self.blocks.entry(block).or_default().blank |= pages;
     }
 
     /// Maps the readable pages around `page`, as far as they are `eligible`.
     pub fn map(&mut self, page: Page, eligible: impl Fn(Block) -> PageSet, memory: &mut impl Memory) {
-        let absent = |block| self.sets(block).readable & !self.sets(block).mapped & eligible(block);
-        let run = page.run_around(REACH, absent);
-        memory.map(run.clone(), Access::Read);
+        let is_blank = self.sets(page.block()).blank.contains(page);
+        let run = page.run_around(REACH, |block| {
+            let Sets { readable, mapped, blank, .. } = self.sets(block);
+            readable & !mapped & eligible(block) & if is_blank { blank } else { !blank }
+        });
+        if is_blank {
+            memory.map_zeroes(run.clone())
+        } else {
+            memory.map(run.clone(), Access::Read)
+        }
         self.change(run, |sets, pages| sets.mapped |= pages);
     }
 

@@ -259,8 +259,9 @@ impl Worker {
             self.mappings.revoke_writes(closed, memory);
         }
         for &(block, pages, access) in &done.granted {
-            self.mappings.grant(block, pages, access);
+            self.mappings.grant(block, pages, access, memory);
         }
+        done.blank.iter().for_each(|&(block, pages)| self.mappings.note_blank(block, pages));
     }
 
     /// With `--cache`, frees a block's page table if nothing needs it any more.

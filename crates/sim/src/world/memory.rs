@@ -79,6 +79,7 @@ impl Image for SharedImage {
 
 enum Present {
     Mapped(Access),
+    Zeroes,
     Copy(Box<PageBytes>),
 }
 
@@ -105,7 +106,10 @@ impl Pages {
     /// The page's bytes if it allows `access`. If not, what the fault looks like to its handler.
     pub fn reach(&mut self, page: Page, access: Access) -> Result<PageBytes, Access> {
         match self.present.get(&page) {
-            Some(Present::Mapped(Access::Read)) if access == Access::Write => Err(Access::Write),
+            Some(Present::Mapped(Access::Read) | Present::Zeroes) if access == Access::Write => {
+                Err(Access::Write)
+            }
+            Some(Present::Zeroes) => Ok([0; _]),
             Some(Present::Mapped(_)) => Ok(self.image.page(page)),
             Some(Present::Copy(bytes)) => Ok(**bytes),
             None => Err(access),
@@ -157,6 +161,13 @@ impl Memory for Pages {
         }
     }
 
+    fn map_zeroes(&mut self, pages: Range<Page>) {
+        for page in each(pages) {
+            let old = self.present.insert(page, Present::Zeroes);
+            assert!(old.is_none() && !self.unshareable.contains(&page), "{page:?} was mapped");
+        }
+    }
+
     fn unmap(&mut self, pages: Range<Page>) {
         self.remove(pages, false);
     }
@@ -194,7 +205,7 @@ impl Memory for Pages {
 
     fn unmap_all(&mut self) {
         assert!(
-            self.present.values().all(|page| matches!(page, Present::Mapped(_))),
+            self.present.values().all(|page| !matches!(page, Present::Copy(_))),
             "a copy was thrown away"
         );
         self.present.clear();

@@ -169,16 +169,18 @@ fn a_discard_that_a_death_cuts_short_is_made_again_and_brings_back_a_lost_page()
 }
 
 #[test]
-fn a_reader_of_a_discarded_page_s_zeroes_sees_its_first_write() {
-    let (mut story, x) = Story::with_a_loan();
-    story.discards(2, x);
-    story.meet(&[2, 4, 6]);
-    assert_eq!(story.gets(4, x), 0);
-    story.meet(&[4, 6]);
-    story.sets(6, x, 2);
-    story.meet(&[4, 6]);
+pub fn a_reader_of_a_discarded_page_s_zeroes_sees_its_first_write() {
+    for writer in [5, 6] {
+        let (mut story, x) = Story::with_a_loan();
+        story.discards(2, x);
+        story.meet(&[2, 4, writer]);
+        assert_eq!(story.gets(4, x), 0);
+        story.meet(&[4, writer]);
+        story.sets(writer, x, 2);
+        story.meet(&[4, writer]);
 
-    assert_eq!(story.gets(4, x), 2);
+        assert_eq!(story.gets(4, x), 2);
+    }
 }
 
 #[test]

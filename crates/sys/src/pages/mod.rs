@@ -138,14 +138,38 @@ impl Pages {
         self.runs.set(pages, if writable { Kind::Writable } else { Kind::Readable });
     }
 
+    /// Maps the kernel's page of zeroes at each of these, which are absent.
+    ///
+    /// # Safety
+    /// See [`Self::map`].
+    pub unsafe fn map_zeroes(&mut self, pages: Range<Page>) {
+        let (start, length) = span(&pages);
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED | MapFlags::POPULATE;
+        // SAFETY: the caller's promise.
+        let mapped = unsafe {
+            mmap_anonymous(start, length, ProtFlags::READ, flags)
+                .and_then(|_| madvise(start, length, Advice::LinuxDontFork))
+        };
+        mapped.expect("cannot map zeroes; is memory exhausted?");
+        self.runs.set(pages, Kind::Zeroes);
+    }
+
     /// Makes mapped pages absent.
     ///
     /// # Safety
     /// See [`Self::map`].
     pub unsafe fn hide(&mut self, pages: Range<Page>) {
+        let zeroes = Block::covering(pages.clone())
+            .flat_map(|(block, among)| block.pages(among & !self.runs.of_image(block)));
+        let zeroes = Vec::from_iter(lockclock_memory::runs(zeroes));
         // SAFETY: the caller's promise.
         unsafe { protect(&pages, MprotectFlags::empty()) };
         self.runs.set(pages, Kind::Hidden);
+        for run in zeroes {
+            // SAFETY: the caller's promise.
+            unsafe { self.make_absent(&run, MapFlags::FIXED) }.expect("cannot drop shared pages");
+            self.runs.set(run, Kind::Replaced);
+        }
     }
 
     /// Makes consecutive absent pages private copies.

@@ -14,6 +14,8 @@ pub(super) enum Kind {
     Copy,
     /// Anonymous memory in the place of the image's, which the kernel may not join to what lies around it.
     Replaced,
+    /// Anonymous memory that can only be read.
+    Zeroes,
     /// The image's pages, with each of three protections.
     Hidden,
     Readable,
@@ -34,6 +36,7 @@ impl Kind {
             Self::Absent => [false, false, false],
             Self::Copy => [true, false, false],
             Self::Replaced => [false, true, false],
+            Self::Zeroes => [true, true, false],
             Self::Hidden => [false, false, true],
             Self::Readable => [true, false, true],
             Self::Writable => [true, true, true],
@@ -83,8 +86,15 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
 
-    const KINDS: [Kind; 6] =
-        [Kind::Absent, Kind::Copy, Kind::Replaced, Kind::Hidden, Kind::Readable, Kind::Writable];
+    const KINDS: [Kind; 7] = [
+        Kind::Absent,
+        Kind::Copy,
+        Kind::Replaced,
+        Kind::Zeroes,
+        Kind::Hidden,
+        Kind::Readable,
+        Kind::Writable,
+    ];
 
     proptest! {
         #[test]

@@ -42,6 +42,8 @@ pub(super) struct Account {
     /// The first few pages that its latest section changed.
     pub latest_section: SmallVec<[Page; 4]>,
     pub predictor: Predictor,
+    /// Its last load was of blank pages, so memory for those that follow would be wasted.
+    pub reads_blanks: bool,
     /// Pages that it may not have until a round is over.
     withheld: DirtyRanges,
     /// Those that will be withheld from its next barrier on.
@@ -113,9 +115,13 @@ impl Accounts {
             if !(reader.granted & pages).is_empty() {
                 self.of(reader.worker).discarded.push((block, reader.granted & pages));
             }
-            for had in
-                [&mut reader.granted, &mut reader.writable, &mut reader.retiring, &mut reader.long_writable]
-            {
+            for had in [
+                &mut reader.granted,
+                &mut reader.blank,
+                &mut reader.writable,
+                &mut reader.retiring,
+                &mut reader.long_writable,
+            ] {
                 *had &= !pages;
             }
         }
@@ -153,9 +159,9 @@ impl PageUser {
         account.blocks.insert(block);
         self.spill.note_used(block, cached);
         let reader = cached.reader(worker);
-        let had = if access == Access::Write { reader.writable } else { reader.granted };
+        let had = if access == Access::Write { reader.writable } else { reader.granted & !reader.blank };
         let was_writable = reader.long_writable;
-        reader.granted |= pages;
+        (reader.granted, reader.blank) = (reader.granted | pages, reader.blank & !pages);
         if access == Access::Write {
             reader.writable |= pages;
             reader.changed |= pages & !had;
@@ -240,11 +246,14 @@ impl PageUser {
         let Some(cached) = self.blocks.get_mut(&block) else { return PageSet::NONE };
         let withheld = self.accounts.of(worker).withheld.within(block, &cx.rounds);
         let kept = cached.ready() & !cached.subscription.unproven() & !withheld;
+        let blank = cached.reader(worker).blank;
+        let kept = if blank.is_empty() { kept } else { kept & (!blank | cached.blank()) };
         let reader = cached.reader(worker);
         let stale = reader.granted & !kept;
+        reader.blank &= kept;
         (reader.granted, reader.lingering) = (reader.granted & kept, reader.lingering | stale);
         reader.is_outdated = false;
-        let granted = reader.granted;
+        let granted = reader.granted & !reader.blank;
         self.fill_image(block, granted, cx);
         stale
     }

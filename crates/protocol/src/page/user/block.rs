@@ -53,6 +53,8 @@ pub(super) struct Reader {
     /// The pages that it may read, and those that it may write outside sections.
     pub granted: PageSet,
     pub writable: PageSet,
+    /// Those that it reads as zeroes, and not in the image.
+    pub blank: PageSet,
     /// Pages that it has been told to give up, and may have yet; and those among them that it may be writing yet.
     pub lingering: PageSet,
     pub retiring: PageSet,
@@ -76,6 +78,7 @@ impl Reader {
             worker,
             granted: none,
             writable: none,
+            blank: none,
             lingering: none,
             retiring: none,
             is_outdated: false,

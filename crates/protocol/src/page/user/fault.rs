@@ -116,7 +116,9 @@ impl PageUser {
         }
         let is_absent = self.block(fault.page.block()).states[Absent].contains(fault.page);
         let forecast = self.accounts.of(worker).predictor.forecast(run, is_absent, &cx.job.limits);
-        forecast.expected.clone().into_iter().for_each(|pages| cx.image.expect(pages));
+        if fault.access() == Access::Write || !self.accounts.of(worker).reads_blanks {
+            forecast.expected.clone().into_iter().for_each(|pages| cx.image.expect(pages));
+        }
         forecast
     }
 
@@ -181,7 +183,12 @@ impl PageUser {
         if let Need::Unlocked(_) = fault.need {
             cached.subscription.note_use(pages & !owned, &cx.job.limits);
         }
-        self.grant(worker, (block, pages, fault.access()), done, cx);
+        let mut blank = PageSet::NONE;
+        if let Need::Unlocked(Access::Read) | Need::InSection(Access::Read) = fault.need {
+            blank = self.grant_blank(worker, (block, pages), done, cx);
+            self.accounts.of(worker).reads_blanks = !done.blank.is_empty();
+        }
+        self.grant(worker, (block, pages & !blank, fault.access()), done, cx);
     }
 
     /// A worker's section has changed these pages, and its next will probably change them too.

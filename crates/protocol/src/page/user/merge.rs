@@ -88,6 +88,7 @@ impl PageUser {
             planted::bug!(DeadLockBytesMerged => let living = Some(std::borrow::Cow::Borrowed(diff)));
             let Some(diff) = living.as_deref() else { continue };
             self.make_homed(page.block(), PageSet::of(page), cx);
+            self.end_blanks(page.block(), PageSet::of(page));
             let cached = self.blocks.entry(page.block()).or_default();
             let locks = &mut cached.frames.entry(page).or_default().locks;
             match locks.binary_search_by_key(&lock, |&(merged, _)| merged) {
@@ -231,6 +232,7 @@ impl PageUser {
 
     /// Puts into the image those of these ready pages that are homed and not yet there.
     pub(super) fn fill_image(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        self.end_blanks(block, pages);
         let cached = self.block(block);
         let absent = pages & !cached.plain() & !cached.imaged;
         for page in block.pages(absent) {
