@@ -247,7 +247,8 @@ impl PageUser {
     /// Sends home those of these pages that no heir has taken meanwhile. The home gives their sharers notice.
     fn send_home(&mut self, block: Block, id: RequestId, pages: PageSet, cx: &mut Context) {
         let ownership = &mut self.blocks.entry(block).or_default().ownership;
-        let (mut changed, mut contents) = (PageSet::NONE, Excerpts::with_room(pages.len()));
+        let (mut changed, mut contents) =
+            (PageSet::NONE, Excerpts::with_room((pages & !ownership.dead).len()));
         for (page, bytes) in ownership.leaving.extract_if(.., |&page, _| pages.contains(page)) {
             changed |= PageSet::of(page);
             contents.add(page, &bytes);
