@@ -35,10 +35,26 @@ A block that was freed before its thread synchronised or made a release is still
 A checkpoint must drop the pages that it has of a discarded block. The worker first named the whole block as written, but then a sparse 32 GB would have been read.
 Now the homes name the pages that they knew of.
 
+## What it gives
+
+These are single runs of the `quick` build under `restart`, on four posed nodes. The machine had a load of over 100, so only the bytes are to be trusted.
+
+| | Before | After |
+|---|---|---|
+| Deepwave's kernel, 2 batches of 16 shots, 8 threads, `--link 2ms,200M` | 744 MB sent, 23.9 s | 115 MB, 8.3 s |
+| `gradient --shots 32 --batch 16 --samples 350`, 16 threads | 107 MB | 49 MB |
+| the same with `--stack 1` | 157 MB | 120 MB |
+
+`batches.c` sends 75 MB where version 0.2 sent 1,786. We take the rest for live pages that a thread reads ahead into its neighbour's part, since a program with one
+writer sends 1.2 MB for each gigabyte.
+
 ## What went wrong
 
-The simulator found one bug in this. A page that was cleared on the spot stayed owned, but no longer counted as having memory.
-A lock's bytes then entered it unseen by the next discard.
+The simulator found two bugs in this. A page that was cleared on the spot stayed owned, but no longer counted as having memory.
+A lock's bytes then entered it unseen by the next discard. And `main`'s node stores a release's bytes straight into pages that no other node has had.
+A discarded page can be such a page again, so that way in needs the tombstone too. Ordinary programs had missed both: it took some that did little but discard.
+
+A surrender kept room for all its pages' bytes, even if it had none. So the first discard of 1 GB made its owner's heap grow by 1.3 GB.
 
 The new programs also found a livelock that has nothing to do with discards. An offer dismisses a page's other writers, so writers that had evicted their copies
 declined it in turn, for ever. A declined page is now offered again only once it has been written.

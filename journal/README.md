@@ -78,6 +78,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 
 - [Three cliffs: many locks, freed scratch and large blocks](115-three-cliffs.md)
 - [Dead memory is never moved](305-dead-memory.md)
+- [Reading what nobody has written](306-blank-pages.md)
 - [An old copy of a page can still be written](51-old-copies.md) (partly replaced by [87](87-owned-pages.md))
 - [`malloc` and a page that died with its worker](53-lost-pages-and-malloc.md) (partly replaced by [87](87-owned-pages.md))
 - [What "barrier after barrier" means](71-barrier-after-barrier.md) (replaced by [291](291-marked-scratch.md))
