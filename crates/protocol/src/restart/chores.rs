@@ -86,8 +86,8 @@ impl Chores {
                 done.stale.iter().chain(closed).map(|&(block, pages)| (block, pages & wanted.of(block))),
             );
             let enough =
-                done.granted.iter().filter(|grant| grant.2 == Access::Write || *access == Access::Read);
-            lacking.remove(enough.map(|&(block, pages, _)| (block, pages)));
+                done.granted.iter().filter(|grant| grant.access == Access::Write || *access == Access::Read);
+            lacking.remove(enough.map(|grant| (grant.block, grant.pages)));
         }
         self.advance(node, now)
     }

@@ -301,9 +301,7 @@ pub struct Done {
     /// Pages that it may still read, but no longer write.
     pub closed: Vec<(Block, PageSet)>,
     /// Pages of the image that it may use from now on.
-    pub granted: Vec<(Block, PageSet, Access)>,
-    /// Those of them that nobody has written, in whose place it is to map zeroes.
-    pub blank: Vec<(Block, PageSet)>,
+    pub granted: Vec<Grant>,
     /// Blocks that were costly to compare. The worker should close them when it publishes, and so learn if it writes there.
     pub costly: Vec<Block>,
     /// Pages that it may copy for this section, though they are not granted.
@@ -320,6 +318,19 @@ pub struct Done {
     pub awaited: bool,
     /// A worker that stays has passed the barrier's next meeting too.
     pub is_double: bool,
+}
+
+/// Some of a block's pages, for a worker to use.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    /// The block.
+    pub block: Block,
+    /// The pages.
+    pub pages: PageSet,
+    /// What they allow.
+    pub access: Access,
+    /// Nobody has written them, so zeroes are to be mapped in place of the image.
+    pub is_blank: bool,
 }
 
 /// A page that is not in the image, for one section.
@@ -342,7 +353,6 @@ impl Default for Done {
             stale: Vec::new(),
             closed: Vec::new(),
             granted: Vec::new(),
-            blank: Vec::new(),
             costly: Vec::new(),
             glimpses: Vec::new(),
             predicted: Vec::new(),

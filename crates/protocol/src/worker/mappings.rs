@@ -4,7 +4,7 @@
 //! itself. A page is *open* while the program can store to it without a fault, and none is open in a section.
 
 use crate::types::call::{Access, Memory};
-use crate::wire::request::Within;
+use crate::wire::request::{Grant, Within};
 use lockclock_memory::{Block, Page, PageSet, runs};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
@@ -82,16 +82,12 @@ impl Mappings {
         }
     }
 
-    pub fn grant(&mut self, block: Block, pages: PageSet, access: Access, memory: &mut impl Memory) {
+    pub fn grant(&mut self, Grant { block, pages, access, is_blank }: Grant, memory: &mut impl Memory) {
         self.unmap(block, pages & self.sets(block).blank, memory);
         let sets = self.blocks.entry(block).or_default();
-        (sets.readable, sets.blank) = (sets.readable | pages, sets.blank & !pages);
+        sets.readable |= pages;
+        sets.blank = if is_blank { sets.blank | pages } else { sets.blank & !pages };
         sets.writable |= if access == Access::Write { pages } else { PageSet::NONE };
-    }
-
-    /// These pages have just been granted, and nobody has written them.
-    pub fn note_blank(&mut self, block: Block, pages: PageSet) {
-        self.blocks.entry(block).or_default().blank |= pages;
     }
 
     /// Maps the readable pages around `page`, as far as they are `eligible`.

@@ -258,10 +258,7 @@ impl Worker {
             self.shed_if_crowded(memory);
             self.mappings.revoke_writes(closed, memory);
         }
-        for &(block, pages, access) in &done.granted {
-            self.mappings.grant(block, pages, access, memory);
-        }
-        done.blank.iter().for_each(|&(block, pages)| self.mappings.note_blank(block, pages));
+        done.granted.iter().for_each(|&grant| self.mappings.grant(grant, memory));
     }
 
     /// With `--cache`, frees a block's page table if nothing needs it any more.

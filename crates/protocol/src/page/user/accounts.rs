@@ -11,7 +11,7 @@ use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
 use crate::types::past::DirtyRanges;
-use crate::wire::request::Done;
+use crate::wire::request::{Done, Grant};
 use lockclock_memory::{Block, Page, PageSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -172,7 +172,9 @@ impl PageUser {
             cached.twins.make(block, pages & cached.needs_twins(), &mut self.buffer, &mut *cx.image);
             cached.twins.note_opened(pages & !had);
         }
-        done.granted.extend((!(pages & !had).is_empty()).then_some((block, pages, access)));
+        if !(pages & !had).is_empty() {
+            done.granted.push(Grant { block, pages, access, is_blank: false });
+        }
         self.accounts.outdate(block, cached, pages & !cached.ready());
         self.recharge(block, cx);
         if access == Access::Write {

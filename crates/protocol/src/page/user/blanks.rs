@@ -11,7 +11,7 @@ use super::block::CachedBlock;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
-use crate::wire::request::Done;
+use crate::wire::request::{Done, Grant};
 use lockclock_memory::{Block, PageSet};
 
 impl CachedBlock {
@@ -38,8 +38,7 @@ impl PageUser {
             let reader = cached.reader(worker);
             (reader.granted, reader.blank) = (reader.granted | blank, reader.blank | blank);
             self.accounts.of(worker).blocks.insert(block);
-            done.granted.push((block, blank, Access::Read));
-            done.blank.push((block, blank));
+            done.granted.push(Grant { block, pages: blank, access: Access::Read, is_blank: true });
             self.recharge(block, cx);
         }
         blank

@@ -186,7 +186,7 @@ impl PageUser {
         let mut blank = PageSet::NONE;
         if let Need::Unlocked(Access::Read) | Need::InSection(Access::Read) = fault.need {
             blank = self.grant_blank(worker, (block, pages), done, cx);
-            self.accounts.of(worker).reads_blanks = !done.blank.is_empty();
+            self.accounts.of(worker).reads_blanks = !blank.is_empty();
         }
         self.grant(worker, (block, pages & !blank, fault.access()), done, cx);
     }
