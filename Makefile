@@ -59,7 +59,7 @@ planted-bugs:
 	$(CARGO) test --profile sim --package lockclock-sim --features planted-bugs --test scripted
 	target/sim/lockclock-sim bugs
 
-# Random programs on real processes, with fresh seeds. A thousand take some minutes.
+# Random programs on real processes, with fresh seeds. Each takes about a second of one core.
 random: quick
 	target/quick/lockclock-random $(SEEDS) --jobs $$((($$(nproc) + 1) / 2))
 

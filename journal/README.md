@@ -202,6 +202,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [The second independent check](130-the-second-independent-check.md)
 - [A handler's write that came late](218-a-handlers-write-that-came-late.md)
 - [Three wrong answers that needed no fault](200-three-wrong-answers.md)
+- [Random programs on real processes](270-random-programs.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
 - [The first figures of version 0.2](141-the-first-figures-of-0.2.md)
 
