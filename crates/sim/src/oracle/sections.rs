@@ -273,6 +273,7 @@ impl Oracle {
         self.confirm(id);
         let passed_on = self.offer_private(id);
         self.published.learn(&passed_on);
+        self.forget_stores(id);
     }
 
     /// A release is absent, and so must be all that were made after seeing it.

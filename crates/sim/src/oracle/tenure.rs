@@ -6,7 +6,7 @@ use super::{Oracle, addresses};
 use lockclock_memory::Page;
 use lockclock_protocol::call::Access;
 use lockclock_protocol::{NodeId, WorkerId};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 /// Stands for any node of an earlier job.
@@ -16,8 +16,8 @@ const BYGONE: NodeId = NodeId(u32::MAX);
 pub struct Tenures {
     /// Each with the node of the worker that marked it.
     scratch: Vec<(Range<Page>, NodeId)>,
-    /// The pages that each node's workers have stored to.
-    stored: BTreeSet<(NodeId, Page)>,
+    /// The pages that each worker has stored to since it last had nothing to pass on, with its node.
+    stored: BTreeMap<WorkerId, BTreeSet<(NodeId, Page)>>,
     /// The nodes whose workers have stored outside any lock, and those that have been dropped.
     writers: BTreeSet<NodeId>,
     lost: BTreeSet<NodeId>,
@@ -42,17 +42,24 @@ impl Oracle {
     pub fn touch(&mut self, id: WorkerId, page: Page, access: Access) {
         let Some(node) = self.worker(id).node else { return };
         if access == Access::Write && !self.is_dead(id) {
-            self.tenures.stored.insert((node, page));
+            self.tenures.stored.entry(id).or_default().insert((node, page));
             if self.worker(id).held.is_empty() {
                 self.tenures.writers.insert(node);
             }
         }
     }
 
-    /// The pages that nodes which are still in the job have stored to. Passing such a store on needs the page.
+    /// A worker's publication is over. Unless it holds a lock, none of its stores needs its page any longer.
+    pub(super) fn forget_stores(&mut self, id: WorkerId) {
+        if self.worker(id).held.is_empty() {
+            self.tenures.stored.remove(&id);
+        }
+    }
+
+    /// The pages with unpublished stores of nodes that are still in the job. Passing such a store on needs the page.
     pub fn stored_by_survivors(&self) -> impl Iterator<Item = Page> {
         let Tenures { stored, lost, .. } = &self.tenures;
-        stored.iter().filter(|(node, _)| !lost.contains(node)).map(|&(_, page)| page)
+        stored.values().flatten().filter(|(node, _)| !lost.contains(node)).map(|&(_, page)| page)
     }
 
     /// A view has dropped a node.
