@@ -46,7 +46,8 @@ These are single runs of the `quick` build under `restart`, on four posed nodes.
 | the same with `--stack 1` | 157 MB | 120 MB |
 
 `batches.c` sends 75 MB where version 0.2 sent 1,786. We take the rest for live pages that a thread reads ahead into its neighbour's part, since a program with one
-writer sends 1.2 MB for each gigabyte.
+writer sends 1.2 MB for each gigabyte. That one allocated, wrote and freed 1 GB in each of 1,000 batches, on three nodes under `stop`. Its writer's node had 38 MB
+beside its image after the first half minute, and 37 MB at the end.
 
 ## What went wrong
 
