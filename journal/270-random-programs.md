@@ -64,8 +64,8 @@ That one went through 8 MB arrays row by row with `--cache 1M --shrunk-limits`. 
 earlier seeds thrashed likewise. We took that for the generator's fault: a job with a cache now gets no large grid and no loop that stores by
 columns, and one with shrunk limits at least 4 MB. Keeping some blocks for each worker might cure the worst of it, but would break the bound of `--cache` on a node with many.
 
-A loop of fresh seeds also followed the changes to pages, locks, restarts, reductions and the heap. From `b36da8a`, which has pages with several writers, to `d310e7b`,
-all 3,630 passed, 1,500 of them at `76b32bc`.
+A loop of fresh seeds also followed the changes to pages, locks, restarts, reductions and the heap. From `b36da8a`, which has pages with several writers, to `429fbf1`,
+all 4,430 passed, 1,500 of them at `76b32bc`. They missed a wrong answer of the first discards, in which an outer section's dead bytes entered a private page.
 
 They found one new bug. A solver stood at a barrier for good, once in 60 seeds, just after pages came to have several writers. It did not come back in 94 runs of that program and a denser one.
 The simulator then showed a livelock that fits it, in which writers were offered a page in turn and each declined. The simulator also found a wrong answer after a
