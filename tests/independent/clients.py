@@ -172,3 +172,7 @@ def quilts(**settings):
 
 def batons(**settings):
     return Client("batons", partial(named_arguments, settings), judge_complaints, aimed=0)
+
+
+def scribes(**settings):
+    return Client("scribes", partial(named_arguments, settings), judge_complaints, aimed=0)

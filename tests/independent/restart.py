@@ -10,7 +10,7 @@ from collections import Counter
 from functools import partial
 
 from clients import atlas, chains, chores, crew, drawers, folios, gates, halos, ledger, parcels, peak, regions, relay
-from clients import batons, quilts, rumours, sweeps
+from clients import batons, quilts, rumours, scribes, sweeps
 from faults import CUTS, DISK_STATES, Job, Scenario
 from machines import Violation, cluster, crash, send, status, wait_until
 
@@ -62,6 +62,8 @@ LOADS = {
     "ranks-quilts": {"client": quilts(), **RANKS},
     "batons": {"client": batons(), "workers": 12, "per_node": 2},
     "parcels-large": {"client": parcels(largest=600_000), "workers": 11, "per_node": 2},
+    "scribes": {"client": scribes(), "workers": 12, "per_node": 2},
+    "scribes-long": {"client": scribes(longest=4000), "workers": 6},
 }
 
 
@@ -200,7 +202,7 @@ def checks(build, full, isolated, explore):
         scenarios.append(Scenario(f"restart-terminated-{name}", seed, (), TERMINATIONS, **seldom))
         if name != "crew":
             scenarios.append(Scenario(f"restart-disks-{name}", seed + 1, (), ("empty", "old"), **job))
-    if full:
-        job = {**RESTARTING, **LOADS["drawers"]}
-        scenarios.append(Scenario("restart-disks-drawers", 650 + explore, (), ("empty", "old"), **job))
+    for number, name in enumerate(("drawers", "scribes") if full else ()):
+        job = {**RESTARTING, **LOADS[name]}
+        scenarios.append(Scenario(f"restart-disks-{name}", 650 + number + explore, (), ("empty", "old"), **job))
     return ((each.name, partial(run, each, build, isolated)) for each in scenarios)

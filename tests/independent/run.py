@@ -81,6 +81,8 @@ def compile_clients(build, only=None):
         "quilts_threads": ["quilts.c", "-DTHREADS"],
         "quilts_boastful": ["quilts.c", "-DTHREADS", "-DBOASTFUL=1"],
         "batons_threads": ["batons.c", "-DTHREADS"],
+        "scribes_threads": ["scribes.c", "-DTHREADS"],
+        "scribes_boastful": ["scribes.c", "-DTHREADS", "-DBOASTFUL=1"],
         "drawers_threads": ["drawers.c", "-DTHREADS"],
         "drawers_boastful": ["drawers.c", "-DTHREADS", "-DBOASTFUL=1"],
         "crew_threads": ["crew.c", "-DTHREADS", "-fopenmp"],

@@ -3,7 +3,7 @@
 import itertools
 
 from clients import atlas, chains, chores, crew, flood, folios, gates, halos, parcels, peak, regions, relay, rumours
-from clients import batons, quilts, stills, sweeps, turns
+from clients import batons, quilts, scribes, stills, sweeps, turns
 from faults import CALM, DETOUR, DISK_STATES, KINDS, REBOOTS, Scenario
 from weather import FORGERY, WEATHERS
 
@@ -394,6 +394,7 @@ FULL += [
     Scenario("quilts-marked-workers", 1261, ("kill-worker", CALM) * 5, client=quilts(marked=1), workers=12, per_node=2),
     Scenario("quilts-renewed-continue-storm", 1262, **STORM, client=quilts(renewed=11), **THREADED),
     Scenario("quilts-renewed-marked-storm", 1263, **STORM, client=quilts(renewed=11, marked=1), **THREADED),
+    Scenario("scribes-storm", 1264, **SQUALL, client=scribes(), **THREADED),
 ]
 STOPS = {"on_failure": "stop", "threads": True, **PAIRED}
 SHORT += [

@@ -239,6 +239,8 @@ def wrong_gates_and_drawers(build, folder):
     trials = [
         ("drawers_threads", (), ["seconds=1"], None),
         ("drawers_boastful", (), ["seconds=60"], "promise files the mode"),
+        ("scribes_threads", (), ["seconds=1"], None),
+        ("scribes_boastful", (), ["seconds=60"], "promise files scroll"),
         ("gates_threads", (), ["seconds=1", "style=bact"], None),
         ("gates_boastful", (), ["seconds=60"], "promise publication word"),
         ("gates_threads", (LOCKCLOCK, "run", "--consistency", "entry", "--"), ["seconds=60"], "promise publication"),
