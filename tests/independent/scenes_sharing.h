@@ -256,7 +256,20 @@ SCENE(random_nests) {
     EXPECT(s->word[0] + s->word[1] + s->word[2] + s->word[3], s->word[4] + s->word[5] + s->word[6]);
 }
 
-/* An unlocked write passed through the mutex before it first met a condition variable. */
+/* The others have old copies of the bulk. Role 2 hears of it only through a second mutex. */
+SCENE(plain_mutex_passes_on_unlocked_writes) {
+    expect_bulk(s->bulk, BULK / 4, 0), meet();
+    if (role == 1) s->word[1] = 5, memset(s->bulk, 7, BULK / 4);
+    if (role == 1) UNDER(A, s->word[0] = 1);
+    if (role == 0) poll_under(A, &s->word[0], 1);
+    if (role == 0) UNDER(B, s->word[2] = 1);
+    if (role == 2) poll_under(B, &s->word[2], 1);
+    EXPECT(s->word[1], 5), expect_bulk(s->bulk, BULK / 4, 7);
+    if (role != 1) tell(role ? "seen2" : "seen0");
+    hear("seen0"), hear("seen2");
+}
+
+/* In a job that outlives its workers, an unlocked write passed through the mutex before it first met a condition variable. */
 SCENE(late_first_wait_warns) {
     if (role == 1) s->word[1] = 5;
     if (role == 1) UNDER(A, s->word[0] = 1);
