@@ -37,6 +37,7 @@ static void count(FILE *file, long *counts) {
 int main(void) {
     pthread_t writers[WRITERS];
     long acknowledged[WRITERS], written[WRITERS] = {0}, streamed[WRITERS] = {0};
+    handle_deaths();
     stream = tmpfile();
     finish(start(open_and_end, NULL));
     start(lock_for_ever, NULL);
