@@ -17,6 +17,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 | lulls, circles, charters and rulings | one barrier at the registry, and seats |
 | trampolines for atomics, and the matching of libstdc++'s instructions | a trap ([216](216-which-helps-for-atomics-stay.md)), and interrupts ([215](215-a-store-that-interrupts.md)) |
 | keepers, spares and delegations | nothing ([290](290-which-mechanisms-stay.md)) |
+| yielding, resting and reclaiming a page, and the rule for interleaved rows | pages that several nodes write ([320](320-pages-that-several-nodes-write.md)) |
+| three predictors | one ([321](321-one-predictor.md)) |
 | streaks and samples | memory that the program marks as scratch ([291](291-marked-scratch.md)) |
 
 ## Start here
@@ -33,7 +35,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 ## The shared image
 
 - [One image for each node](86-one-image-for-each-node.md)
-- [Pages that a node owns, lends and yields](87-owned-pages.md)
+- [Pages that a node owns, lends and yields](87-owned-pages.md) (partly replaced by [320](320-pages-that-several-nodes-write.md))
+- [A page that several nodes write stays with all of them](320-pages-that-several-nodes-write.md)
 - [One barrier](88-one-barrier.md) (continued in [90](90-meshes.md))
 - [A team's nodes meet among themselves](90-meshes.md) (continued in [170](170-regions-and-rounds-on-a-mesh.md))
 - [A halo's reader is its second copy](91-keepers.md) (replaced by [290](290-which-mechanisms-stay.md))
@@ -84,9 +87,10 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What "barrier after barrier" means](71-barrier-after-barrier.md) (replaced by [291](291-marked-scratch.md))
 - [Forgetting locks and blocks](54-forgetting.md)
 - [Fresh huge pages](58-fresh-huge-pages.md)
-- [Reading a box of an array](114-boxes.md)
+- [Reading a box of an array](114-boxes.md) (replaced by [321](321-one-predictor.md))
+- [One predictor](321-one-predictor.md)
 - [A model too large for its first machine](117-spilling.md)
-- [Rows that are dealt round a team](118-interleaved-rows.md)
+- [Rows that are dealt round a team](118-interleaved-rows.md) (replaced by [320](320-pages-that-several-nodes-write.md))
 - [The same wave in other shapes](183-other-shapes.md)
 - [A program says which memory may be lost](291-marked-scratch.md)
 
@@ -197,8 +201,6 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [What a lost page may cost](98-what-a-lost-page-may-cost.md)
 - [Two deaths that a job went on after](255-deaths-that-end-a-job.md)
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
-- [A timeline and a log](83-timelines-and-logs.md)
-- [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
 - [The second independent check](130-the-second-independent-check.md)
 - [A handler's write that came late](218-a-handlers-write-that-came-late.md)
 - [Three wrong answers that needed no fault](200-three-wrong-answers.md)
@@ -214,3 +216,4 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Libraries where we had our own, checks on them, and the cost of a build](82-libraries-and-their-checks.md)
 - [The figures of version 0.1](140-the-figures-of-0.1.md)
 - [The first figures of version 0.2](141-the-first-figures-of-0.2.md)
+- [Programs that others wrote, on real machines](322-real-programs.md)
