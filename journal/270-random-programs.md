@@ -67,6 +67,8 @@ columns, and one with shrunk limits at least 4 MB. Keeping some blocks for each 
 A loop of fresh seeds also followed the changes to pages, locks, restarts, reductions and the heap. From `b36da8a`, which has pages with several writers, to `429fbf1`,
 all 4,430 passed, 1,500 of them at `76b32bc`. They missed a wrong answer of the first discards, in which an outer section's dead bytes entered a private page.
 
+At `1b4c550`, all of 2,400 more passed.
+
 They found one new bug. A solver stood at a barrier for good, once in 60 seeds, just after pages came to have several writers. It did not come back in 94 runs of that program and a denser one.
 The simulator then showed a livelock that fits it, in which writers were offered a page in turn and each declined. The simulator also found a wrong answer after a
 sharer's death, which these programs cannot reach. So they are no substitute for it: they try few interleavings, but of the whole system.
