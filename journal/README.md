@@ -202,6 +202,7 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 - [Two deaths that a job went on after](255-deaths-that-end-a-job.md)
 - [Limits as settings, bugs as switches, and messages that cannot be right](84-limits-switches-and-refusals.md)
 - [The second independent check](130-the-second-independent-check.md)
+- [The third independent check](330-the-third-independent-check.md)
 - [A handler's write that came late](218-a-handlers-write-that-came-late.md)
 - [Three wrong answers that needed no fault](200-three-wrong-answers.md)
 - [Random programs on real processes](270-random-programs.md)
