@@ -21,6 +21,8 @@ pub struct Tenures {
     /// The nodes whose workers have stored outside any lock, and those that have been dropped.
     writers: BTreeSet<NodeId>,
     lost: BTreeSet<NodeId>,
+    /// Those that had been dropped when a node first asked to stop the job for a lost page.
+    lost_at_stop: Option<BTreeSet<NodeId>>,
 }
 
 impl Tenures {
@@ -28,6 +30,7 @@ impl Tenures {
     pub fn resume(&mut self) {
         self.scratch.iter_mut().for_each(|(_, node)| *node = BYGONE);
         self.stored.clear();
+        self.lost_at_stop = None;
         self.lost = BTreeSet::from([BYGONE]);
     }
 }
@@ -56,9 +59,17 @@ impl Oracle {
         }
     }
 
-    /// The pages with unpublished stores of nodes that are still in the job. Passing such a store on needs the page.
+    /// A node has asked to stop the job for a lost page.
+    pub fn ask_to_stop(&mut self) {
+        let Tenures { lost, lost_at_stop, .. } = &mut self.tenures;
+        lost_at_stop.get_or_insert_with(|| lost.clone());
+    }
+
+    /// The pages with unpublished stores of nodes that were still in the job when a stop was first asked for, or that
+    /// are now, if no request was seen. Passing such a store on needs the page.
     pub fn stored_by_survivors(&self) -> impl Iterator<Item = Page> {
-        let Tenures { stored, lost, .. } = &self.tenures;
+        let Tenures { stored, lost, lost_at_stop, .. } = &self.tenures;
+        let lost = lost_at_stop.as_ref().unwrap_or(lost);
         stored.values().flatten().filter(|(node, _)| !lost.contains(node)).map(|&(_, page)| page)
     }
 
