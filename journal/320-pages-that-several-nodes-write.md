@@ -52,6 +52,16 @@ A page moves when a writer claims it and its owner has only filled it, or has fa
 eight more of their updates come before any store of its own. The heir accepts only if its copy is up to date, so no bytes move and nothing is ever in doubt.
 It answers once the home's log names it, so at a death the log alone says where the page is.
 
+### Subscriptions
+
+A sharer that subscribes is sent diffs, and any other gets a notice and fetches the page again. These are steps of `solver --planes 202 --side 32 --steps 20`, in ms, on 4 nodes
+with `--run-ahead --link 20ms`, in alternating pairs with five seeds.
+
+| | |
+|---|---|
+| **With subscriptions** | 240, 237, 208, 231, 233 |
+| With notices only | 642, 703, 689, 689, 746 |
+
 ## Wrong guesses
 
 - **That waiting for contested diffs would be rare, and cheap.** The first public program that was tried had such a page at every barrier.
@@ -62,6 +72,7 @@ It answers once the home's log names it, so at a death the log alone says where 
 
 ## What is left
 
+- In `solver`'s steady state on 4 nodes, under 0.2 pages change owner in a step. But its threads still fault about 31 times in one, where the aim was never.
 - With many writers of one page, each sends to all the others. Nothing sends their diffs by way of the owner.
 - A `critical` in the middle of a step still costs a round.
 - Under `restart` a region is two barriers of one hop each, where `--run-ahead` has one interlude. On 4 machines, 40 steps of `solver` took 100 and 95 ms each with the first, and 99 and 123 with the second. So it was left alone.
