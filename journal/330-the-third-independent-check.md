@@ -59,8 +59,9 @@ What is in bold is new. Each new client has a self-test that makes it fail. With
 | `halos` and `rumours` mark nothing, yet still excused a lost page | **loosened**; the excuses are gone |
 | The scenes about lost and still pages marked nothing, so no page was owned | **loosened**; they now mark |
 | The oracle excused a stop for a lost page that a survivor had *ever* stored to | **loosened**; now only until it has published. 11,000 seeds pass |
+| Later, in `c6fd9c3`: a survivor is a node that was in the job when the stop was first asked for, and not when the trial is judged | as strict as the promise: that node did touch a lost page. If its request is lost, its stores could excuse a later, needless stop for the same pages, but never a wrong answer |
 
-Two scenes were replaced. These changes, and the three above, have had no second reader.
+Two scenes were replaced. These changes, and the three that mend a loosened test, have had no second reader.
 
 - `early_unlock_is_never_missed` paused two nodes and then had their threads ask for the kill. Threads stall with their nodes, so the job gave up after
   45 s and the scene passed. Raw system calls did not help. Now the driver pauses, kills and wakes, and the scene fails if the kill never came.
