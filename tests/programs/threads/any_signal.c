@@ -91,11 +91,29 @@ static void pending(void) {
     CHECK(sigsuspend(&none) == -1 && taken == SIGUSR1);
 }
 
+static void linger(int signal) { handle(signal), usleep(300000); }
+
+static void *read_in_the_open(void *unused) {
+    char byte;
+    pthread_sigmask(SIG_UNBLOCK, &both, NULL);
+    return (void *)read(ends[0], &byte, 1);
+}
+
+/* The only thread that would take the second signal is still in its handler for the first. */
+static void during_a_handler(void) {
+    while (sem_trywait(&handled) == 0) {}
+    sigaction(SIGUSR1, &(struct sigaction){.sa_handler = linger, .sa_flags = SA_RESTART}, NULL);
+    pthread_t reader = start(read_in_the_open, NULL);
+    pthread_kill(reader, SIGUSR1), sem_wait(&handled);
+    kill(process, SIGUSR1), sem_wait(&handled);
+    CHECK(write(ends[1], "x", 1) == 1 && (long)finish(reader) == 1);
+}
+
 int main(void) {
     process = getpid();
     sem_init(&handled, 0, 0), pthread_barrier_init(&barrier, NULL, 2);
     sigemptyset(&both), sigaddset(&both, SIGUSR1), sigaddset(&both, SIGUSR2);
     pthread_sigmask(SIG_BLOCK, &both, NULL);
-    to_a_thread(), to_the_program(), interrupting(), pending();
+    to_a_thread(), to_the_program(), interrupting(), pending(), during_a_handler();
     puts("all were taken");
 }

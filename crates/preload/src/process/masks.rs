@@ -66,6 +66,7 @@ unsafe fn change(
             (Some(set), libc::SIG_SETMASK) => *set,
             _ => return Err(Errno::INVAL),
         });
+        delivery::note_mask(Signals(before), Signals(*mask));
         delivery::before_unblocking(Signals(before & !*mask));
         if let Some(old) = old.as_mut() {
             *old = before;

@@ -19,7 +19,13 @@ use lockclock_protocol::call::{Answer, Call, Question};
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+
+/// The signals that the program's thread has unblocked outside a handler, and not blocked since.
+/// The kernel blocks them while a handler runs or waits to. The thread must still be offered them, since it does not
+/// ask again afterwards.
+static LEFT_OPEN: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Serialize, Deserialize)]
 enum Delivery {
@@ -69,7 +75,10 @@ impl Errand for Delivery {
                 sent.deliver(None);
                 return Signals::pending().has(sent.signal) && !Self::Offer(sent.signal).run();
             }
-            Self::Offer(signal) => return blocked_by_program().is_some_and(|blocked| !blocked.has(signal)),
+            Self::Offer(signal) => {
+                let is_left_open = Signals(LEFT_OPEN.load(Relaxed)).has(signal);
+                return blocked_by_program().is_some_and(|blocked| is_left_open || !blocked.has(signal));
+            }
         }
         false
     }
@@ -138,6 +147,14 @@ fn offer_round(signal: c_int) {
         if let Some(sent) = taken {
             deliver(taker, Delivery::ToThread(sent, Disposition::of(signal)));
         }
+    }
+}
+
+/// The calling thread changes its mask. What that leaves as it was may be blocked only for a handler's sake.
+pub fn note_mask(before: Signals, after: Signals) {
+    if in_program() && !runtime::in_handler() {
+        LEFT_OPEN.fetch_and(before.0 | !after.0, Relaxed);
+        LEFT_OPEN.fetch_or(before.0 & !after.0, Relaxed);
     }
 }
 
