@@ -81,3 +81,9 @@ Two scenes were replaced. These changes, and the three that mend a loosened test
 - On so busy a machine a job of `quilts` takes only 20 to 170 steps in all, so rare races are the simulator's to find.
 - Discards of marked memory while its machine dies, but for one scene. `--link` and `--profile` together with faults.
 - Whether a warning is due when a mutex begins to publish and has left behind writes that were made under *another* lock. One trial gave none, here or in version 0.2.
+
+## One more fix
+
+A later run of the tests hung in `any_signal`. A signal for the whole program was offered to the one thread that takes it while that was in its handler, and so had it blocked.
+Nobody offered it again. Since `e59f6b9` a thread is offered what it has unblocked outside handlers, and a new case of that test hangs without the change.
+On that commit the short round's 225 checks passed again, and so did all scenes and the `restart` jobs with fresh seeds: 1,541 checks.
