@@ -7,6 +7,7 @@ use crate::{job, pieces};
 use lockclock_memory::{Address, Changes, Image, PageDiff, Stamp};
 use lockclock_protocol::call::{Access, Barrier, Question};
 use lockclock_protocol::job::{Exit, Job, Mode};
+use lockclock_protocol::node::Event;
 use lockclock_protocol::node::engine::{Engine, Output};
 use lockclock_protocol::request::{Reply, Request, Unlocked, Within, WriteBack};
 use lockclock_protocol::types::view::{Copy, View};
@@ -102,7 +103,9 @@ impl Cluster {
             for _ in 0..100 {
                 match engine.poll_output() {
                     Some(Output::Send { to, message }) => self.flying.push_back((from, to, message)),
-                    Some(Output::Start { worker, .. } | Output::Reply { worker, reply: Reply::Done(_) }) => {
+                    Some(Output::Event(
+                        Event::Start { worker, .. } | Event::Reply { worker, reply: Reply::Done(_) },
+                    )) => {
                         let step = self.progress.entry(worker).or_default();
                         self.images[&from].clone().store(
                             address(*step % 3).page(),
@@ -111,7 +114,7 @@ impl Cluster {
                         engine.handle_request(worker, program(worker, *step));
                         *step += 1;
                     }
-                    Some(Output::Refused(error)) => self.refusals.push(error),
+                    Some(Output::Event(Event::Refused(error))) => self.refusals.push(error),
                     Some(_) => {}
                     None => break,
                 }

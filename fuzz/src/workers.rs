@@ -2,6 +2,7 @@
 
 use crate::{job, pieces};
 use lockclock_protocol::job::{Exit, Mode};
+use lockclock_protocol::node::Event;
 use lockclock_protocol::node::engine::{Engine, Output};
 use lockclock_protocol::request::Request;
 use lockclock_protocol::types::view::View;
@@ -51,7 +52,9 @@ pub fn requests(input: &[u8]) {
                 while let Some(output) = engine.poll_output() {
                     match output {
                         Output::Send { to, message } => flying.push_back((from, to, message)),
-                        Output::Refused(error) => panic!("a worker has brought a node down: {error}"),
+                        Output::Event(Event::Refused(error)) => {
+                            panic!("a worker has brought a node down: {error}")
+                        }
                         _ => {}
                     }
                 }

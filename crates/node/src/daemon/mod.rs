@@ -337,6 +337,7 @@ impl<'a> Daemon<'a> {
                 }
             }
             Event::Start { .. } => {}
+            Event::PageLost(page) => info!(address = page.start().0, "a page that is needed has been lost"),
             Event::Warning(text) => self.launcher.tell(Notice::Warning(text)),
             Event::Died(death) => self.launcher.tell(Notice::Died(death)),
             Event::NewView { lost, joined, .. } => {

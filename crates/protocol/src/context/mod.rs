@@ -1,20 +1,20 @@
 //! What the agent and the home both know, and the outbox that both write to.
 
 mod dead_bytes;
+mod output;
 mod pending_requests;
+
+pub use output::{Event, Output};
 
 use crate::disk::LogWriter;
 use crate::registry::Ask;
 use crate::store::BYGONE;
 use crate::types::bias::BiasWord;
-use crate::types::job::{Death, Ending, Job};
+use crate::types::job::Job;
 use crate::types::past::Rounds;
 use crate::types::view::View;
-use crate::wire::request::Reply;
-use crate::wire::{
-    Message, Peer, PeerError, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit,
-};
-use crate::{Epoch, LockId, NodeId, ShardId, WorkerId};
+use crate::wire::{Message, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit};
+use crate::{LockId, NodeId, ShardId, WorkerId};
 use dead_bytes::DeadBytes;
 use lockclock_memory::{Block, Image, Page, Stamp};
 use pending_requests::PendingRequests;
@@ -24,55 +24,6 @@ use std::time::Duration;
 
 /// The engine's one unit of time, for all that waits in the hope of company.
 pub const TICK: Duration = Duration::from_millis(20);
-
-/// What an engine asks of its driver.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Output {
-    /// Send this over the link to another member.
-    Send {
-        /// The member.
-        to: NodeId,
-        /// The message.
-        message: Message,
-    },
-    /// Give this to a worker.
-    Reply {
-        /// The worker.
-        worker: WorkerId,
-        /// The reply.
-        reply: Reply,
-    },
-    /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
-    Collect(WorkerId),
-    /// Interrupt every worker but the sender, and then say that it is done.
-    Interrupt(Peer),
-    /// Start a worker.
-    Start {
-        /// Its name.
-        worker: WorkerId,
-        /// What its creator handed to it. Empty for a rank, and for `main`.
-        start: Vec<u8>,
-    },
-    /// This node's copy of a shard is now whole.
-    Filled {
-        /// The shard.
-        shard: ShardId,
-        /// The epoch in which it was filled.
-        epoch: Epoch,
-    },
-    /// Tell the user.
-    Warning(String),
-    /// Tell the user that the job goes on without a worker.
-    Died(Death),
-    /// The job is over: stop the workers, but go on serving other nodes.
-    Ended(Ending),
-    /// No node needs this one any more.
-    Dismissed,
-    /// This node cannot go on, for this reason, though the job may.
-    GaveUp(String),
-    /// This node stops, rather than act on a message that cannot be right.
-    Refused(PeerError),
-}
 
 /// What one node has done so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,15 +144,15 @@ impl Context {
         self.bias_words.values().for_each(|word| word.freeze(&*self.image));
     }
 
-    pub fn emit(&mut self, output: Output) {
-        self.outputs.push_back(output);
+    pub fn emit(&mut self, event: Event) {
+        self.outputs.push_back(Output::Event(event));
     }
 
     pub fn send(&mut self, to: NodeId, message: Message) {
         if to == self.me {
             self.loopback.push_back(message);
         } else if self.view.has(to) {
-            self.emit(Output::Send { to, message });
+            self.outputs.push_back(Output::Send { to, message });
         }
     }
 
@@ -260,6 +211,7 @@ impl Context {
         };
         let reason = format!("data was lost: the page at {:#x} was used, but {fate}", page.start().0);
         self.tell_coordinator(ToCoordinator::Asks(vec![Ask::Stop(reason)]));
+        self.emit(Event::PageLost(page));
     }
 
     pub fn log_writer(&mut self) -> &mut LogWriter<Message> {
@@ -284,7 +236,7 @@ impl Context {
     pub fn report_filled(&mut self, shard: ShardId) {
         match &mut self.unreported_fills {
             Some(fills) => fills.push(shard),
-            None => self.emit(Output::Filled { shard, epoch: self.view.epoch }),
+            None => self.outputs.push_back(Output::Filled { shard, epoch: self.view.epoch }),
         }
     }
 

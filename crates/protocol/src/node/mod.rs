@@ -16,18 +16,18 @@ mod post;
 mod service;
 mod status;
 
+pub use crate::context::Event;
 pub use crate::membership::{FORMATION_PATIENCE, STRANDED_PATIENCE};
 pub use crate::transport::{LARGEST_PACKET, Signal, Transmit};
 pub use status::{NodeState, NodeStatus, Status, Traffic};
 
 use crate::membership::{Membership, Turn};
 use crate::transport::Refusal;
-use crate::types::job::{Death, Ending, Exit, Job};
+use crate::types::job::{Ending, Exit, Job};
 use crate::types::view::{Member, View};
 use crate::wire::Peer;
-use crate::wire::PeerError;
-use crate::wire::request::{Reply, Request};
-use crate::{Epoch, NodeId, Slot, Time, WorkerId};
+use crate::wire::request::Request;
+use crate::{NodeId, Slot, Time, WorkerId};
 use engine::{Engine, Output};
 use lockclock_memory::Image;
 use service::{PacketError, Service};
@@ -41,52 +41,6 @@ const LINGER_TIMEOUTS: u32 = 3;
 const LINGER: Duration = Duration::from_secs(10);
 /// How long a dismissed node waits for its last messages to be acknowledged.
 const DRAIN: Duration = Duration::from_secs(2);
-
-/// What a node asks of its driver.
-#[derive(Clone, Debug, PartialEq)]
-pub enum Event {
-    /// Give this to a worker.
-    Reply {
-        /// The worker.
-        worker: WorkerId,
-        /// The reply.
-        reply: Reply,
-    },
-    /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
-    Collect(WorkerId),
-    /// Interrupt every worker but the sender, and then call [`Node::handle_interrupted`].
-    Interrupt(Peer),
-    /// Start a worker.
-    Start {
-        /// Its name.
-        worker: WorkerId,
-        /// What its creator handed to it. Empty for a rank, and for `main`.
-        start: Vec<u8>,
-    },
-    /// Tell the user.
-    Warning(String),
-    /// Tell the user that the job goes on without a worker. Every node says this of every death.
-    Died(Death),
-    /// This node has entered a later epoch.
-    NewView {
-        /// The epoch.
-        epoch: Epoch,
-        /// Who was a member in this node's last epoch, and is not now.
-        lost: Vec<Member>,
-        /// Who is a member now, and was not.
-        joined: Vec<Member>,
-    },
-    /// The job is over, or this node cannot be part of it. Stop the workers, but go on driving the node.
-    Ended(Ending),
-    /// After [`Event::Ended`]: exit. The last event.
-    Finished,
-    /// The job goes on without this node. Kill the workers and exit. The last event.
-    Expelled,
-    /// This node cannot go on, though the job may. Tell the user, kill the workers and exit. The last event.
-    GaveUp(String),
-    /// The same, for a message that cannot be right.
-    Refused(PeerError),
-}
 
 enum FromWorker {
     Request(Request),
@@ -417,17 +371,9 @@ impl Node {
         while let Some(output) = self.service.as_mut().and_then(|it| it.poll_output(&mut self.traffic, now)) {
             match output {
                 Output::Send { .. } => unreachable!("the service sends messages itself"),
-                Output::Reply { worker, reply } => self.to_workers.push_back(Event::Reply { worker, reply }),
-                Output::Collect(worker) => self.to_workers.push_back(Event::Collect(worker)),
-                Output::Interrupt(sender) => self.to_workers.push_back(Event::Interrupt(sender)),
-                Output::Start { worker, start } => self.to_workers.push_back(Event::Start { worker, start }),
                 Output::Filled { shard, epoch } => self.membership.handle_filled(shard, epoch),
-                Output::Warning(warning) => self.events.push_back(Event::Warning(warning)),
-                Output::Died(death) => self.events.push_back(Event::Died(death)),
-                Output::Ended(ending) => self.end(ending),
                 Output::Dismissed => self.dismiss(),
-                Output::Refused(error) => self.stop(Event::Refused(error)),
-                Output::GaveUp(reason) => self.stop(Event::GaveUp(reason)),
+                Output::Event(event) => self.pass_on(event),
             }
         }
         if let Phase::Ended { ending, dismissed, leave_at } = &self.phase {
@@ -440,6 +386,18 @@ impl Node {
                 self.membership.leave(dismissed.then(|| ending.clone()));
                 self.stop(Event::Finished);
             }
+        }
+    }
+
+    /// Queues one of the engine's events. Those for workers wait for the lease.
+    fn pass_on(&mut self, event: Event) {
+        match event {
+            Event::Reply { .. } | Event::Collect(_) | Event::Interrupt(_) | Event::Start { .. } => {
+                self.to_workers.push_back(event)
+            }
+            Event::Ended(ending) => self.end(ending),
+            Event::Refused(_) | Event::GaveUp(_) => self.stop(event),
+            _ => self.events.push_back(event),
         }
     }
 

@@ -5,7 +5,7 @@
 //! either of such a pair ends, or its node leaves the view, the other is told [`Mail::Gone`]. So nobody waits for ever.
 //! An interrupt changes no state either, and its sender waits only for nodes that are in the view.
 
-use crate::context::{Context, Output};
+use crate::context::{Context, Event};
 use crate::wire::request::Reply;
 use crate::wire::{Mail, Message, Peer};
 use crate::{NodeId, WorkerId};
@@ -106,5 +106,5 @@ impl Post {
 }
 
 fn deliver(from: Peer, worker: WorkerId, mail: Mail, cx: &mut Context) {
-    cx.emit(Output::Reply { worker, reply: Reply::Mail(from, mail) });
+    cx.emit(Event::Reply { worker, reply: Reply::Mail(from, mail) });
 }

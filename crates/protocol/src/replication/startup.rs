@@ -7,7 +7,7 @@
 //! along its log, or replaced atomically by one that has every saved write, so the last run can still be resumed. The
 //! new run begins, and copies that have moved are deleted, only when every disk is ready for it.
 
-use crate::context::{Context, Output};
+use crate::context::{Context, Event};
 use crate::disk::census::{Census, Inventory, Plan};
 use crate::disk::image::{Image, Kept};
 use crate::disk::log_writer::{AfterSync, LogWriter};
@@ -121,7 +121,7 @@ impl Startup {
         let disks: Vec<_> = std::mem::take(&mut self.inventories).into_values().collect();
         match (Census { job: &cx.job, disks: &disks }).decide(self.nonce) {
             Ok((plan, warnings)) => {
-                warnings.into_iter().for_each(|warning| cx.emit(Output::Warning(warning)));
+                warnings.into_iter().for_each(|warning| cx.emit(Event::Warning(warning)));
                 cx.broadcast(&Message::Disk(DiskMessage::Plan(Box::new(plan))));
             }
             Err(refusal) => self.refuse(refusal.to_string(), cx),

@@ -66,7 +66,7 @@ impl Oracle {
     }
 
     /// The pages with unpublished stores of nodes that were still in the job when a stop was first asked for, or that
-    /// are now, if no request was seen. Passing such a store on needs the page.
+    /// are now, if none was. Passing such a store on needs the page.
     pub fn stored_by_survivors(&self) -> impl Iterator<Item = Page> {
         let Tenures { stored, lost, lost_at_stop, .. } = &self.tenures;
         let lost = lost_at_stop.as_ref().unwrap_or(lost);

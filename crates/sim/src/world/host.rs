@@ -6,14 +6,10 @@ use crate::{Dice, trace};
 use lockclock_protocol::job::{Ending, Job};
 use lockclock_protocol::node::{self, Node, Transmit};
 use lockclock_protocol::types::view::Member;
-use lockclock_protocol::{Epoch, NodeId, Slot, Time, WorkerId};
+use lockclock_protocol::{NodeId, Slot, Time, WorkerId};
 use std::time::Duration;
 
 const MILLION: u64 = 1_000_000;
-
-/// How a request to stop the job for a lost page begins its reason. One that is split between packets or never leaves
-/// its node goes unseen, which can only make the oracle stricter.
-const LOSS: &[u8] = b"data was lost: the page at ";
 
 /// A slot, and the node in it.
 pub struct Host {
@@ -140,9 +136,6 @@ impl World {
 
     fn transmit(&mut self, from: Slot, Transmit { to, bytes }: Transmit) {
         self.tally.count_packet(self.agenda.now(), &bytes);
-        if self.epoch > Epoch::FIRST && bytes.windows(LOSS.len()).any(|text| text == LOSS) {
-            self.oracle.borrow_mut().ask_to_stop();
-        }
         for arrival in self.network.carry(from, to, &bytes, self.agenda.now(), &mut self.dice) {
             self.agenda.at(arrival, Event::Packet { from, to, bytes: bytes.clone() });
         }
@@ -164,6 +157,7 @@ impl World {
                 assert!(self.oracle().may_be_dead(death.worker), "the user was wrongly told of {death:?}")
             }
             node::Event::Warning(text) => self.tally.damaged_disks += u64::from(text.contains("damaged")),
+            node::Event::PageLost(_) => self.oracle.borrow_mut().ask_to_stop(),
             node::Event::NewView { epoch, lost, .. } => {
                 self.tally.views += u64::from(epoch > self.epoch);
                 self.epoch = self.epoch.max(epoch);

@@ -6,7 +6,7 @@
 //! its worker but a fault. So all else in the node can ignore biases.
 
 use super::Agent;
-use crate::context::{Context, Output};
+use crate::context::{Context, Event};
 use crate::types::bias::{Bias, BiasState, BiasWord};
 use crate::wire::request::Request;
 use crate::{LockId, WorkerId};
@@ -78,7 +78,7 @@ impl Agent {
             if bias.revoked.is_none()
                 && bias.revoked.insert(bias.word.revoke(&*cx.image)).posted > bias.committed
             {
-                cx.emit(Output::Collect(worker));
+                cx.emit(Event::Collect(worker));
             }
             self.end_bias_if_due(worker, cx);
         }

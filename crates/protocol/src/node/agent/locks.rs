@@ -2,7 +2,7 @@
 
 use super::Agent;
 use super::client::{Release, Task};
-use crate::context::{Context, Output};
+use crate::context::{Context, Event};
 use crate::lock::{Grant, LockEvent, NewBytes};
 use crate::page::PageUser;
 use crate::types::call::{Answer, Refusal};
@@ -87,7 +87,7 @@ impl Agent {
         let bias = if publishing { None } else { self.grant_bias(holder, lock, cx) };
         self.reply(holder, Ok(Answer::Done), Done { predicted, bias, awaited, publishing, ..pages }, cx);
         for worker in self.locks.coming_up(lock) {
-            cx.emit(Output::Reply { worker, reply: Reply::Next });
+            cx.emit(Event::Reply { worker, reply: Reply::Next });
         }
         self.refuse(refused, cx);
     }

@@ -20,7 +20,7 @@ mod sweep;
 mod warnings;
 
 use crate::barrier::{BarrierUser, Meshes};
-use crate::context::{Context, Output};
+use crate::context::{Context, Event};
 use crate::lock::{CondWaiters, LockStatus, LockUser};
 use crate::node::post::Presence;
 use crate::page::{Occasion, PageUser};
@@ -346,7 +346,7 @@ impl Agent {
         let client = self.clients.of(worker);
         client.task = Task::Idle;
         if client.exit.is_none() {
-            cx.emit(Output::Reply { worker, reply: Reply::Done(Done { outcome, time: cx.time, ..done }) });
+            cx.emit(Event::Reply { worker, reply: Reply::Done(Done { outcome, time: cx.time, ..done }) });
         }
         self.pages.trim(cx);
     }

@@ -4,7 +4,7 @@ use super::Agent;
 use super::client::{Client, Task};
 use crate::WorkerId;
 use crate::barrier::Wishes;
-use crate::context::{Context, Output};
+use crate::context::{Context, Event};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
 use crate::types::job::Ending;
@@ -185,7 +185,7 @@ impl Agent {
                 self.forget_departed(cx);
             }
             Fact::Died(death) => {
-                cx.emit(Output::Died(death));
+                cx.emit(Event::Died(death));
                 self.clients.retire(death.worker, None);
                 self.forget_departed(cx);
                 self.condvars.handle_death();
@@ -209,7 +209,7 @@ impl Agent {
         self.clients.add(worker, Task::Wake(None), cx);
         self.condvars.add_worker(worker);
         self.locks.assume_all_heard(worker, cx);
-        cx.emit(Output::Start { worker, start });
+        cx.emit(Event::Start { worker, start });
         self.advance(worker, cx);
     }
 
@@ -223,6 +223,6 @@ impl Agent {
         for worker in self.clients.select(is_leaving) {
             self.reply(worker, Ok(Answer::Done), Done::default(), cx);
         }
-        cx.emit(Output::Ended(ending));
+        cx.emit(Event::Ended(ending));
     }
 }

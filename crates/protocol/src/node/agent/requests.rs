@@ -2,7 +2,7 @@
 
 use super::Agent;
 use super::client::{Client, Publication, Release, Sequel, Task};
-use crate::context::{Context, Output};
+use crate::context::{Context, Event};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
 use crate::types::job::Exit;
@@ -39,10 +39,7 @@ impl Agent {
     }
 
     fn expel(&mut self, worker: WorkerId, cx: &mut Context) {
-        cx.emit(Output::Warning(format!(
-            "{} broke the protocol, and counts as dead",
-            cx.job.name_of(worker)
-        )));
+        cx.emit(Event::Warning(format!("{} broke the protocol, and counts as dead", cx.job.name_of(worker))));
         self.handle_exit(worker, Exit::Signal(SIGSYS), cx);
     }
 

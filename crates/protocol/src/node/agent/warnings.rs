@@ -1,6 +1,6 @@
 //! Tells the user when an unlock has passed on less than POSIX would. A node gives each warning once.
 
-use crate::context::{Context, Output};
+use crate::context::{Context, Event};
 use crate::{LockId, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -32,7 +32,7 @@ impl Warnings {
     pub fn handle_publishing(&mut self, lock: LockId, cx: &mut Context) {
         let withholds = |locks: &FxHashSet<LockId>| locks.contains(&lock) || locks.len() == MAX_WITHHOLDING;
         if self.withholding.values().any(withholds) && !std::mem::replace(&mut self.told_of_withheld, true) {
-            cx.emit(Output::Warning(format!(
+            cx.emit(Event::Warning(format!(
                 "the mutex at {:#x} has begun to be used with a condition variable, but it has not passed on \
                  writes that were made outside any lock before an earlier unlock of it; with \
                  --consistency release every unlock passes on such writes",
@@ -43,7 +43,7 @@ impl Warnings {
 
     pub fn handle_held_back(&mut self, outer: LockId, inner: LockId, cx: &mut Context) {
         if !std::mem::replace(&mut self.told_of_held_back, true) {
-            cx.emit(Output::Warning(format!(
+            cx.emit(Event::Warning(format!(
                 "the mutex at {:#x} did not pass on writes made under the lock at {:#x}, which was still held: \
                  a job that outlives its workers never shows part of a section; to hand data over, write it \
                  under the inner mutex, or unlock the outer lock first",

@@ -1,6 +1,6 @@
 //! An engine with a disk: it begins only when the startup is over, and keeps its log writer and its disk busy.
 
-use super::{Context, Engine, Output};
+use super::{Context, Engine, Event, Output};
 use crate::disk::{AfterSync, DiskTask, Done, Progress, Record};
 use crate::replication::Startup;
 use crate::types::job::{Ending, Job};
@@ -60,7 +60,7 @@ impl Engine {
 
     fn give_up(&mut self, reason: String) {
         self.halted = true;
-        self.cx.emit(Output::GaveUp(reason));
+        self.cx.emit(Event::GaveUp(reason));
     }
 
     /// Before it has begun, a node that joins only needs the latest view. Founders all need each other.
@@ -91,7 +91,7 @@ impl Engine {
             Some(Err(reason)) if self.cx.is_founder() => {
                 self.halted = true;
                 self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
-                self.cx.emit(Output::Dismissed);
+                self.cx.outputs.push_back(Output::Dismissed);
             }
             Some(Err(reason)) => self.give_up(reason),
         }

@@ -10,7 +10,7 @@ mod disk;
 use super::agent::Agent;
 use super::home::Home;
 use super::post::Post;
-use crate::context::Context;
+use crate::context::{Context, Event};
 pub use crate::context::{Counters, Output, TICK};
 pub use crate::lock::LockStatus;
 use crate::registry::Roster;
@@ -96,7 +96,7 @@ impl Engine {
         }
     }
 
-    /// Learns that an [`Output::Interrupt`] has been carried out.
+    /// Learns that an [`Event::Interrupt`] has been carried out.
     pub fn handle_interrupted(&mut self, sender: Peer) {
         if !self.halted && self.cx.view.has(sender.node) {
             self.cx.send(sender.node, Message::Interrupted(sender.worker));
@@ -255,7 +255,7 @@ impl Engine {
         warn!(shards = lost.len(), ?machines, "halting, since some shards have no copy left");
         self.halted = true;
         self.agent.end(Ending { status: Ending::FAILED, reason: Some(reason) }, &mut self.cx);
-        self.cx.emit(Output::Dismissed);
+        self.cx.outputs.push_back(Output::Dismissed);
     }
 
     /// The fence.
@@ -317,7 +317,7 @@ impl Engine {
     #[cold]
     fn refuse(&mut self, from: NodeId, inconsistency: Inconsistency, message: &Message) {
         if !std::mem::replace(&mut self.halted, true) {
-            self.cx.emit(Output::Refused(PeerError::new(from, inconsistency, message)));
+            self.cx.emit(Event::Refused(PeerError::new(from, inconsistency, message)));
         }
     }
 
@@ -362,7 +362,7 @@ impl Engine {
             Message::Mail { from: worker, to, mail } => {
                 self.post.receive(Peer { worker, node: from }, to, mail, agent.presence(to), cx)
             }
-            Message::Interrupt(worker) => cx.emit(Output::Interrupt(Peer { worker, node: from })),
+            Message::Interrupt(worker) => cx.emit(Event::Interrupt(Peer { worker, node: from })),
             Message::Interrupted(worker) => self.post.handle_interrupted(from, worker, cx),
             Message::Mesh(id, message) => agent.handle_mesh(from, id, message, cx),
             Message::Wake(worker) => agent.handle_wake(worker, cx),
@@ -398,7 +398,7 @@ impl Engine {
                 agent.handle_settled(cx);
             }
             FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
-            FromCoordinator::Dismiss => cx.emit(Output::Dismissed),
+            FromCoordinator::Dismiss => cx.outputs.push_back(Output::Dismissed),
         }
     }
 }

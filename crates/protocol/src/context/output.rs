@@ -1,0 +1,79 @@
+//! What comes out of an engine, and out of the node around it.
+
+use crate::types::job::{Death, Ending};
+use crate::types::view::Member;
+use crate::wire::request::Reply;
+use crate::wire::{Message, Peer, PeerError};
+use crate::{Epoch, NodeId, ShardId, WorkerId};
+use lockclock_memory::Page;
+
+/// What an engine asks of its node.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Output {
+    /// Send this over the link to another member.
+    Send {
+        /// The member.
+        to: NodeId,
+        /// The message.
+        message: Message,
+    },
+    /// This node's copy of a shard is now whole.
+    Filled {
+        /// The shard.
+        shard: ShardId,
+        /// The epoch in which it was filled.
+        epoch: Epoch,
+    },
+    /// No node needs this one any more.
+    Dismissed,
+    /// Pass this on to the driver.
+    Event(Event),
+}
+
+/// What a node asks of its driver.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// Give this to a worker.
+    Reply {
+        /// The worker.
+        worker: WorkerId,
+        /// The reply.
+        reply: Reply,
+    },
+    /// Take in the releases that this worker has posted. Until then, or its next other request, they may lie on its line.
+    Collect(WorkerId),
+    /// Interrupt every worker but the sender, and then call [`Node::handle_interrupted`](crate::node::Node::handle_interrupted).
+    Interrupt(Peer),
+    /// Start a worker.
+    Start {
+        /// Its name.
+        worker: WorkerId,
+        /// What its creator handed to it. Empty for a rank, and for `main`.
+        start: Vec<u8>,
+    },
+    /// Tell the user.
+    Warning(String),
+    /// Tell the user that the job goes on without a worker. Every node says this of every death.
+    Died(Death),
+    /// This node has asked that the job be stopped, since it needs a page whose only copy has died.
+    PageLost(Page),
+    /// This node has entered a later epoch.
+    NewView {
+        /// The epoch.
+        epoch: Epoch,
+        /// Who was a member in this node's last epoch, and is not now.
+        lost: Vec<Member>,
+        /// Who is a member now, and was not.
+        joined: Vec<Member>,
+    },
+    /// The job is over, or this node cannot be part of it. Stop the workers, but go on driving the node.
+    Ended(Ending),
+    /// After [`Event::Ended`]: exit. The last event.
+    Finished,
+    /// The job goes on without this node. Kill the workers and exit. The last event.
+    Expelled,
+    /// This node cannot go on, though the job may. Tell the user, kill the workers and exit. The last event.
+    GaveUp(String),
+    /// The same, for a message that cannot be right.
+    Refused(PeerError),
+}
