@@ -109,11 +109,37 @@ static void during_a_handler(void) {
     CHECK(write(ends[1], "x", 1) == 1 && (long)finish(reader) == 1);
 }
 
+static void *read_as_created(void *unused) {
+    char byte;
+    pthread_barrier_wait(&barrier);
+    return (void *)read(ends[0], &byte, 1);
+}
+
+static void signal_program_once(int signal) {
+    static __thread int calls;
+    if (calls++ == 0) kill(process, signal);
+    handle(signal);
+}
+
+/* The same for a thread that never unblocked it itself, and for one whose handler sends it. */
+static void after_a_handler(void (*handler)(int), int more) {
+    sigaction(SIGUSR1, &(struct sigaction){.sa_handler = handler, .sa_flags = SA_RESTART}, NULL);
+    pthread_sigmask(SIG_UNBLOCK, &both, NULL);
+    pthread_t reader = start(read_as_created, NULL);
+    pthread_sigmask(SIG_BLOCK, &both, NULL);
+    pthread_barrier_wait(&barrier), usleep(30000);
+    pthread_kill(reader, SIGUSR1), sem_wait(&handled);
+    if (more) kill(process, SIGUSR1);
+    sem_wait(&handled);
+    CHECK(write(ends[1], "x", 1) == 1 && (long)finish(reader) == 1);
+}
+
 int main(void) {
     process = getpid();
     sem_init(&handled, 0, 0), pthread_barrier_init(&barrier, NULL, 2);
     sigemptyset(&both), sigaddset(&both, SIGUSR1), sigaddset(&both, SIGUSR2);
     pthread_sigmask(SIG_BLOCK, &both, NULL);
     to_a_thread(), to_the_program(), interrupting(), pending(), during_a_handler();
+    after_a_handler(linger, 1), after_a_handler(signal_program_once, 0);
     puts("all were taken");
 }

@@ -41,9 +41,14 @@ impl Signals {
 
     /// The same, even for those that libc keeps for itself. It gives the ones that were blocked.
     pub fn block_exactly(self) -> Self {
+        self.change_mask(libc::SIG_SETMASK)
+    }
+
+    /// `sigprocmask`, unseen by the trap and by libc. It gives the ones that were blocked.
+    pub fn change_mask(self, how: c_int) -> Self {
         let mut old = Self(0);
         let sets = [(&raw const self.0).expose_provenance(), (&raw mut old.0).expose_provenance()];
-        let arguments = [libc::SIG_SETMASK as usize, sets[0], sets[1], size_of::<u64>(), 0, 0];
+        let arguments = [how as usize, sets[0], sets[1], size_of::<u64>(), 0, 0];
         // SAFETY: both are whole sets.
         unsafe { SystemCall { number: libc::SYS_rt_sigprocmask, arguments }.make_raw() }
             .expect("they lie in private memory");

@@ -5,7 +5,7 @@ use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::restart;
 use crate::trap::delivery;
-use libc::{c_int, ucontext_t};
+use libc::{REG_RSP, c_int, ucontext_t};
 use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 
@@ -26,8 +26,15 @@ pub unsafe fn keep_open(call: SystemCall, context: &mut ucontext_t) -> Emulated 
         libc::SYS_rt_sigaction if second != 0 => second + std::mem::offset_of!(Action, blocked),
         libc::SYS_rt_sigsuspend if first != 0 => {
             // SAFETY: the caller's promise.
-            delivery::before_unblocking(Signals(Signals::blocked().0 & !unsafe { *(first as *const u64) }));
+            let wanted =
+                delivery::wanted_of(Signals(Signals::blocked().0 & !unsafe { *(first as *const u64) }));
+            delivery::look_again_for(wanted);
+            delivery::take_pending(wanted);
             first
+        }
+        libc::SYS_rt_sigreturn => {
+            end_handler(context);
+            return None;
         }
         // A wait for every signal would swallow the one that asks for a pause.
         libc::SYS_rt_sigtimedwait if restart::is_active() => first,
@@ -66,11 +73,30 @@ unsafe fn change(
             (Some(set), libc::SIG_SETMASK) => *set,
             _ => return Err(Errno::INVAL),
         });
-        delivery::note_mask(Signals(before), Signals(*mask));
-        delivery::before_unblocking(Signals(before & !*mask));
+        let wanted = delivery::wanted_of(Signals(before & !*mask));
+        delivery::look_again_for(wanted);
+        unblock_early(wanted);
         if let Some(old) = old.as_mut() {
             *old = before;
         }
     }
     Ok(0)
+}
+
+/// A handler is about to return, and so to put back the mask in its frame.
+fn end_handler(context: &mut ucontext_t) {
+    let frame = context.uc_mcontext.gregs[REG_RSP as usize] as *const ucontext_t;
+    // SAFETY: the kernel put the frame there, and is about to read it.
+    let (during, after) = (Signals::from(context.uc_sigmask), Signals::from(unsafe { (*frame).uc_sigmask }));
+    let open = unblock_early(delivery::wanted_of(Signals(during.0 & !after.0)));
+    // SAFETY: the first word of libc's set is the kernel's whole set.
+    unsafe { *(&raw mut context.uc_sigmask).cast::<u64>() &= !open.0 };
+}
+
+/// Unblocks signals before it looks for them, so that none comes in between. Gives those that it has not found.
+fn unblock_early(wanted: Signals) -> Signals {
+    if wanted.0 != 0 {
+        wanted.change_mask(libc::SIG_UNBLOCK);
+    }
+    Signals(wanted.0 & !delivery::take_pending(wanted).0)
 }

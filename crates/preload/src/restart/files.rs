@@ -4,6 +4,7 @@
 
 use super::{REQUESTS, ask, borrow, connect, inherited, is_active, or_wait};
 use crate::base::context::is_child;
+use crate::base::signal_set::Signals;
 use crate::base::system_call::{Emulated, SystemCall, vectors};
 use libc::*;
 use lockclock::runtime::{self, pause};
@@ -176,17 +177,9 @@ pub unsafe fn make(call: SystemCall) -> Result<usize, Errno> {
 
 /// Runs `work` while the signal that asks for a pause waits.
 fn undisturbed<T>(work: impl FnOnce() -> T) -> T {
-    let change_mask = |how: c_int, signals: u64| {
-        let mut old = 0_u64;
-        let arguments =
-            [how as usize, &raw const signals as usize, &raw mut old as usize, size_of::<u64>(), 0, 0];
-        // SAFETY: both sets are private. It is made directly, since the trap keeps that signal open.
-        let _ = unsafe { SystemCall { number: SYS_rt_sigprocmask, arguments }.make_raw() };
-        old
-    };
-    let blocked = change_mask(SIG_BLOCK, 1 << (PAUSE_SIGNAL - 1));
+    let blocked = Signals(0).with(PAUSE_SIGNAL).change_mask(SIG_BLOCK);
     let result = work();
-    change_mask(SIG_SETMASK, blocked);
+    blocked.block_exactly();
     result
 }
 

@@ -1,7 +1,10 @@
 //! Signals between threads.
 //!
 //! A signal for one thread is an errand to its process. One for the whole program is pending in `main`'s process, as
-//! those from outside are, and a thread that waits for it or unblocks it takes it from there.
+//! those from outside are, and a thread that waits for it or unblocks it takes it from there. A handler's return unblocks too.
+//!
+//! Why it is safe. A sender makes the signal pending and then offers it round. A thread first unblocks it and then looks.
+//! So either the offer finds it unblocked, or it finds the signal.
 
 use super::forwarded::Forwarded;
 use super::pointers;
@@ -20,12 +23,11 @@ use lockclock_sys::warden::PAUSE_SIGNAL;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
-/// The signals that the program's thread has unblocked outside a handler, and not blocked since.
-/// The kernel blocks them while a handler runs or waits to. The thread must still be offered them, since it does not
-/// ask again afterwards.
-static LEFT_OPEN: AtomicU64 = AtomicU64::new(0);
+/// The signals that are worth an errand when this thread next unblocks them. If every handler's return took one, a fast
+/// timer would leave no time for the program.
+static MAY_BE_PENDING: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Serialize, Deserialize)]
 enum Delivery {
@@ -76,8 +78,8 @@ impl Errand for Delivery {
                 return Signals::pending().has(sent.signal) && !Self::Offer(sent.signal).run();
             }
             Self::Offer(signal) => {
-                let is_left_open = Signals(LEFT_OPEN.load(Relaxed)).has(signal);
-                return blocked_by_program().is_some_and(|blocked| is_left_open || !blocked.has(signal));
+                look_again_for(Signals(0).with(signal));
+                return blocked_by_program().is_some_and(|blocked| !blocked.has(signal));
             }
         }
         false
@@ -118,6 +120,7 @@ pub unsafe fn send_to_program(call: SystemCall) -> Emulated {
         return Some(Ok(0));
     }
     synchronisation::publish_in_passing();
+    look_again_for(Signals(0).with(signal));
     if deliver(MAIN, Delivery::ToProcess(sent, Disposition::of(signal))) && !runtime::in_handler() {
         offer_round(signal);
     }
@@ -150,29 +153,34 @@ fn offer_round(signal: c_int) {
     }
 }
 
-/// The calling thread changes its mask. What that leaves as it was may be blocked only for a handler's sake.
-pub fn note_mask(before: Signals, after: Signals) {
-    if in_program() && !runtime::in_handler() {
-        LEFT_OPEN.fetch_and(before.0 | !after.0, Relaxed);
-        LEFT_OPEN.fetch_or(before.0 & !after.0, Relaxed);
-    }
+/// Has the thread look for these when it next unblocks them.
+pub fn look_again_for(signals: Signals) {
+    MAY_BE_PENDING.fetch_or(signals.0, SeqCst);
 }
 
-/// Takes the program's pending signals that this thread is about to unblock, and has handlers for.
-pub fn before_unblocking(unblocked: Signals) {
-    if unblocked.0 == 0 || !in_program() || me() == MAIN {
-        return;
+/// Those of `signals` that this thread would have to take from `main`'s process, and has handlers for.
+pub fn wanted_of(signals: Signals) -> Signals {
+    if signals.0 == 0 || !in_program() || me() == MAIN {
+        return Signals(0);
     }
-    // The runtime unblocks a signal that it has deferred. An errand for that could outlast a fast timer, for ever.
-    let unblocked = Signals(unblocked.0 & !Signals::pending().0);
+    // For one that is pending here, the thread looks when its handler returns.
+    let signals = Signals(signals.0 & !Signals::pending().0);
     let is_handled =
-        |&signal: &c_int| unblocked.has(signal) && runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
-    let handled = SIGNALS.filter(is_handled).fold(Signals(0), Signals::with);
-    while handled.0 != 0
-        && let Some(Some(sent)) = remote::try_ask(MAIN, &Take(handled))
-    {
-        sent.deliver(Some(own_thread()));
+        |&signal: &c_int| signals.has(signal) && runtime::action_of(signal).sa_sigaction > libc::SIG_IGN;
+    SIGNALS.filter(is_handled).fold(Signals(0), Signals::with)
+}
+
+/// Makes the program's pending signals this thread's, if they are `wanted`. Gives those, which are blocked until the trap returns.
+pub fn take_pending(wanted: Signals) -> Signals {
+    let mut taken = Signals(0);
+    while MAY_BE_PENDING.fetch_and(!wanted.0, SeqCst) & wanted.0 != 0 {
+        while let Some(Some(sent)) = remote::try_ask(MAIN, &Take(wanted)) {
+            taken = taken.with(sent.signal);
+            taken.change_mask(libc::SIG_BLOCK);
+            sent.deliver(Some(own_thread()));
+        }
     }
+    taken
 }
 
 /// Does a thread's `sigwait` in `main`'s process, until a signal comes for that thread alone.
