@@ -38,6 +38,10 @@ pub fn synchronise(call: Call) -> Outcome {
     synchronise_until(call, None)
 }
 
+pub fn publish() {
+    synchronise(Call::Publish).expect("a publication is never refused");
+}
+
 pub fn synchronise_until(call: Call, deadline: Option<Deadline>) -> Outcome {
     if let Some(outcome) = solitude::elide(&call) {
         return outcome;

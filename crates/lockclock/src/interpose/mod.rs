@@ -74,11 +74,26 @@ impl Next {
         Self { name, address: AtomicPtr::new(std::ptr::null_mut()) }
     }
 
-    /// Where it is.
+    /// Its name.
+    pub fn name(&self) -> &'static CStr {
+        self.name
+    }
+
+    /// Where libc has it.
     #[inline]
     pub fn address(&self) -> *mut c_void {
-        let address = self.address.load(Relaxed);
-        if address.is_null() { crate::runtime::privately(|| self.look_up()) } else { address }
+        self.found_by(|_| crate::runtime::privately(|| self.look_up()))
+    }
+
+    /// Where `find` says that it is. That is asked until it gives something other than null.
+    #[inline]
+    pub fn found_by(&self, find: impl FnOnce(&CStr) -> *mut c_void) -> *mut c_void {
+        let mut address = self.address.load(Relaxed);
+        if address.is_null() {
+            address = find(self.name);
+            self.address.store(address, Relaxed);
+        }
+        address
     }
 
     #[cold]
@@ -96,7 +111,6 @@ impl Next {
         if address.is_null() {
             crate::runtime::fatal(format_args!("this libc has no {:?}", self.name));
         }
-        self.address.store(address, Relaxed);
         address
     }
 }

@@ -4,6 +4,7 @@
 //! runtime handles already and no thread can block; `int3` would take `SIGTRAP` from debuggers.
 
 use super::scan::{self, Kind};
+use crate::base::context::ProcessWide;
 use crate::base::image::{self, Object};
 use crate::base::stop;
 use crate::heap;
@@ -14,7 +15,6 @@ use rustix::mm::{MprotectFlags, mprotect};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Mutex;
 
 const HLT: u8 = 0xF4;
 const LONGEST_INSTRUCTION: usize = 15;
@@ -48,24 +48,20 @@ struct Sites {
 }
 
 /// Threads that libraries started before `main` run the same code, so this is not the program's thread's alone.
-static SITES: Mutex<Sites> = Mutex::new(Sites { files: Vec::new(), traps: BTreeMap::new() });
-
-fn with_sites<T>(work: impl FnOnce(&mut Sites) -> T) -> T {
-    runtime::privately(|| work(&mut SITES.lock().expect("never poisoned")))
-}
+static SITES: ProcessWide<Sites> = ProcessWide::new(Sites { files: Vec::new(), traps: BTreeMap::new() });
 
 /// Sets the traps in all loaded files that have none yet. Gives what a new thread is to [`adopt`].
 pub fn watch() -> Vec<Found> {
     for object in runtime::privately(image::objects) {
         let code = object.span(libc::PF_X);
-        if with_sites(|sites| sites.files.iter().all(|file| file.code != code)) {
+        if SITES.with(|sites| sites.files.iter().all(|file| file.code != code)) {
             let is_local = is_local(&object);
             let found = if is_local { Vec::new() } else { scan::atomics_in(&object) };
             let list = if found.is_empty() { 0 } else { heap::copy_of(&found).addr() };
             set_traps(Found { code, is_local, list: (list, found.len()) }, &found);
         }
     }
-    with_sites(|sites| sites.files.clone())
+    SITES.with(|sites| sites.files.clone())
 }
 
 /// Sets the traps of this thread's creator, in those of its files that were loaded at the start.
@@ -81,12 +77,12 @@ pub fn adopt(files: &[Found]) {
 }
 
 pub fn are_any() -> bool {
-    with_sites(|sites| !sites.files.is_empty())
+    SITES.with(|sites| !sites.files.is_empty())
 }
 
 /// Whether this is the code of a file that has been given its traps.
 pub fn is_programs_code(address: usize) -> bool {
-    with_sites(|sites| sites.files.iter().any(|file| !file.is_local && file.code.contains(&address)))
+    SITES.with(|sites| sites.files.iter().any(|file| !file.is_local && file.code.contains(&address)))
 }
 
 /// The Python interpreter's atomics need no traps, since its threads take turns under one mutex.
@@ -104,7 +100,7 @@ fn set_traps(file: Found, found: &[(usize, Kind)]) {
         original[..length].copy_from_slice(unsafe { scan::bytes(site..site + length) });
         (site, Site { kind, original })
     });
-    with_sites(|sites| {
+    SITES.with(|sites| {
         sites.traps.extend(traps);
         sites.files.push(file);
     });
@@ -131,7 +127,7 @@ fn protect(code: &Range<usize>, more: MprotectFlags) {
 
 /// The instruction in whose place there is a trap at `address`.
 pub fn instruction_at(address: usize) -> Option<(Instruction, Kind)> {
-    with_sites(|sites| {
+    SITES.with(|sites| {
         let site = sites.traps.get(&address)?;
         let mut decoder = Decoder::with_ip(64, &site.original, address as u64, DecoderOptions::NONE);
         Some((decoder.decode(), site.kind))
@@ -144,7 +140,7 @@ pub fn decode_at(address: usize) -> (Instruction, Option<Kind>) {
         return (instruction, Some(kind));
     }
     let end =
-        with_sites(|sites| sites.files.iter().find(|it| it.code.contains(&address)).map(|it| it.code.end));
+        SITES.with(|sites| sites.files.iter().find(|it| it.code.contains(&address)).map(|it| it.code.end));
     // SAFETY: the bytes lie in a file's code, or there are none.
     let code = unsafe { scan::bytes(address..end.unwrap_or(address).min(address + LONGEST_INSTRUCTION)) };
     (Decoder::with_ip(64, code, address as u64, DecoderOptions::NONE).decode(), None)

@@ -3,6 +3,7 @@
 use lockclock::runtime;
 use lockclock_protocol::WorkerId;
 use std::cell::{Cell, RefCell};
+use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
@@ -14,24 +15,13 @@ pub static THREADED: AtomicBool = AtomicBool::new(false);
 
 thread_local! {
     pub static IS_PROGRAMS: Cell<bool> = const { Cell::new(false) };
+    pub static IS_DEPUTY: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Whether the caller is a threads program's own code, or a library working for it.
 pub fn in_program() -> bool {
     ACTIVE.load(Relaxed) && IS_PROGRAMS.get() && !runtime::inside()
 }
-
-/// Hands a call on to libc's own function, unless it was made [`in_program`].
-macro_rules! program_or_libc {
-    ($name:ident($($argument:ident: $type:ty),*) $(-> $result:ty)?) => {
-        if !$crate::base::context::in_program() {
-            #[allow(unused_unsafe)]
-            // SAFETY: our caller has promised what libc's function asks.
-            return unsafe { lockclock::next!(fn $name($($type),*) $(-> $result)?)($($argument),*) };
-        }
-    };
-}
-pub(crate) use program_or_libc;
 
 pub fn me() -> WorkerId {
     runtime::welcome().worker
@@ -57,8 +47,17 @@ impl<T> Solo<T> {
     }
 }
 
-thread_local! {
-    pub static IS_DEPUTY: Cell<bool> = const { Cell::new(false) };
+/// State that any thread of the process may use. Signal handlers wait for it too.
+pub struct ProcessWide<T>(Mutex<T>);
+
+impl<T> ProcessWide<T> {
+    pub const fn new(state: T) -> Self {
+        Self(Mutex::new(state))
+    }
+
+    pub fn with<R>(&self, work: impl FnOnce(&mut T) -> R) -> R {
+        runtime::privately(|| work(&mut self.0.lock().expect("never poisoned")))
+    }
 }
 
 /// Whether the calling thread is a deputy, which does other workers' errands.

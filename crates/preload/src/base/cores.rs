@@ -1,5 +1,6 @@
 //! The cores that a worker may run on.
 
+use super::program::program;
 use rustix::process::getppid;
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use std::env;
@@ -10,6 +11,11 @@ const BINDING_VARIABLES: [&str; 3] = ["OMP_PROC_BIND", "OMP_PLACES", "GOMP_CPU_A
 /// The cores of this machine that the job may use.
 pub fn cores() -> u32 {
     sched_getaffinity(None).map_or(1, |cores| cores.count())
+}
+
+/// Those of all its machines.
+pub fn processors() -> u32 {
+    cores() * u32::from(program().machines)
 }
 
 /// Gives this worker back its node's cores. Each worker loads libgomp, and so all would be bound to the first.

@@ -2,12 +2,12 @@
 //!
 //! A signal can overtake those, so it brings its sender's disposition along. Each is numbered, and the later one holds.
 
+use super::context::ProcessWide;
 use super::signal_set::Signals;
 use libc::{c_int, sigaction};
 use lockclock::runtime;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 struct Action {
@@ -25,13 +25,12 @@ pub struct Disposition {
 }
 
 /// Each signal's, as of when this process last looked.
-static LATEST: Mutex<BTreeMap<c_int, Disposition>> = Mutex::new(BTreeMap::new());
+static LATEST: ProcessWide<BTreeMap<c_int, Disposition>> = ProcessWide::new(BTreeMap::new());
 
 fn with_current<R>(signal: c_int, work: impl FnOnce(&mut Disposition) -> R) -> R {
     let sigaction { sa_sigaction: handler, sa_flags: flags, sa_mask, .. } = runtime::action_of(signal);
     let action = Action { handler, flags, blocked: Signals::from(sa_mask).0 };
-    runtime::privately(|| {
-        let mut latest = LATEST.lock().expect("never poisoned");
+    LATEST.with(|latest| {
         let current = latest.entry(signal).or_insert(Disposition { signal, action, changes: 0 });
         if current.action != action {
             *current = Disposition { signal, action, changes: current.changes + 1 };

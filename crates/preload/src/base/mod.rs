@@ -19,11 +19,11 @@ pub mod signals;
 pub mod signature;
 pub mod solitude;
 pub mod stack;
+pub mod stand_ins;
 mod stop;
 pub mod stores;
 pub mod stream_fields;
 pub mod system_call;
 pub mod trampolines;
-pub mod variadic;
 
 pub use stop::stop;

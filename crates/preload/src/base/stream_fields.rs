@@ -3,6 +3,9 @@
 use libc::{FILE, c_int};
 
 unsafe extern "C" {
+    pub static mut stdin: *mut FILE;
+    pub static mut stdout: *mut FILE;
+    pub static mut stderr: *mut FILE;
     pub fn __fpending(stream: *mut FILE) -> usize;
 }
 

@@ -1,6 +1,7 @@
 //! libgfortran's own functions, and what it takes for a deputy to run them: nothing that they use may be shared.
 
 use crate::base::context::is_deputy;
+use crate::base::stand_ins::stand_ins;
 use crate::base::{image, program};
 use crate::heap::malloc;
 use libc::{c_char, c_int, locale_t};
@@ -88,24 +89,14 @@ pub fn flush_units() {
     }
 }
 
-/// The library looks for the folder of scratch files. The environment is shared, so a deputy is shown the first one.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn secure_getenv(name: *const c_char) -> *const c_char {
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe {
-        if !is_deputy() {
-            return next!(fn secure_getenv(*const c_char) -> *const c_char)(name);
-        }
+stand_ins! {
+    /// The library looks for the folder of scratch files. The environment is shared, so a deputy is shown the first one.
+    fn [secure_getenv](name: *const c_char) -> *const c_char where is_deputy() => {
         let name = CStr::from_ptr(name).to_bytes();
         let value = |entry: &'static CStr| entry.to_bytes().strip_prefix(name)?.strip_prefix(b"=");
         program::first_environment().find_map(value).map_or(std::ptr::null(), |value| value.as_ptr().cast())
-    }
-}
-
-/// The library would have libc read the environment, to choose the language of a message.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn newlocale(parts: c_int, name: *const c_char, base: locale_t) -> locale_t {
-    let name = if is_deputy() { c"C".as_ptr() } else { name };
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe { next!(fn newlocale(c_int, *const c_char, locale_t) -> locale_t)(parts, name, base) }
+    };
+    /// The library would have libc read the environment, to choose the language of a message.
+    fn [newlocale](parts: c_int, name: *const c_char, base: locale_t) -> locale_t as real where is_deputy()
+        => real(parts, c"C".as_ptr(), base);
 }

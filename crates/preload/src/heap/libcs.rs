@@ -4,11 +4,10 @@
 //! worker's objects; here it faults.
 
 use super::pages;
+use crate::base::context::ProcessWide;
 use crate::base::layout::{self, LIBC_BYTES};
 use crate::base::{plots, stop};
-use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
-use std::sync::Mutex;
 
 /// Block sizes are powers of two from this one, each with an equal share of the area.
 const SMALLEST: usize = 16;
@@ -22,11 +21,8 @@ struct Share {
 }
 
 /// A deputy frees blocks too, when it closes a stream.
-static SHARES: Mutex<[Share; SIZES]> = Mutex::new([const { Share { dealt: 0, spare: Vec::new() } }; SIZES]);
-
-fn with_shares<R>(work: impl FnOnce(&mut [Share; SIZES]) -> R) -> R {
-    runtime::privately(|| work(&mut SHARES.lock().expect("never poisoned")))
-}
+static SHARES: ProcessWide<[Share; SIZES]> =
+    ProcessWide::new([const { Share { dealt: 0, spare: Vec::new() } }; SIZES]);
 
 pub fn start() {
     if let Err(error) = layout::map_private(&plots::own().libc_area()) {
@@ -43,7 +39,7 @@ pub fn allocate(size: usize) -> Option<usize> {
     }
     let index = (size.max(SMALLEST).checked_next_power_of_two()? / SMALLEST).ilog2() as usize;
     let start = plots::own().libc_area().start + index * SHARE_BYTES;
-    with_shares(|shares| {
+    SHARES.with(|shares| {
         let share = shares.get_mut(index)?;
         share.spare.pop().or_else(|| {
             if share.dealt >= SHARE_BYTES {
@@ -68,7 +64,7 @@ pub fn size_of(block: usize) -> usize {
 pub fn free(block: usize) {
     match plots::own().libc_area().contains(&block) {
         true if pages::holds(block) => pages::free(block),
-        true => with_shares(|shares| shares[index_of(block)].spare.push(block)),
+        true => SHARES.with(|shares| shares[index_of(block)].spare.push(block)),
         false => {}
     }
 }

@@ -4,11 +4,11 @@ use super::{ALIGNMENT, handed, libcs};
 use crate::base::context::{in_program, is_deputy};
 use crate::base::image;
 use crate::base::layout::{self, Plot};
+use crate::base::stand_ins::with_caller;
 use libc::{c_int, c_void};
 use lockclock::interpose::fail;
 use lockclock::next;
 use lockclock_memory::PAGE_SIZE;
-use std::arch::naked_asm;
 use std::ops::Range;
 use std::ptr::null_mut;
 use std::sync::OnceLock;
@@ -110,17 +110,6 @@ impl Heap {
 fn exhausted() -> *mut c_void {
     fail(libc::ENOMEM);
     null_mut()
-}
-
-/// Defines a function that passes its return address to another, in the register after its own arguments.
-macro_rules! with_caller {
-    ($(fn $name:ident($($type:ty),*) -> $result:ty = $inner:ident, $register:literal;)*) => {$(
-        #[unsafe(naked)]
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($(_: $type),*) -> $result {
-            naked_asm!(concat!("mov ", $register, ", [rsp]"), "jmp {inner}", inner = sym $inner)
-        }
-    )*};
 }
 
 with_caller! {

@@ -1,14 +1,13 @@
 //! Where `FILE`s lie. libc takes each from `malloc`, which is ours, and is told beforehand what to answer.
 
+use crate::base::context::ProcessWide;
 use crate::base::layout::{self, LIBC_BYTES, Plot};
 use crate::base::plots;
 use libc::FILE;
-use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Mutex;
 
 /// The part of libc's area of a plot that is for streams.
 pub const STREAM_AREA: Range<usize> = LIBC_BYTES / 16 * 13..LIBC_BYTES;
@@ -20,15 +19,12 @@ struct Pages {
     dealt: usize,
 }
 
-static PAGES: Mutex<Pages> = Mutex::new(Pages { open: BTreeSet::new(), spare: Vec::new(), dealt: 0 });
+static PAGES: ProcessWide<Pages> =
+    ProcessWide::new(Pages { open: BTreeSet::new(), spare: Vec::new(), dealt: 0 });
 
 thread_local! {
     /// What libc's next allocation for this thread is to be.
     static NEXT_BLOCK: Cell<Option<usize>> = const { Cell::new(None) };
-}
-
-fn with_pages<R>(work: impl FnOnce(&mut Pages) -> R) -> R {
-    runtime::privately(|| work(&mut PAGES.lock().expect("never poisoned")))
 }
 
 /// Whether some worker keeps its streams at this address.
@@ -50,7 +46,7 @@ pub fn take_place(size: usize) -> Option<usize> {
 /// A page for a new stream. With none left, the stream lies elsewhere, and stops the job if another thread uses it.
 pub fn reserve() -> Option<usize> {
     let area = plots::own().libc_area();
-    with_pages(|pages| {
+    PAGES.with(|pages| {
         pages.spare.pop().or_else(|| {
             pages.dealt += 1;
             Some(area.start + STREAM_AREA.start + (pages.dealt - 1) * PAGE_SIZE)
@@ -61,29 +57,29 @@ pub fn reserve() -> Option<usize> {
 
 /// Notes that a stream has been opened at this page.
 pub fn list(page: usize) {
-    with_pages(|pages| pages.open.insert(page));
+    PAGES.with(|pages| pages.open.insert(page));
 }
 
 /// Notes that it is about to be closed.
 pub fn unlist(page: usize) {
     if holds(page) {
-        with_pages(|pages| pages.open.remove(&page));
+        PAGES.with(|pages| pages.open.remove(&page));
     }
 }
 
 /// Takes back a page that libc has freed, or has not used.
 pub fn free(page: usize) {
-    with_pages(|pages| {
+    PAGES.with(|pages| {
         pages.open.remove(&page);
         pages.spare.push(page);
     });
 }
 
 pub fn is_open(page: usize) -> bool {
-    with_pages(|pages| pages.open.contains(&page))
+    PAGES.with(|pages| pages.open.contains(&page))
 }
 
 /// Runs `work` on each open stream. None can be closed meanwhile.
 pub fn for_each(work: impl Fn(*mut FILE)) {
-    with_pages(|pages| pages.open.iter().for_each(|&page| work(page as _)));
+    PAGES.with(|pages| pages.open.iter().for_each(|&page| work(page as _)));
 }

@@ -3,59 +3,54 @@
 //! A library stays until the job ends, as POSIX allows: nobody could tell when every thread had done with it.
 
 use super::catalogue::{self, Load, Request};
-use super::loader::{self, Arrival};
-use super::original::{DLCLOSE, DLINFO, DLOPEN, DLSYM, DLVSYM, Original};
+use super::loader::{self, Arrival, DLOPEN, original};
 use super::{HANDLES, handle_of, is_programs, load_all, load_each, take_in};
 use crate::base::commons::Place;
 use crate::base::context::in_program;
 use crate::base::program::{environ, program};
+use crate::base::stand_ins::routed;
 use crate::base::{image, layout, solitude};
+use crate::synchronisation;
 use crate::synchronisation::synchronise;
 use libc::{c_char, c_int, c_void};
+use lockclock::interpose::Next;
 use lockclock_protocol::call::Call;
-use std::arch::naked_asm;
 use std::ffi::CStr;
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-/// Defines functions that jump to the one which `$choice` gives for their first argument, so that libc's still sees
-/// who has called it. Ours is told by a fourth argument.
-macro_rules! routed {
-    ($($name:ident = |$first:pat_param| $choice:expr;)*) => {$(
-        #[unsafe(naked)]
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name() {
-            naked_asm!(
-                "push rdi", "push rsi", "push rdx", "call {choose}", "pop rdx", "pop rsi", "pop rdi",
-                "mov rcx, [rsp]", "jmp rax",
-                choose = sym $name::choose,
-            )
-        }
-        mod $name {
-            use super::*;
-            pub extern "C" fn choose($first: usize) -> usize {
-                $choice
-            }
-        }
-    )*};
-}
+static DLSYM: Next = Next::new("dlsym\0");
+static DLVSYM: Next = Next::new("dlvsym\0");
+static DLINFO: Next = Next::new("dlinfo\0");
+static DLCLOSE: Next = Next::new("dlclose\0");
+/// Where the program has last called `dlopen` from.
+static CALLER: AtomicUsize = AtomicUsize::new(0);
 
 routed! {
-    dlopen = |_| if in_program() { (open as *const ()).addr() } else { DLOPEN.address() };
-    dlsym = |handle| choose_search(handle, symbol as _, &DLSYM);
-    dlvsym = |handle| choose_search(handle, versioned_symbol as _, &DLVSYM);
-    dlinfo = |handle| choose_by_handle(handle, information as _, &DLINFO);
-    dlclose = |handle| choose_by_handle(handle, close as _, &DLCLOSE);
+    dlopen = |_, caller| choose_opener(caller);
+    dlsym = |handle, _| choose_search(handle, symbol as _, &DLSYM);
+    dlvsym = |handle, _| choose_search(handle, versioned_symbol as _, &DLVSYM);
+    dlinfo = |handle, _| choose_by_handle(handle, information as _, &DLINFO);
+    dlclose = |handle, _| choose_by_handle(handle, close as _, &DLCLOSE);
 }
 
-fn choose_by_handle(handle: usize, ours: *const (), original: &Original) -> usize {
-    if layout::HANDLES.contains(&handle) { ours.addr() } else { original.address() }
+fn choose_opener(caller: usize) -> usize {
+    if !in_program() {
+        return original(&DLOPEN);
+    }
+    CALLER.store(caller, Relaxed);
+    (open as *const ()).addr()
 }
 
-fn choose_search(handle: usize, ours: *const (), original: &Original) -> usize {
+fn choose_by_handle(handle: usize, ours: *const (), libcs: &Next) -> usize {
+    if layout::HANDLES.contains(&handle) { ours.addr() } else { original(libcs) }
+}
+
+fn choose_search(handle: usize, ours: *const (), libcs: &Next) -> usize {
     if in_program() {
         load_each(is_global);
     }
-    choose_by_handle(handle, ours, original)
+    choose_by_handle(handle, ours, libcs)
 }
 
 fn is_global(load: &Load) -> bool {
@@ -63,10 +58,10 @@ fn is_global(load: &Load) -> bool {
 }
 
 /// One thread loads at a time, constructors included, and the next is shown all that it wrote.
-unsafe extern "C" fn open(name: *const c_char, mode: c_int, _: usize, caller: usize) -> *mut c_void {
+unsafe extern "C" fn open(name: *const c_char, mode: c_int) -> *mut c_void {
     // SAFETY: the caller's name is null or good.
     let name = (!name.is_null()).then(|| unsafe { CStr::from_ptr(name) }.into());
-    let (request, lock) = (Request { name, mode, caller }, Place::Loading.lock());
+    let (request, lock) = (Request { name, mode, caller: CALLER.load(Relaxed) }, Place::Loading.lock());
     let is_outermost = !solitude::holds(lock);
     let call = |call| {
         if is_outermost {
@@ -105,7 +100,7 @@ fn list(request: Request, handle: *mut c_void, arrivals: Vec<Arrival>) -> usize 
     HANDLES.with(|handles| handles.insert(index, handle));
     catalogue::note_made_here(index);
     construct(&arrivals);
-    synchronise(Call::Publish).expect("a publication is never refused");
+    synchronisation::publish();
     earlier.unwrap_or(index)
 }
 
@@ -119,18 +114,25 @@ fn construct(arrivals: &[Arrival]) {
     }
 }
 
-fn own_handle(handle: usize) -> *mut c_void {
-    handle_of(handle - layout::HANDLES.start)
+/// Calls one of libc's functions with this process's own handle for a load.
+///
+/// # Safety
+/// These must be its other arguments.
+unsafe fn call_on(handle: usize, function: &Next, second: usize, third: usize) -> usize {
+    type Function = unsafe extern "C" fn(*mut c_void, usize, usize) -> usize;
+    let own = handle_of(handle - layout::HANDLES.start);
+    // SAFETY: the caller's promise.
+    unsafe { std::mem::transmute::<usize, Function>(original(function))(own, second, third) }
 }
 
 unsafe extern "C" fn symbol(handle: usize, name: *const c_char) -> usize {
     // SAFETY: the caller's name is good.
-    unsafe { or_stand_in(DLSYM.call(own_handle(handle), name.addr(), 0), name) }
+    unsafe { or_stand_in(call_on(handle, &DLSYM, name.addr(), 0), name) }
 }
 
 unsafe extern "C" fn versioned_symbol(handle: usize, name: *const c_char, version: usize) -> usize {
     // SAFETY: the caller's names are good.
-    unsafe { or_stand_in(DLVSYM.call(own_handle(handle), name.addr(), version), name) }
+    unsafe { or_stand_in(call_on(handle, &DLVSYM, name.addr(), version), name) }
 }
 
 /// A program that asks libc by name for `malloc`, as Python's `ctypes` does, must get the one that shares.
@@ -145,7 +147,7 @@ unsafe fn or_stand_in(found: usize, name: *const c_char) -> usize {
 
 unsafe extern "C" fn information(handle: usize, request: usize, answer: usize) -> usize {
     // SAFETY: our caller has promised what libc's function asks.
-    unsafe { DLINFO.call(own_handle(handle), request, answer) }
+    unsafe { call_on(handle, &DLINFO, request, answer) }
 }
 
 extern "C" fn close(_: usize) -> c_int {

@@ -4,9 +4,8 @@ use crate::base::commons::{List, Place, Record};
 use crate::base::context::Solo;
 use crate::base::{layout, stop};
 use crate::heap;
-use crate::synchronisation::synchronise;
+use crate::synchronisation;
 use lockclock::runtime;
-use lockclock_protocol::call::Call;
 use serde::{Deserialize, Serialize};
 use std::ffi::{CStr, CString, OsStr};
 use std::ops::Range;
@@ -89,7 +88,7 @@ pub fn new_place(bytes: usize) -> Range<usize> {
 /// Lists a load, and gives its index.
 pub fn add(load: &Load) -> usize {
     let stored = Stored::copy_of(&postcard::to_stdvec(load).expect("a load can be encoded"));
-    synchronise(Call::Publish).expect("a publication is never refused");
+    synchronisation::publish();
     let Some(index) = LOADS.with(|loads| loads.push(stored)) else {
         stop(format_args!("has loaded more than {MAX_LOADS} libraries"));
     };

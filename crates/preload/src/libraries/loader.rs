@@ -5,12 +5,12 @@
 
 use super::catalogue::{self, File, Request, Stored};
 use super::is_private;
-use super::original::DLOPEN;
 use crate::base::context::Solo;
 use crate::base::image::{self, Object, Withheld};
 use crate::base::stop;
 use crate::base::system_call::{Emulated, SystemCall};
 use libc::{c_char, c_int, c_void};
+use lockclock::interpose::Next;
 use rustix::fs::{MemfdFlags, memfd_create};
 use std::arch::naked_asm;
 use std::ffi::{CStr, CString, OsStr};
@@ -54,6 +54,7 @@ struct Progress {
     arrivals: Vec<Arrival>,
 }
 
+pub(super) static DLOPEN: Next = Next::new("dlopen\0");
 static PROGRESS: Solo<Option<Progress>> = Solo::new(None);
 static LOADERS_CODE: OnceLock<Range<usize>> = OnceLock::new();
 
@@ -64,9 +65,18 @@ pub fn open(request: &Request, expected: Vec<File>) -> Option<(*mut c_void, Vec<
         (request.name.as_deref().map_or(std::ptr::null(), CStr::as_ptr), ret_near(request.caller));
     let outer = PROGRESS.with(|progress| progress.replace(Progress { expected, ..Progress::default() }));
     // SAFETY: these are `dlopen` and its arguments.
-    let handle = unsafe { call_from(name, request.mode, DLOPEN.address(), way_back) };
+    let handle = unsafe { call_from(name, request.mode, original(&DLOPEN), way_back) };
     let progress = PROGRESS.with(|progress| std::mem::replace(progress, outer))?;
     if handle.is_null() { None } else { Some((handle, progress.arrivals)) }
+}
+
+/// One of the loader's own functions. It is found in libc's table of symbols, since asking `dlsym` would lead back here.
+pub(super) fn original(function: &Next) -> usize {
+    let find = |name: &CStr| {
+        let mut later = image::objects().into_iter().skip_while(|object| !object.is_this_library()).skip(1);
+        later.find_map(|object| object.symbol(name)).expect("libc has it") as _
+    };
+    function.found_by(|name| lockclock::runtime::privately(|| find(name))).addr()
 }
 
 /// Why the last [`open`] failed.

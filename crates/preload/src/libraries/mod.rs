@@ -11,7 +11,6 @@
 mod calls;
 mod catalogue;
 pub mod loader;
-mod original;
 pub mod startup;
 mod statics;
 mod thread_data;

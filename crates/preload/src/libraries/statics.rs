@@ -2,50 +2,36 @@
 //!
 //! Each stand-in returns a copy in the shared heap, which the same thread's next call overwrites.
 
+use crate::base::context::Solo;
 use crate::base::context::in_program;
+use crate::base::stand_ins::stand_ins;
 use crate::heap;
 use libc::{c_char, group, hostent, lconv, passwd, tm};
-use lockclock::next;
-use std::cell::Cell;
+use std::collections::BTreeMap;
 
 /// What `asctime` gives, for any year of four digits.
 type TimeText = [c_char; 26];
 
-macro_rules! copied {
-    ($($result:ty: $($name:ident($($argument:ident)?)),+;)*) => {$($(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($argument: usize)?) -> *mut $result {
-            thread_local!(static COPY: Cell<*mut $result> = const { Cell::new(std::ptr::null_mut()) });
-            let real = next!(fn $name($(copied!(@word $argument))?) -> *mut $result);
-            // SAFETY: our caller has promised what libc's function asks, and that gives null or such a value.
-            COPY.with(|copy| unsafe { share(real($($argument)?), copy) })
-        }
-    )+)*};
-    (@word $argument:ident) => { usize };
-}
-
-copied! {
-    tm: gmtime(time), localtime(time), getdate(text);
-    TimeText: asctime(time), ctime(time);
-    lconv: localeconv();
-    passwd: getpwnam(name), getpwuid(number);
-    group: getgrnam(name), getgrgid(number);
-    hostent: gethostbyname(name);
-}
+/// Each thread's copy of each function's result, by that function's address. None is ever freed.
+static COPIES: Solo<BTreeMap<usize, usize>> = Solo::new(BTreeMap::new());
 
 /// # Safety
-/// `result` must be null or good.
-unsafe fn share<T: Copy>(result: *mut T, copy: &Cell<*mut T>) -> *mut T {
-    if result.is_null() || !in_program() {
-        return result;
-    }
-    // SAFETY: the caller's promise. The copy is never freed.
-    unsafe {
-        if copy.get().is_null() {
-            copy.set(heap::copy_of(&[*result]));
-        } else {
-            copy.get().write(*result);
-        }
-    }
-    copy.get()
+/// `function` must take this argument, or none, and give null or a good pointer.
+unsafe fn copied<T: Copy>(function: unsafe extern "C" fn(usize) -> *mut T, argument: usize) -> *mut T {
+    // SAFETY: the caller's promise.
+    let Some(&result) = (unsafe { function(argument).as_ref() }) else { return std::ptr::null_mut() };
+    let copy = COPIES
+        .with(|copies| *copies.entry(function as usize).or_insert_with(|| heap::copy_of(&[result]).addr()));
+    // SAFETY: it was made for such a result.
+    unsafe { (copy as *mut T).write(result) };
+    copy as _
+}
+
+stand_ins! {
+    fn [gmtime, localtime, getdate](time: usize) -> *mut tm as real where in_program() => copied(real, time);
+    fn [asctime, ctime](time: usize) -> *mut TimeText as real where in_program() => copied(real, time);
+    fn [localeconv](unused: usize) -> *mut lconv as real where in_program() => copied(real, unused);
+    fn [getpwnam, getpwuid](key: usize) -> *mut passwd as real where in_program() => copied(real, key);
+    fn [getgrnam, getgrgid](key: usize) -> *mut group as real where in_program() => copied(real, key);
+    fn [gethostbyname](name: usize) -> *mut hostent as real where in_program() => copied(real, name);
 }

@@ -4,6 +4,7 @@
 //! was unlocked last: a wait unlocks it once the inner mutex is held, and a signal usually follows its section. A signal
 //! from within the section needs no help.
 
+use crate::base::context::ProcessWide;
 use crate::base::solitude::holds;
 use crate::synchronisation::synchronise;
 use libc::pthread_cond_t;
@@ -13,13 +14,12 @@ use lockclock_protocol::LockId;
 use lockclock_protocol::call::{Call, Question};
 use lockclock_protocol::job::Consistency;
 use std::collections::BTreeSet;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 static LAST_LOCKED: AtomicU64 = AtomicU64::new(0);
 static LAST_UNLOCKED: AtomicU64 = AtomicU64::new(0);
 /// The mutexes that this worker has made publish.
-static PUBLISHING: Mutex<BTreeSet<LockId>> = Mutex::new(BTreeSet::new());
+static PUBLISHING: ProcessWide<BTreeSet<LockId>> = ProcessWide::new(BTreeSet::new());
 
 pub(crate) fn note_lock(LockId(Address(mutex)): LockId) {
     LAST_LOCKED.store(mutex, Relaxed);
@@ -36,7 +36,7 @@ pub(crate) fn before_using(cond: Address) {
         && ![inner, LockId(Address(0))].contains(&outer)
         && holds(inner)
         && has_own_mutex(cond, inner)
-        && runtime::privately(move || PUBLISHING.lock().expect("never poisoned").insert(outer))
+        && PUBLISHING.with(|publishing| publishing.insert(outer))
     {
         synchronise(Call::Ask(Question::Publishing(outer))).expect("any lock may publish");
     }

@@ -1,10 +1,12 @@
 //! `pthread_barrier_t` in shared memory.
 
-use super::shared_or_libc;
+use super::{is_shared, name_of};
 use crate::base::errors::errno;
+use crate::base::stand_ins::stand_ins;
 use crate::synchronisation::synchronise;
 use libc::{c_int, c_uint, pthread_barrier_t, pthread_barrierattr_t};
 use lockclock::runtime;
+use lockclock_memory::Address;
 use lockclock_protocol::call::{Answer, Barrier, Call, Question};
 use lockclock_protocol::job::Mode;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -12,7 +14,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 /// What a barrier's bytes hold.
 #[derive(Clone, Copy)]
 #[repr(C)]
-struct Settings {
+pub struct Settings {
     instance: u64,
     /// Zero if it is not set up.
     count: u32,
@@ -32,46 +34,35 @@ fn next_instance(previous: u64) -> u64 {
     }
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_barrier_init(
-    barrier: *mut pthread_barrier_t,
-    attributes: *const pthread_barrierattr_t,
-    count: c_uint,
-) -> c_int {
-    shared_or_libc!(
-        barrier,
-        pthread_barrier_init(barrier: *mut pthread_barrier_t, attributes: *const pthread_barrierattr_t, count: c_uint)
-    );
-    if count == 0 || count > c_int::MAX as c_uint {
-        return libc::EINVAL;
+impl Settings {
+    fn set_up(&mut self, count: c_uint) -> c_int {
+        if count == 0 || count > c_int::MAX as c_uint {
+            return libc::EINVAL;
+        }
+        (self.instance, self.count) = (next_instance(self.instance), count);
+        0
     }
-    // SAFETY: the caller's pointer is good, for more bytes than these.
-    let settings = unsafe { &mut *barrier.cast::<Settings>() };
-    settings.instance = next_instance(settings.instance);
-    settings.count = count;
-    0
+
+    fn wait(self, address: Address) -> c_int {
+        let Self { instance, count } = self;
+        if count == 0 {
+            runtime::warn(format_args!(
+                "the barrier at {:#x} is not set up; call pthread_barrier_init, then lockclock_barrier",
+                address.0
+            ));
+            return libc::EINVAL;
+        }
+        match synchronise(Call::Ask(Question::Barrier(Barrier::At { address, count, instance }))) {
+            Ok(Answer::Passed { serial: true }) => libc::PTHREAD_BARRIER_SERIAL_THREAD,
+            Ok(_) => 0,
+            Err(refusal) => errno(refusal),
+        }
+    }
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_barrier_destroy(barrier: *mut pthread_barrier_t) -> c_int {
-    shared_or_libc!(barrier, pthread_barrier_destroy(barrier: *mut pthread_barrier_t));
-    0
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_barrier_wait(barrier: *mut pthread_barrier_t) -> c_int {
-    let address = shared_or_libc!(barrier, pthread_barrier_wait(barrier: *mut pthread_barrier_t));
-    // SAFETY: the caller's pointer is good.
-    let Settings { instance, count } = unsafe { *barrier.cast() };
-    if count == 0 {
-        runtime::warn(format_args!(
-            "the barrier at {barrier:p} is not set up; call pthread_barrier_init, then lockclock_barrier"
-        ));
-        return libc::EINVAL;
-    }
-    match synchronise(Call::Ask(Question::Barrier(Barrier::At { address, count, instance }))) {
-        Ok(Answer::Passed { serial: true }) => libc::PTHREAD_BARRIER_SERIAL_THREAD,
-        Ok(_) => 0,
-        Err(refusal) => errno(refusal),
-    }
+stand_ins! {
+    fn [pthread_barrier_init](barrier: *mut Settings, attributes: *const pthread_barrierattr_t, count: c_uint) -> c_int
+        where is_shared(barrier) => (*barrier).set_up(count);
+    fn [pthread_barrier_destroy](barrier: *mut Settings) -> c_int where is_shared(barrier) => 0;
+    fn [pthread_barrier_wait](barrier: *mut Settings) -> c_int where is_shared(barrier) => (*barrier).wait(name_of(barrier));
 }

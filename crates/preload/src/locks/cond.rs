@@ -1,13 +1,13 @@
 //! `pthread_cond_t` in shared memory. It is named by its address, and its bytes hold only its clock.
 
 use super::mutex::{pthread_mutex_lock, pthread_mutex_unlock};
-use super::{any_lock, shared, shared_or_libc};
+use super::{any_lock, is_shared, name_of};
 use crate::base::errors::status;
 use crate::base::patience::deadline;
+use crate::base::stand_ins::stand_ins;
 use crate::base::stores::settle;
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, clockid_t, pthread_cond_t, pthread_condattr_t, pthread_mutex_t, timespec};
-use lockclock::next;
 use lockclock::runtime::{self, Deadline};
 use lockclock_memory::Address;
 use lockclock_protocol::call::Call;
@@ -16,19 +16,22 @@ use lockclock_protocol::{CondId, LockId};
 const _: () =
     assert!(libc::CLOCK_REALTIME == 0, "all zeroes must be a condition variable with the default clock");
 
-fn clock_of(cond: *mut pthread_cond_t) -> *mut clockid_t {
+type Cond = *mut pthread_cond_t;
+type Mutex = *mut pthread_mutex_t;
+
+fn clock_of(cond: Cond) -> *mut clockid_t {
     cond.cast()
 }
 
 /// # Safety
 /// `mutex` must be good for `pthread_mutex_lock`.
-unsafe fn wait(cond: Address, mutex: *mut pthread_mutex_t, deadline: Option<Deadline>) -> c_int {
+unsafe fn wait(cond: Address, mutex: Mutex, deadline: Option<Deadline>) -> c_int {
     let wait = |lock, publishes| {
         status(synchronise_until(Call::Wait { cond: CondId(cond), lock, publishes }, deadline))
     };
-    if let Some(mutex) = shared(mutex) {
+    if is_shared(mutex) {
         any_lock::before_using(cond);
-        return wait(LockId(mutex), true);
+        return wait(LockId(name_of(mutex)), true);
     }
     // A private mutex keeps no other worker out, so the variable's own address stands in as the lock.
     let lock = LockId(cond);
@@ -49,94 +52,46 @@ fn signal(cond: Address, all: bool) -> c_int {
     status(synchronise(Call::Signal { cond: CondId(cond), all, publishes: true }))
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cond_init(
-    cond: *mut pthread_cond_t,
-    attributes: *const pthread_condattr_t,
-) -> c_int {
-    shared_or_libc!(cond, pthread_cond_init(cond: *mut pthread_cond_t, attributes: *const pthread_condattr_t));
-    let mut clock = libc::CLOCK_REALTIME;
-    // SAFETY: the caller's pointers are good.
+/// The clock of a variable that may be private, and so libc's.
+unsafe fn read_clock(cond: Cond) -> clockid_t {
+    /// The word in which glibc keeps a private variable's clock, and the bit that stands for the monotonic one.
+    const GLIBC_CLOCK: (usize, u32) = (36, 2);
+    // SAFETY: the caller's pointer is good.
     unsafe {
+        if is_shared(cond) {
+            clock_of(cond).read()
+        } else if cond.byte_add(GLIBC_CLOCK.0).cast::<u32>().read() & GLIBC_CLOCK.1 != 0 {
+            libc::CLOCK_MONOTONIC
+        } else {
+            libc::CLOCK_REALTIME
+        }
+    }
+}
+
+stand_ins! {
+    fn [pthread_cond_init](cond: Cond, attributes: *const pthread_condattr_t) -> c_int where is_shared(cond) => {
+        let mut clock = libc::CLOCK_REALTIME;
         if !attributes.is_null() {
             libc::pthread_condattr_getclock(attributes, &mut clock);
         }
         settle(clock_of(cond), clock);
-    }
-    0
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cond_destroy(cond: *mut pthread_cond_t) -> c_int {
-    shared_or_libc!(cond, pthread_cond_destroy(cond: *mut pthread_cond_t));
-    0
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cond_signal(cond: *mut pthread_cond_t) -> c_int {
-    signal(shared_or_libc!(cond, pthread_cond_signal(cond: *mut pthread_cond_t)), false)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cond_broadcast(cond: *mut pthread_cond_t) -> c_int {
-    signal(shared_or_libc!(cond, pthread_cond_broadcast(cond: *mut pthread_cond_t)), true)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cond_wait(cond: *mut pthread_cond_t, mutex: *mut pthread_mutex_t) -> c_int {
-    // SAFETY: the caller's pointers are good.
-    unsafe {
-        match (shared(cond), shared(mutex)) {
-            (Some(cond), _) => wait(cond, mutex, None),
-            (None, Some(_)) => runtime::fatal(format_args!(
+        0
+    };
+    fn [pthread_cond_destroy](cond: Cond) -> c_int where is_shared(cond) => 0;
+    fn [pthread_cond_signal](cond: Cond) -> c_int where is_shared(cond) => signal(name_of(cond), false);
+    fn [pthread_cond_broadcast](cond: Cond) -> c_int where is_shared(cond) => signal(name_of(cond), true);
+    fn [pthread_cond_wait](cond: Cond, mutex: Mutex) -> c_int where is_shared(cond) || is_shared(mutex) => {
+        if !is_shared(cond) {
+            runtime::fatal(format_args!(
                 "no other worker can signal the private condition variable at {cond:p}; put it beside its mutex"
-            )),
-            (None, None) => {
-                next!(fn pthread_cond_wait(*mut pthread_cond_t, *mut pthread_mutex_t) -> c_int)(cond, mutex)
-            }
+            ));
         }
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cond_timedwait(
-    cond: *mut pthread_cond_t,
-    mutex: *mut pthread_mutex_t,
-    moment: *const timespec,
-) -> c_int {
-    /// The word in which glibc keeps a private variable's clock, and the bit that stands for the monotonic one.
-    const GLIBC_CLOCK: (usize, u32) = (36, 2);
-    let real =
-        next!(fn pthread_cond_timedwait(*mut pthread_cond_t, *mut pthread_mutex_t, *const timespec) -> c_int);
-    // SAFETY: the caller's pointers are good.
-    unsafe {
-        let clock = match (shared(cond), shared(mutex)) {
-            (Some(_), _) => clock_of(cond).read(),
-            (None, Some(_)) if cond.byte_add(GLIBC_CLOCK.0).cast::<u32>().read() & GLIBC_CLOCK.1 != 0 => {
-                libc::CLOCK_MONOTONIC
-            }
-            (None, Some(_)) => libc::CLOCK_REALTIME,
-            (None, None) => return real(cond, mutex, moment),
-        };
-        pthread_cond_clockwait(cond, mutex, clock, moment)
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cond_clockwait(
-    cond: *mut pthread_cond_t,
-    mutex: *mut pthread_mutex_t,
-    clock: clockid_t,
-    moment: *const timespec,
-) -> c_int {
-    // SAFETY: the caller's pointers are good.
-    unsafe {
-        if shared(cond).is_none() && shared(mutex).is_none() {
-            let real = next!(fn pthread_cond_clockwait(*mut pthread_cond_t, *mut pthread_mutex_t, clockid_t, *const timespec) -> c_int);
-            return real(cond, mutex, clock, moment);
-        }
-        // With a private variable this is a sleep, since signals to it go to libc.
-        deadline(clock, *moment)
-            .map_or(libc::EINVAL, |deadline| wait(Address(cond.addr() as u64), mutex, Some(deadline)))
-    }
+        wait(name_of(cond), mutex, None)
+    };
+    fn [pthread_cond_timedwait](cond: Cond, mutex: Mutex, moment: *const timespec) -> c_int
+        where is_shared(cond) || is_shared(mutex) => pthread_cond_clockwait(cond, mutex, read_clock(cond), moment);
+    /// With a private variable this is a sleep, since signals to it go to libc.
+    fn [pthread_cond_clockwait](cond: Cond, mutex: Mutex, clock: clockid_t, moment: *const timespec) -> c_int
+        where is_shared(cond) || is_shared(mutex)
+        => deadline(clock, *moment).map_or(libc::EINVAL, |deadline| wait(name_of(cond), mutex, Some(deadline)));
 }

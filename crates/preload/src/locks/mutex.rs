@@ -3,13 +3,14 @@
 //! A mutex is named by its address. Reading its bytes could fetch a page, so its type is looked at only
 //! when it matters: when its holder locks it again.
 
-use super::waits;
-use super::{any_lock, shared_or_libc};
+use super::{any_lock, is_shared, name_of, stalled, waits};
+use crate::base::context::ProcessWide;
 use crate::base::errors::status;
 use crate::base::patience::Patience;
 use crate::base::solitude::holds;
+use crate::base::stand_ins::{stand_ins, with_caller};
 use crate::base::stores::settle;
-use crate::restart::owners::kind_of;
+use crate::restart::owners::{kind_of, leaving, taking};
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, pthread_mutex_t, pthread_mutexattr_t};
 use lockclock::next;
@@ -18,7 +19,6 @@ use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 
 /// The bits of a mutex's kind that give its type.
 const TYPE_MASK: c_int = 3;
@@ -26,7 +26,7 @@ const TYPE_MASK: c_int = 3;
 const EXPLICITLY_NORMAL: c_int = 512;
 
 /// How many more times than once this worker holds each recursive mutex.
-static DEPTHS: Mutex<BTreeMap<LockId, u32>> = Mutex::new(BTreeMap::new());
+static DEPTHS: ProcessWide<BTreeMap<LockId, u32>> = ProcessWide::new(BTreeMap::new());
 
 /// Takes a lock that this worker does not hold. A free one is taken whatever the time.
 pub(crate) fn acquire(lock: LockId, patience: Patience) -> c_int {
@@ -43,7 +43,7 @@ fn lock(address: Address, patience: Patience) -> c_int {
     let lock = LockId(address);
     match patience {
         _ if holds(lock) => lock_again(lock, patience),
-        Patience::None if super::stalled::is_stalled(lock) => libc::EBUSY,
+        Patience::None if stalled::is_stalled(lock) => libc::EBUSY,
         _ => {
             let error = acquire(lock, patience);
             if error == 0 {
@@ -59,7 +59,7 @@ fn lock_again(lock: LockId, patience: Patience) -> c_int {
     // SAFETY: the lock's name is the address of the caller's mutex.
     let kind = unsafe { kind_of(lock.0.0 as *mut pthread_mutex_t).read() };
     match (kind & TYPE_MASK, patience) {
-        (libc::PTHREAD_MUTEX_RECURSIVE, _) => with_depths(move |depths| {
+        (libc::PTHREAD_MUTEX_RECURSIVE, _) => DEPTHS.with(move |depths| {
             let depth = depths.entry(lock).or_default();
             depth.checked_add(1).map_or(libc::EAGAIN, |deeper| {
                 *depth = deeper;
@@ -88,7 +88,7 @@ fn lock_again(lock: LockId, patience: Patience) -> c_int {
 }
 
 fn unlock(lock: LockId) -> c_int {
-    let still_held = with_depths(move |depths| match depths.remove(&lock) {
+    let still_held = DEPTHS.with(move |depths| match depths.remove(&lock) {
         None => false,
         Some(1) => true,
         Some(depth) => depths.insert(lock, depth - 1).is_none(),
@@ -98,58 +98,41 @@ fn unlock(lock: LockId) -> c_int {
     }
     any_lock::note_unlock(lock);
     match synchronise(Call::Unlock(lock)) {
-        Err(_) if super::stalled::revive(lock) => 0,
+        Err(_) if stalled::revive(lock) => 0,
         outcome => status(outcome),
     }
 }
 
-fn with_depths<T>(work: impl FnOnce(&mut BTreeMap<LockId, u32>) -> T) -> T {
-    runtime::privately(move || work(&mut DEPTHS.lock().expect("never poisoned")))
+unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_int {
+    if !is_shared(mutex) {
+        // SAFETY: our caller has promised what libc's function asks.
+        return unsafe {
+            taking(mutex, || next!(fn pthread_mutex_lock(*mut pthread_mutex_t) -> c_int)(mutex))
+        };
+    }
+    runtime::called_from(caller);
+    lock(name_of(mutex), Patience::Endless)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_mutex_init(
-    mutex: *mut pthread_mutex_t,
-    attributes: *const pthread_mutexattr_t,
-) -> c_int {
-    let address = shared_or_libc!(mutex, pthread_mutex_init(mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t));
-    super::stalled::revive(LockId(address));
-    let mut model = libc::PTHREAD_MUTEX_INITIALIZER;
-    let real = next!(fn pthread_mutex_init(*mut pthread_mutex_t, *const pthread_mutexattr_t) -> c_int);
-    // SAFETY: the caller's pointers are good, and so is the model's.
-    unsafe {
+with_caller! {
+    fn pthread_mutex_lock(*mut pthread_mutex_t) -> c_int = lock_from, "rsi";
+}
+
+waits!(pthread_mutex_t => lock, [], pthread_mutex_trylock, pthread_mutex_timedlock, pthread_mutex_clocklock);
+
+stand_ins! {
+    fn [pthread_mutex_init](mutex: *mut pthread_mutex_t, attributes: *const pthread_mutexattr_t) -> c_int as real
+        where is_shared(mutex) => {
+        stalled::revive(LockId(name_of(mutex)));
+        let mut model = libc::PTHREAD_MUTEX_INITIALIZER;
         let error = real(&mut model, attributes);
         if error == 0 {
             settle(kind_of(mutex), kind_of(&mut model).read());
         }
         error
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_mutex_destroy(mutex: *mut pthread_mutex_t) -> c_int {
-    let address = shared_or_libc!(mutex, pthread_mutex_destroy(mutex: *mut pthread_mutex_t));
-    if holds(LockId(address)) { libc::EBUSY } else { 0 }
-}
-
-/// Passes its own return address on as a second argument, which only assembly can.
-#[unsafe(no_mangle)]
-#[unsafe(naked)]
-pub(crate) unsafe extern "C" fn pthread_mutex_lock(mutex: *mut pthread_mutex_t) -> c_int {
-    std::arch::naked_asm!("mov rsi, [rsp]", "jmp {}", sym lock_from);
-}
-
-unsafe extern "C" fn lock_from(mutex: *mut pthread_mutex_t, caller: usize) -> c_int {
-    let address = shared_or_libc!(mutex, pthread_mutex_lock(mutex: *mut pthread_mutex_t), taking);
-    runtime::called_from(caller);
-    lock(address, Patience::Endless)
-}
-
-waits! {
-    pthread_mutex_t => lock, [], pthread_mutex_trylock, pthread_mutex_timedlock, pthread_mutex_clocklock;
-}
-
-#[unsafe(no_mangle)]
-pub(crate) unsafe extern "C" fn pthread_mutex_unlock(mutex: *mut pthread_mutex_t) -> c_int {
-    unlock(LockId(shared_or_libc!(mutex, pthread_mutex_unlock(mutex: *mut pthread_mutex_t), leaving)))
+    };
+    fn [pthread_mutex_destroy](mutex: *mut pthread_mutex_t) -> c_int where is_shared(mutex)
+        => if holds(LockId(name_of(mutex))) { libc::EBUSY } else { 0 };
+    fn [pthread_mutex_unlock](mutex: *mut pthread_mutex_t) -> c_int as real
+        => if is_shared(mutex) { unlock(LockId(name_of(mutex))) } else { leaving(mutex, || real(mutex)) };
 }

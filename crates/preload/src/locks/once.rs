@@ -4,14 +4,16 @@
 //! worker dies, its writes are discarded and the next caller runs it. A worker may read a fresh word beside
 //! stale data, so it trusts only a word that it has itself read under the lock.
 
+use super::name_of;
 use super::private_guard::PrivateGuard;
 use crate::base::commons::{Place, Record};
 use crate::base::context::{Solo, in_program, is_alone, me};
+use crate::base::stand_ins::routed;
 use crate::base::stop;
+use crate::synchronisation;
 use crate::synchronisation::synchronise;
 use libc::{c_int, c_void};
 use lockclock::{next, runtime};
-use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -39,12 +41,8 @@ struct State {
 static STATE: Solo<State> =
     Solo::new(State { seen: FxHashMap::with_hasher(FxBuildHasher), running: Vec::new(), marks: 0 });
 
-fn lock_of(word: *mut u32) -> LockId {
-    LockId(Address(word.addr() as u64))
-}
-
 fn is_ours<T>(object: *mut T) -> bool {
-    super::shared(object).is_some() && in_program()
+    super::is_shared(object) && in_program()
 }
 
 /// Whether the caller is to run the initialiser. If so it holds the lock, until [`finish`] or [`abandon`].
@@ -54,7 +52,7 @@ unsafe fn begin(word: *mut u32) -> bool {
     if STATE.with(|state| state.seen.get(&word.addr()).copied()) == Some(read()) {
         return false;
     }
-    if synchronise(Call::Lock(lock_of(word))).is_err() {
+    if synchronise(Call::Lock(LockId(name_of(word)))).is_err() {
         stop(format_args!("began an initialisation from within itself, at {word:p}"));
     }
     let mark = read();
@@ -83,44 +81,24 @@ unsafe fn finish(word: *mut u32, publish: bool) {
     // SAFETY: the caller's pointer is good.
     unsafe { word.write_volatile(mark) };
     if publish && !is_alone() {
-        synchronise(Call::Publish).expect("a publication is never refused");
+        synchronisation::publish();
     }
     abandon(word);
 }
 
 fn abandon(word: *mut u32) {
-    synchronise(Call::UnlockOwn(lock_of(word))).expect("`begin` took the lock");
+    synchronise(Call::UnlockOwn(LockId(name_of(word)))).expect("`begin` took the lock");
 }
 
-/// In assembly, since the initialiser may throw or call `pthread_exit`: the unwinder then calls [`unwound`].
-#[unsafe(naked)]
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_once(once: *mut u32, initialiser: extern "C" fn()) -> c_int {
-    naked_asm!(
-        ".cfi_startproc",
-        "push rsi",
-        ".cfi_adjust_cfa_offset 8",
-        "push rdi",
-        ".cfi_adjust_cfa_offset 8",
-        "push rax",
-        ".cfi_adjust_cfa_offset 8",
-        "call {choose}",
-        "add rsp, 8",
-        ".cfi_adjust_cfa_offset -8",
-        "pop rdi",
-        ".cfi_adjust_cfa_offset -8",
-        "pop rsi",
-        ".cfi_adjust_cfa_offset -8",
-        "jmp rax",
-        ".cfi_endproc",
-        choose = sym choose,
-    )
+routed! {
+    // SAFETY: the caller's pointer is good.
+    pthread_once = |once, _| unsafe { choose(once as _) } as usize;
 }
 
 type Once = unsafe extern "C" fn(*mut u32, extern "C" fn()) -> c_int;
 
 /// The function that is to do the rest of a `pthread_once`.
-unsafe extern "C" fn choose(once: *mut u32) -> Once {
+unsafe fn choose(once: *mut u32) -> Once {
     unsafe extern "C" fn done(_: *mut u32, _: extern "C" fn()) -> c_int {
         0
     }
@@ -135,6 +113,7 @@ unsafe extern "C" fn choose(once: *mut u32) -> Once {
     initialise
 }
 
+/// In assembly, since the initialiser may throw or call `pthread_exit`: the unwinder then calls [`unwound`].
 #[unsafe(naked)]
 unsafe extern "C" fn initialise(once: *mut u32, initialiser: extern "C" fn()) -> c_int {
     naked_asm!(

@@ -6,12 +6,14 @@
 //! and its writes discarded. The lock's own bytes hold only the number of seats.
 
 use super::mutex::acquire;
-use super::waits;
-use super::{any_lock, shared_or_libc};
+use super::{any_lock, is_shared, name_of, waits};
+use crate::base::context::ProcessWide;
 use crate::base::errors::status;
 use crate::base::patience::Patience;
 use crate::base::solitude;
+use crate::base::stand_ins::stand_ins;
 use crate::base::stores::settle;
+use crate::restart::owners::leaving;
 use crate::synchronisation::synchronise;
 use libc::{c_int, pthread_rwlock_t, pthread_rwlockattr_t};
 use lockclock::runtime::{self, Deadline};
@@ -19,7 +21,6 @@ use lockclock_memory::Address;
 use lockclock_protocol::LockId;
 use lockclock_protocol::call::Call;
 use std::collections::BTreeMap;
-use std::sync::Mutex;
 use std::time::Duration;
 
 /// A seat is named by its lock's address, with its number in the bits that no address uses.
@@ -39,11 +40,7 @@ struct Reading {
     last_seat: Option<u32>,
 }
 
-static READING: Mutex<Reading> = Mutex::new(Reading { held: BTreeMap::new(), last_seat: None });
-
-fn with_reading<T>(work: impl FnOnce(&mut Reading) -> T) -> T {
-    runtime::privately(move || work(&mut READING.lock().expect("never poisoned")))
-}
+static READING: ProcessWide<Reading> = ProcessWide::new(Reading { held: BTreeMap::new(), last_seat: None });
 
 fn seat(lock: Address, number: u32) -> LockId {
     LockId(Address(lock.0 | u64::from(number + 1) << ADDRESS_BITS))
@@ -74,7 +71,7 @@ fn is_writing(lock: Address) -> bool {
 }
 
 fn read(lock: Address, patience: Patience) -> c_int {
-    if with_reading(|reading| reading.held.get_mut(&lock).map(|(_, depth)| *depth += 1)).is_some() {
+    if READING.with(|reading| reading.held.get_mut(&lock).map(|(_, depth)| *depth += 1)).is_some() {
         return 0;
     } else if is_writing(lock) {
         return own_way(patience);
@@ -89,7 +86,7 @@ fn read(lock: Address, patience: Patience) -> c_int {
         let number = find_seat(lock);
         leave(LockId(lock));
         let number = number.ok_or(libc::EAGAIN)?;
-        with_reading(|reading| {
+        READING.with(|reading| {
             reading.held.insert(lock, (number, 1));
             reading.last_seat = Some(number);
         });
@@ -102,7 +99,7 @@ fn read(lock: Address, patience: Patience) -> c_int {
 fn find_seat(lock: Address) -> Option<u32> {
     // SAFETY: the count is in the caller's lock.
     let count = unsafe { seats(lock).read_volatile() };
-    let first = with_reading(|reading| reading.last_seat).unwrap_or(runtime::welcome().worker.0);
+    let first = READING.with(|reading| reading.last_seat).unwrap_or(runtime::welcome().worker.0);
     let tried = (0..SEATS_TRIED.min(count)).map(|step| first.wrapping_add(step) % count);
     let number =
         tried.chain(count..MAX_SEATS).find(|&number| take(seat(lock, number), Patience::None).is_ok())?;
@@ -114,7 +111,7 @@ fn find_seat(lock: Address) -> Option<u32> {
 }
 
 fn write(lock: Address, patience: Patience) -> c_int {
-    if is_writing(lock) || with_reading(|reading| reading.held.contains_key(&lock)) {
+    if is_writing(lock) || READING.with(|reading| reading.held.contains_key(&lock)) {
         return own_way(patience);
     }
     loop {
@@ -143,27 +140,8 @@ fn first_occupied(lock: Address, patience: Patience) -> Option<LockId> {
         .find(|&seat| take(seat, turn()).map(|()| leave(seat)).is_err())
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_rwlock_init(
-    lock: *mut pthread_rwlock_t,
-    attributes: *const pthread_rwlockattr_t,
-) -> c_int {
-    let address = shared_or_libc!(lock, pthread_rwlock_init(lock: *mut pthread_rwlock_t, attributes: *const pthread_rwlockattr_t));
-    // SAFETY: the caller's pointer is good.
-    unsafe { settle(seats(address), 0) };
-    0
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_rwlock_destroy(lock: *mut pthread_rwlock_t) -> c_int {
-    shared_or_libc!(lock, pthread_rwlock_destroy(lock: *mut pthread_rwlock_t));
-    0
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_rwlock_unlock(lock: *mut pthread_rwlock_t) -> c_int {
-    let lock = shared_or_libc!(lock, pthread_rwlock_unlock(lock: *mut pthread_rwlock_t), leaving);
-    let given_up = with_reading(|reading| match reading.held.remove(&lock) {
+fn unlock(lock: Address) -> c_int {
+    let given_up = READING.with(|reading| match reading.held.remove(&lock) {
         None => Some(LockId(lock)),
         Some((number, 1)) => Some(seat(lock, number)),
         Some((number, depth)) => reading.held.insert(lock, (number, depth - 1)).and(None),
@@ -172,7 +150,17 @@ unsafe extern "C" fn pthread_rwlock_unlock(lock: *mut pthread_rwlock_t) -> c_int
     given_up.map_or(0, |lock| status(synchronise(Call::Unlock(lock))))
 }
 
-waits! {
-    pthread_rwlock_t => read, [pthread_rwlock_rdlock], pthread_rwlock_tryrdlock, pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock;
-    pthread_rwlock_t => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrlock, pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock;
+type Lock = pthread_rwlock_t;
+
+waits!(Lock => read, [pthread_rwlock_rdlock], pthread_rwlock_tryrdlock, pthread_rwlock_timedrdlock, pthread_rwlock_clockrdlock);
+waits!(Lock => write, [pthread_rwlock_wrlock], pthread_rwlock_trywrlock, pthread_rwlock_timedwrlock, pthread_rwlock_clockwrlock);
+
+stand_ins! {
+    fn [pthread_rwlock_init](lock: *mut Lock, attributes: *const pthread_rwlockattr_t) -> c_int where is_shared(lock) => {
+        settle(seats(name_of(lock)), 0);
+        0
+    };
+    fn [pthread_rwlock_destroy](lock: *mut Lock) -> c_int where is_shared(lock) => 0;
+    fn [pthread_rwlock_unlock](lock: *mut Lock) -> c_int as real
+        => if is_shared(lock) { unlock(name_of(lock)) } else { leaving(lock, || real(lock)) };
 }

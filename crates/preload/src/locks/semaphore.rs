@@ -1,9 +1,10 @@
 //! Unnamed semaphores in shared memory: a count, under a lock and a condition variable at its own address.
 
-use super::shared_or_libc;
-use super::waits;
+use super::{is_shared, name_of, waits};
 use crate::base::patience::Patience;
+use crate::base::stand_ins::stand_ins;
 use crate::base::stores::rewrite;
+use crate::synchronisation;
 use crate::synchronisation::{synchronise, synchronise_until};
 use libc::{c_int, c_uint, sem_t};
 use lockclock::interpose::fail;
@@ -71,29 +72,8 @@ fn why_given_up(deadline: Option<Deadline>) -> c_int {
     }
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sem_init(semaphore: *mut sem_t, across_processes: c_int, value: c_uint) -> c_int {
-    shared_or_libc!(semaphore, sem_init(semaphore: *mut sem_t, across_processes: c_int, value: c_uint));
-    if value > SEM_VALUE_MAX {
-        return fail(libc::EINVAL);
-    }
-    // If the page is lost, the store below stops the job.
-    _ = rewrite(semaphore.addr()..semaphore.addr() + size_of::<c_uint>());
-    // SAFETY: the caller's pointer is good.
-    unsafe { semaphore.cast::<c_uint>().write(value) };
-    0
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sem_destroy(semaphore: *mut sem_t) -> c_int {
-    shared_or_libc!(semaphore, sem_destroy(semaphore: *mut sem_t));
-    0
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sem_post(semaphore: *mut sem_t) -> c_int {
-    let address = shared_or_libc!(semaphore, sem_post(semaphore: *mut sem_t));
-    synchronise(Call::Publish).expect("a publication is never refused");
+fn post(address: Address) -> c_int {
+    synchronisation::publish();
     // SAFETY: the count is in the caller's semaphore.
     with_count(address, |count| unsafe {
         let more = Some(count.read_volatile() + 1).filter(|&more| more <= SEM_VALUE_MAX);
@@ -105,14 +85,20 @@ unsafe extern "C" fn sem_post(semaphore: *mut sem_t) -> c_int {
     .map_or_else(fail, |()| 0)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sem_getvalue(semaphore: *mut sem_t, value: *mut c_int) -> c_int {
-    let address = shared_or_libc!(semaphore, sem_getvalue(semaphore: *mut sem_t, value: *mut c_int));
-    // SAFETY: the count is in the caller's semaphore, and the caller's pointer is good.
-    unsafe { value.write(with_count(address, |count| count.read_volatile()) as c_int) };
-    0
-}
+waits!(sem_t => wait, [sem_wait], sem_trywait, sem_timedwait, sem_clockwait);
 
-waits! {
-    sem_t => wait, [sem_wait], sem_trywait, sem_timedwait, sem_clockwait;
+stand_ins! {
+    fn [sem_init](semaphore: *mut sem_t, across_processes: c_int, value: c_uint) -> c_int
+        where is_shared(semaphore) && value <= SEM_VALUE_MAX => {
+        // If the page is lost, the store below stops the job.
+        _ = rewrite(semaphore.addr()..semaphore.addr() + size_of::<c_uint>());
+        semaphore.cast::<c_uint>().write(value);
+        0
+    };
+    fn [sem_destroy](semaphore: *mut sem_t) -> c_int where is_shared(semaphore) => 0;
+    fn [sem_post](semaphore: *mut sem_t) -> c_int where is_shared(semaphore) => post(name_of(semaphore));
+    fn [sem_getvalue](semaphore: *mut sem_t, value: *mut c_uint) -> c_int where is_shared(semaphore) => {
+        value.write(with_count(name_of(semaphore), |count| count.read_volatile()));
+        0
+    };
 }

@@ -6,7 +6,8 @@
 use super::exports::exports;
 use super::lineage::{Ancestor, MAX_ACTIVE_LEVELS};
 use super::schedule::{MONOTONIC, Schedule};
-use super::{Task, settings, with_task};
+use super::{Task, with_task};
+use crate::base::cores::processors;
 use libc::c_int;
 
 /// Defines functions of the task alone, under their names in C and in Fortran.
@@ -40,7 +41,7 @@ getters! {
     omp_get_num_threads, omp_get_num_threads_: |task| task.team.size;
     omp_get_max_threads, omp_get_max_threads_: |task| task.settings.threads[0];
     omp_get_thread_limit, omp_get_thread_limit_: |task| task.settings.thread_limit;
-    omp_get_num_procs, omp_get_num_procs_: |_| settings::processors();
+    omp_get_num_procs, omp_get_num_procs_: |_| processors();
     omp_get_dynamic, omp_get_dynamic_: |task| task.settings.dynamic;
     omp_get_cancellation, omp_get_cancellation_: |_| false;
     omp_in_parallel, omp_in_parallel_: |task| (task.lineage.active_level > 0);

@@ -2,7 +2,7 @@
 
 use super::lineage::{Lineage, MAX_ACTIVE_LEVELS};
 use super::schedule::{Kind, Schedule};
-use crate::base::cores::cores;
+use crate::base::cores::{cores, processors};
 use lockclock::runtime;
 use std::env;
 
@@ -85,11 +85,6 @@ impl Settings {
         let is_uniform = self.threads.iter().all(|&size| size == self.threads[0]);
         self.threads[..if is_uniform { MAX_ACTIVE_LEVELS } else { 1 }].fill(threads);
     }
-}
-
-/// Those of all its machines.
-pub fn processors() -> u32 {
-    cores() * u32::from(crate::threads::surroundings::machines())
 }
 
 /// A variable's value. libgomp has complained of one that makes no sense.

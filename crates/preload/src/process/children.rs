@@ -5,7 +5,8 @@
 
 use super::child;
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{ACTIVE, in_program, is_alone, me, program_or_libc};
+use crate::base::context::{ACTIVE, in_program, is_alone, me};
+use crate::base::stand_ins::{routed, stand_ins};
 use crate::base::system_call::{Emulated, SystemCall};
 use crate::remote::descriptors;
 use crate::services::{mappings, output};
@@ -52,9 +53,7 @@ pub fn start() {
     unsafe { libc::pthread_atfork(None, None, Some(become_child)) };
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn fork() -> pid_t {
-    program_or_libc!(fork() -> pid_t);
+fn fork_for_program() -> pid_t {
     mappings::transfers::before_spawn();
     output::flush_streams();
     output::before_spawn();
@@ -79,77 +78,47 @@ fn fork_and_serve() -> Result<pid_t, c_int> {
     if child < 0 { Err(error.raw_os_error().unwrap_or(libc::EAGAIN)) } else { Ok(child) }
 }
 
-/// A real `vfork` returns twice on one stack, so it is reached by a jump.
-#[unsafe(naked)]
-#[unsafe(no_mangle)]
-unsafe extern "C" fn vfork() -> pid_t {
-    extern "C" fn choose() -> unsafe extern "C" fn() -> pid_t {
-        if in_program() { fork } else { next!(fn vfork() -> pid_t) }
-    }
-    std::arch::naked_asm!("push rax", "call {choose}", "pop rcx", "jmp rax", choose = sym choose)
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn system(command: *const c_char) -> c_int {
-    let real = next!(fn system(*const c_char) -> c_int);
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe {
-        let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
-        running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr)))
-    }
+routed! {
+    // A real `vfork` returns twice on one stack.
+    vfork = |_, _| (if in_program() { fork } else { next!(fn vfork() -> pid_t) }) as usize;
 }
 
 type Actions = *const posix_spawn_file_actions_t;
 type Attributes = *const posix_spawnattr_t;
 
-macro_rules! spawns {
-    ($($name:ident),*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(
-            child: *mut pid_t,
-            path: *const c_char,
-            actions: Actions,
-            attributes: Attributes,
-            arguments: Texts,
-            environment: Texts,
-        ) -> c_int {
-            let real = next!(fn $name(*mut pid_t, *const c_char, Actions, Attributes, Texts, Texts) -> c_int);
-            if in_program() {
-                mappings::transfers::before_spawn();
-            }
-            // SAFETY: our caller has promised what libc's function asks.
-            unsafe {
-                let (path, actions, attributes) =
-                    (CStr::from_ptr(path).to_owned(), actions.as_ref().copied(), attributes.as_ref().copied());
-                let [arguments, environment] = [arguments, environment].map(|list| PrivateTexts::of(list));
-                let (status, started) = runtime::on_private_stack(move || {
-                    let mut started = 0;
-                    let actions = actions.as_ref().map_or(null(), from_ref);
-                    let attributes = attributes.as_ref().map_or(null(), from_ref);
-                    let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
-                    (real(&mut started, path.as_ptr(), actions, attributes, arguments, environment), started)
-                });
-                if status == 0 {
-                    child.as_mut().into_iter().for_each(|child| *child = started);
-                    list(started);
-                }
-                status
-            }
+stand_ins! {
+    fn [fork]() -> pid_t where in_program() => fork_for_program();
+    fn [system](command: *const c_char) -> c_int as real => {
+        let command = command.as_ref().map(|text| CStr::from_ptr(text).to_owned());
+        running_shell(move || real(command.as_deref().map_or(null(), CStr::as_ptr)))
+    };
+    fn [posix_spawn, posix_spawnp](
+        child: *mut pid_t, path: *const c_char, actions: Actions, attributes: Attributes, arguments: Texts, environment: Texts,
+    ) -> c_int as real => {
+        if in_program() {
+            mappings::transfers::before_spawn();
         }
-    )*};
-}
-
-spawns!(posix_spawn, posix_spawnp);
-
-/// The trap does not see the child that will use the descriptor.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn posix_spawn_file_actions_adddup2(actions: Actions, from: c_int, to: c_int) -> c_int {
-    // The child's standard streams are this thread's own.
-    if in_program() && from > libc::STDERR_FILENO {
+        let (path, actions, attributes) = (CStr::from_ptr(path).to_owned(), actions.as_ref().copied(), attributes.as_ref().copied());
+        let [arguments, environment] = [arguments, environment].map(|list| PrivateTexts::of(list));
+        let (status, started) = runtime::on_private_stack(move || {
+            let mut started = 0;
+            let actions = actions.as_ref().map_or(null(), from_ref);
+            let attributes = attributes.as_ref().map_or(null(), from_ref);
+            let [arguments, environment] = [&arguments, &environment].map(|list| list.pointers.as_ptr());
+            (real(&mut started, path.as_ptr(), actions, attributes, arguments, environment), started)
+        });
+        if status == 0 {
+            child.as_mut().into_iter().for_each(|child| *child = started);
+            list(started);
+        }
+        status
+    };
+    /// The trap does not see the child that will use the descriptor. The child's standard streams are this thread's own.
+    fn [posix_spawn_file_actions_adddup2](actions: Actions, from: c_int, to: c_int) -> c_int as real
+        where in_program() && from > libc::STDERR_FILENO => {
         descriptors::refuse_others(from, "gave a child");
-    }
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe { next!(fn posix_spawn_file_actions_adddup2(Actions, c_int, c_int) -> c_int)(actions, from, to) }
+        real(actions, from, to)
+    };
 }
 
 /// Whether this process has a child that nobody has waited for.

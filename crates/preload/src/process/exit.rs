@@ -4,8 +4,9 @@
 
 use super::lifecycle;
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{in_program, program_or_libc};
+use crate::base::context::in_program;
 use crate::base::layout::{self, Plot};
+use crate::base::stand_ins::stand_ins;
 use crate::base::{plots, stop, trampolines};
 use crate::services::{mappings, output, streams};
 use crate::trap::series;
@@ -21,10 +22,9 @@ type Destructor = unsafe extern "C" fn(*mut c_void);
 type StatusHandler = unsafe extern "C" fn(c_int, *mut c_void);
 
 #[derive(Clone, Copy)]
-struct Handler {
-    destructor: Option<Destructor>,
-    with_status: Option<StatusHandler>,
-    argument: *mut c_void,
+enum Handler {
+    Plain(Destructor, *mut c_void),
+    WithStatus(StatusHandler, *mut c_void),
 }
 
 // SAFETY: zeroes are an empty list.
@@ -97,43 +97,27 @@ unsafe extern "C" fn run_handlers(status: c_int, _: *mut c_void) {
     }
     // The loader runs the destructors of those libraries that it knows.
     libraries::load_all();
-    while let Some(Handler { destructor, with_status, argument }) = HANDLERS.with(List::pop) {
+    while let Some(handler) = HANDLERS.with(List::pop) {
         // SAFETY: the program gave the function with this argument.
         unsafe {
-            destructor.inspect(|destructor| destructor(argument));
-            with_status.inspect(|handler| handler(status, argument));
+            match handler {
+                Handler::Plain(destructor, argument) => destructor(argument),
+                Handler::WithStatus(handler, argument) => handler(status, argument),
+            }
         }
     }
     output::flush_streams();
 }
 
 /// Adds a handler that any thread can run. It gives 0, or -1 if there is no room.
-fn add_handler(destructor: Destructor, argument: *mut c_void) -> c_int {
-    add(Handler { destructor: Some(destructor), with_status: None, argument })
-}
-
 fn add(handler: Handler) -> c_int {
     HANDLERS.with(|handlers| handlers.push(handler)).map_or(-1, |_| 0)
 }
 
-/// `atexit` comes here too. The handlers of private libraries stay with their globals, in each worker.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __cxa_atexit(
-    destructor: Destructor,
-    argument: *mut c_void,
-    owner: *mut c_void,
-) -> c_int {
-    if in_program() && (owner.is_null() || libraries::is_programs(owner.addr())) {
-        return add_handler(destructor, argument);
-    }
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe {
-        next!(fn __cxa_atexit(Destructor, *mut c_void, *mut c_void) -> c_int)(destructor, argument, owner)
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn on_exit(handler: StatusHandler, argument: *mut c_void) -> c_int {
-    program_or_libc!(on_exit(handler: StatusHandler, argument: *mut c_void) -> c_int);
-    add(Handler { destructor: None, with_status: Some(handler), argument })
+stand_ins! {
+    /// `atexit` comes here too. The handlers of private libraries stay with their globals, in each worker.
+    fn [__cxa_atexit](destructor: Destructor, argument: *mut c_void, owner: usize) -> c_int
+        where in_program() && (owner == 0 || libraries::is_programs(owner)) => add(Handler::Plain(destructor, argument));
+    fn [on_exit](handler: StatusHandler, argument: *mut c_void) -> c_int where in_program()
+        => add(Handler::WithStatus(handler, argument));
 }

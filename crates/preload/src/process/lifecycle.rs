@@ -1,15 +1,16 @@
 //! A thread's life: its creation, its run in a worker of its own, and its end.
 
 use super::{checkpoint, children, deputy};
-use crate::base::context::{IS_PROGRAMS, MAIN, is_rank, me, program_or_libc};
+use crate::base::context::{IS_PROGRAMS, MAIN, in_program, is_rank, me};
 use crate::base::program::Routine;
 use crate::base::signal_set::Signals;
 use crate::base::signals;
+use crate::base::stand_ins::stand_ins;
 use crate::base::{plots, stack, stop};
 use crate::locks::stalled;
 use crate::remote::descriptors;
 use crate::services::{mappings, output, streams};
-use crate::synchronisation::synchronise;
+use crate::synchronisation;
 use crate::threads::creation::{self, Launch};
 use crate::threads::{handles, join};
 use crate::trap::dispatch;
@@ -24,25 +25,12 @@ use std::arch::naked_asm;
 use std::mem::MaybeUninit;
 use std::ptr::null_mut;
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_create(
-    thread: *mut pthread_t,
-    attributes: *const pthread_attr_t,
-    routine: Routine,
-    argument: *mut c_void,
-) -> c_int {
-    if is_rank() && runtime::joined() {
-        let real =
-            next!(fn pthread_create(*mut pthread_t, *const pthread_attr_t, Routine, *mut c_void) -> c_int);
-        // SAFETY: our caller has promised what libc's function asks.
-        let create = |routine, argument| unsafe { real(thread, attributes, routine, argument) };
-        return checkpoint::rank::create_thread(routine, argument, create);
-    }
-    program_or_libc!(pthread_create(
-        thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void
-    ) -> c_int);
-    // SAFETY: as above.
-    unsafe { creation::create_for_program(thread, attributes, routine, argument) }
+stand_ins! {
+    fn [pthread_create](thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void)
+        -> c_int as real where in_program() || is_rank() && runtime::joined() => match is_rank() {
+        true => checkpoint::rank::create_thread(routine, argument, |routine, argument| real(thread, attributes, routine, argument)),
+        false => creation::create_for_program(thread, attributes, routine, argument),
+    };
 }
 
 /// Runs the program's thread to its end. It is a real thread, so libc itself unwinds it for `pthread_exit`,
@@ -166,7 +154,7 @@ fn leave(value: u64) -> ! {
 /// After `main`'s `pthread_exit`, the program exits once its last thread has ended.
 fn outlive_threads(value: u64) -> ! {
     adopt_thread();
-    synchronise(Call::Publish).expect("a publication is never refused");
+    synchronisation::publish();
     join::announce_mains_end(value);
     // Threads are numbered as they are created, so when all before a number have ended, none can take it.
     (1..).find(|&thread| join::await_worker(WorkerId(thread)) == Err(Refusal::NoSuchWorker));

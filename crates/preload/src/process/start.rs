@@ -5,41 +5,33 @@ use super::{children, exit, handler, lifecycle};
 use crate::base::context::{ACTIVE, MAIN, THREADED, me};
 use crate::base::image::{self, Constructor, Identity, Object};
 use crate::base::program::{Main, Program, Strings, environ, hide_from_children, program, strings};
+use crate::base::stand_ins::stand_ins;
 use crate::base::{cores, layout, plots, stack, stop};
 use crate::services::{output, streams};
 use crate::threads::creation::Launch;
 use crate::trap::dispatch;
 use crate::{atomics, duties, heap, libraries, synchronisation};
 use libc::{c_char, c_int, c_void};
-use lockclock::{next, runtime};
+use lockclock::runtime;
 use lockclock_sys::process::THREADS_VARIABLE;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{env, ptr};
 
-/// Every program starts here, once its libraries' constructors have run, and before its own.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn __libc_start_main(
-    mut main: Main,
-    count: c_int,
-    arguments: Strings,
-    mut construct: Option<Constructor>,
-    destruct: *mut c_void,
-    unload: *mut c_void,
-    stack_end: *mut c_void,
-) -> c_int {
-    unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
-    let has_threads = env::var_os(THREADS_VARIABLE).is_some();
-    if has_threads || env::var_os(lockclock_sys::warden::VARIABLE).is_some() {
+stand_ins! {
+    /// Every program starts here, once its libraries' constructors have run, and before its own.
+    fn [__libc_start_main](
+        main: Main, count: c_int, arguments: Strings, construct: Option<Constructor>, destruct: usize, unload: usize, stack_end: usize,
+    ) -> c_int as real where is_set(THREADS_VARIABLE) || is_set(lockclock_sys::warden::VARIABLE) => {
+        unsafe extern "C" fn nothing(_: c_int, _: Strings, _: Strings) {}
         Program::record(main, (count, arguments.addr()), libraries::startup::constructors(), construct);
         dispatch::choose(handler::handle);
-        main = if has_threads { become_worker } else { rank::main };
-        construct = Some(nothing);
-    }
-    let real = next!(fn __libc_start_main(
-        Main, c_int, Strings, Option<Constructor>, *mut c_void, *mut c_void, *mut c_void
-    ) -> c_int);
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe { real(main, count, arguments, construct, destruct, unload, stack_end) }
+        let main = if is_set(THREADS_VARIABLE) { become_worker } else { rank::main };
+        real(main, count, arguments, Some(nothing), destruct, unload, stack_end)
+    };
+}
+
+fn is_set(variable: &str) -> bool {
+    env::var_os(variable).is_some()
 }
 
 unsafe extern "C" fn become_worker(_: c_int, arguments: Strings, _: Strings) -> c_int {
@@ -94,10 +86,9 @@ fn check_files(expected: &[Identity]) {
 fn size_pythons_teams() {
     const TEAM_VARIABLE: &str = "OMP_NUM_THREADS";
     let is_python = || image::objects().iter().any(Object::is_python);
-    if me() == MAIN && env::var_os(TEAM_VARIABLE).is_none() && is_python() {
-        let processors = cores::cores() * u32::from(program().machines);
+    if me() == MAIN && !is_set(TEAM_VARIABLE) && is_python() {
         // SAFETY: the process has only this thread.
-        unsafe { env::set_var(TEAM_VARIABLE, processors.to_string()) };
+        unsafe { env::set_var(TEAM_VARIABLE, cores::processors().to_string()) };
     }
 }
 

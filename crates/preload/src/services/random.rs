@@ -5,7 +5,8 @@
 //! has put in order get the numbers that they would get on one machine.
 
 use crate::base::commons::{List, Place, Record};
-use crate::base::context::{Solo, is_alone, program_or_libc};
+use crate::base::context::{Solo, in_program, is_alone};
+use crate::base::stand_ins::stand_ins;
 use libc::{c_char, c_double, c_int, c_long, c_uint, c_ushort};
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -144,31 +145,18 @@ static CONGRUENTIAL: Sequence<u64> = Sequence::new(unsafe { Record::at(Place::Ra
     *state
 });
 
-macro_rules! generators {
-    ($(fn $name:ident($($parameter:ident: $type:ty),*) $(-> $result:ty)? = $body:expr;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($($parameter: $type),*) $(-> $result)? {
-            program_or_libc!($name($($parameter: $type),*) $(-> $result)?);
-            $body
-        }
-    )*};
-}
-
-generators! {
-    fn rand() -> c_int = ADDITIVE.draw() as c_int;
-    fn random() -> c_long = ADDITIVE.draw() as c_long;
-    fn srand(seed: c_uint) = seed_additive(seed);
-    fn srandom(seed: c_uint) = seed_additive(seed);
-    fn initstate(seed: c_uint, room: *mut c_char, size: usize) -> *mut c_char = ADDITIVE.seed(|state| {
-        // SAFETY: the caller gives up that room to the generator.
-        let failed = unsafe { initstate_r(seed, room, size, state.ready()) } != 0;
-        if failed { std::ptr::null_mut() } else { state.first_state.as_mut_ptr() }
+stand_ins! {
+    fn [rand, random]() -> c_long where in_program() => ADDITIVE.draw() as c_long;
+    fn [srand, srandom](seed: c_uint) where in_program() => ADDITIVE.seed(|state| _ = srandom_r(seed, state.ready()));
+    /// The caller gives up that room to the generator.
+    fn [initstate](seed: c_uint, room: *mut c_char, size: usize) -> *mut c_char where in_program() => ADDITIVE.seed(|state| {
+        if initstate_r(seed, room, size, state.ready()) == 0 { state.first_state.as_mut_ptr() } else { std::ptr::null_mut() }
     });
-    fn drand48() -> c_double = CONGRUENTIAL.draw() as c_double / (1u64 << STATE_BITS) as c_double;
-    fn lrand48() -> c_long = (CONGRUENTIAL.draw() >> 17) as c_long;
-    fn mrand48() -> c_long = ((CONGRUENTIAL.draw() >> 16) as i32).into();
-    fn srand48(seed: c_long) = CONGRUENTIAL.seed(|state| *state = u64::from(seed as u32) << 16 | SEED_SUFFIX);
-    fn seed48(seed: &[c_ushort; 3]) -> *mut u64 = {
+    fn [drand48]() -> c_double where in_program() => CONGRUENTIAL.draw() as c_double / (1u64 << STATE_BITS) as c_double;
+    fn [lrand48]() -> c_long where in_program() => (CONGRUENTIAL.draw() >> 17) as c_long;
+    fn [mrand48]() -> c_long where in_program() => ((CONGRUENTIAL.draw() >> 16) as i32).into();
+    fn [srand48](seed: c_long) where in_program() => CONGRUENTIAL.seed(|state| *state = u64::from(seed as u32) << 16 | SEED_SUFFIX);
+    fn [seed48](seed: &[c_ushort; 3]) -> *mut u64 where in_program() => {
         static PREVIOUS: Solo<u64> = Solo::new(0);
         let seed = seed.iter().rev().fold(0, |high, &part| high << 16 | u64::from(part));
         let previous = CONGRUENTIAL.seed(|state| std::mem::replace(state, seed));
@@ -177,9 +165,4 @@ generators! {
             std::ptr::from_mut(kept)
         })
     };
-}
-
-fn seed_additive(seed: c_uint) {
-    // SAFETY: the state is set up.
-    ADDITIVE.seed(|state| unsafe { srandom_r(seed, state.ready()) });
 }

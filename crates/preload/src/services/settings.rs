@@ -11,6 +11,7 @@ use crate::base::program::environ;
 use crate::base::signal_set::SIGNALS;
 use crate::base::stop;
 use crate::base::stores::settle;
+use crate::base::stream_fields::{stderr, stdin, stdout};
 use libc::{FILE, c_long};
 use lockclock::runtime;
 use rustix::fs::Mode;
@@ -25,9 +26,6 @@ const KINDS: usize = 128;
 const SETTING_BYTES: usize = 2 * libc::PATH_MAX as usize;
 
 unsafe extern "C" {
-    static mut stdin: *mut FILE;
-    static mut stdout: *mut FILE;
-    static mut stderr: *mut FILE;
     static mut timezone: c_long;
     safe fn tzset();
 }

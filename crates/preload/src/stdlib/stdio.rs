@@ -1,49 +1,20 @@
 //! Streams. For large transfers libc hands the caller's buffer straight to the kernel, so these need staging.
 
 use super::spawn_texts::running_shell;
-use super::whole_calls::{flockfile, funlockfile, while_locked};
+use super::whole_calls::{Stream, Text, flockfile, funlockfile, while_locked, with_private};
 use crate::base::image::Constructor;
 use crate::base::program::{Strings, strings};
+use crate::base::stand_ins::stand_ins;
+use crate::base::stream_fields::stdout;
 use crate::services::streams;
 use libc::{FILE, c_char, c_int, c_void};
 use lockclock::interpose::{Stage, Use};
-use lockclock::next;
 use lockclock::runtime::{is_shared, overlaps_shared};
 
 /// The most that a stream's transfer stages at a time.
 const PIECE_BYTES: usize = 1 << 20;
 
 type Transfer = unsafe extern "C" fn(*mut c_void, usize, usize, *mut FILE) -> usize;
-
-/// Stands in for functions that open a stream by a path. Each has `$around` call libc's.
-macro_rules! opens {
-    ($(fn $name:ident($($parameter:ident: $type:ty),*) by $around:path;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(path: *const c_char, mode: *const c_char, $($parameter: $type),*) -> *mut FILE {
-            let real = next!(fn $name(*const c_char, *const c_char, $($type),*) -> *mut FILE);
-            let mut stage = Stage::default();
-            // SAFETY: our caller has promised what libc's function asks.
-            unsafe {
-                let path = stage.lend(path as _, Use::Text);
-                let stream = $around($($parameter,)* || real(path.cast(), mode, $($parameter),*));
-                stage.finish(0);
-                stream
-            }
-        }
-    )*};
-}
-
-fn piping(open: impl FnOnce() -> *mut FILE) -> *mut FILE {
-    streams::opening(|| running_shell(open))
-}
-
-opens! {
-    fn fopen() by streams::opening;
-    fn fopen64() by streams::opening;
-    fn popen() by piping;
-    fn freopen(stream: *mut FILE) by streams::reopening;
-    fn freopen64(stream: *mut FILE) by streams::reopening;
-}
 
 /// # Safety
 /// As for `real`, which is `fread` or `fwrite` as `usage` says.
@@ -85,62 +56,42 @@ unsafe fn transfer(
     }
 }
 
-macro_rules! transfers {
-    ($($name:ident => $usage:ident $(, checked as $checked:ident)?;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(buffer: *mut c_void, size: usize, count: usize, stream: *mut FILE) -> usize {
-            let real = next!(fn $name(*mut c_void, usize, usize, *mut FILE) -> usize);
-            // SAFETY: our caller has promised what libc's function asks.
-            let work = || unsafe { transfer(real, Use::$usage, buffer, size, count, stream) };
-            if matches!(Use::$usage(0), Use::Reads(_)) { while_locked(stream, work) } else { work() }
-        }
-
-        $(#[unsafe(no_mangle)]
-        unsafe extern "C" fn $checked(buffer: *mut c_void, room: usize, size: usize, count: usize, stream: *mut FILE) -> usize {
-            if size.checked_mul(count).is_none_or(|total| total > room) {
-                __chk_fail();
-            }
-            // SAFETY: as above.
-            unsafe { $name(buffer, size, count, stream) }
-        })?
-    )*};
-}
-
 unsafe extern "C" {
-    static mut stdout: *mut FILE;
     /// Reports a buffer overflow that `_FORTIFY_SOURCE` has caught.
     safe fn __chk_fail() -> !;
 }
 
-transfers! {
-    fread => Fills, checked as __fread_chk;
-    fread_unlocked => Fills, checked as __fread_unlocked_chk;
-    fwrite => Reads;
-    fwrite_unlocked => Reads;
-}
-
-/// A stream's buffer must be private. C lets the library use one of its own instead of the one offered.
-/// Another thread's stream keeps the buffering that it has.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn setvbuf(stream: *mut FILE, buffer: *mut c_char, mode: c_int, size: usize) -> c_int {
-    if streams::is_foreign(stream) {
-        return 0;
+fn check_room(room: usize, size: usize, count: usize) {
+    if size.checked_mul(count).is_none_or(|total| total > room) {
+        __chk_fail();
     }
-    let buffer = if is_shared(buffer.addr()) { std::ptr::null_mut() } else { buffer };
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe { next!(fn setvbuf(*mut FILE, *mut c_char, c_int, usize) -> c_int)(stream, buffer, mode, size) }
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn setbuffer(stream: *mut FILE, buffer: *mut c_char, size: usize) {
-    // SAFETY: it asks the same of its caller.
-    unsafe { setvbuf(stream, buffer, if buffer.is_null() { libc::_IONBF } else { libc::_IOFBF }, size) };
-}
+stand_ins! {
+    fn [fopen, fopen64](path: Text, mode: Text) -> Stream as real => with_private(path, |path| streams::opening(|| real(path, mode)));
+    fn [popen](command: Text, mode: Text) -> Stream as real
+        => with_private(command, |command| streams::opening(|| running_shell(|| real(command, mode))));
+    fn [freopen, freopen64](path: Text, mode: Text, stream: Stream) -> Stream as real
+        => with_private(path, |path| streams::reopening(stream, || real(path, mode, stream)));
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn setbuf(stream: *mut FILE, buffer: *mut c_char) {
-    // SAFETY: it asks the same of its caller.
-    unsafe { setbuffer(stream, buffer, libc::BUFSIZ as usize) };
+    fn [fread, fread_unlocked](buffer: *mut c_void, size: usize, count: usize, stream: Stream) -> usize as real
+        => transfer(real, Use::Fills, buffer, size, count, stream);
+    fn [__fread_chk, __fread_unlocked_chk](buffer: *mut c_void, room: usize, size: usize, count: usize, stream: Stream) -> usize => {
+        check_room(room, size, count);
+        fread(buffer, size, count, stream)
+    };
+    fn [fwrite, fwrite_unlocked](buffer: *mut c_void, size: usize, count: usize, stream: Stream) -> usize as real
+        => while_locked(stream, || transfer(real, Use::Reads, buffer, size, count, stream));
+
+    /// A stream's buffer must be private. C lets the library use one of its own instead of the one offered.
+    /// Another thread's stream keeps the buffering that it has.
+    fn [setvbuf](stream: Stream, buffer: *mut c_char, mode: c_int, size: usize) -> c_int as real => {
+        let buffer = if is_shared(buffer.addr()) { std::ptr::null_mut() } else { buffer };
+        if streams::is_foreign(stream) { 0 } else { real(stream, buffer, mode, size) }
+    };
+    fn [setbuffer](stream: Stream, buffer: *mut c_char, size: usize)
+        => _ = setvbuf(stream, buffer, if buffer.is_null() { libc::_IONBF } else { libc::_IOFBF }, size);
+    fn [setbuf](stream: Stream, buffer: *mut c_char) => setbuffer(stream, buffer, libc::BUFSIZ as usize);
 }
 
 /// Run by the loader. A worker's output is a socket, so libc cannot see that a person is watching it.

@@ -1,18 +1,18 @@
 //! `strtok`, whose place in its string is the whole program's, like any global.
 
 use crate::base::commons::{Place, Record};
-use crate::base::context::program_or_libc;
+use crate::base::context::in_program;
+use crate::base::stand_ins::stand_ins;
 use libc::c_char;
 
 // SAFETY: null means that no string has been begun.
 static REST: Record<*mut c_char> = unsafe { Record::at(Place::Tokens) };
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn strtok(text: *mut c_char, delimiters: *const c_char) -> *mut c_char {
-    program_or_libc!(strtok(text: *mut c_char, delimiters: *const c_char) -> *mut c_char);
-    let mut rest = REST.glance();
-    // SAFETY: our caller has promised what libc's function asks.
-    let token = unsafe { libc::strtok_r(text, delimiters, &mut rest) };
-    REST.set_under_another_lock(rest);
-    token
+stand_ins! {
+    fn [strtok](text: *mut c_char, delimiters: *const c_char) -> *mut c_char where in_program() => {
+        let mut rest = REST.glance();
+        let token = libc::strtok_r(text, delimiters, &mut rest);
+        REST.set_under_another_lock(rest);
+        token
+    };
 }

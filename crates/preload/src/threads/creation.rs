@@ -103,7 +103,7 @@ pub unsafe fn create_for_program(
     unsafe { thread.write(handle) };
     match create(handle, routine, argument, stack_bytes, None) {
         Err(_) => libc::EAGAIN,
-        Ok(()) if detached => join::pthread_detach(handle),
+        Ok(()) if detached => join::detach(handle),
         Ok(()) => 0,
     }
 }

@@ -3,10 +3,11 @@
 //! A new thread may look for its own handle where `pthread_create` put it, so that must be stored before the
 //! thread has a number. A handle therefore says which child of which worker the thread is.
 
-use crate::base::context::{MAIN, in_program, me, program_or_libc};
+use crate::base::context::{MAIN, in_program, me};
 use crate::base::signals::Sent;
+use crate::base::stand_ins::stand_ins;
 use crate::trap::delivery;
-use libc::{c_char, c_int, c_void, clockid_t, pthread_attr_t, pthread_t};
+use libc::{c_int, clockid_t, pthread_attr_t, pthread_t};
 use lockclock::{next, runtime};
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::WorkerId;
@@ -72,77 +73,40 @@ pub fn worker(thread: pthread_t) -> Option<WorkerId> {
     }
 }
 
-fn real_self() -> pthread_t {
+/// What libc is to be shown for a handle. For a thread in another worker, it then answers for the caller.
+fn shown(thread: pthread_t) -> pthread_t {
     // SAFETY: it takes no argument.
-    unsafe { next!(fn pthread_self() -> pthread_t)() }
+    if thread >= MAINS { unsafe { next!(fn pthread_self() -> pthread_t)() } } else { thread }
 }
 
-#[unsafe(no_mangle)]
-extern "C" fn pthread_self() -> pthread_t {
-    if in_program() { own() } else { real_self() }
+fn is_elsewhere(thread: pthread_t) -> bool {
+    in_program() && thread != own()
 }
 
-/// Stands in for functions that act on a thread. For a thread in another worker, each does what follows it.
-macro_rules! on_thread {
-    ($(fn $name:ident($($parameter:ident: $type:ty),*) else $elsewhere:expr;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(thread: pthread_t, $($parameter: $type),*) -> c_int {
-            let real = next!(fn $name(pthread_t, $($type),*) -> c_int);
-            let here = || {
-                let thread = if thread >= MAINS { real_self() } else { thread };
-                // SAFETY: our caller has promised what libc's function asks.
-                unsafe { real(thread, $($parameter),*) }
-            };
-            let elsewhere: fn(&dyn Fn() -> c_int) -> c_int = $elsewhere;
-            if in_program() && thread != own() { elsewhere(&here) } else { here() }
-        }
-    )*};
+/// Changes the name or the scheduling of a thread, if it is here. They change no result, and another's machine has other processors.
+fn if_here(thread: pthread_t, change: impl FnOnce(pthread_t) -> c_int) -> c_int {
+    if is_elsewhere(thread) { 0 } else { change(shown(thread)) }
 }
 
-/// Names and scheduling change no result, and the other's machine has other processors.
-fn ignore(_: &dyn Fn() -> c_int) -> c_int {
-    0
-}
-
-fn answer_for_self(here: &dyn Fn() -> c_int) -> c_int {
-    here()
-}
-
-on_thread! {
-    fn pthread_setname_np(name: *const c_char) else ignore;
-    fn pthread_setaffinity_np(size: usize, processors: *const c_void) else ignore;
-    fn pthread_setschedparam(policy: c_int, parameters: *const c_void) else ignore;
-    fn pthread_setschedprio(priority: c_int) else ignore;
-    fn pthread_getname_np(name: *mut c_char, size: usize) else answer_for_self;
-    fn pthread_getaffinity_np(size: usize, processors: *mut c_void) else answer_for_self;
-    fn pthread_getschedparam(policy: *mut c_int, parameters: *mut c_void) else answer_for_self;
-    fn pthread_getcpuclockid(clock: *mut clockid_t) else |_| libc::ENOENT;
-}
-
-/// libc knows of no guard below a stack that it was given, but there is one, and Rust's threads insist on it.
-/// For a thread in another worker, this answers for the caller.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_getattr_np(thread: pthread_t, attributes: *mut pthread_attr_t) -> c_int {
-    let real = next!(fn pthread_getattr_np(pthread_t, *mut pthread_attr_t) -> c_int);
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe {
-        match real(if thread >= MAINS { real_self() } else { thread }, attributes) {
-            0 if thread >= MAINS => libc::pthread_attr_setguardsize(attributes, PAGE_SIZE),
-            status => status,
-        }
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_kill(thread: pthread_t, signal: c_int) -> c_int {
-    program_or_libc!(pthread_kill(thread: pthread_t, signal: c_int) -> c_int);
-    send(thread, Sent { signal, value: None })
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_sigqueue(thread: pthread_t, signal: c_int, value: usize) -> c_int {
-    program_or_libc!(pthread_sigqueue(thread: pthread_t, signal: c_int, value: usize) -> c_int);
-    send(thread, Sent { signal, value: Some(value) })
+stand_ins! {
+    fn [pthread_self]() -> pthread_t where in_program() => own();
+    fn [pthread_setname_np, pthread_setschedprio](thread: pthread_t, value: usize) -> c_int as real
+        => if_here(thread, |thread| real(thread, value));
+    fn [pthread_setaffinity_np, pthread_setschedparam](thread: pthread_t, second: usize, third: usize) -> c_int as real
+        => if_here(thread, |thread| real(thread, second, third));
+    fn [pthread_getname_np, pthread_getaffinity_np, pthread_getschedparam](thread: pthread_t, second: usize, third: usize)
+        -> c_int as real => real(shown(thread), second, third);
+    fn [pthread_getcpuclockid](thread: pthread_t, clock: *mut clockid_t) -> c_int as real
+        => if is_elsewhere(thread) { libc::ENOENT } else { real(shown(thread), clock) };
+    /// libc knows of no guard below a stack that it was given, but there is one, and Rust's threads insist on it.
+    fn [pthread_getattr_np](thread: pthread_t, attributes: *mut pthread_attr_t) -> c_int as real where thread >= MAINS
+        => match real(shown(thread), attributes) {
+            0 => libc::pthread_attr_setguardsize(attributes, PAGE_SIZE),
+            error => error,
+        };
+    fn [pthread_kill](thread: pthread_t, signal: c_int) -> c_int where in_program() => send(thread, Sent { signal, value: None });
+    fn [pthread_sigqueue](thread: pthread_t, signal: c_int, value: usize) -> c_int where in_program()
+        => send(thread, Sent { signal, value: Some(value) });
 }
 
 fn send(thread: pthread_t, sent: Sent) -> c_int {

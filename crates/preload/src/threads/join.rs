@@ -2,10 +2,12 @@
 
 use super::handles;
 use crate::base::commons::{Place, Record};
-use crate::base::context::{MAIN, Solo, me, program_or_libc};
+use crate::base::context::{MAIN, Solo, in_program, me};
 use crate::base::errors::errno;
 use crate::base::patience::Patience;
+use crate::base::stand_ins::stand_ins;
 use crate::base::stop;
+use crate::synchronisation;
 use crate::synchronisation::synchronise;
 use libc::{c_int, c_void, clockid_t, pthread_t, timespec};
 use lockclock::runtime::{self, Deadline};
@@ -56,7 +58,7 @@ fn is_running(worker: WorkerId) -> bool {
 fn publish_before_waiting() {
     crate::atomics::kept::give_up();
     if runtime::inspect(|worker| worker.held().next().is_none()) {
-        synchronise(Call::Publish).expect("a publication is never refused");
+        synchronisation::publish();
     }
 }
 
@@ -104,59 +106,11 @@ unsafe fn join(thread: pthread_t, result: *mut *mut c_void, patience: Patience) 
     joined.err().unwrap_or(0)
 }
 
-#[unsafe(no_mangle)]
-pub extern "C" fn pthread_detach(thread: pthread_t) -> c_int {
-    program_or_libc!(pthread_detach(thread: pthread_t) -> c_int);
+pub fn detach(thread: pthread_t) -> c_int {
     check_joinable(thread).map(|()| DETACHED.with(|detached| detached.insert(thread))).err().unwrap_or(0)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_join(thread: pthread_t, result: *mut *mut c_void) -> c_int {
-    program_or_libc!(pthread_join(thread: pthread_t, result: *mut *mut c_void) -> c_int);
-    // SAFETY: the caller's pointer is null or good.
-    unsafe { join(thread, result, Patience::Endless) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_tryjoin_np(thread: pthread_t, result: *mut *mut c_void) -> c_int {
-    program_or_libc!(pthread_tryjoin_np(thread: pthread_t, result: *mut *mut c_void) -> c_int);
-    // SAFETY: the caller's pointer is null or good.
-    unsafe { join(thread, result, Patience::None) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_timedjoin_np(
-    thread: pthread_t,
-    result: *mut *mut c_void,
-    moment: *const timespec,
-) -> c_int {
-    // SAFETY: it asks the same of its caller.
-    unsafe { pthread_clockjoin_np(thread, result, libc::CLOCK_REALTIME, moment) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_clockjoin_np(
-    thread: pthread_t,
-    result: *mut *mut c_void,
-    clock: clockid_t,
-    moment: *const timespec,
-) -> c_int {
-    program_or_libc!(pthread_clockjoin_np(
-        thread: pthread_t, result: *mut *mut c_void, clock: clockid_t, moment: *const timespec
-    ) -> c_int);
-    // SAFETY: the caller's pointers are null or good.
-    unsafe {
-        join(
-            thread,
-            result,
-            if moment.is_null() { Patience::Endless } else { Patience::until(clock, moment) },
-        )
-    }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_cancel(thread: pthread_t) -> c_int {
-    program_or_libc!(pthread_cancel(thread: pthread_t) -> c_int);
+fn cancel(thread: pthread_t) -> c_int {
     if handles::worker(thread).is_some_and(|worker| !is_running(worker)) {
         return 0;
     }
@@ -164,4 +118,18 @@ unsafe extern "C" fn pthread_cancel(thread: pthread_t) -> c_int {
         "called pthread_cancel, but cancellation does not work across machines; have the thread check a flag \
          under a mutex, and return"
     ))
+}
+
+stand_ins! {
+    fn [pthread_detach](thread: pthread_t) -> c_int where in_program() => detach(thread);
+    fn [pthread_cancel](thread: pthread_t) -> c_int where in_program() => cancel(thread);
+    fn [pthread_join](thread: pthread_t, result: *mut *mut c_void) -> c_int where in_program()
+        => join(thread, result, Patience::Endless);
+    fn [pthread_tryjoin_np](thread: pthread_t, result: *mut *mut c_void) -> c_int where in_program()
+        => join(thread, result, Patience::None);
+    fn [pthread_timedjoin_np](thread: pthread_t, result: *mut *mut c_void, moment: *const timespec) -> c_int
+        => pthread_clockjoin_np(thread, result, libc::CLOCK_REALTIME, moment);
+    fn [pthread_clockjoin_np](thread: pthread_t, result: *mut *mut c_void, clock: clockid_t, moment: *const timespec) -> c_int
+        where in_program()
+        => join(thread, result, if moment.is_null() { Patience::Endless } else { Patience::until(clock, moment) });
 }

@@ -2,6 +2,7 @@
 
 use crate::base::commons::{List, Place, Record};
 use crate::base::context::{Solo, in_program};
+use crate::base::stand_ins::stand_ins;
 use libc::{c_int, c_void, pthread_key_t};
 use lockclock::{next, runtime};
 use std::collections::BTreeMap;
@@ -54,47 +55,23 @@ unsafe extern "C" fn destroy_values(_: *mut c_void) {
     }
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn pthread_key_create(key: *mut pthread_key_t, destructor: Destructor) -> c_int {
-    if !in_program() || !runtime::is_shared(key.addr()) {
-        // SAFETY: our caller has promised what libc's function asks.
-        return unsafe {
-            next!(fn pthread_key_create(*mut pthread_key_t, Destructor) -> c_int)(key, destructor)
-        };
-    }
-    let Some(index) = DESTRUCTORS.with(|list| list.push(destructor)) else { return libc::EAGAIN };
-    // SAFETY: the caller's pointer is good.
-    unsafe { key.write(FIRST_KEY + index as pthread_key_t) };
-    0
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn pthread_key_delete(key: pthread_key_t) -> c_int {
-    if !is_ours(key) {
-        // SAFETY: it takes no pointer.
-        return unsafe { next!(fn pthread_key_delete(pthread_key_t) -> c_int)(key) };
-    }
-    VALUES.with(|values| values.remove(&key));
-    with_destructor(key, |destructor| *destructor = None).map_or(libc::EINVAL, |()| 0)
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn pthread_getspecific(key: pthread_key_t) -> *mut c_void {
-    if !is_ours(key) {
-        // SAFETY: it takes no pointer.
-        return unsafe { next!(fn pthread_getspecific(pthread_key_t) -> *mut c_void)(key) };
-    }
-    VALUES.with(|values| values.get(&key).copied()).unwrap_or_default()
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn pthread_setspecific(key: pthread_key_t, value: *mut c_void) -> c_int {
-    if !is_ours(key) {
-        // SAFETY: it does not follow the pointer.
-        return unsafe { next!(fn pthread_setspecific(pthread_key_t, *mut c_void) -> c_int)(key, value) };
-    }
-    if VALUES.with(|values| values.insert(key, value)).is_none() {
-        ask_for_destruction();
-    }
-    0
+stand_ins! {
+    fn [pthread_key_create](key: *mut pthread_key_t, destructor: Destructor) -> c_int
+        where in_program() && runtime::is_shared(key.addr()) => {
+        let Some(index) = DESTRUCTORS.with(|list| list.push(destructor)) else { return libc::EAGAIN };
+        key.write(FIRST_KEY + index as pthread_key_t);
+        0
+    };
+    fn [pthread_key_delete](key: pthread_key_t) -> c_int where is_ours(key) => {
+        VALUES.with(|values| values.remove(&key));
+        with_destructor(key, |destructor| *destructor = None).map_or(libc::EINVAL, |()| 0)
+    };
+    fn [pthread_getspecific](key: pthread_key_t) -> *mut c_void where is_ours(key)
+        => VALUES.with(|values| values.get(&key).copied()).unwrap_or_default();
+    fn [pthread_setspecific](key: pthread_key_t, value: *mut c_void) -> c_int where is_ours(key) => {
+        if VALUES.with(|values| values.insert(key, value)).is_none() {
+            ask_for_destruction();
+        }
+        0
+    };
 }

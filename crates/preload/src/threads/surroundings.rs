@@ -4,11 +4,11 @@
 use crate::base::context::in_program;
 use crate::base::program::program;
 use crate::base::signals;
+use crate::base::stand_ins::stand_ins;
 use crate::fortran;
 use crate::services::output;
 use crate::services::settings::Settings;
 use libc::{c_int, c_long};
-use lockclock::next;
 use serde::{Deserialize, Serialize};
 use std::arch::asm;
 
@@ -64,25 +64,11 @@ impl Surroundings {
     }
 }
 
-/// Programs size their teams by the number of processors, so that counts those of every machine.
-pub fn machines() -> u16 {
-    program().machines
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn sysconf(name: c_int) -> c_long {
-    // SAFETY: it takes no pointer.
-    let value = unsafe { next!(fn sysconf(c_int) -> c_long)(name) };
-    let counts_processors = [libc::_SC_NPROCESSORS_ONLN, libc::_SC_NPROCESSORS_CONF].contains(&name);
-    if counts_processors && in_program() { value * c_long::from(machines()) } else { value }
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn get_nprocs() -> c_int {
-    sysconf(libc::_SC_NPROCESSORS_ONLN) as c_int
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn get_nprocs_conf() -> c_int {
-    sysconf(libc::_SC_NPROCESSORS_CONF) as c_int
+stand_ins! {
+    /// Programs size their teams by the number of processors, so that counts those of every machine.
+    fn [sysconf](name: c_int) -> c_long as real
+        where [libc::_SC_NPROCESSORS_ONLN, libc::_SC_NPROCESSORS_CONF].contains(&name) && in_program()
+        => real(name) * c_long::from(program().machines);
+    fn [get_nprocs]() -> c_int => sysconf(libc::_SC_NPROCESSORS_ONLN) as c_int;
+    fn [get_nprocs_conf]() -> c_int => sysconf(libc::_SC_NPROCESSORS_CONF) as c_int;
 }

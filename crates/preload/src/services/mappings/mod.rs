@@ -15,18 +15,19 @@ pub use file::before_leaving;
 
 use crate::base::context::{in_program, is_alone};
 use crate::base::program::program;
+use crate::base::stand_ins::stand_ins;
 use crate::base::{commons, layout, stop};
 use crate::heap;
 use crate::remote::ahead;
 use crate::remote::descriptors;
 use crate::remote::identity::status;
 use crate::remote::opened::{Opened, Reopened};
-use crate::synchronisation::synchronise;
+use crate::synchronisation;
 use file::Occasion;
 use header::{Header, Kind};
-use libc::{MAP_FAILED, c_int, c_void, off_t};
+use libc::{c_int, c_void, off_t};
 use lockclock::interpose::fail;
-use lockclock::{next, runtime};
+use lockclock::runtime;
 use lockclock_memory::PAGE_SIZE;
 use lockclock_protocol::call::Call;
 use rustix::fs::{FileType, OFlags, fcntl_getfl};
@@ -125,7 +126,7 @@ fn map(length: usize, kind: Kind, source: Option<Source>) -> Result<usize, Errno
 /// that must stay whole it goes with the locks.
 fn publish_contents() {
     if commons::may_publish() {
-        synchronise(Call::Publish).expect("a publication is never refused");
+        synchronisation::publish();
     }
 }
 
@@ -181,8 +182,9 @@ fn replace(range: Range<usize>, kind: Kind, source: Option<Source>, flags: c_int
     Ok(range.start)
 }
 
-/// The block is freed once all of its pages have been unmapped, at once or piece by piece.
-fn unmap(header: &mut Header, part: Range<usize>) {
+/// Unmaps a part of the mapping around `address`. Its block is freed once all of it has been, at once or piece by piece.
+fn unmap(address: usize, part: Range<usize>) {
+    let Some(header) = Header::around(address).filter(|_| !part.is_empty()) else { return };
     header.write_back(part.clone(), Occasion::Reading);
     let is_all = header.twin_of(0..0).is_none() && header.clamp(part.clone()) == header.range();
     if is_all || header.locked(|header| header.recount(part, |count| count - 1)) {
@@ -203,21 +205,15 @@ fn mapped(result: Result<usize, Errno>) -> *mut c_void {
     result.map_or_else(|error| fail(error.raw_os_error()) as isize as _, |start| start as _)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn mmap(
+/// `None` for a device, which the kernel is to map.
+fn map_for_program(
     place: *mut c_void,
     length: usize,
     access: c_int,
     flags: c_int,
     descriptor: c_int,
     offset: off_t,
-) -> *mut c_void {
-    let real = next!(fn mmap(*mut c_void, usize, c_int, c_int, c_int, off_t) -> *mut c_void);
-    // SAFETY: our caller has promised what libc's function asks.
-    let privately = || unsafe { real(place, length, access, flags, descriptor, offset) };
-    if !in_program() || access & libc::PROT_EXEC != 0 || flags & libc::MAP_STACK != 0 {
-        return privately();
-    }
+) -> Option<Result<usize, Errno>> {
     let reopened =
         if flags & libc::MAP_ANONYMOUS == 0 { Opened::of(descriptor).map(Opened::reopen) } else { None };
     let (mut file, descriptor) = (None, reopened.as_ref().map_or(descriptor, Reopened::number));
@@ -226,7 +222,7 @@ unsafe extern "C" fn mmap(
             descriptors::refuse_others(descriptor, "mapped something that is no regular file, through");
         }
         if descriptor < 0 {
-            return mapped(Err(Errno::BADF));
+            return Some(Err(Errno::BADF));
         }
         // SAFETY: a descriptor that is closed only makes the calls fail.
         let opened = unsafe { BorrowedFd::borrow_raw(descriptor) };
@@ -235,7 +231,7 @@ unsafe extern "C" fn mmap(
                 file = Some((opened, offset as u64))
             }
             Ok(status) if status.st_rdev == DEV_ZERO => {}
-            _ => return privately(),
+            _ => return None,
         }
     }
     if access == libc::PROT_NONE {
@@ -243,7 +239,7 @@ unsafe extern "C" fn mmap(
     }
     let is_fixed = flags & (libc::MAP_FIXED | libc::MAP_FIXED_NOREPLACE) != 0;
     if length == 0 || is_fixed && !place.addr().is_multiple_of(PAGE_SIZE) {
-        return mapped(Err(Errno::INVAL));
+        return Some(Err(Errno::INVAL));
     }
     if file.is_some() {
         ahead::finish();
@@ -251,7 +247,7 @@ unsafe extern "C" fn mmap(
     if let Some(earlier) = file.and_then(|_| MappedFile::here(descriptor)) {
         earlier.write_back(offset as u64..(offset as u64).saturating_add(length as u64));
     }
-    mapped(kind_of(file, access, flags).and_then(|kind| {
+    Some(kind_of(file, access, flags).and_then(|kind| {
         if is_fixed { replace(pages(place, length), kind, file, flags) } else { map(length, kind, file) }
     }))
 }
@@ -261,50 +257,15 @@ fn pages(start: *mut c_void, length: usize) -> Range<usize> {
         ..start.addr().saturating_add(length).checked_next_multiple_of(PAGE_SIZE).unwrap_or(usize::MAX)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn mmap64(
-    place: *mut c_void,
-    length: usize,
-    access: c_int,
-    flags: c_int,
-    descriptor: c_int,
-    offset: off_t,
-) -> *mut c_void {
-    // SAFETY: it asks the same of its caller.
-    unsafe { mmap(place, length, access, flags, descriptor, offset) }
-}
-
 fn is_ours(start: *mut c_void) -> bool {
     layout::is_heap(start.addr()) && in_program()
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn munmap(start: *mut c_void, length: usize) -> c_int {
-    if !is_ours(start) {
-        // SAFETY: our caller has promised what libc's function asks.
-        return unsafe { next!(fn munmap(*mut c_void, usize) -> c_int)(start, length) };
-    } else if length == 0 || !start.addr().is_multiple_of(PAGE_SIZE) {
-        return fail(libc::EINVAL);
-    }
-    if let Some(header) = Header::around(start.addr()) {
-        unmap(header, pages(start, length));
-    }
-    0
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn mremap(
-    start: *mut c_void,
-    old: usize,
-    new: usize,
-    flags: c_int,
-    place: *mut c_void,
-) -> *mut c_void {
-    if !is_ours(start) {
-        let real = next!(fn mremap(*mut c_void, usize, usize, c_int, *mut c_void) -> *mut c_void);
-        // SAFETY: our caller has promised what libc's function asks.
-        return unsafe { real(start, old, new, flags, place) };
-    }
+/// Gives where the mapping then lies.
+///
+/// # Safety
+/// It must be the program's.
+unsafe fn resize(start: *mut c_void, old: usize, new: usize, flags: c_int) -> Result<usize, Errno> {
     let kind = Header::around(start.addr()).map_or(Kind::PrivateZeroes, |header| header.kind);
     let (before, after) = (pages(start, old), pages(start, new));
     let is_file = !matches!(kind, Kind::PrivateZeroes | Kind::SharedZeroes);
@@ -313,36 +274,36 @@ unsafe extern "C" fn mremap(
             "called mremap to extend a file's mapping or for a fixed place, which cannot be shared; map it anew"
         ));
     } else if new == 0 {
-        return mapped(Err(Errno::INVAL));
+        return Err(Errno::INVAL);
     } else if after.end <= before.end {
-        if after.end < before.end
-            && let Some(header) = Header::around(start.addr())
-        {
-            unmap(header, after.end..before.end);
-        }
-        return start;
+        unmap(start.addr(), after.end..before.end);
+        return Ok(start.addr());
     } else if flags == 0 {
-        return mapped(Err(Errno::NOMEM));
+        return Err(Errno::NOMEM);
     }
-    let moved = mapped(map(new, kind, None));
-    if moved != MAP_FAILED {
-        // SAFETY: the old mapping is the caller's, and the new one is longer.
-        unsafe {
-            moved.copy_from_nonoverlapping(start, old);
-            munmap(start, old);
-        }
-    }
-    moved
+    let moved = map(new, kind, None)?;
+    // SAFETY: the old mapping is the caller's, and the new one is longer.
+    unsafe { start.copy_to_nonoverlapping(moved as _, old) };
+    unmap(start.addr(), before);
+    Ok(moved)
 }
 
-/// The program's break is each worker's own.
-#[unsafe(no_mangle)]
-unsafe extern "C" fn sbrk(increment: isize) -> *mut c_void {
-    if in_program() && increment > 0 {
-        stop(format_args!("called sbrk, whose memory cannot be shared; use malloc or mmap"));
-    }
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe { next!(fn sbrk(isize) -> *mut c_void)(increment) }
+stand_ins! {
+    fn [mmap, mmap64](place: *mut c_void, length: usize, access: c_int, flags: c_int, file: c_int, offset: off_t) -> *mut c_void
+        as real where in_program() && access & libc::PROT_EXEC == 0 && flags & libc::MAP_STACK == 0
+        => map_for_program(place, length, access, flags, file, offset)
+            .map_or_else(|| real(place, length, access, flags, file, offset), mapped);
+    /// libc's own gives the error for a bad range.
+    fn [munmap](start: *mut c_void, length: usize) -> c_int
+        where is_ours(start) && length > 0 && start.addr().is_multiple_of(PAGE_SIZE) => {
+        unmap(start.addr(), pages(start, length));
+        0
+    };
+    fn [mremap](start: *mut c_void, old: usize, new: usize, flags: c_int, place: *mut c_void) -> *mut c_void
+        where is_ours(start) => mapped(resize(start, old, new, flags));
+    /// The program's break is each worker's own.
+    fn [sbrk](increment: isize) -> *mut c_void where in_program() && increment > 0
+        => stop(format_args!("called sbrk, whose memory cannot be shared; use malloc or mmap"));
 }
 
 /// Protection is ignored. That matters only to a program that means to handle the faults, and go on.

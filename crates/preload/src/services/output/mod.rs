@@ -9,9 +9,10 @@
 
 mod held;
 
+use crate::base::context::ProcessWide;
 use crate::base::context::{MAIN, in_program, is_alone, is_rank, me};
 use crate::base::signals;
-use crate::base::stream_fields::{__fpending, buffered, note_failure};
+use crate::base::stream_fields::{__fpending, buffered, note_failure, stderr, stdout};
 use crate::base::system_call::{Emulated, SystemCall, vectors};
 use crate::base::{iostreams, stop};
 use crate::remote::{self, Errand};
@@ -29,8 +30,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Mutex, OnceLock};
 
 unsafe extern "C" {
-    static mut stdout: *mut FILE;
-    static mut stderr: *mut FILE;
     fn __fbufsize(stream: *mut FILE) -> usize;
     fn __flbf(stream: *mut FILE) -> c_int;
     fn __fpurge(stream: *mut FILE);
@@ -47,7 +46,7 @@ struct Streams {
 }
 
 static STREAMS: OnceLock<Streams> = OnceLock::new();
-static LINES: Mutex<[Held; 2]> = Mutex::new([Held::EMPTY; 2]);
+static LINES: ProcessWide<[Held; 2]> = ProcessWide::new([Held::EMPTY; 2]);
 /// Whether some of what libc still has in its buffers may be on its way to `main`.
 static IS_SENDING: AtomicBool = AtomicBool::new(false);
 /// How many calls on `stdout` this thread is in, and how many of those are `flockfile`s.
@@ -66,10 +65,6 @@ fn is_printer() -> bool {
 fn inodes() -> [Option<u64>; 2] {
     [rustix::fs::fstat(std::io::stdout()), rustix::fs::fstat(std::io::stderr())]
         .map(|status| Some(status.ok()?.st_ino))
-}
-
-fn with_lines<R>(work: impl FnOnce(&mut [Held; 2]) -> R) -> R {
-    runtime::privately(|| work(&mut LINES.lock().expect("never poisoned")))
 }
 
 pub fn start() {
@@ -103,7 +98,7 @@ pub fn before(call: &Call) {
         flush_streams();
     }
     let is_cut = |line: &mut Held| line.owed_before(call) > 0;
-    if LOCKINGS.load(Relaxed) > 0 && !runtime::in_handler() && with_lines(|lines| is_cut(&mut lines[0])) {
+    if LOCKINGS.load(Relaxed) > 0 && !runtime::in_handler() && LINES.with(|lines| is_cut(&mut lines[0])) {
         stop(format_args!(
             "synchronised while it had stdout locked with flockfile, so another thread's output could come between the \
              parts of its own; print under a mutex instead"
@@ -163,7 +158,7 @@ fn end_call(stream: *mut FILE) {
     // SAFETY: the standard streams last as long as the process, and libc is not using this one.
     let buffered = unsafe { buffered(stream) };
     let is_due = |[line, _]: &mut [Held; 2]| line.len() > 0 && (sends_lines() || line.is_due(buffered));
-    if CALLS.load(Relaxed) == 1 && with_lines(is_due) {
+    if CALLS.load(Relaxed) == 1 && LINES.with(is_due) {
         // SAFETY: as above.
         unsafe { libc::fflush(stream) };
         if send(0, |line| line.len()).is_err() {
@@ -180,7 +175,7 @@ pub fn flush_own() {
 
 /// Flushes every file as `exit` does, without waiting for a lock or for `main`. For the process's first thread.
 pub fn flush_all() {
-    with_lines(|lines| {
+    LINES.with(|lines| {
         for (index, line) in lines.iter_mut().enumerate() {
             _ = Print { index, text: line.take(line.len()).into() }.write();
         }
@@ -198,7 +193,7 @@ pub fn before_redirect(descriptor: c_int) {
         && is_printer()
     {
         flush_own();
-        with_lines(|lines| lines[index].note_redirected());
+        LINES.with(|lines| lines[index].note_redirected());
     }
 }
 
@@ -230,7 +225,7 @@ fn index_of(descriptor: c_int) -> Option<usize> {
 pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> Option<Result<usize, Errno>> {
     let index = index_of(descriptor)?;
     let is_in_call = index == 0 && CALLS.load(Relaxed) > 0;
-    let goes_to_file = || with_lines(|lines| lines[index].may_be_passed());
+    let goes_to_file = || LINES.with(|lines| lines[index].may_be_passed());
     if is_alone() && !is_rank() || !is_in_call && goes_to_file() {
         return None;
     }
@@ -252,7 +247,7 @@ pub fn write<'a>(descriptor: c_int, pieces: impl Iterator<Item = &'a [u8]>) -> O
 /// Writes as many bytes of a line as `choose` says. They are dropped if that fails, as libc drops them.
 fn send(index: usize, choose: impl FnOnce(&mut Held) -> usize) -> Result<(), Errno> {
     runtime::privately(|| {
-        let text = with_lines(|lines| {
+        let text = LINES.with(|lines| {
             let length = choose(&mut lines[index]);
             lines[index].take(length)
         });

@@ -2,12 +2,12 @@
 
 use crate::base::context::{Solo, in_program};
 use crate::base::layout::{self, Plot};
+use crate::base::stand_ins::stand_ins;
 use crate::base::{plots, stop};
 use crate::remote::descriptors;
 use crate::remote::{self, Errand};
 use libc::{DIR, c_int, c_long, dirent64};
 use lockclock::interpose::fail;
-use lockclock::next;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use std::collections::BTreeMap;
@@ -112,23 +112,11 @@ fn close(folder: *mut DIR) -> c_int {
     apply(folder, Operation::Close) as c_int
 }
 
-macro_rules! on_folder {
-    ($(fn $name:ident($folder:ident $(, $parameter:ident: $type:ty)*) $(-> $result:ty)? = $foreign:expr;)*) => {$(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name($folder: *mut DIR $(, $parameter: $type)*) $(-> $result)? {
-            let real = next!(fn $name(*mut DIR $(, $type)*) $(-> $result)?);
-            // SAFETY: our caller has promised what libc's function asks.
-            if is_foreign($folder) { $foreign } else { unsafe { real($folder $(, $parameter)*) } }
-        }
-    )*};
-}
-
-on_folder! {
-    fn readdir(folder) -> *mut dirent64 = read(folder);
-    fn readdir64(folder) -> *mut dirent64 = read(folder);
-    fn rewinddir(folder) = _ = apply(folder, Operation::Rewind);
-    fn seekdir(folder, position: c_long) = _ = apply(folder, Operation::Seek(position));
-    fn telldir(folder) -> c_long = apply(folder, Operation::Tell);
-    fn dirfd(folder) -> c_int = apply(folder, Operation::Descriptor) as c_int;
-    fn closedir(folder) -> c_int = close(folder);
+stand_ins! {
+    fn [readdir, readdir64](folder: *mut DIR) -> *mut dirent64 where is_foreign(folder) => read(folder);
+    fn [rewinddir](folder: *mut DIR) where is_foreign(folder) => _ = apply(folder, Operation::Rewind);
+    fn [seekdir](folder: *mut DIR, position: c_long) where is_foreign(folder) => _ = apply(folder, Operation::Seek(position));
+    fn [telldir](folder: *mut DIR) -> c_long where is_foreign(folder) => apply(folder, Operation::Tell);
+    fn [dirfd](folder: *mut DIR) -> c_int where is_foreign(folder) => apply(folder, Operation::Descriptor) as c_int;
+    fn [closedir](folder: *mut DIR) -> c_int where is_foreign(folder) => close(folder);
 }

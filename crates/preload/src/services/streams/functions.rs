@@ -4,13 +4,14 @@ use super::proxy::{self, is_foreign};
 use super::visit::{FlushAll, Open, Operation};
 use super::{AT_END, FAILED, fields, standard_input};
 use crate::base::context::{in_program, is_deputy, me};
+use crate::base::stand_ins::stand_ins;
 use crate::base::stop;
 use crate::heap::pages;
 use crate::remote;
 use crate::remote::descriptors;
 use libc::{FILE, c_char, c_int};
 use lockclock::interpose::fail;
-use lockclock::{next, runtime};
+use lockclock::runtime;
 use std::ffi::CStr;
 
 /// The most that one errand reads.
@@ -41,40 +42,10 @@ pub fn reopening(stream: *mut FILE, reopen: impl FnOnce() -> *mut FILE) -> *mut 
     reopen()
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn fdopen(descriptor: c_int, mode: Text) -> *mut FILE {
-    let real = next!(fn fdopen(c_int, Text) -> *mut FILE);
-    // SAFETY: our caller has promised what libc's function asks.
-    let open = || unsafe { real(descriptor, mode) };
-    if !in_program() {
-        return opening(open);
-    }
-    match descriptors::owner_of(descriptor) {
-        // A deputy could not write to a descriptor that is elsewhere, so the stream is opened where that is.
-        Some(owner) => {
-            // SAFETY: as above.
-            let errand = Open(descriptor, unsafe { CStr::from_ptr(mode) }.into());
-            remote::ask(owner, &errand).unwrap_or(Err(libc::EBADF)).map_err(fail).unwrap_or(0) as _
-        }
-        None => opening(open),
-    }
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn tmpfile() -> *mut FILE {
-    let real = next!(fn tmpfile() -> *mut FILE);
-    // SAFETY: it takes no argument.
-    opening(|| unsafe { real() })
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn tmpfile64() -> *mut FILE {
-    tmpfile()
-}
-
-/// The real lock is taken by the first errand that follows.
-pub fn lock(stream: *mut FILE) {
+/// The real lock is taken by the first errand that follows, so this always gives success.
+pub fn lock(stream: *mut FILE) -> c_int {
     proxy::with(stream.addr(), |proxy| proxy.depth += 1);
+    0
 }
 
 pub fn unlock(stream: *mut FILE) {
@@ -131,7 +102,11 @@ fn flush(stream: *mut FILE) -> c_int {
     apply(stream, Operation::Flush)
 }
 
-fn close(stream: *mut FILE, operation: Operation) -> c_int {
+fn close(stream: *mut FILE, operation: Operation, close_own: impl FnOnce() -> c_int) -> c_int {
+    if !is_foreign(stream) {
+        pages::unlist(stream.addr());
+        return close_own();
+    }
     runtime::holding_handlers(|| {
         let result = apply(stream, operation);
         proxy::with(stream.addr(), proxy::Proxy::note_closed);
@@ -140,35 +115,31 @@ fn close(stream: *mut FILE, operation: Operation) -> c_int {
     })
 }
 
-/// Stands in for functions that take only a stream. For a foreign one, each does what follows it.
-macro_rules! on_stream {
-    ($(fn [$($name:ident),+] $foreign:expr, else $own:expr;)*) => {$($(
-        #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(stream: *mut FILE) -> c_int {
-            let (foreign, own): (fn(*mut FILE) -> c_int, fn(*mut FILE)) = ($foreign, $own);
-            if is_foreign(stream) {
-                return foreign(stream);
-            }
-            own(stream);
-            // SAFETY: our caller has promised what libc's function asks.
-            unsafe { next!(fn $name(*mut FILE) -> c_int)(stream) }
+stand_ins! {
+    fn [fdopen](descriptor: c_int, mode: Text) -> *mut FILE as real => {
+        let Some(owner) = in_program().then(|| descriptors::owner_of(descriptor)).flatten() else {
+            return opening(|| real(descriptor, mode));
+        };
+        // A deputy could not write to a descriptor that is elsewhere, so the stream is opened where that is.
+        let errand = Open(descriptor, CStr::from_ptr(mode).into());
+        remote::ask(owner, &errand).unwrap_or(Err(libc::EBADF)).map_err(fail).unwrap_or(0) as _
+    };
+    fn [tmpfile, tmpfile64]() -> *mut FILE as real => opening(|| real());
+    fn [fflush, fflush_unlocked](stream: *mut FILE) -> c_int as real => {
+        if stream.is_null() && in_program() {
+            flush_others();
         }
-    )+)*};
-}
-
-on_stream! {
-    fn [fflush, fflush_unlocked] flush, else flush_others;
-    fn [fclose] |stream| close(stream, Operation::Close), else |stream| pages::unlist(stream.addr());
-    fn [pclose] |stream| close(stream, Operation::ClosePipe), else |stream| pages::unlist(stream.addr());
+        if is_foreign(stream) { flush(stream) } else { real(stream) }
+    };
+    fn [fclose](stream: *mut FILE) -> c_int as real => close(stream, Operation::Close, || real(stream));
+    fn [pclose](stream: *mut FILE) -> c_int as real => close(stream, Operation::ClosePipe, || real(stream));
 }
 
 /// `fflush(NULL)` reaches every thread's streams.
-fn flush_others(stream: *mut FILE) {
-    if stream.is_null() && in_program() {
-        let outputs = proxy::streams().into_iter().filter(|&stream| stream != standard_input());
-        outputs.for_each(|stream| _ = flush(stream as _));
-        for owner in descriptors::owners().into_iter().filter(|&owner| owner != me()) {
-            remote::try_ask(owner, &FlushAll);
-        }
+fn flush_others() {
+    let outputs = proxy::streams().into_iter().filter(|&stream| stream != standard_input());
+    outputs.for_each(|stream| _ = flush(stream as _));
+    for owner in descriptors::owners().into_iter().filter(|&owner| owner != me()) {
+        remote::try_ask(owner, &FlushAll);
     }
 }

@@ -7,11 +7,11 @@ use super::functions::visit;
 use super::visit::Operation;
 use super::{is_foreign, standard_input};
 use crate::base::context::{MAIN, in_program, me};
+use crate::base::stand_ins::stand_ins;
 use crate::base::stop;
 use crate::remote::{self, Errand};
 use libc::{FILE, SEEK_CUR, SEEK_END, SEEK_SET, STDIN_FILENO, STDOUT_FILENO, c_int, off_t};
 use lockclock::interpose::fail;
-use lockclock::next;
 use lockclock_sys::process::FILES_VARIABLE;
 use rustix::fs::{FileType, fstat};
 use serde::{Deserialize, Serialize};
@@ -73,65 +73,25 @@ fn is_mains_input(stream: *mut FILE) -> bool {
     stream.addr() == standard_input() && is_foreign(stream)
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn fseeko(stream: *mut FILE, offset: off_t, from: c_int) -> c_int {
-    if stream.addr() == standard_input()
-        && in_program()
-        && (offset != 0 || [SEEK_SET, SEEK_END].contains(&from))
-    {
-        refuse_if_carried(STDIN_FILENO);
-    }
-    if is_mains_input(stream) {
-        return visit(stream, Operation::Seek(offset, from)).map_or_else(fail, |_| 0);
-    }
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe { next!(fn fseeko(*mut FILE, off_t, c_int) -> c_int)(stream, offset, from) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn ftello(stream: *mut FILE) -> off_t {
-    if is_mains_input(stream) {
-        return visit(stream, Operation::Seek(0, SEEK_CUR)).unwrap_or_else(|error| fail(error).into());
-    }
-    // SAFETY: our caller has promised what libc's function asks.
-    unsafe { next!(fn ftello(*mut FILE) -> off_t)(stream) }
-}
-
-/// Stands in for functions that, on a thread's standard input, can be put in terms of those two.
-macro_rules! in_their_terms {
-    ($(fn [$($name:ident),+] $parameters:tt -> $result:ty = $body:expr;)*) => {
-        $($(in_their_terms!(@one $name $parameters $result, $body);)+)*
-    };
-    (@one $name:ident ($stream:ident $(, $parameter:ident: $type:ty)*) $result:ty, $body:expr) => {
-        #[unsafe(no_mangle)]
-        #[allow(clippy::macro_metavars_in_unsafe, reason = "each passes on what its caller has promised")]
-        unsafe extern "C" fn $name($stream: *mut FILE, $($parameter: $type),*) -> $result {
-            let real = next!(fn $name(*mut FILE $(, $type)*) -> $result);
-            // SAFETY: our caller has promised what libc's function asks.
-            unsafe { if is_mains_input($stream) { $body } else { real($stream, $($parameter),*) } }
+stand_ins! {
+    fn [fseeko, fseeko64, fseek](stream: *mut FILE, offset: off_t, from: c_int) -> c_int as real
+        where stream.addr() == standard_input() && in_program() => {
+        if offset != 0 || [SEEK_SET, SEEK_END].contains(&from) {
+            refuse_if_carried(STDIN_FILENO);
         }
+        if is_foreign(stream) { visit(stream, Operation::Seek(offset, from)).map_or_else(fail, |_| 0) } else { real(stream, offset, from) }
     };
-}
-
-// An `fpos_t` begins with the offset.
-in_their_terms! {
-    fn [ftell, ftello64](stream) -> off_t = ftello(stream);
-    fn [rewind](stream) -> () = (fseeko(stream, 0, SEEK_SET), libc::clearerr(stream)).1;
-    fn [fsetpos, fsetpos64](stream, position: *const off_t) -> c_int = fseeko(stream, *position, SEEK_SET);
-    fn [fgetpos, fgetpos64](stream, position: *mut off_t) -> c_int = {
+    fn [ftello, ftello64, ftell](stream: *mut FILE) -> off_t where is_mains_input(stream)
+        => visit(stream, Operation::Seek(0, SEEK_CUR)).unwrap_or_else(|error| fail(error).into());
+    fn [rewind](stream: *mut FILE) where is_mains_input(stream) => {
+        fseeko(stream, 0, SEEK_SET);
+        libc::clearerr(stream);
+    };
+    /// An `fpos_t` begins with the offset.
+    fn [fsetpos, fsetpos64](stream: *mut FILE, position: *const off_t) -> c_int where is_mains_input(stream)
+        => fseeko(stream, *position, SEEK_SET);
+    fn [fgetpos, fgetpos64](stream: *mut FILE, position: *mut off_t) -> c_int where is_mains_input(stream) => {
         *position = ftello(stream);
         (*position).min(0) as c_int
     };
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn fseek(stream: *mut FILE, offset: off_t, from: c_int) -> c_int {
-    // SAFETY: it asks the same of its caller.
-    unsafe { fseeko(stream, offset, from) }
-}
-
-#[unsafe(no_mangle)]
-unsafe extern "C" fn fseeko64(stream: *mut FILE, offset: off_t, from: c_int) -> c_int {
-    // SAFETY: it asks the same of its caller.
-    unsafe { fseeko(stream, offset, from) }
 }
