@@ -15,7 +15,7 @@ pub(crate) enum MeshEvent {
     /// They have passed. If this node `has_serial` waiter, that is the first of them.
     Passed { barrier: Barrier, passage: Passage, has_serial: bool },
     /// They must go to the registry.
-    Closed { barrier: Barrier, waiting: Vec<WorkerId> },
+    Closed { waiting: Vec<WorkerId> },
 }
 
 #[derive(Default)]
@@ -155,7 +155,7 @@ impl Meshes {
         let mesh = self.meshes.remove(&id)?;
         mesh.report(cx);
         mesh.members.iter().for_each(|&member| _ = self.by_member.remove(&(member, mesh.barrier)));
-        Some(MeshEvent::Closed { barrier: mesh.barrier, waiting: mesh.gathered })
+        Some(MeshEvent::Closed { waiting: mesh.gathered })
     }
 
     pub fn close(&mut self, id: MeshId) {

@@ -2,16 +2,19 @@
 
 use super::seat::Seat;
 use super::seating::Seating;
-use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Barrier;
-use crate::wire::RequestId;
+use crate::wire::{Arrival, RequestId, ToCoordinator};
+use crate::{NodeId, WorkerId};
 use std::collections::BTreeMap;
 
 /// Barriers whose last meetings are remembered. With more, all are forgotten and learned again.
 const REMEMBERED_BARRIERS: usize = 4096;
 /// The most meetings in a row that a team can be made to pass through the registry before it is seated.
 const MOST_DOUBT: u32 = 1 << 10;
+
+/// The updates that this node has sent and that have not been acknowledged, each with its borrower.
+type Updates = BTreeMap<RequestId, NodeId>;
 
 /// What a node has seen of one barrier.
 #[derive(Default)]
@@ -29,6 +32,8 @@ struct History {
 pub(crate) struct BarrierUser {
     seating: Seating,
     histories: BTreeMap<Barrier, History>,
+    /// The arrivals that the registry has not been sent: those that are held, and those that a mesh has.
+    unsent: BTreeMap<WorkerId, Arrival>,
     /// Arrivals that wait for the rest of this node's members, and whether a tick has passed since the first.
     held: BTreeMap<Barrier, (Vec<WorkerId>, bool)>,
     /// Workers that have arrived, and whose barriers wait until every update through this one is acknowledged.
@@ -41,25 +46,47 @@ impl BarrierUser {
         self.seating.close(worker, barrier, &*cx.image);
     }
 
-    /// A worker has published. Gives the workers whose arrivals should now go to the registry.
-    pub fn arrive(&mut self, worker: WorkerId, barrier: Barrier) -> Vec<WorkerId> {
+    /// A worker has published. Its arrival stays here until it has passed on a mesh, or is [submitted](Self::submit).
+    pub fn arrive(&mut self, arrival: Arrival) {
+        self.unsent.insert(arrival.worker, arrival);
+    }
+
+    pub fn is_unsent(&self, worker: WorkerId) -> bool {
+        self.unsent.contains_key(&worker)
+    }
+
+    /// Sends a living worker's arrival to the registry, once as many are here as came last time.
+    pub fn submit(&mut self, worker: WorkerId, updates: &Updates, cx: &mut Context) {
+        let Some(&Arrival { barrier, .. }) = self.unsent.get(&worker) else { return };
         let (held, _) = self.held.entry(barrier).or_default();
         held.push(worker);
-        if held.len() < self.histories.get(&barrier).map_or(0, |history| history.members) {
-            return Vec::new();
+        if held.len() >= self.histories.get(&barrier).map_or(0, |history| history.members) {
+            let (held, _) = self.held.remove(&barrier).unwrap_or_default();
+            self.send(held, updates, cx);
         }
-        self.held.remove(&barrier).map(|(held, _)| held).unwrap_or_default()
     }
 
-    pub fn await_updates(&mut self, worker: WorkerId, through: RequestId) {
-        self.updating.push((worker, through));
+    fn send(&mut self, workers: Vec<WorkerId>, updates: &Updates, cx: &mut Context) {
+        let last = updates.keys().last().copied();
+        planted::bug!(BarrierOvertakesUpdates => let last = None::<RequestId>);
+        if let Some(last) = last {
+            self.updating.extend(workers.iter().map(|&worker| (worker, last)));
+        }
+        let arrivals = workers.iter().filter_map(|worker| self.unsent.remove(worker));
+        let arrivals = Vec::from_iter(arrivals.map(|it| Arrival { is_updating: last.is_some(), ..it }));
+        if !arrivals.is_empty() {
+            cx.tell_coordinator(ToCoordinator::Arrivals(arrivals));
+        }
     }
 
-    /// Gives the workers that no longer hold up their barriers, now that this is the first update outstanding.
-    pub fn take_updated(&mut self, first: Option<RequestId>) -> Vec<WorkerId> {
+    /// Lets go the barriers that have waited for this node's borrowers.
+    pub fn report_updates(&mut self, updates: &Updates, cx: &mut Context) {
         let is_done =
-            |&mut (_, through): &mut (WorkerId, RequestId)| first.is_none_or(|first| first > through);
-        self.updating.extract_if(.., is_done).map(|(worker, _)| worker).collect()
+            |&mut (_, through): &mut (WorkerId, RequestId)| updates.range(..=through).next().is_none();
+        let workers = Vec::from_iter(self.updating.extract_if(.., is_done).map(|(worker, _)| worker));
+        if !workers.is_empty() {
+            cx.tell_coordinator(ToCoordinator::Updated(workers));
+        }
     }
 
     /// Loans end with their epoch, so their updates need no longer be waited for.
@@ -71,16 +98,19 @@ impl BarrierUser {
         !self.held.is_empty()
     }
 
-    /// Gives the arrivals that have been held for a whole tick. The rest of their team may never come.
-    pub fn handle_tick(&mut self) -> Vec<WorkerId> {
+    /// Sends the arrivals that have been held for a whole tick. The rest of their team may never come.
+    pub fn handle_tick(&mut self, updates: &Updates, cx: &mut Context) {
         let overdue: Vec<_> =
             self.held.extract_if(.., |_, (_, has_waited)| std::mem::replace(has_waited, true)).collect();
-        overdue.into_iter().flat_map(|(_, (held, _))| held).collect()
+        self.send(overdue.into_iter().flat_map(|(_, (held, _))| held).collect(), updates, cx);
     }
 
     /// The registry has let these workers of this node through a barrier together, which `is_sound` unless a death broke it.
     pub fn pass(&mut self, barrier: Barrier, members: &[WorkerId], is_sound: bool, cx: &Context) {
-        members.iter().for_each(|&worker| self.seating.leave_closed(worker, &*cx.image));
+        for &worker in members {
+            self.unsent.remove(&worker);
+            self.seating.leave_closed(worker, &*cx.image);
+        }
         if self.histories.len() >= REMEMBERED_BARRIERS {
             self.histories.clear();
         }
@@ -98,13 +128,16 @@ impl BarrierUser {
         }
     }
 
-    /// `unsent_arrival` gives the barrier at which a worker waits, unless the registry has been told of that.
-    pub fn check_invariants(&self, unsent_arrival: impl Fn(WorkerId) -> Option<Barrier>, cx: &Context) {
+    /// `barrier_of` gives the barrier at which a worker waits.
+    pub fn check_invariants(&self, barrier_of: impl Fn(WorkerId) -> Option<Barrier>, cx: &Context) {
         self.seating.check_invariants(&*cx.image);
+        for (&worker, arrival) in &self.unsent {
+            assert_eq!(barrier_of(worker), Some(arrival.barrier), "only a waiter has an arrival");
+        }
         for (&barrier, (held, _)) in &self.held {
-            for (index, &worker) in held.iter().enumerate() {
-                assert_eq!(unsent_arrival(worker), Some(barrier), "only a waiter's unsent arrival is held");
-                assert!(!held[..index].contains(&worker), "an arrival is held once");
+            for (index, worker) in held.iter().enumerate() {
+                assert_eq!(self.unsent[worker].barrier, barrier, "only an unsent arrival is held");
+                assert!(!held[..index].contains(worker), "an arrival is held once");
             }
         }
     }
@@ -126,6 +159,7 @@ impl BarrierUser {
     /// A worker's process has ended, so its teams must ask the registry what has become of their barriers.
     pub fn handle_exit(&mut self, worker: WorkerId, cx: &Context) {
         self.seating.of(worker).iter().for_each(|(_, seat)| seat.close(&*cx.image));
+        self.unsent.remove(&worker);
         self.held.values_mut().for_each(|(held, _)| held.retain(|&other| other != worker));
     }
 

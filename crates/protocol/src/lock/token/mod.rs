@@ -109,10 +109,17 @@ impl Token {
         *usage = Usage::Biased(holder);
     }
 
-    pub fn end_bias(&mut self, is_held: bool) {
+    /// The worker whose bias keeps someone from this lock.
+    pub fn bias_in_the_way(&self) -> Option<WorkerId> {
+        if self.is_biased() && !self.is_unwanted() { self.holder() } else { None }
+    }
+
+    /// Gives the workers whose tries fail, since a section is open.
+    pub fn end_bias(&mut self, is_held: bool) -> Vec<WorkerId> {
         let usage = &mut self.whereabouts.stay_mut().usage;
         let Usage::Biased(holder) = *usage else { panic!("only a bias can end") };
         *usage = if is_held { Usage::Held(holder) } else { Usage::Free };
+        if is_held { self.take_losers() } else { Vec::new() }
     }
 
     /// The holder's section is over. A bias outlasts it.

@@ -6,9 +6,9 @@
 //! has one copy. So no program can tell that its unlocks have not waited.
 
 use super::LockUser;
-use crate::LockId;
 use crate::context::Context;
 use crate::wire::ToCoordinator;
+use crate::{LockId, WorkerId};
 use lockclock_memory::Clock;
 use rustc_hash::FxHashSet;
 
@@ -21,14 +21,19 @@ pub(super) struct Ahead {
 }
 
 impl LockUser {
+    /// Whether a worker may go on from its release. If not, it becomes one of the lock's watchers.
+    pub fn may_return(&mut self, worker: WorkerId, lock: LockId, clock: Clock, cx: &mut Context) -> bool {
+        self.may_run_ahead(lock, cx) || self.await_second_copy(worker, lock, clock, cx)
+    }
+
     /// Whether an unlock may return before its release is saved.
-    pub fn may_run_ahead(&self, lock: LockId, cx: &Context) -> bool {
+    fn may_run_ahead(&self, lock: LockId, cx: &Context) -> bool {
         let is_backed_up = || self.tokens.get(&lock).is_some_and(|token| token.releases.are_backed_up(cx));
         cx.job.runs_ahead() && self.ahead.locks.len() <= cx.job.limits.locks_ahead && !is_backed_up()
     }
 
     /// Submits all that has run ahead, and tells the coordinator when it is saved.
-    pub fn begin_flush(&mut self, cx: &mut Context) {
+    pub(super) fn flush(&mut self, cx: &mut Context) {
         let locks: Vec<LockId> = self.ahead.locks.iter().copied().collect();
         planted::bug!(RoundMissesReleasesAhead => let locks = Vec::new());
         let flush = |lock| {

@@ -86,6 +86,7 @@ pub(crate) struct LockUser {
     /// Mutexes that have been used with a condition variable, so that their unlocks publish.
     publishing: FxHashSet<LockId>,
     ahead: ahead::Ahead,
+    biases: bias::Biases,
     witnessing: witness::Witnessing,
     /// Saved writes that barriers on seats have passed on, without the round that would write them back.
     owed: DirtyRanges,
@@ -206,6 +207,10 @@ impl LockUser {
     pub fn advance(&mut self, lock: LockId, cx: &mut Context) -> Option<Grant> {
         let publishing = self.is_publishing(lock, cx);
         let token = self.token(lock);
+        if let Some(worker) = token.bias_in_the_way() {
+            self.revoke_bias(worker, cx);
+            return None;
+        }
         let (holder, refused) = (token.advance(lock, cx)?, token.take_losers());
         let predicted = token.predicted(None);
         let grant = Grant {
@@ -359,5 +364,6 @@ impl LockUser {
             token.enter(lock, cx);
             token.advance(lock, cx);
         }
+        self.enter_biases(cx);
     }
 }

@@ -64,7 +64,7 @@ impl LockUser {
     }
 
     /// Whether the unlock that waits for this clock may return. If not, its worker becomes one of the lock's watchers.
-    pub fn await_second_copy(
+    pub(super) fn await_second_copy(
         &mut self,
         worker: WorkerId,
         lock: LockId,

@@ -1,8 +1,9 @@
 //! What each of a node's workers is waiting for, and how it stands with the registry.
 
 use crate::LockId;
+use crate::barrier::Wishes;
 use crate::page::Fault;
-use crate::types::call::{Outcome, Question, Start};
+use crate::types::call::{Barrier, Outcome, Question, Start};
 use crate::types::job::Exit;
 use crate::types::past::RoundNumber;
 use crate::wire::RequestId;
@@ -13,7 +14,7 @@ use std::ops::Range;
 
 /// What a worker is waiting for.
 #[derive(Default)]
-pub(super) enum Task {
+pub(crate) enum Task {
     #[default]
     Idle,
     Fault(Fault),
@@ -46,17 +47,14 @@ pub(super) enum Task {
     Spawns {
         most: usize,
     },
-    /// For the registry. `sent` is false while an arrival waits for the node's other members.
-    Answer {
-        question: Question,
-        sent: bool,
-    },
+    /// For the registry, or for a mesh.
+    Answer(Question),
     /// For its node not to be sealed. It is then given the registry's answer or, if it is new, is listened to.
     Wake(Option<Outcome>),
 }
 
 /// A release that waits for all that it depends on to be saved.
-pub(super) struct Release {
+pub(crate) struct Release {
     pub lock: LockId,
     pub changes: Changes,
     pub opened: Vec<Page>,
@@ -70,7 +68,7 @@ pub(super) struct Release {
     pub after: RequestId,
 }
 
-pub(super) struct Publication {
+pub(crate) struct Publication {
     pub occasion: crate::page::Occasion,
     pub write_back: crate::wire::request::WriteBack,
     pub within: crate::wire::request::Within,
@@ -78,7 +76,7 @@ pub(super) struct Publication {
 }
 
 /// What follows a publication.
-pub(super) enum Sequel {
+pub(crate) enum Sequel {
     Answer,
     Acquire {
         lock: LockId,
@@ -86,6 +84,7 @@ pub(super) enum Sequel {
     },
     /// That acquire has been given up.
     TimeOut,
+    Arrive(Barrier, Wishes),
     Ask(Question),
     Spawn(Start),
     /// The worker has ended, and the registry is to be told.
@@ -93,7 +92,7 @@ pub(super) enum Sequel {
 }
 
 #[derive(Default)]
-pub(super) struct Client {
+pub(crate) struct Client {
     pub task: Task,
     /// The requests that have come behind a posted release which has had to wait.
     pub backlog: VecDeque<Request>,
@@ -102,12 +101,8 @@ pub(super) struct Client {
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
-    /// The barrier that it is arriving at must show it saved writes.
-    pub needs_round: bool,
     /// A wait of its on a condition variable has ended since its last release.
     pub has_woken: bool,
-    /// It will come straight back to that barrier.
-    pub stays: bool,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
     /// The registry knows that it has finished or died.

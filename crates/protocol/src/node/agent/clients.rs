@@ -7,11 +7,14 @@ use super::client::{Client, Task};
 use crate::WorkerId;
 use crate::context::Context;
 use crate::node::post::Presence;
+use crate::registry::Ask;
+use crate::types::call::Question;
+use crate::wire::ToCoordinator;
 use lockclock_memory::Stamp;
 use rustc_hash::FxHashMap;
 
 #[derive(Default)]
-pub(super) struct Clients {
+pub(crate) struct Clients {
     table: FxHashMap<WorkerId, Client>,
     /// With the value of each that has left, and did not die.
     retired: FxHashMap<WorkerId, Option<u64>>,
@@ -67,12 +70,39 @@ impl Clients {
         self.table.contains_key(&worker) || self.has_retired(worker)
     }
 
+    /// How many could synchronise with a worker of another node.
+    pub fn awake(&self) -> usize {
+        let is_joining = |client: &Client| matches!(client.task, Task::Answer(Question::Join(_)));
+        self.table.values().filter(|client| client.exit.is_none() && !is_joining(client)).count()
+    }
+
+    /// In a new epoch, sends again all that the registry has not answered. A barrier then has a round in any case.
+    pub fn ask_again(&self, was_sent: impl Fn(WorkerId) -> bool, cx: &mut Context) {
+        let mut asks = Vec::new();
+        for (worker, client) in self.iter().filter(|&(worker, _)| worker != WorkerId::CHECKPOINTER) {
+            if let Task::Answer(question) = &client.task
+                && was_sent(worker)
+            {
+                asks.push(Ask::Question(worker, client.asked, question.clone()));
+            }
+            if let Some(exit) = client.exit
+                && client.exit_sent
+                && !client.retired
+            {
+                asks.push(Ask::Exit(worker, exit));
+            }
+        }
+        if !asks.is_empty() {
+            cx.tell_coordinator(ToCoordinator::Asks(asks));
+        }
+    }
+
     /// No worker here has an unsent byte, or will make one, with a stamp earlier than this.
     pub fn floor(&self) -> Option<Stamp> {
         let floor = |client: &Client| match client.task {
             _ if client.exit_sent || client.retired => None,
             // Its answer will bring it the node's time.
-            Task::Answer { .. } => client.oldest,
+            Task::Answer(_) => client.oldest,
             _ => Some(client.floor),
         };
         self.table.values().filter_map(floor).min()

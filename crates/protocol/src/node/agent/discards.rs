@@ -9,11 +9,12 @@
 //! before some node answered, so the tombstone refuses it. A worker must ask its node before it uses a thawed page, so its
 //! writes are stamped later. Nobody uses the pages until the discard is over, so a new epoch may begin it again.
 
-use super::Agent;
 use crate::context::Context;
+use crate::node::home::Home;
+use crate::page::PageUser;
 use crate::wire::{Discarding, Message, RequestId};
 use crate::{NodeId, WorkerId};
-use lockclock_memory::{Block, Page, PageSet, Stamp};
+use lockclock_memory::Page;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -51,14 +52,66 @@ impl Discards {
         }
     }
 
-    fn begin(&mut self, worker: WorkerId, pages: Vec<Range<Page>>, cx: &mut Context) {
+    /// Pages that no other node has ever had are cleared on the spot, and stay here.
+    pub fn begin(&mut self, worker: WorkerId, dead: &[Range<Page>], pages: &mut PageUser, cx: &mut Context) {
+        let others = pages.clear_private(dead, cx);
+        if !others.is_empty() {
+            self.ask_to_freeze(worker, others, cx);
+        }
+    }
+
+    fn ask_to_freeze(&mut self, worker: WorkerId, pages: Vec<Range<Page>>, cx: &mut Context) {
         cx.broadcast(&Message::Discard(worker, Discarding::Freeze(pages.clone())));
         self.begun.insert(worker, Discard { pages, is_thawing: false, unheard: cx.view.nodes().collect() });
     }
 
     pub fn enter(&mut self, cx: &mut Context) {
         for (worker, discard) in std::mem::take(self).begun {
-            self.begin(worker, discard.pages, cx);
+            self.ask_to_freeze(worker, discard.pages, cx);
+        }
+    }
+
+    /// Takes a message about a worker's discard, and tells whether that is now over.
+    pub fn handle_message(
+        &mut self,
+        (from, worker): (NodeId, WorkerId),
+        message: Discarding,
+        pages: &mut PageUser,
+        home: &Home,
+        cx: &mut Context,
+    ) -> bool {
+        match message {
+            Discarding::Freeze(dead) => {
+                let homed = home.known_within(&dead, cx);
+                cx.dead_bytes.freeze(worker, &dead);
+                pages.let_go(&dead, cx);
+                pages.clear_at_home(homed, cx);
+                self.unanswered.push((from, worker, pages.last_request()));
+                self.answer_freezes(pages, cx);
+                false
+            }
+            Discarding::Frozen(time) => {
+                cx.time = cx.time.max(time);
+                self.hear(from, worker, cx)
+            }
+            // Workers may have read ahead into the frozen pages, and must come for the node's time before they write them.
+            Discarding::Thaw(time) => {
+                cx.time = cx.time.max(time);
+                pages.let_go(&cx.dead_bytes.thaw(worker, time), cx);
+                cx.send(from, Message::Discard(worker, Discarding::Thawed));
+                false
+            }
+            Discarding::Thawed => self.hear(from, worker, cx),
+        }
+    }
+
+    pub fn answer_freezes(&mut self, pages: &PageUser, cx: &mut Context) {
+        let is_due = |&mut (.., last): &mut (_, _, RequestId)| {
+            planted::bug!(FreezeAnsweredEarly => return true);
+            pages.are_acknowledged(last)
+        };
+        for (node, worker, _) in self.unanswered.extract_if(.., is_due) {
+            cx.send(node, Message::Discard(worker, Discarding::Frozen(cx.time)));
         }
     }
 
@@ -76,55 +129,5 @@ impl Discards {
         (discard.is_thawing, discard.unheard) = (true, cx.view.nodes().collect());
         cx.broadcast(&Message::Discard(worker, Discarding::Thaw(cx.time)));
         false
-    }
-}
-
-impl Agent {
-    /// Pages that no other node has ever had are cleared on the spot, and stay here.
-    pub(super) fn begin_discard(&mut self, worker: WorkerId, pages: &[Range<Page>], cx: &mut Context) {
-        let others = self.pages.clear_private(pages, cx);
-        if !others.is_empty() {
-            self.discards.begin(worker, others, cx);
-        }
-    }
-
-    /// `homed` are those of the pages of which this node's home knows anything.
-    pub fn handle_freeze(
-        &mut self,
-        (from, worker): (NodeId, WorkerId),
-        pages: &[Range<Page>],
-        homed: Vec<(Block, PageSet)>,
-        cx: &mut Context,
-    ) {
-        cx.dead_bytes.freeze(worker, pages);
-        self.pages.let_go(pages, cx);
-        self.pages.clear_at_home(homed, cx);
-        self.discards.unanswered.push((from, worker, self.pages.last_request()));
-        self.answer_freezes(cx);
-    }
-
-    pub(super) fn answer_freezes(&mut self, cx: &mut Context) {
-        let is_due = |&mut (.., last): &mut (_, _, RequestId)| {
-            planted::bug!(FreezeAnsweredEarly => return true);
-            self.pages.are_acknowledged(last)
-        };
-        for (node, worker, _) in self.discards.unanswered.extract_if(.., is_due) {
-            cx.send(node, Message::Discard(worker, Discarding::Frozen(cx.time)));
-        }
-    }
-
-    /// Workers may have read ahead into the frozen pages, and must come for the node's time before they write them.
-    pub fn handle_thaw(&mut self, (from, worker): (NodeId, WorkerId), time: Stamp, cx: &mut Context) {
-        cx.time = cx.time.max(time);
-        let pages = cx.dead_bytes.thaw(worker, time);
-        self.pages.let_go(&pages, cx);
-        cx.send(from, Message::Discard(worker, Discarding::Thawed));
-    }
-
-    /// A node has frozen or thawed the pages that a worker here discards. That worker may have died meanwhile.
-    pub fn handle_discarded(&mut self, from: NodeId, worker: WorkerId, cx: &mut Context) {
-        if self.discards.hear(from, worker, cx) && self.clients.get(worker).is_some() {
-            self.advance(worker, cx);
-        }
     }
 }

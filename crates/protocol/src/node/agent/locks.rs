@@ -5,12 +5,12 @@ use super::client::{Release, Task};
 use crate::context::{Context, Event};
 use crate::lock::{Grant, LockEvent, NewBytes};
 use crate::page::PageUser;
+use crate::types::bias::Bias;
 use crate::types::call::{Answer, Refusal};
+use crate::wire::ToLockUser;
 use crate::wire::request::{Done, Reply};
-use crate::wire::{ReleaseBatch, ToLockUser};
-use crate::{LockId, NodeId, WorkerId};
+use crate::{LockId, WorkerId};
 use lockclock_memory::Clock;
-use std::sync::Arc;
 
 /// Merges a lock's bytes into the node's pages as they appear.
 fn merge_into(pages: &mut PageUser) -> impl FnMut(NewBytes, &mut Context) {
@@ -21,7 +21,7 @@ fn merge_into(pages: &mut PageUser) -> impl FnMut(NewBytes, &mut Context) {
 }
 
 impl Agent {
-    pub fn handle_lock(&mut self, lock: LockId, message: ToLockUser, cx: &mut Context) {
+    pub(super) fn handle_lock(&mut self, lock: LockId, message: ToLockUser, cx: &mut Context) {
         let event = self.locks.handle_message(lock, message, merge_into(&mut self.pages), cx);
         match event {
             LockEvent::Progressed => {}
@@ -37,22 +37,6 @@ impl Agent {
             self.advance(worker, cx);
         }
         self.advance_lock(lock, cx);
-    }
-
-    pub fn handle_witness(
-        &mut self,
-        from: NodeId,
-        release: (LockId, Arc<ReleaseBatch>),
-        saved: u32,
-        cx: &mut Context,
-    ) {
-        self.locks.handle_witness(from, release, saved, cx);
-    }
-
-    pub fn handle_settled(&mut self, cx: &mut Context) {
-        self.locks.handle_settled();
-        // With `--data` they have waited until now, when all that was restored is in its pages.
-        self.start_first_workers(cx);
     }
 
     pub(super) fn acquire(&mut self, worker: WorkerId, lock: LockId, wait: bool, cx: &mut Context) {
@@ -75,16 +59,17 @@ impl Agent {
 
     /// Answers the lock's next holder, if it has one now.
     pub(super) fn advance_lock(&mut self, lock: LockId, cx: &mut Context) {
-        if let Some(worker) = self.locks.bias_in_the_way(lock) {
-            return self.revoke_bias(worker, cx);
-        }
         let Some(Grant { holder, refused, predicted, awaited, publishing }) = self.locks.advance(lock, cx)
         else {
             return;
         };
         self.pages.withhold(holder, self.locks.published_before(lock), cx);
         let pages = self.pages.begin_section(holder, &predicted, cx);
-        let bias = if publishing { None } else { self.grant_bias(holder, lock, cx) };
+        let word = if publishing { None } else { self.locks.grant_bias(holder, lock, cx) };
+        let bias = word.map(|word| {
+            let blocks = std::mem::take(&mut self.clients.of(holder).wrote_in);
+            Bias { word, owned: blocks.into_iter().map(|block| (block, self.pages.owned(block))).collect() }
+        });
         self.reply(holder, Ok(Answer::Done), Done { predicted, bias, awaited, publishing, ..pages }, cx);
         for worker in self.locks.coming_up(lock) {
             cx.emit(Event::Reply { worker, reply: Reply::Next });
@@ -143,17 +128,6 @@ impl Agent {
             self.advance_lock(lock, cx);
         }
         clock
-    }
-
-    /// Whether a worker may go on from its release. If not, it is advanced again when more of the lock is saved.
-    pub(super) fn may_return(
-        &mut self,
-        worker: WorkerId,
-        lock: LockId,
-        clock: Clock,
-        cx: &mut Context,
-    ) -> bool {
-        self.locks.may_run_ahead(lock, cx) || self.locks.await_second_copy(worker, lock, clock, cx)
     }
 
     /// Frees the locks of a worker that will never unlock them.

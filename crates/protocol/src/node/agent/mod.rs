@@ -2,15 +2,17 @@
 //!
 //! Locks, pages and barriers each keep their own state, and know nothing of each other. The agent connects them:
 //! it turns each of a worker's `requests` into a [`Task`], and [`Agent::advance`] takes that as far as it can go.
+//!
+//! The *checkpointer* is a worker without a process, by which a node's driver saves and loads pages while every real worker
+//! of the job stands still. Its publication covers all the node's workers and ends with a round. Once every node's has
+//! ended, it is therefore granted just what a worker would be after a barrier of all. The registry does not know it, so
+//! nothing ever waits for it.
 
-mod biases;
-mod checkpointer;
 mod client;
 mod clients;
 mod discards;
-mod expects;
 mod locks;
-mod meshes;
+mod messages;
 mod pages;
 mod questions;
 mod requests;
@@ -21,14 +23,13 @@ mod warnings;
 
 use crate::barrier::{BarrierUser, Meshes};
 use crate::context::{Context, Event};
-use crate::lock::{CondWaiters, LockStatus, LockUser};
-use crate::node::post::Presence;
+use crate::lock::{CondWaiters, LockUser};
 use crate::page::{Occasion, PageUser};
 use crate::registry::Ask;
 use crate::types::call::{Answer, Outcome, Question, Refusal};
 use crate::types::job::Exit;
+use crate::wire::ToCoordinator;
 use crate::wire::request::{Done, Reply, Request, Within, WriteBack};
-use crate::wire::{Message, RequestId, ToCondHome, ToCoordinator};
 use crate::{Epoch, WorkerId};
 use client::{Client, Publication, Release, Sequel, Task};
 use clients::Clients;
@@ -37,18 +38,17 @@ use warnings::Warnings;
 
 #[derive(Default)]
 pub(crate) struct Agent {
-    clients: Clients,
-    locks: LockUser,
-    biases: biases::Biases,
+    pub clients: Clients,
+    pub locks: LockUser,
     condvars: CondWaiters,
-    pages: PageUser,
+    pub pages: PageUser,
     discards: discards::Discards,
     barriers: BarrierUser,
     meshes: Meshes,
     sweep: sweep::Sweep,
-    spawns: spawns::Spawns,
+    pub spawns: spawns::Spawns,
     /// How many of the registry's facts have come.
-    facts: u32,
+    pub facts: u32,
     warnings: Warnings,
     begun: bool,
 }
@@ -74,24 +74,12 @@ impl Agent {
         }
     }
 
-    pub fn presence(&self, worker: WorkerId) -> Presence {
-        self.clients.presence(worker)
-    }
-
-    pub fn locks(&self) -> Vec<LockStatus> {
-        self.locks.statuses()
-    }
-
-    pub fn workers_known(&self) -> usize {
-        self.clients.iter().len()
-    }
-
     pub fn check_invariants(&self, cx: &Context) {
-        let unsent_arrival = |worker| match self.clients.get(worker)?.task {
-            Task::Answer { question: Question::Barrier(barrier), sent: false } => Some(barrier),
+        let barrier_of = |worker| match self.clients.get(worker)?.task {
+            Task::Answer(Question::Barrier(barrier)) => Some(barrier),
             _ => None,
         };
-        self.barriers.check_invariants(unsent_arrival, cx);
+        self.barriers.check_invariants(barrier_of, cx);
         self.locks.check_invariants(cx);
         self.pages.check_invariants();
     }
@@ -103,14 +91,33 @@ impl Agent {
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.spawns.handle_tick(&mut self.clients, cx);
         self.locks.submit_held_back(cx);
-        let overdue = self.barriers.handle_tick();
-        self.send_arrivals(overdue, cx);
+        self.barriers.handle_tick(self.pages.unacknowledged_updates(), cx);
+    }
+
+    /// Does what an input has left to be done, before anything that follows from it leaves the node.
+    pub fn finish_input(&mut self, cx: &mut Context) {
+        self.advance_meshes(cx);
+        loop {
+            if let Some((lock, refused)) = self.locks.take_unbiased() {
+                self.refuse(refused, cx);
+                self.advance_lock(lock, cx);
+            } else if let Some(worker) = self.pages.take_outdated() {
+                // A worker with a seat or a bias synchronises without asking, so it must be told of its stale pages.
+                self.barriers.note_stale_pages(worker, cx);
+                planted::bug!(BiasHidesStalePages => continue);
+                self.locks.revoke_bias(worker, cx);
+            } else {
+                return;
+            }
+        }
     }
 
     /// What a dead worker had begun to save or publish is finished. All else that it wanted is dropped.
     pub fn handle_exit(&mut self, worker: WorkerId, exit: Exit, cx: &mut Context) {
         if worker == WorkerId::CHECKPOINTER {
-            return self.dismiss_checkpointer(cx);
+            self.pages.forget_worker(worker, cx);
+            self.locks.forget_worker(worker);
+            return self.clients.remove(worker);
         }
         if !self.clients.is_running(worker) {
             return;
@@ -123,7 +130,7 @@ impl Agent {
             _ => {}
         }
         self.clients.of(worker).backlog.retain(Request::is_posted);
-        self.revoke_bias(worker, cx);
+        self.locks.revoke_bias(worker, cx);
         self.condvars.dequeue(worker, cx);
         self.barriers.handle_exit(worker, cx);
         self.meshes.release(worker);
@@ -136,19 +143,6 @@ impl Agent {
         self.forget_departed(cx);
     }
 
-    pub fn handle_wake(&mut self, worker: WorkerId, cx: &mut Context) {
-        self.condvars.handle_wake(worker);
-        self.advance(worker, cx);
-    }
-
-    pub fn handle_done(&mut self, request_id: RequestId, cx: &mut Context) {
-        let request = cx.pending.finish(request_id);
-        if let Message::Cond(_, cond, ToCondHome::Enqueue(_)) = request.message {
-            self.condvars.handle_enqueued(request.worker, cond);
-        }
-        self.handle_answered(request.worker, cx);
-    }
-
     /// Reports what this node holds, and asks again for all that it was waiting for.
     pub fn enter(&mut self, previous: Epoch, cx: &mut Context) {
         self.pages.enter(previous, cx);
@@ -157,9 +151,8 @@ impl Agent {
         self.barriers.enter();
         self.meshes.enter(cx);
         self.spawns.ask_again(&mut self.clients, cx);
-        self.ask_again(cx);
+        self.clients.ask_again(|worker| !self.barriers.is_unsent(worker), cx);
         self.locks.enter(cx);
-        self.enter_biases(cx);
         self.condvars.enter();
         self.advance_all(cx);
     }
@@ -168,14 +161,6 @@ impl Agent {
         for worker in self.clients.select(|_| true) {
             self.advance(worker, cx);
         }
-    }
-
-    fn handle_answered(&mut self, worker: WorkerId, cx: &mut Context) {
-        if cx.pending.count(worker) == 0 {
-            self.locks.finish_write_backs(worker);
-            self.sweep.finish(worker, &mut self.locks, &mut self.pages, cx);
-        }
-        self.advance(worker, cx);
     }
 
     /// Takes a worker's task as far as it can go, and then the requests behind it.
@@ -239,17 +224,17 @@ impl Agent {
             Task::Release(release @ Release { is_posted: true, joined, .. }) => {
                 let task = Task::SavePosted(release.lock, self.commit(worker, release, cx));
                 self.pages.press(worker);
-                self.count_posted(worker, 1 + joined, cx);
+                self.locks.count_posted(worker, 1 + joined, cx);
                 return Continue(task);
             }
-            Task::SavePosted(lock, clock) if self.may_return(worker, lock, clock, cx) => {
+            Task::SavePosted(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
                 return Continue(Task::Idle);
             }
             Task::Release(release) => {
                 return Continue(Task::Save(release.lock, self.commit(worker, release, cx)));
             }
             // The release may have made a page stale, which then lacks the worker's own bytes.
-            Task::Save(lock, clock) if self.may_return(worker, lock, clock, cx) => {
+            Task::Save(lock, clock) if self.locks.may_return(worker, lock, clock, cx) => {
                 (Ok(Answer::Done), self.pages.take_back(worker, true, cx))
             }
             Task::Publish(publication) if self.locks.await_shown_saved(worker, None, cx) => {
@@ -287,7 +272,8 @@ impl Agent {
             Task::Idle
                 if exit.is_some()
                     && !exit_sent
-                    && self.has_taken_all_from(worker)
+                    && self.clients.of(worker).backlog.is_empty()
+                    && !self.locks.has_bias(worker)
                     && unregistered == 0
                     && self.meshes.release(worker) =>
             {
@@ -316,9 +302,11 @@ impl Agent {
         match sequel {
             Sequel::Answer if worker == WorkerId::CHECKPOINTER => {
                 planted::bug!(CutMissesRelease => return Continue(Task::PendingRequests));
-                self.ask_for_round(cx)
+                cx.tell_coordinator(ToCoordinator::WantRound(cx.me));
+                return Break(Some(Task::Answer(Question::Frontier)));
             }
             Sequel::Answer => return Continue(Task::PendingRequests),
+            Sequel::Arrive(barrier, wishes) => self.arrive(worker, barrier, wishes, cx),
             Sequel::Ask(question) => return Continue(Task::Question(question)),
             Sequel::Spawn(start) => return Continue(self.spawns.add(worker, start, &mut self.clients, cx)),
             Sequel::Acquire { lock, wait } => self.acquire(worker, lock, wait, cx),

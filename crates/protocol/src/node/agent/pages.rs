@@ -11,9 +11,9 @@ use crate::{NodeId, WorkerId};
 use lockclock_memory::{Block, Page};
 
 impl Agent {
-    pub fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
+    pub(super) fn handle_page(&mut self, from: NodeId, block: Block, message: ToPageUser, cx: &mut Context) {
         if let ToPageUser::Sharing(ToSharer::Update(..)) = message {
-            self.revoke_biases(cx);
+            self.locks.revoke_biases(cx);
         }
         match self.pages.handle_message(from, block, message, cx) {
             PageEvent::Progressed => self.retry_faults(block, cx),
@@ -22,12 +22,8 @@ impl Agent {
         for worker in self.pages.take_watchers() {
             self.advance(worker, cx);
         }
-        self.report_updates(cx);
-        self.answer_freezes(cx);
-    }
-
-    pub fn handle_shortage(&mut self, pages: usize, cx: &mut Context) {
-        self.pages.handle_shortage(pages, cx);
+        self.barriers.report_updates(self.pages.unacknowledged_updates(), cx);
+        self.discards.answer_freezes(&self.pages, cx);
     }
 
     pub(super) fn retry_faults(&mut self, block: Block, cx: &mut Context) {
@@ -56,7 +52,7 @@ impl Agent {
         publication: Publication,
         cx: &mut Context,
     ) -> Sequel {
-        self.revoke_biases(cx);
+        self.locks.revoke_biases(cx);
         self.pages.begin_publication(
             worker,
             self.team_of(worker),
@@ -74,12 +70,11 @@ impl Agent {
         publication.sequel
     }
 
-    /// Tells the workers that have seats or biases of their stale pages, before anything that follows from those leaves the node.
-    pub fn announce_stale_pages(&mut self, cx: &mut Context) {
-        while let Some(worker) = self.pages.take_outdated() {
-            self.barriers.note_stale_pages(worker, cx);
-            planted::bug!(BiasHidesStalePages => continue);
-            self.revoke_bias(worker, cx);
+    /// The workers whose writes a publication of this one must find.
+    pub(super) fn team_of(&self, worker: WorkerId) -> Vec<WorkerId> {
+        if worker == WorkerId::CHECKPOINTER {
+            return self.clients.select(|client| !client.exit_sent);
         }
+        self.barriers.team_of(worker)
     }
 }

@@ -1,9 +1,9 @@
-//! Workers' questions to the registry, and the facts that it tells every node.
+//! Workers' questions to the registry or to a mesh, and the facts that the registry tells every node.
 
 use super::Agent;
 use super::client::{Client, Task};
 use crate::WorkerId;
-use crate::barrier::Wishes;
+use crate::barrier::{MeshEvent, Passage, Wishes};
 use crate::context::{Context, Event};
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Answer, Barrier, Outcome, Question};
@@ -14,10 +14,6 @@ use lockclock_memory::Stamp;
 use std::collections::BTreeMap;
 
 impl Agent {
-    pub fn facts(&self) -> u32 {
-        self.facts
-    }
-
     /// Tells the coordinator that this node's home has written back its locks.
     pub fn finish_round(&mut self, cx: &mut Context) {
         let floor = self.clients.floor().into_iter().chain(self.pages.oldest()).fold(cx.time, Stamp::min);
@@ -31,22 +27,28 @@ impl Agent {
         if let Question::Leave { .. } = question {
             self.abandon(worker, cx);
         }
+        let number = self.await_answer(worker, question.clone());
+        cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Question(worker, number, question)]));
+    }
+
+    /// A worker has published, and goes to its team's mesh, if that has one, or else to the registry.
+    pub(super) fn arrive(&mut self, worker: WorkerId, barrier: Barrier, wishes: Wishes, cx: &mut Context) {
+        let number = self.await_answer(worker, Question::Barrier(barrier));
+        let needs_round = wishes.needs_round;
+        self.barriers.arrive(Arrival { worker, number, barrier, needs_round, is_updating: false });
+        if !self.meshes.gather(worker, barrier, wishes) {
+            self.barriers.submit(worker, self.pages.unacknowledged_updates(), cx);
+        }
+    }
+
+    /// Has a worker wait for the answer to a question, and gives that question's number.
+    fn await_answer(&mut self, worker: WorkerId, question: Question) -> u64 {
         if !self.locks.holds_any(worker) {
             self.pages.note_sleep(worker);
         }
         let client = self.clients.of(worker);
-        let number = client.next_question();
-        if let Question::Barrier(barrier) = question {
-            client.task = Task::Answer { question, sent: false };
-            let wishes = Wishes { needs_round: client.needs_round, staying: client.stays.into() };
-            if self.meshes.gather(worker, barrier, wishes) {
-                return;
-            }
-            let gathered = self.barriers.arrive(worker, barrier);
-            return self.send_arrivals(gathered, cx);
-        }
-        cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Question(worker, number, question.clone())]));
-        client.task = Task::Answer { question, sent: true };
+        client.task = Task::Answer(question);
+        client.next_question()
     }
 
     /// The answer to a question, if the registry could never give another than this node knows.
@@ -61,58 +63,7 @@ impl Agent {
         }
     }
 
-    pub(super) fn send_arrivals(&mut self, workers: Vec<WorkerId>, cx: &mut Context) {
-        let (mut arrivals, updates) =
-            (Vec::new(), self.pages.unacknowledged_updates().keys().last().copied());
-        planted::bug!(BarrierOvertakesUpdates => let updates = None::<crate::wire::RequestId>);
-        for worker in workers {
-            let Client { task, asked, needs_round, .. } = self.clients.of(worker);
-            if let Task::Answer { question: Question::Barrier(barrier), sent } = task {
-                arrivals.push(Arrival {
-                    worker,
-                    number: *asked,
-                    barrier: *barrier,
-                    needs_round: *needs_round,
-                    is_updating: updates.is_some(),
-                });
-                *sent = true;
-                updates.iter().for_each(|&last| self.barriers.await_updates(worker, last));
-            }
-        }
-        if !arrivals.is_empty() {
-            cx.tell_coordinator(ToCoordinator::Arrivals(arrivals));
-        }
-    }
-
-    /// Lets go the barriers that have waited for this node's borrowers.
-    pub(super) fn report_updates(&mut self, cx: &mut Context) {
-        let first = self.pages.unacknowledged_updates().keys().next().copied();
-        let workers = self.barriers.take_updated(first);
-        if !workers.is_empty() {
-            cx.tell_coordinator(ToCoordinator::Updated(workers));
-        }
-    }
-
-    /// In a new epoch, sends again all that the registry has not answered. A barrier then has a round in any case.
-    pub(super) fn ask_again(&mut self, cx: &mut Context) {
-        let mut asks = Vec::new();
-        for (worker, client) in self.clients.iter() {
-            if let Task::Answer { question, sent: true } = &client.task {
-                asks.push(Ask::Question(worker, client.asked, question.clone()));
-            }
-            if let Some(exit) = client.exit
-                && client.exit_sent
-                && !client.retired
-            {
-                asks.push(Ask::Exit(worker, exit));
-            }
-        }
-        if !asks.is_empty() {
-            cx.tell_coordinator(ToCoordinator::Asks(asks));
-        }
-    }
-
-    pub fn handle_answers(&mut self, answers: Vec<(WorkerId, u64, Outcome)>, cx: &mut Context) {
+    pub(super) fn handle_answers(&mut self, answers: Vec<(WorkerId, u64, Outcome)>, cx: &mut Context) {
         let mut teams = BTreeMap::<Barrier, Vec<_>>::new();
         for (worker, number, outcome) in answers {
             match *self.clients.of(worker) {
@@ -123,11 +74,11 @@ impl Agent {
                         self.advance(worker, cx);
                     }
                 }
-                Client { task: Task::Answer { question: Question::Barrier(barrier), .. }, .. } => {
+                Client { task: Task::Answer(Question::Barrier(barrier)), .. } => {
                     self.clients.of(worker).task = Task::Idle;
                     teams.entry(barrier).or_default().push((worker, outcome));
                 }
-                Client { task: Task::Answer { ref question, .. }, .. } => {
+                Client { task: Task::Answer(ref question), .. } => {
                     if let Question::MarkScratch(pages) = question.clone() {
                         self.pages.scratch.handle_answer(pages);
                     }
@@ -140,8 +91,45 @@ impl Agent {
         teams.into_iter().for_each(|(barrier, answers)| self.pass(barrier, answers, false, cx));
     }
 
+    /// Does all that follows from what the meshes have heard.
+    pub(super) fn advance_meshes(&mut self, cx: &mut Context) {
+        loop {
+            if self.meshes.wants_to_arrive() {
+                self.meshes.arrive(self.pages.unacknowledged_updates(), self.clients.awake(), cx);
+            }
+            if !self.meshes.is_stirred() {
+                return;
+            }
+            while let Some(event) = self.meshes.poll(self.pages.last_request(), cx) {
+                self.handle_mesh_event(event, cx);
+            }
+            self.pages.set_sealed(self.meshes.is_sealed());
+            for worker in self.meshes.take_watchers() {
+                self.advance(worker, cx);
+            }
+        }
+    }
+
+    fn handle_mesh_event(&mut self, event: MeshEvent, cx: &mut Context) {
+        match event {
+            MeshEvent::Passed { barrier, passage: Passage { members, is_double }, has_serial } => {
+                cx.counters.mesh_meetings += u64::from(has_serial);
+                let passed =
+                    |(place, member)| (member, Ok(Answer::Passed { serial: has_serial && place == 0 }));
+                let living = members.into_iter().enumerate().filter(|&(_, it)| self.clients.is_running(it));
+                let answers = living.map(passed).collect();
+                self.pass(barrier, answers, is_double, cx);
+            }
+            MeshEvent::Closed { waiting } => {
+                for worker in waiting {
+                    self.barriers.submit(worker, self.pages.unacknowledged_updates(), cx);
+                }
+            }
+        }
+    }
+
     /// Answers this node's members of a team that has met, once or twice.
-    pub(super) fn pass(
+    fn pass(
         &mut self,
         barrier: Barrier,
         answers: Vec<(WorkerId, Outcome)>,
@@ -175,7 +163,7 @@ impl Agent {
         self.reply(worker, outcome, Done { seats, is_double, ..pages }, cx);
     }
 
-    pub fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
+    pub(super) fn handle_fact(&mut self, fact: Fact, cx: &mut Context) {
         self.facts += 1;
         match fact {
             Fact::Spawned(worker, node, start) if node == cx.me => self.start(worker, start, cx),
@@ -194,7 +182,7 @@ impl Agent {
             }
             Fact::Publishing(lock) => {
                 self.locks.make_publishing(lock);
-                self.revoke_biases(cx);
+                self.locks.revoke_biases(cx);
                 self.warnings.handle_publishing(lock, cx);
             }
             Fact::Scratch(region) => {
@@ -218,8 +206,7 @@ impl Agent {
             return;
         }
         self.clients.end_job();
-        let is_leaving =
-            |client: &Client| matches!(client.task, Task::Answer { question: Question::Leave { .. }, .. });
+        let is_leaving = |client: &Client| matches!(client.task, Task::Answer(Question::Leave { .. }));
         for worker in self.clients.select(is_leaving) {
             self.reply(worker, Ok(Answer::Done), Done::default(), cx);
         }

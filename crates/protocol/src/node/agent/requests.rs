@@ -2,6 +2,7 @@
 
 use super::Agent;
 use super::client::{Client, Publication, Release, Sequel, Task};
+use crate::barrier::Wishes;
 use crate::context::{Context, Event};
 use crate::page::{Fault, Need, Occasion};
 use crate::types::call::{Answer, Question, Refusal};
@@ -16,8 +17,8 @@ const SIGSYS: i32 = 31;
 
 impl Agent {
     pub fn handle_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
-        if worker == WorkerId::CHECKPOINTER {
-            self.admit_checkpointer(cx);
+        if worker == WorkerId::CHECKPOINTER && !self.clients.knows(worker) {
+            self.clients.add(worker, Task::Idle, cx);
         }
         if !self.clients.is_running(worker) {
             return;
@@ -33,18 +34,13 @@ impl Agent {
         }
     }
 
-    /// Whether nothing that a worker has posted is still to be committed.
-    pub(super) fn has_taken_all_from(&mut self, worker: WorkerId) -> bool {
-        self.clients.of(worker).backlog.is_empty() && self.biases.lock_of(worker).is_none()
-    }
-
     fn expel(&mut self, worker: WorkerId, cx: &mut Context) {
         cx.emit(Event::Warning(format!("{} broke the protocol, and counts as dead", cx.job.name_of(worker))));
         self.handle_exit(worker, Exit::Signal(SIGSYS), cx);
     }
 
     pub(super) fn take_request(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
-        self.reconcile_bias(worker, &request, cx);
+        self.locks.reconcile_bias(worker, &request, cx);
         if !self.may_send(worker, &request, cx) {
             return self.expel(worker, cx);
         }
@@ -81,7 +77,7 @@ impl Agent {
             Request::Rewrite { range, after } => client.task = Task::Rewrite { range, after },
             Request::Discard(pages) => {
                 client.task = Task::Discard;
-                self.begin_discard(worker, &pages, cx);
+                self.discards.begin(worker, &pages, &mut self.pages, cx);
             }
             Request::Acquire { lock, wait, written, .. } if !self.pages.stamp_writes(&written, cx) => {
                 client.task = publish(Occasion::Other, WriteBack::Nothing, Sequel::Acquire { lock, wait });
@@ -127,13 +123,13 @@ impl Agent {
             }
             Request::Arrive { barrier, needs_round, stays, within, oldest } => {
                 self.barriers.unseat(worker, barrier, cx);
-                (client.oldest, client.stays) = (oldest, stays);
+                client.oldest = oldest;
                 // If there are locks to write back, the barrier's round does that.
-                let sequel = Sequel::Ask(Question::Barrier(barrier));
+                let needs_round = needs_round || self.deferred_round(worker, cx).is_some();
+                let sequel = Sequel::Arrive(barrier, Wishes { needs_round, staying: stays.into() });
                 let (occasion, write_back) = (Occasion::Barrier, WriteBack::Nothing);
-                client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
-                self.clients.of(worker).needs_round =
-                    needs_round || self.deferred_round(worker, cx).is_some();
+                self.clients.of(worker).task =
+                    Task::Publish(Publication { occasion, write_back, within, sequel });
             }
             Request::DeferRound => self.defer_round(worker, cx),
             Request::Spawn { start, oldest } => {
@@ -184,8 +180,7 @@ impl Agent {
                 self.condvars.dequeue(worker, cx);
                 self.clients.of(worker).task = Task::Dequeue;
             }
-            Task::Question(Question::Join(thread))
-            | Task::Answer { question: Question::Join(thread), .. } => {
+            Task::Question(Question::Join(thread)) | Task::Answer(Question::Join(thread)) => {
                 self.clients.of(worker).task = Task::Question(Question::TryJoin(thread))
             }
             _ => {}
@@ -206,7 +201,7 @@ impl Agent {
             | Request::Spawn { .. }
             | Request::AwaitSpawns => true,
             _ if self.spawns.unregistered(worker) > 0 => false,
-            Request::Ask { question: Question::Spawn { .. }, .. } => false,
+            Request::Ask { question: Question::Spawn { .. } | Question::Barrier(_), .. } => false,
             Request::Acquire { lock, .. } => !holds(*lock),
             Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.runs_ahead() => false,
             Request::Release { lock, .. } => holds(*lock),

@@ -90,7 +90,7 @@ impl Agent {
         self.pages.withheld(worker).round_for(pages, &cx.rounds)
     }
 
-    pub fn handle_round_over(&mut self, round: RoundNumber, cx: &mut Context) {
+    pub(super) fn handle_round_over(&mut self, round: RoundNumber, cx: &mut Context) {
         cx.rounds.over = cx.rounds.over.max(round);
         if cx.rounds.asked > RoundNumber::default() {
             for worker in self.clients.select(|client| matches!(client.task, Task::Round(..))) {

@@ -35,7 +35,7 @@ struct Pace {
 }
 
 #[derive(Default)]
-pub(super) struct Spawns {
+pub(crate) struct Spawns {
     creators: FxHashMap<WorkerId, Creator>,
     /// Of the workers that have lately created threads.
     paces: BTreeMap<WorkerId, Pace>,

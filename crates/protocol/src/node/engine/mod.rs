@@ -13,14 +13,13 @@ use super::post::Post;
 use crate::context::{Context, Event};
 pub use crate::context::{Counters, Output, TICK};
 pub use crate::lock::LockStatus;
-use crate::registry::Roster;
+use crate::registry::{Ask, Roster};
 use crate::replication::Startup;
 use crate::types::job::{Death, Ending, Exit, Job, Mode};
 use crate::types::view::View;
 use crate::wire::request::Request;
 use crate::wire::{
-    Discarding, FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, ToPageUser,
-    WellFormed,
+    FromCoordinator, Inconsistency, Message, Peer, PeerError, ToCoordinator, ToPageUser, WellFormed,
 };
 use crate::{Epoch, Machine, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Image, PageMap};
@@ -107,7 +106,7 @@ impl Engine {
     /// Learns how many pages of memory the machine would like back.
     pub fn handle_shortage(&mut self, pages: usize) {
         if !self.halted && self.startup.is_none() {
-            self.agent.handle_shortage(pages, &mut self.cx);
+            self.agent.pages.handle_shortage(pages, &mut self.cx);
             self.run();
         }
     }
@@ -141,23 +140,26 @@ impl Engine {
 
     /// Whether a worker here has created a thread that the registry may not know yet.
     pub fn has_unregistered_threads(&self) -> bool {
-        self.agent.has_unregistered_threads()
+        self.agent.spawns.has_unregistered()
     }
 
     /// Has a job that has just been formed go on with the threads of a checkpoint. Every node must be told.
     pub fn reinstate(&mut self, roster: Roster) {
-        self.agent.reinstate(roster, &mut self.cx);
+        self.agent.spawns.reinstate();
+        if self.cx.is_primary(ShardId::REGISTRY) {
+            self.cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Reinstate(roster)]));
+        }
         self.run();
     }
 
     /// The pages that have been discarded since the last call, of which an earlier checkpoint may have bytes.
     pub fn take_discarded(&mut self) -> PageMap {
-        self.agent.take_discarded()
+        self.agent.pages.take_discarded()
     }
 
     /// Starts to fetch the pages that a checkpoint is to read here.
     pub fn read_ahead(&mut self, pages: &lockclock_memory::PageMap) {
-        self.agent.read_ahead(pages, &mut self.cx);
+        self.agent.pages.read_ahead(pages, &mut self.cx);
         self.run();
     }
 
@@ -191,12 +193,12 @@ impl Engine {
 
     /// The locks that this node's workers hold or wait for.
     pub fn locks(&self) -> Vec<LockStatus> {
-        self.agent.locks()
+        self.agent.locks.statuses()
     }
 
     /// The entries in this node's table of workers: the living, and those for which something is left to do.
     pub fn workers_known(&self) -> usize {
-        self.agent.workers_known()
+        self.agent.clients.iter().len()
     }
 
     pub(super) fn check_invariants(&self) {
@@ -222,7 +224,7 @@ impl Engine {
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
         self.post.enter(&mut self.cx);
-        let (facts, were_rounds_deferred) = (self.agent.facts(), self.cx.rounds.were_deferred);
+        let (facts, were_rounds_deferred) = (self.agent.facts, self.cx.rounds.were_deferred);
         let tombstones = self.cx.dead_bytes.tombstones();
         self.cx.broadcast_once_synced(&Message::Reported { facts, were_rounds_deferred, tombstones });
         for (from, epoch, message) in std::mem::take(&mut self.early) {
@@ -295,8 +297,7 @@ impl Engine {
             if self.home.take_finished_round() {
                 self.agent.finish_round(&mut self.cx);
             }
-            self.agent.advance_meshes(&mut self.cx);
-            self.agent.announce_stale_pages(&mut self.cx);
+            self.agent.finish_input(&mut self.cx);
             let Some(message) = self.cx.loopback.pop_front() else { return };
             self.dispatch(self.cx.me, message);
         }
@@ -345,45 +346,23 @@ impl Engine {
             Message::Copy(shard, message) => home.handle_copy(shard, message, cx),
             Message::Coordinator(message) => home.handle_coordinator(message, cx),
             Message::PageUser(_, ToPageUser::WrittenBack) => home.handle_written_back(),
-            Message::LockUser(lock, message) => agent.handle_lock(lock, message, cx),
-            Message::Witness { lock, release, saved } => {
-                agent.handle_witness(from, (lock, release), saved, cx)
-            }
-            Message::PageUser(block, message) => agent.handle_page(from, block, message, cx),
-            Message::Discard(worker, Discarding::Freeze(pages)) => {
-                agent.handle_freeze((from, worker), &pages, home.known_within(&pages, cx), cx)
-            }
-            Message::Discard(worker, Discarding::Frozen(time)) => {
-                cx.time = cx.time.max(time);
-                agent.handle_discarded(from, worker, cx)
-            }
-            Message::Discard(worker, Discarding::Thaw(time)) => agent.handle_thaw((from, worker), time, cx),
-            Message::Discard(worker, Discarding::Thawed) => agent.handle_discarded(from, worker, cx),
             Message::Mail { from: worker, to, mail } => {
-                self.post.receive(Peer { worker, node: from }, to, mail, agent.presence(to), cx)
+                self.post.receive(Peer { worker, node: from }, to, mail, agent.clients.presence(to), cx)
             }
             Message::Interrupt(worker) => cx.emit(Event::Interrupt(Peer { worker, node: from })),
             Message::Interrupted(worker) => self.post.handle_interrupted(from, worker, cx),
-            Message::Mesh(id, message) => agent.handle_mesh(from, id, message, cx),
-            Message::Wake(worker) => agent.handle_wake(worker, cx),
-            Message::Done(request_id) => agent.handle_done(request_id, cx),
             Message::FromCoordinator(message) => self.handle_from_coordinator(message),
+            message => agent.handle_message(from, message, home, cx),
         }
     }
 
     fn handle_from_coordinator(&mut self, message: FromCoordinator) {
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
-            FromCoordinator::Facts { facts, time } => {
-                cx.time = cx.time.max(time);
-                facts.into_iter().for_each(|fact| agent.handle_fact(fact, cx));
-                self.post.handle_facts(|worker| agent.presence(worker), cx);
+            FromCoordinator::Facts { .. } => {
+                agent.handle_from_coordinator(message, cx);
+                self.post.handle_facts(|worker| agent.clients.presence(worker), cx);
             }
-            FromCoordinator::Answers(answers) => agent.handle_answers(answers, cx),
-            FromCoordinator::FoundMesh(founding) => agent.found_mesh(founding, cx),
-            FromCoordinator::CloseMesh(id) => agent.close_mesh(id),
-            FromCoordinator::MeshHadRound(id) => agent.handle_mesh_round(id),
-            FromCoordinator::Flush => agent.begin_flush(cx),
             FromCoordinator::Round { time, low_watermark } => {
                 cx.time = cx.time.max(time);
                 cx.low_watermark = cx.low_watermark.max(low_watermark);
@@ -391,14 +370,14 @@ impl Engine {
                 cx.rounds.begun = cx.rounds.begun.next();
                 home.begin_round();
             }
-            FromCoordinator::RoundOver(round) => agent.handle_round_over(round, cx),
             FromCoordinator::Settled => {
                 home.handle_settled(cx);
                 cx.unreported_fills.take().into_iter().flatten().for_each(|shard| cx.report_filled(shard));
-                agent.handle_settled(cx);
+                agent.handle_from_coordinator(message, cx);
             }
             FromCoordinator::Farewell => cx.tell_coordinator(ToCoordinator::Heard),
             FromCoordinator::Dismiss => cx.outputs.push_back(Output::Dismissed),
+            _ => agent.handle_from_coordinator(message, cx),
         }
     }
 }

@@ -1,0 +1,98 @@
+//! The messages that are for the agent: whether each fits what it knows, and which of its parts takes it.
+
+use super::Agent;
+use crate::context::Context;
+use crate::node::home::Home;
+use crate::registry::Fact;
+use crate::wire::{FromCoordinator, Message, RequestId, ToCondHome};
+use crate::{NodeId, WorkerId};
+
+impl Agent {
+    /// Whether a sound peer could send this now, so that its handler need not check. True of any message that is not for the agent.
+    pub fn expects(&self, from: NodeId, message: &Message, cx: &Context) -> bool {
+        let is_known = |&worker: &WorkerId| self.clients.knows(worker);
+        match message {
+            Message::LockUser(lock, message) => self.locks.expects(*lock, message),
+            Message::PageUser(block, message) => self.pages.expects(from, *block, message),
+            Message::Discard(worker, message) => self.discards.expects(from, *worker, message, cx),
+            Message::Done(request_id) => cx.pending.has(*request_id),
+            Message::Wake(worker) => is_known(worker),
+            Message::FromCoordinator(FromCoordinator::Answers(answers)) => {
+                answers.iter().all(|(worker, ..)| is_known(worker))
+            }
+            Message::FromCoordinator(FromCoordinator::Facts { facts, .. }) => {
+                !facts.iter().any(|fact| matches!(fact, Fact::Spawned(worker, ..) if is_known(worker)))
+            }
+            Message::FromCoordinator(FromCoordinator::FoundMesh(founding)) => {
+                founding.nodes.contains(&cx.me) && founding.members.iter().all(is_known)
+            }
+            _ => true,
+        }
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: Message, home: &Home, cx: &mut Context) {
+        match message {
+            Message::LockUser(lock, message) => self.handle_lock(lock, message, cx),
+            Message::PageUser(block, message) => self.handle_page(from, block, message, cx),
+            Message::Witness { lock, release, saved } => {
+                self.locks.handle_witness(from, (lock, release), saved, cx)
+            }
+            Message::Mesh(id, message) => self.meshes.handle_message(from, id, message, cx),
+            Message::Discard(worker, message) => {
+                let is_over =
+                    self.discards.handle_message((from, worker), message, &mut self.pages, home, cx);
+                // The worker may have died meanwhile.
+                if is_over && self.clients.get(worker).is_some() {
+                    self.advance(worker, cx);
+                }
+            }
+            Message::Wake(worker) => {
+                self.condvars.handle_wake(worker);
+                self.advance(worker, cx);
+            }
+            Message::Done(request_id) => self.handle_done(request_id, cx),
+            _ => unreachable!("the engine gives the others to the home or the post"),
+        }
+    }
+
+    fn handle_done(&mut self, request_id: RequestId, cx: &mut Context) {
+        let request = cx.pending.finish(request_id);
+        let worker = request.worker;
+        if let Message::Cond(_, cond, ToCondHome::Enqueue(_)) = request.message {
+            self.condvars.handle_enqueued(worker, cond);
+        }
+        if cx.pending.count(worker) == 0 {
+            self.locks.finish_write_backs(worker);
+            self.sweep.finish(worker, &mut self.locks, &mut self.pages, cx);
+        }
+        self.advance(worker, cx);
+    }
+
+    pub fn handle_from_coordinator(&mut self, message: FromCoordinator, cx: &mut Context) {
+        match message {
+            FromCoordinator::Facts { facts, time } => {
+                cx.time = cx.time.max(time);
+                facts.into_iter().for_each(|fact| self.handle_fact(fact, cx));
+            }
+            FromCoordinator::Answers(answers) => self.handle_answers(answers, cx),
+            FromCoordinator::FoundMesh(founding) => {
+                let is_whole = founding.members.iter().all(|&member| self.clients.is_running(member));
+                let id = founding.id;
+                self.meshes.found(founding, cx);
+                if !is_whole {
+                    self.meshes.close(id);
+                }
+            }
+            FromCoordinator::CloseMesh(id) => self.meshes.close(id),
+            FromCoordinator::MeshHadRound(id) => self.meshes.handle_round_over(id),
+            FromCoordinator::Flush => self.locks.begin_flush(cx),
+            FromCoordinator::RoundOver(round) => self.handle_round_over(round, cx),
+            FromCoordinator::Settled => {
+                self.locks.handle_settled();
+                // With `--data` they have waited until now, when all that was restored is in its pages.
+                self.start_first_workers(cx);
+            }
+            _ => unreachable!("the engine takes the others itself"),
+        }
+    }
+}
