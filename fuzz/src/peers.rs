@@ -101,8 +101,8 @@ impl Cluster {
     fn collect_outputs(&mut self) {
         for (&from, engine) in &mut self.engines {
             for _ in 0..100 {
+                self.flying.extend(engine.outbox().drain(..).map(|(to, message)| (from, to, message)));
                 match engine.poll_output() {
-                    Some(Output::Send { to, message }) => self.flying.push_back((from, to, message)),
                     Some(Output::Event(
                         Event::Start { worker, .. } | Event::Reply { worker, reply: Reply::Done(_) },
                     )) => {

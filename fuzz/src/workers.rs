@@ -49,13 +49,10 @@ pub fn requests(input: &[u8]) {
         // The rest of that byte says how many messages arrive before the next request.
         for _ in 0..=who / WORKERS {
             for (from, engine) in (0..).map(NodeId).zip(&mut engines) {
+                flying.extend(engine.outbox().drain(..).map(|(to, message)| (from, to, message)));
                 while let Some(output) = engine.poll_output() {
-                    match output {
-                        Output::Send { to, message } => flying.push_back((from, to, message)),
-                        Output::Event(Event::Refused(error)) => {
-                            panic!("a worker has brought a node down: {error}")
-                        }
-                        _ => {}
+                    if let Output::Event(Event::Refused(error)) = output {
+                        panic!("a worker has brought a node down: {error}");
                     }
                 }
             }

@@ -5,7 +5,7 @@
 //! then a pass over the layers that handles a *line* of 64 bytes at a time, however scattered the bytes are.
 
 use crate::line::{self, LINE_SIZE, LINES};
-use crate::mask::{Bitmap, Mask, hull, lines_of};
+use crate::mask::{Bitmap, INLINE_LINES, Mask, hull, lines_of};
 use crate::values::Values;
 use crate::{Clock, PAGE_SIZE, PageBytes, Stamp};
 use std::fmt;
@@ -33,9 +33,6 @@ impl PageDiff {
     pub fn diff(twin: &PageBytes, now: &PageBytes, stamp: Stamp) -> Self {
         let bits = line::differences(twin, now);
         planted::bug!(DiffWidenedToWords => let bits = bits.map(line::whole_words));
-        if line::count(&bits) == 0 {
-            return Self::default();
-        }
         let mask = Mask::new(0, &bits);
         let mut values = Values::blank(mask.span());
         line::blend(&mut values.lines, &line::of(now)[mask.span()], mask.bits());
@@ -128,13 +125,13 @@ impl PageDiff {
 
     /// Walks both diffs from the latest layer to the oldest; each byte goes to the first layer that claims it.
     fn merge_with(&mut self, other: &Self, clock: Option<Clock>) -> bool {
-        // Each layer's mask lies somewhere else on the heap, and would be a cache miss of its own.
-        if self.layers.len() > 2 {
+        let contested = other.values.span();
+        // A wide layer's mask lies somewhere else on the heap, and would be a cache miss of its own.
+        if self.layers.len() > 2 && contested.len() > INLINE_LINES {
             self.masks().for_each(|mask| line::prefetch(mask.bits()));
         }
-        let contested = other.values.span();
         self.values.widen(contested.clone());
-        let (mut claimed, mut taken) = (Bitmap::EMPTY, Bitmap::EMPTY);
+        let mut claimed = Bitmap::EMPTY;
         let claim = |mask: &mut Mask, claimed: &mut Bitmap| {
             if mask.reaches(&contested) {
                 mask.claim(claimed);
@@ -149,17 +146,15 @@ impl PageDiff {
                 claim(&mut self.layers[unvisited].mask, &mut claimed);
             }
             let mut mask = theirs.mask.clone();
-            claim(&mut mask, &mut claimed);
+            mask.claim(&mut claimed);
             if !mask.is_empty() {
-                taken.add(&mask);
+                self.values.take(&other.values, &mask);
                 self.layers.push(Layer { stamp: theirs.stamp, clock: clock.unwrap_or(theirs.clock), mask });
             }
         }
         if self.layers.len() == own {
             return false;
         }
-        let lines = &mut self.values.lines[contested.start - self.values.first..];
-        line::blend(lines, &other.values.lines, &taken.0[contested.clone()]);
         self.layers[own..].reverse();
         self.layers[..unvisited].iter_mut().for_each(|layer| claim(&mut layer.mask, &mut claimed));
         self.tidy();
@@ -184,7 +179,10 @@ impl PageDiff {
         if self.clock <= clock {
             return Self::default();
         }
-        self.part(self.layers.iter().filter(|layer| layer.clock > clock).cloned().collect())
+        let newer = || self.layers.iter().filter(|layer| layer.clock > clock);
+        let mut layers = Vec::with_capacity(newer().count());
+        newer().for_each(|layer| layers.push(layer.clone()));
+        self.part(layers)
     }
 
     /// The length of [`Self::since`].
@@ -300,10 +298,8 @@ impl PageDiff {
 
     /// A diff of `layers`, which cover only bytes that this one has values for.
     fn part(&self, layers: Vec<Layer>) -> Self {
-        let span = hull(layers.iter().map(|layer| layer.mask.span()));
-        let (mut values, present) =
-            (Values::blank(span.clone()), Bitmap::from_iter(layers.iter().map(|it| &it.mask)));
-        line::blend(&mut values.lines, self.values.of(span.clone()), &present.0[span]);
+        let mut values = Values::blank(hull(layers.iter().map(|layer| layer.mask.span())));
+        layers.iter().for_each(|layer| values.take(&self.values, &layer.mask));
         let mut part = Self { layers, values, clock: Clock::ZERO };
         part.tidy();
         part

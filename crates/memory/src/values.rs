@@ -1,7 +1,7 @@
 //! A page's values, without stamps.
 
-use crate::line::{BLANK, Line};
-use crate::mask::hull;
+use crate::line::{self, BLANK, Line};
+use crate::mask::{Mask, hull};
 use std::ops::Range;
 
 /// A whole page's contents, stored without the zeroes at either end.
@@ -27,7 +27,13 @@ impl Values {
         &self.lines[lines.start.saturating_sub(self.first)..][..lines.len()]
     }
 
-    /// Keeps only those.
+    /// Copies some bytes from `other`. Both store their lines.
+    pub(crate) fn take(&mut self, other: &Self, bytes: &Mask) {
+        let lines = &mut self.lines[bytes.span().start.saturating_sub(self.first)..];
+        line::blend(lines, other.of(bytes.span()), bytes.bits());
+    }
+
+    /// Keeps only some lines.
     pub(crate) fn narrow(&mut self, lines: Range<usize>) {
         self.lines.drain(..lines.start.saturating_sub(self.first));
         self.lines.truncate(lines.len());
@@ -37,11 +43,10 @@ impl Values {
     /// Makes room for `lines` too.
     pub(crate) fn widen(&mut self, lines: Range<usize>) {
         let old = self.span();
-        let new = hull([old.clone(), lines]);
         if old.is_empty() {
-            *self = Self::blank(new);
-        } else if new != old {
-            let mut wider = Self::blank(new);
+            *self = Self::blank(lines);
+        } else if !lines.is_empty() && (lines.start < old.start || lines.end > old.end) {
+            let mut wider = Self::blank(hull([old.clone(), lines]));
             wider.lines[old.start - wider.first..][..old.len()].copy_from_slice(&self.lines);
             *self = wider;
         }

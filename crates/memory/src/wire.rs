@@ -48,28 +48,32 @@ pub(crate) fn encode(diff: &PageDiff, wanted: impl Fn(&Layer) -> bool, out: &mut
 
 /// Decodes into `diff`, reusing its memory. After a failure `diff` is inconsistent, and must be dropped.
 pub(crate) fn decode(bytes: &[u8], diff: &mut PageDiff) -> Option<()> {
-    let mut count = 0;
-    let (present, packed) = Input(bytes).diff(|(stamp, clock), first, bits| {
-        if count == diff.layers.len() {
-            diff.layers.push(Layer { stamp, clock, mask: Mask::default() });
-        }
-        let layer = &mut diff.layers[count];
-        (layer.stamp, layer.clock, count) = (stamp, clock, count + 1);
-        layer.mask.assign(first, bits);
+    let (mut input, mut present) = (Input(bytes), Bitmap::EMPTY);
+    let count = input.at_most(PAGE_SIZE.min(bytes.len()))?;
+    if diff.layers.capacity() < count {
+        diff.layers = Vec::with_capacity(count);
+    }
+    diff.layers.clear();
+    diff.clock = Clock::ZERO;
+    input.layers(count, &mut present, |(stamp, clock), first, bits| {
+        diff.clock = diff.clock.max(clock);
+        diff.layers.push_mut(Layer { stamp, clock, mask: Mask::new(first, bits) }).mask.len()
     })?;
-    diff.layers.truncate(count);
     let span = hull(diff.masks().map(Mask::span));
     diff.values.first = span.start;
-    line::unpack(packed, &present.0[span], &mut diff.values.lines);
-    diff.clock = diff.layers.iter().map(|layer| layer.clock).fold(Clock::ZERO, Clock::max);
+    line::unpack(input.0, &present.0[span], &mut diff.values.lines);
     Some(())
 }
 
 /// The length and the greatest stamp of the diff that these bytes would decode to, unless it is empty.
 pub(crate) fn inspect(bytes: &[u8]) -> Option<(usize, Stamp)> {
-    let mut latest = None;
-    let (_, packed) = Input(bytes).diff(|(stamp, _), _, _| latest = Some(stamp))?;
-    Some((packed.len(), latest?))
+    let (mut input, mut present, mut latest) = (Input(bytes), Bitmap::EMPTY, None);
+    let count = input.at_most(PAGE_SIZE)?;
+    input.layers(count, &mut present, |(stamp, _), _, bits| {
+        latest = Some(stamp);
+        line::count(bits)
+    })?;
+    Some((input.0.len(), latest?))
 }
 
 impl Serialize for PageDiff {
@@ -86,6 +90,7 @@ impl<'de> Deserialize<'de> for PageDiff {
     }
 }
 
+#[inline(always)]
 fn put(out: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         out.push(number as u8 | 0x80);
@@ -95,7 +100,7 @@ fn put(out: &mut Vec<u8>, mut number: u64) {
 }
 
 fn put_mask(out: &mut Vec<u8>, mask: &Mask) {
-    let (edges, lines) = (mask.edge_count(), mask.span());
+    let (edges, lines) = (line::count_edges(mask.bits()), mask.span());
     if edges <= MAX_EDGES.min(lines.len() * size_of::<u64>()) {
         put(out, 2 * edges as u64);
         let mut last = 0;
@@ -124,6 +129,7 @@ impl<'a> Input<'a> {
         self.0.split_off(..count)
     }
 
+    #[inline(always)]
     fn number(&mut self) -> Option<u64> {
         let mut number = 0;
         for shift in (0..u64::BITS).step_by(7) {
@@ -136,6 +142,7 @@ impl<'a> Input<'a> {
         None
     }
 
+    #[inline(always)]
     fn at_most(&mut self, limit: usize) -> Option<usize> {
         usize::try_from(self.number()?).ok().filter(|&number| number <= limit)
     }
@@ -153,47 +160,47 @@ impl<'a> Input<'a> {
                 .for_each(|(bits, word)| *bits = u64::from_le_bytes(*word));
             return Some(first..first + count);
         }
-        let (mut first, mut edge) = (None, 0);
-        for _ in 0..count {
-            edge += self.at_most(PAGE_SIZE - edge)?;
-            scratch.toggle(edge);
-            first.get_or_insert(edge);
-        }
         if count % 2 != 0 {
             return None;
         }
-        let lines = lines_of(&(first?..PAGE_SIZE.min(edge + 1)));
-        scratch.fill_between_edges(lines.clone());
-        Some(lines)
+        let (mut first, mut end) = (None, 0);
+        for _ in 0..count / 2 {
+            let start = end + self.at_most(PAGE_SIZE - end)?;
+            end = start + self.at_most(PAGE_SIZE - start).filter(|&length| length > 0)?;
+            scratch.add_run(start..end);
+            first.get_or_insert(start);
+        }
+        Some(lines_of(&(first?..end)))
     }
 
-    /// Takes all that is left as a diff. Shows `visit` each layer, with its mask's first line and bits, and gives
-    /// the union of the masks and the values in address order.
-    fn diff(mut self, mut visit: impl FnMut((Stamp, Clock), usize, &[u64])) -> Option<(Bitmap, &'a [u8])> {
-        let (mut present, mut scratch) = (Bitmap::EMPTY, Bitmap::EMPTY);
-        let (mut last, mut len) = (None::<(Stamp, Clock)>, 0);
-        for _ in 0..self.at_most(PAGE_SIZE)? {
+    /// Reads so many layers, and leaves only their values. Adds their masks to `present`, and shows each to `visit`
+    /// with its first line and its bits, which that counts.
+    fn layers(
+        &mut self,
+        count: usize,
+        present: &mut Bitmap,
+        mut visit: impl FnMut((Stamp, Clock), usize, &[u64]) -> usize,
+    ) -> Option<()> {
+        let (mut last, mut len, mut scratch) = (None::<(Stamp, Clock)>, 0, Bitmap::EMPTY);
+        for _ in 0..count {
             let (stamp, clock) = last.unwrap_or_default();
             let order = (
                 Stamp(stamp.0.checked_add(self.number()?)?),
                 Clock(clock.0.wrapping_add(unzigzag(self.number()?))),
             );
             let lines = self.mask(&mut scratch)?;
-            let bits = &mut scratch.0[lines.clone()];
+            let members = visit(order, lines.start, &scratch.0[lines.clone()]);
             let mut overlap = 0;
-            for (present, bits) in present.0[lines.clone()].iter_mut().zip(&*bits) {
-                overlap |= *present & bits;
-                *present |= bits;
+            for (present, bits) in present.0[lines.clone()].iter_mut().zip(&mut scratch.0[lines]) {
+                overlap |= *present & *bits;
+                *present |= std::mem::take(bits);
             }
-            let count = line::count(bits);
-            if overlap != 0 || count == 0 || Some(order) <= last {
+            if overlap != 0 || members == 0 || Some(order) <= last {
                 return None;
             }
-            visit(order, lines.start, bits);
-            bits.fill(0);
-            (last, len) = (Some(order), len + count);
+            (last, len) = (Some(order), len + members);
         }
-        (len == self.0.len()).then_some((present, self.0))
+        (len == self.0.len()).then_some(())
     }
 }
 

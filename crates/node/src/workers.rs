@@ -268,6 +268,11 @@ impl Workers {
         Some((id, request))
     }
 
+    /// When the latest request had been read.
+    pub fn last_heard(&self) -> Time {
+        self.last_heard
+    }
+
     /// Has [`Self::receive`] give what a worker has left on its line without calling.
     pub fn collect(&mut self, id: WorkerId) {
         self.workers.get(&id).inspect(|worker| self.switchboard.look_at(worker.line));
@@ -281,7 +286,7 @@ impl Workers {
     }
 
     /// Queues a reply until [`Self::flush`].
-    pub fn send(&mut self, id: WorkerId, reply: &Reply) {
+    pub fn send(&mut self, id: WorkerId, reply: &Reply, now: Time) {
         let shares_core = !self.leave_room();
         if let Reply::Done(Done { seats, .. }) = reply
             && let Some(&(_, seat)) = seats.first()
@@ -295,7 +300,7 @@ impl Workers {
         if let Reply::Done(done) = reply {
             self.waiting.remove(&id);
             let site = self.switchboard.hints(worker.line).site;
-            self.tally.handle_answer(&mut worker.activity, done.outcome, site, clock::now());
+            self.tally.handle_answer(&mut worker.activity, done.outcome, site, now);
             if done.awaited && shares_core {
                 self.awaited.push(worker.line);
             }
@@ -379,7 +384,10 @@ impl Workers {
     /// Spares the workers the system call that wakes the node.
     pub fn woke(&mut self) {
         self.switchboard.woke();
-        let now = clock::now();
+    }
+
+    /// Now and then, looks at every line and buries orphans.
+    pub fn sweep_if_due(&mut self, now: Time) {
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_GAP;
             self.switchboard.sweep();

@@ -1,7 +1,7 @@
 //! The operations on lines with AVX2, where a line is two registers. Ragged lines are packed a word at a time.
 #![allow(unsafe_code, reason = "instructions that only some processors have")]
 
-use super::{BLANK, LINE_SIZE, LINES, Line, of, take};
+use super::{BLANK, LINE_SIZE, LINES, Line, of, single_run, take};
 use crate::PageBytes;
 use std::arch::x86_64::*;
 use std::mem::transmute;
@@ -104,43 +104,52 @@ operations! {
         bits.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    fn count_edges(bits: &[u64]) -> usize {
+        super::portable::count_edges(bits)
+    }
+
     fn blend(to: &mut [Line], from: &[Line], bits: &[u64]) {
         for ((to, from), &bits) in to.iter_mut().zip(from).zip(bits).filter(|(_, bits)| **bits != 0) {
-            *to = blend_line(to, from, bits);
+            *to = if bits == u64::MAX { *from } else { blend_line(to, from, bits) };
         }
     }
 
     fn pack(lines: &[Line], bits: &[u64], out: &mut Vec<u8>) {
         for (line, &bits) in lines.iter().zip(bits).filter(|(_, bits)| **bits != 0) {
-            let (mut packed, mut count) = (*line, 0);
-            if bits != u64::MAX {
+            if bits == u64::MAX {
+                out.extend_from_slice(line);
+            } else if let Some(run) = single_run(bits) {
+                out.extend_from_slice(&line[run]);
+            } else {
+                let (mut packed, mut count) = (BLANK, 0);
                 for (word, eight) in line.chunks_exact(WORD).zip(bits.to_le_bytes()) {
                     packed[count..][..WORD].copy_from_slice(&shuffle(word, SHUFFLES[usize::from(eight)].0));
                     count += eight.count_ones() as usize;
                 }
+                out.extend_from_slice(&packed);
+                out.truncate(out.len() - LINE_SIZE + count);
             }
-            out.extend_from_slice(&packed);
-            out.truncate(out.len() - LINE_SIZE + bits.count_ones() as usize);
         }
     }
 
     fn unpack(packed: &[u8], bits: &[u64], lines: &mut Vec<Line>) {
         let mut rest = packed;
         for &bits in bits {
-            let (own, mut line) = (take(&mut rest, bits), BLANK);
-            match own.first_chunk() {
-                Some(whole) => line = *whole,
-                None if own.is_empty() => {}
-                None => {
-                    let (mut padded, mut count) = (BLANK, 0);
-                    padded[..own.len()].copy_from_slice(own);
-                    for (word, eight) in line.chunks_exact_mut(WORD).zip(bits.to_le_bytes()) {
-                        word.copy_from_slice(&shuffle(&padded[count..], SHUFFLES[usize::from(eight)].1));
-                        count += eight.count_ones() as usize;
-                    }
-                }
+            let own = take(&mut rest, bits);
+            let line = lines.push_mut(own.first_chunk().copied().unwrap_or(BLANK));
+            if bits == 0 || bits == u64::MAX {
+                continue;
             }
-            lines.push(line);
+            if let Some(run) = single_run(bits) {
+                line[run].copy_from_slice(own);
+                continue;
+            }
+            let (mut padded, mut count) = (BLANK, 0);
+            padded[..own.len()].copy_from_slice(own);
+            for (word, eight) in line.chunks_exact_mut(WORD).zip(bits.to_le_bytes()) {
+                word.copy_from_slice(&shuffle(&padded[count..], SHUFFLES[usize::from(eight)].1));
+                count += eight.count_ones() as usize;
+            }
         }
     }
 }

@@ -53,6 +53,10 @@ operations! {
         bits.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    fn count_edges(bits: &[u64]) -> usize {
+        super::portable::count_edges(bits)
+    }
+
     fn blend(to: &mut [Line], from: &[Line], bits: &[u64]) {
         for ((to, from), &bits) in to.iter_mut().zip(from).zip(bits).filter(|(_, bits)| **bits != 0) {
             *to = store(_mm512_mask_blend_epi8(bits, load(to), load(from)));

@@ -58,6 +58,20 @@ pub fn whole_words(bits: u64) -> u64 {
     nonzero_bytes(bits) * 0xff
 }
 
+/// The bits of a line at which runs start or end. `carry` is the last bit of the line before, and then of this one.
+#[inline(always)]
+pub fn edges(bits: u64, carry: &mut u64) -> u64 {
+    bits ^ (bits << 1 | std::mem::replace(carry, bits >> 63))
+}
+
+/// The bytes that `bits` picks, if they have no gap.
+#[inline(always)]
+fn single_run(bits: u64) -> Option<std::ops::Range<usize>> {
+    let start = bits.trailing_zeros();
+    let end = start + bits.unbounded_shr(start).trailing_ones();
+    (bits.unbounded_shr(end) == 0).then_some(start as usize..end as usize)
+}
+
 /// Splits one byte for each of `bits` off the front.
 #[inline(always)]
 fn take<'a>(packed: &mut &'a [u8], bits: u64) -> &'a [u8] {
@@ -106,6 +120,11 @@ pub fn count(bits: &[u64]) -> usize {
     fastest!(count(bits))
 }
 
+/// How often runs of set bits start or end.
+pub fn count_edges(bits: &[u64]) -> usize {
+    fastest!(count_edges(bits))
+}
+
 /// Copies the bytes that `bits` picks, and no others. Here and below, each line has one word of `bits`.
 pub fn blend(to: &mut [Line], from: &[Line], bits: &[u64]) {
     fastest!(blend(to, from, bits))
@@ -118,8 +137,10 @@ pub fn pack(lines: &[Line], bits: &[u64], out: &mut Vec<u8>) {
 
 /// The inverse of [`pack`]: `packed` has one byte for each of `bits`. It replaces `lines`.
 pub fn unpack(packed: &[u8], bits: &[u64], lines: &mut Vec<Line>) {
+    if lines.capacity() < bits.len() {
+        *lines = Vec::with_capacity(bits.len());
+    }
     lines.clear();
-    lines.reserve_exact(bits.len());
     fastest!(unpack(packed, bits, lines))
 }
 
@@ -139,6 +160,7 @@ mod tests {
                 let run = u64::MAX.unbounded_shl(shifts.0).unbounded_shr(shifts.1);
                 let bits = [ragged, run, ragged & run, u64::MAX];
                 prop_assert_eq!(way.count(&bits), portable::count(&bits));
+                prop_assert_eq!(way.count_edges(&bits), portable::count_edges(&bits));
 
                 let mut before = [0; PAGE_SIZE];
                 of_mut(&mut before)[index..].fill(one);

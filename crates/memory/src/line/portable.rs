@@ -1,6 +1,6 @@
 //! The operations on lines, a word at a time, for any processor.
 
-use super::{BLANK, LINE_SIZE, LINES, Line, nonzero_bytes, of, take};
+use super::{BLANK, LINE_SIZE, LINES, Line, edges, nonzero_bytes, of, single_run, take};
 use crate::PageBytes;
 
 /// For each set of eight bits, the word whose matching bytes are all ones.
@@ -42,6 +42,13 @@ fn differences_in_line(one: &Line, other: &Line) -> u64 {
 
 pub fn count(bits: &[u64]) -> usize {
     bits.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+/// It is inlined into the other ways, where counting is one instruction.
+#[inline(always)]
+pub fn count_edges(bits: &[u64]) -> usize {
+    let mut carry = 0;
+    bits.iter().map(|&word| edges(word, &mut carry).count_ones() as usize).sum::<usize>() + carry as usize
 }
 
 pub fn blend(to: &mut [Line], from: &[Line], bits: &[u64]) {
@@ -95,10 +102,4 @@ fn unpack_line(packed: &[u8], mut bits: u64) -> Line {
         bits &= bits - 1;
     }
     line
-}
-
-fn single_run(bits: u64) -> Option<std::ops::Range<usize>> {
-    let start = bits.trailing_zeros();
-    let end = start + bits.unbounded_shr(start).trailing_ones();
-    (bits.unbounded_shr(end) == 0).then_some(start as usize..end as usize)
 }

@@ -130,10 +130,11 @@ impl<'a> Daemon<'a> {
             // Those that started earlier have their join requests ready, and would otherwise wait to repeat them.
             (1..self.plan.job.slots()).for_each(|other| self.network.greet(Slot(other), now()));
         }
+        let mut turned = now();
         loop {
-            keepalive.visit(&self.node, &self.network, now());
+            keepalive.visit(&self.node, &self.network, turned);
             if self.node.view().is_some() {
-                self.network.meet_another(now());
+                self.network.meet_another(turned);
                 let findings = self.chore.take().and_then(|it| self.chores.begin(it, &mut self.node, now()));
                 self.report_chore(findings);
             }
@@ -154,33 +155,19 @@ impl<'a> Daemon<'a> {
             }
             self.receive_packets();
             self.receive_requests();
-            let now = now();
-            self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, now));
-            self.gauge.poll(now).inspect(|&pages| self.node.handle_shortage(pages, now));
-            if self.node.poll_timeout().is_some_and(|due| due <= now) {
-                self.node.handle_timeout(now);
+            turned = now();
+            self.workers.sweep_if_due(turned);
+            self.disk.iter_mut().for_each(|disk| disk.report(&mut self.node, turned));
+            self.gauge.poll(turned).inspect(|&pages| self.node.handle_shortage(pages, turned));
+            if self.node.poll_timeout().is_some_and(|due| due <= turned) {
+                self.node.handle_timeout(turned);
             }
         }
     }
 
     /// Returns when there is input, or something is due.
     fn wait(&mut self, poll: &mut Poll, events: &mut Events) -> io::Result<()> {
-        let (is_stepping, has_plenty) = (now() < self.stepped + LONG_SPIN, self.workers.leave_plenty());
-        let limit = if is_stepping || has_plenty { LONG_SPIN } else { SPIN };
-        let may_spin =
-            self.workers.leave_room() && !self.workers.fill_the_cores() && self.network.due().is_none();
-        let has_input = || {
-            let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
-            self.network.look() || polled && !(events.is_empty() && self.workers.are_quiet())
-        };
-        let came = match may_spin {
-            // No core is idle then, so a node that slept would be woken on the core of the node that woke it.
-            true if self.workers.take_turns() => self.spinner.take_turns(LONG_SPIN, has_input),
-            true if is_stepping && has_plenty => self.spinner.spin_apart(limit, has_input),
-            true => self.spinner.spin(limit, has_input),
-            false => false,
-        };
-        if came {
+        if self.workers.leave_room() && self.spin(poll, events) {
             return Ok(());
         }
         self.network.watch()?;
@@ -190,6 +177,26 @@ impl<'a> Daemon<'a> {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
                 outcome => return outcome,
             }
+        }
+    }
+
+    /// Whether input has come while the node looked for it without sleeping.
+    fn spin(&mut self, poll: &mut Poll, events: &mut Events) -> bool {
+        if self.workers.fill_the_cores() || self.network.due().is_some() {
+            return false;
+        }
+        let (is_stepping, has_plenty) = (now() < self.stepped + LONG_SPIN, self.workers.leave_plenty());
+        let has_input = || {
+            let polled = poll.poll(events, Some(Duration::ZERO)).is_ok();
+            self.network.look() || polled && !(events.is_empty() && self.workers.are_quiet())
+        };
+        if self.workers.take_turns() {
+            // No core is idle then, so a node that slept would be woken on the core of the node that woke it.
+            self.spinner.take_turns(LONG_SPIN, has_input)
+        } else if is_stepping && has_plenty {
+            self.spinner.spin_apart(LONG_SPIN, has_input)
+        } else {
+            self.spinner.spin(if is_stepping || has_plenty { LONG_SPIN } else { SPIN }, has_input)
         }
     }
 
@@ -227,10 +234,10 @@ impl<'a> Daemon<'a> {
 
     fn receive_packets(&mut self) {
         let mut out_of_band_packets = Vec::new();
-        self.network.receive(now(), |lane, from, bytes| match lane {
+        self.network.receive(|lane, from, bytes, now| match lane {
             Lane::Link => {
                 self.workers.count_bytes(0, bytes.len());
-                self.node.handle_packet(from, bytes, now());
+                self.node.handle_packet(from, bytes, now);
             }
             Lane::OutOfBand => {
                 out_of_band_packets.extend(postcard::from_bytes(bytes).map(|out_of_band| (from, out_of_band)))
@@ -242,25 +249,34 @@ impl<'a> Daemon<'a> {
         }
     }
 
-    /// Each request waits until the next is read, in case the two can be joined.
+    /// A posted release waits until the next request is read, in case the two can be joined.
     fn receive_requests(&mut self) {
-        let mut last: Option<(WorkerId, Request)> = None;
+        let mut posted: Option<(WorkerId, Request)> = None;
         while let Some((worker, request)) = self.workers.receive() {
             trace!("from worker {}: {request:?}", worker.0);
-            let mut join =
-                |request: &_| last.as_mut().is_some_and(|(from, last)| *from == worker && last.join(request));
-            match request {
-                Ok(request) if join(&request) => {}
-                Ok(request) => self.pass_on(last.replace((worker, request))),
-                Err(garbled) => self.complain(format!("worker {} is stopped: {garbled}", worker.0)),
+            let request = match request {
+                Ok(request) => request,
+                Err(garbled) => {
+                    self.complain(format!("worker {} is stopped: {garbled}", worker.0));
+                    continue;
+                }
+            };
+            if posted.as_mut().is_some_and(|(from, last)| *from == worker && last.join(&request)) {
+                continue;
+            }
+            self.pass_on(&mut posted);
+            if request.is_posted() {
+                posted = Some((worker, request));
+            } else {
+                self.node.handle_request(worker, request, self.workers.last_heard());
             }
         }
-        self.pass_on(last);
+        self.pass_on(&mut posted);
     }
 
-    fn pass_on(&mut self, request: Option<(WorkerId, Request)>) {
-        if let Some((worker, request)) = request {
-            self.node.handle_request(worker, request, now());
+    fn pass_on(&mut self, posted: &mut Option<(WorkerId, Request)>) {
+        if let Some((worker, request)) = posted.take() {
+            self.node.handle_request(worker, request, self.workers.last_heard());
         }
     }
 
@@ -279,26 +295,26 @@ impl<'a> Daemon<'a> {
 
     /// Sends all packets, and shows all replies to the workers that are awake.
     fn post(&mut self) {
-        loop {
-            while let Some(event) = self.node.poll_event(now()) {
-                self.handle_event(event);
-            }
-            let now = now();
-            while let Some(transmit) = self.node.poll_transmit(now) {
-                self.workers.count_bytes(transmit.bytes.len(), 0);
-                self.network.send(transmit.to, Lane::Link, transmit.bytes, now);
-            }
-            match self.node.poll_event(now) {
-                Some(event) => self.handle_event(event),
-                None => break,
-            }
+        let mut time = now();
+        while let Some(event) = self.node.poll_event(time).or_else(|| self.send_packets(time)) {
+            self.handle_event(event, time);
+            time = now();
         }
-        if let Some(gatherer) = self.farewell.poll_due(now()) {
+        if let Some(gatherer) = self.farewell.poll_due(time) {
             self.send_out_of_band(gatherer, &OutOfBand::Tell(self.snapshot(None), self.last_update.clone()));
         }
         // Packets before wake-ups: they have further to go, and a worker that wakes may take this core.
         self.workers.post();
         self.network.flush();
+    }
+
+    /// Gives an event that has waited for the packets to leave.
+    fn send_packets(&mut self, now: Time) -> Option<Event> {
+        while let Some(transmit) = self.node.poll_transmit(now) {
+            self.workers.count_bytes(transmit.bytes.len(), 0);
+            self.network.send(transmit.to, Lane::Link, transmit.bytes, now);
+        }
+        self.node.take_last_event()
     }
 
     fn report_chore(&mut self, findings: Option<Findings>) {
@@ -307,7 +323,7 @@ impl<'a> Daemon<'a> {
         }
     }
 
-    fn handle_event(&mut self, event: Event) {
+    fn handle_event(&mut self, event: Event, time: Time) {
         match event {
             Event::Reply { worker: WorkerId::CHECKPOINTER, reply } => {
                 let findings = self.chores.handle_reply(reply, &mut self.node, now());
@@ -320,10 +336,10 @@ impl<'a> Daemon<'a> {
                     Reply::Done(Done { outcome: Err(full @ Refusal::NoSpace), .. }) => {
                         self.complain(full.to_string())
                     }
-                    Reply::Done(Done { outcome: Ok(Answer::Passed { .. }), .. }) => self.stepped = now(),
+                    Reply::Done(Done { outcome: Ok(Answer::Passed { .. }), .. }) => self.stepped = time,
                     _ => {}
                 }
-                self.workers.send(worker, &reply);
+                self.workers.send(worker, &reply, time);
             }
             Event::Collect(worker) => self.workers.collect(worker),
             Event::Interrupt(sender) => {

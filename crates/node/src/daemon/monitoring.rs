@@ -24,8 +24,8 @@ impl Daemon<'_> {
             for other in (0..self.plan.job.slots()).map(Slot).filter(|&other| other != me) {
                 self.send_out_of_band(other, &out_of_band);
             }
-            self.handle_event(Event::Ended(ending));
-            self.handle_event(Event::Finished);
+            self.handle_event(Event::Ended(ending), now());
+            self.handle_event(Event::Finished, now());
         }
     }
 

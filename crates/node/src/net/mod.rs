@@ -13,6 +13,7 @@ pub use direct_sender::DirectSender;
 pub use tcp::MAX_PACKET;
 pub use udp::{MAX_MTU, header_bytes};
 
+use crate::clock::now;
 use crate::emulation::TIMESTAMP_BYTES;
 use crate::plan::Plan;
 use crate::seal::{self, Carrier, Lane, Refusal, Sealer};
@@ -231,15 +232,15 @@ impl Network {
         }
     }
 
-    /// Hands what has arrived to `deliver`, up to one turn's share.
-    pub fn receive(&mut self, now: Time, deliver: impl FnMut(Lane, Slot, &[u8])) {
-        let Some(mut delay_line) = self.delay_line.take() else { return self.read_sockets(now, deliver) };
-        self.read_sockets(now, |lane, from, dated| delay_line.hold(lane, from, dated));
-        delay_line.release(deliver);
+    /// Hands what has arrived to `deliver`, up to one turn's share, each with a time at which it had been read.
+    pub fn receive(&mut self, mut deliver: impl FnMut(Lane, Slot, &[u8], Time)) {
+        let Some(mut delay_line) = self.delay_line.take() else { return self.read_sockets(deliver) };
+        self.read_sockets(|lane, from, dated, _| delay_line.hold(lane, from, dated));
+        delay_line.release(|lane, from, text| deliver(lane, from, text, now()));
         self.delay_line = Some(delay_line);
     }
 
-    fn read_sockets(&mut self, now: Time, mut deliver: impl FnMut(Lane, Slot, &[u8])) {
+    fn read_sockets(&mut self, mut deliver: impl FnMut(Lane, Slot, &[u8], Time)) {
         let mut inbox = self.inbox.take().expect("receiving does not nest");
         for _ in 0..BATCHES_PER_TURN {
             if !self.datagrams_ready {
@@ -247,6 +248,7 @@ impl Network {
             }
             self.udp.receive(&mut inbox);
             self.datagrams_ready = inbox.is_full();
+            let now = now();
             for datagram in inbox.take_datagrams() {
                 self.refused += u64::from(self.handle_datagram(datagram, now, &mut deliver).is_err());
             }
@@ -255,12 +257,15 @@ impl Network {
 
         self.listener_ready = self.listener_ready && self.tcp.accept();
         for _ in 0..READS_PER_TURN {
+            if !self.tcp.has_unread() {
+                break;
+            }
             let was_much = self.tcp.receive(|packet| {
                 let claim = self.sealer.sender(packet);
                 let opened = claim.zip(self.sealer.open(Carrier::Stream, packet).ok());
                 self.refused += u64::from(opened.is_none());
                 opened.map(|((lane, from), text)| {
-                    deliver(lane, from, text);
+                    deliver(lane, from, text, now());
                     from
                 })
             });
@@ -274,14 +279,14 @@ impl Network {
         &mut self,
         datagram: &mut [u8],
         now: Time,
-        deliver: &mut impl FnMut(Lane, Slot, &[u8]),
+        deliver: &mut impl FnMut(Lane, Slot, &[u8], Time),
     ) -> Result<(), Refusal> {
         let (lane, from) = self.sealer.sender(datagram).ok_or(Refusal::Garbage)?;
         let outcome = match lane {
             Lane::Handshake => self.handle_handshake(from, datagram, now),
             _ => self.sealer.open(Carrier::Datagram, datagram).map(|text| {
                 self.peers[from.index()].heard = now;
-                deliver(lane, from, text);
+                deliver(lane, from, text, now);
             }),
         };
         // The sender may have restarted, or have the wrong key: a hello lets it find out.

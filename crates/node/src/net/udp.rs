@@ -1,5 +1,6 @@
 //! A UDP socket that moves many datagrams with each system call.
 
+use smallvec::SmallVec;
 use socket2::{Domain, SockAddr, Socket, Type};
 use std::io;
 use std::net::SocketAddr;
@@ -159,17 +160,17 @@ impl Udp {
     }
 
     fn send(&self, batch: &[(usize, usize)], mut bytes: &[u8]) -> io::Result<usize> {
-        let mut data = [libc::iovec { iov_base: std::ptr::null_mut(), iov_len: 0 }; BATCH];
-        for (data, &(_, length)) in data.iter_mut().zip(batch) {
+        let datagram = |&(_, length): &(usize, usize)| {
             let datagram = bytes.split_off(..length).expect("the backlog holds every waiting datagram");
-            *data = libc::iovec { iov_base: datagram.as_ptr().cast_mut().cast(), iov_len: length };
-        }
-        let mut messages = data.each_mut().map(message);
+            libc::iovec { iov_base: datagram.as_ptr().cast_mut().cast(), iov_len: length }
+        };
+        let mut data: SmallVec<[_; BATCH]> = batch.iter().map(datagram).collect();
+        let mut messages: SmallVec<[_; BATCH]> = data.iter_mut().map(message).collect();
         for (message, &(peer, _)) in messages.iter_mut().zip(batch) {
             message.msg_hdr.msg_name = self.peers[peer].as_ptr().cast_mut().cast();
             message.msg_hdr.msg_namelen = self.peers[peer].len();
         }
-        // SAFETY: as in `receive`. The first `batch.len()` messages point to live datagrams and addresses,
+        // SAFETY: as in `receive`. The messages point to live datagrams and addresses,
         // which the kernel only reads.
         let count = unsafe { libc::sendmmsg(self.fd(), messages.as_mut_ptr(), batch.len() as _, 0) };
         usize::try_from(count).map_err(|_| io::Error::last_os_error())

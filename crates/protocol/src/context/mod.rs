@@ -97,7 +97,8 @@ pub(crate) struct Context {
     /// With `--data`.
     pub log_writer: Option<Box<LogWriter<Message>>>,
     pub outputs: VecDeque<Output>,
-    /// Messages from this node to itself.
+    /// Messages to other members, and to this node itself.
+    pub outbox: Vec<(NodeId, Message)>,
     pub loopback: VecDeque<Message>,
     /// From the start of an epoch until the job is settled, if it has witnesses.
     pub unreported_fills: Option<Vec<ShardId>>,
@@ -121,6 +122,7 @@ impl Context {
             visit: Visit::default(),
             log_writer: None,
             outputs: VecDeque::new(),
+            outbox: Vec::new(),
             loopback: VecDeque::new(),
             unreported_fills: None,
             pending: PendingRequests::default(),
@@ -152,7 +154,7 @@ impl Context {
         if to == self.me {
             self.loopback.push_back(message);
         } else if self.view.has(to) {
-            self.outputs.push_back(Output::Send { to, message });
+            self.outbox.push((to, message));
         }
     }
 

@@ -3,20 +3,14 @@
 use crate::types::job::{Death, Ending};
 use crate::types::view::Member;
 use crate::wire::request::Reply;
-use crate::wire::{Message, Peer, PeerError};
-use crate::{Epoch, NodeId, ShardId, WorkerId};
+use crate::wire::{Peer, PeerError};
+use crate::{Epoch, ShardId, WorkerId};
 use lockclock_memory::Page;
 
 /// What an engine asks of its node.
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are replies to workers")]
 pub enum Output {
-    /// Send this over the link to another member.
-    Send {
-        /// The member.
-        to: NodeId,
-        /// The message.
-        message: Message,
-    },
     /// This node's copy of a shard is now whole.
     Filled {
         /// The shard.

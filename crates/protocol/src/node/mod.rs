@@ -187,12 +187,11 @@ impl Node {
             Phase::Gone => return None,
         };
         let service = self.service.as_ref().and_then(Service::poll_timeout);
-        [leave_at, service, self.membership.poll_timeout()].into_iter().flatten().min()
+        Time::earlier(leave_at, Time::earlier(service, self.membership.poll_timeout()))
     }
 
-    /// The next packet to send.
+    /// The next packet to send, of those that the last [`Self::poll_event`] found due.
     pub fn poll_transmit(&mut self, now: Time) -> Option<Transmit> {
-        self.advance(now);
         if let Some(transmit) = self.membership.poll_transmit() {
             self.traffic.count_control_message(transmit.bytes.len());
             return Some(transmit);
@@ -213,7 +212,8 @@ impl Node {
         for_worker.or_else(|| self.events.pop_front()).or_else(|| self.take_last_event())
     }
 
-    fn take_last_event(&mut self) -> Option<Event> {
+    /// The last event, if the node is leaving and has sent its last packets.
+    pub fn take_last_event(&mut self) -> Option<Event> {
         let Phase::Leaving(event) = &self.phase else { return None };
         let event = (!self.membership.has_transmit()).then(|| Event::clone(event))?;
         self.phase = Phase::Gone;
@@ -368,9 +368,11 @@ impl Node {
             return;
         }
         self.serve_workers();
-        while let Some(output) = self.service.as_mut().and_then(|it| it.poll_output(&mut self.traffic, now)) {
+        if let Some(service) = &mut self.service {
+            service.flush(&mut self.traffic, now);
+        }
+        while let Some(output) = self.service.as_mut().and_then(|service| service.engine.poll_output()) {
             match output {
-                Output::Send { .. } => unreachable!("the service sends messages itself"),
                 Output::Filled { shard, epoch } => self.membership.handle_filled(shard, epoch),
                 Output::Dismissed => self.dismiss(),
                 Output::Event(event) => self.pass_on(event),

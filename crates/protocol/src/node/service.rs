@@ -2,7 +2,7 @@
 
 use super::Traffic;
 use super::disk::Data;
-use super::engine::{Engine, Output, TICK};
+use super::engine::{Engine, TICK};
 use crate::transport::{Links, Refusal};
 use crate::types::job::Job;
 use crate::types::view::View;
@@ -67,7 +67,7 @@ impl Service {
     }
 
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.tick_at.into_iter().chain(self.links.poll_timeout()).min()
+        Time::earlier(self.tick_at, self.links.poll_timeout())
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -77,21 +77,19 @@ impl Service {
         }
     }
 
-    /// The engine's next output other than a message. Messages go into their links on the way.
-    pub fn poll_output(&mut self, traffic: &mut Traffic, now: Time) -> Option<Output> {
-        while let Some(output) = self.engine.poll_output() {
-            let Output::Send { to, message } = output else { return Some(output) };
-            let mut buffer = postcard::to_extend(&message, std::mem::take(&mut self.buffer))
-                .expect("a message can be encoded");
-            traffic.count_message(message.purpose(), self.links.send(to, &buffer));
-            if buffer.capacity() <= KEPT_BUFFER {
-                buffer.clear();
-                self.buffer = buffer;
-            }
+    /// Puts the engine's messages into their links, and times its next tick.
+    pub fn flush(&mut self, traffic: &mut Traffic, now: Time) {
+        for (to, message) in self.engine.outbox().iter() {
+            self.buffer.clear();
+            postcard::to_io(message, &mut self.buffer).expect("a message can be encoded");
+            traffic.count_message(message.purpose(), self.links.send(*to, &self.buffer));
+        }
+        self.engine.outbox().clear();
+        if self.buffer.capacity() > KEPT_BUFFER {
+            self.buffer = Vec::new();
         }
         if self.tick_at.is_none() && self.engine.wants_tick() {
             self.tick_at = Some(now + TICK);
         }
-        None
     }
 }

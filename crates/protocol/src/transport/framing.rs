@@ -6,7 +6,6 @@
 //! ```
 
 use super::packet::{put_number, take_number};
-use smallvec::SmallVec;
 
 /// The most bytes that are left out.
 const HEAD_BYTES: usize = 7;
@@ -33,11 +32,7 @@ impl Framer {
     /// Delivers the whole messages at the front of `stream`, and returns the rest.
     pub fn take_whole<'a>(&mut self, mut stream: &'a [u8], deliver: &mut impl FnMut(&[u8])) -> &'a [u8] {
         while let Some((left_out, rest, after)) = split_message(stream) {
-            let mut joined = SmallVec::<[u8; SHORT_BYTES]>::new();
-            if left_out > 0 {
-                joined.extend_from_slice(&self.head[..left_out]);
-                joined.extend_from_slice(rest);
-            }
+            let joined = if left_out > 0 { [&self.head[..left_out], rest].concat() } else { Vec::new() };
             let message = if left_out > 0 { &joined } else { rest };
             self.remember(message);
             deliver(message);

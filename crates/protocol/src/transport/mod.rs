@@ -254,7 +254,7 @@ impl Links {
 
     /// When to call [`Self::handle_timeout`], once [`Self::poll_transmit`] has nothing more.
     pub fn poll_timeout(&self) -> Option<Time> {
-        self.alarms.peek().map(|&Reverse((at, _))| at).into_iter().chain(self.paths.poll_timeout()).min()
+        Time::earlier(self.alarms.peek().map(|&Reverse((at, _))| at), self.paths.poll_timeout())
     }
 
     pub fn handle_timeout(&mut self, now: Time) {
@@ -330,7 +330,7 @@ impl Links {
     fn rest(&mut self, slot: Slot) {
         let Some(link) = &mut self.by_slot[slot.index()] else { return };
         link.ready = false;
-        let due = link.sender.poll_timeout().into_iter().chain(link.receiver.poll_timeout()).min();
+        let due = Time::earlier(link.sender.poll_timeout(), link.receiver.poll_timeout());
         if let Some(due) = due.filter(|&due| link.alarm.is_none_or(|alarm| due < alarm)) {
             link.alarm = Some(due);
             self.alarms.push(Reverse((due, slot)));

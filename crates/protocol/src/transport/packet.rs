@@ -4,8 +4,6 @@ use std::ops::{BitOr, BitOrAssign};
 
 /// The most that a header can take.
 pub const HEADER_ROOM: usize = 41;
-/// The most that a varint can take.
-const LONGEST_NUMBER: usize = 10;
 
 /// A packet's first byte. Its top bit is always clear, which tells a link's packets from all others.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,9 +106,12 @@ impl<'a> Packet<'a> {
 }
 
 /// Appends a varint.
-pub fn put_number(out: &mut Vec<u8>, number: u64) {
-    let mut room = [0; LONGEST_NUMBER];
-    out.extend_from_slice(postcard::to_slice(&number, &mut room).expect("there is room for any"));
+pub fn put_number(out: &mut Vec<u8>, mut number: u64) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
 }
 
 /// Takes a varint off the front, if a whole one is there.

@@ -36,6 +36,7 @@ pub struct RttEstimator {
     pub ack_delay: Duration,
     round_trip: Duration,
     deviation: Duration,
+    retry: Duration,
     longest_backoff: Duration,
     asks: usize,
     bulk_slow_until: Time,
@@ -49,6 +50,7 @@ impl RttEstimator {
             ack_delay: (ACK_DELAY_PER_NODE * job.slots().into()).clamp(ACK_DELAY, 2 * ACK_DELAY),
             round_trip: FIRST_ROUND_TRIP,
             deviation: FIRST_ROUND_TRIP / 2,
+            retry: FIRST_ROUND_TRIP * 3,
             longest_backoff: (job.failure_timeout / RETRIES_PER_TIMEOUT).min(LONGEST_RETRY),
             asks: 0,
             bulk_slow_until: Time(0),
@@ -60,6 +62,7 @@ impl RttEstimator {
         let sample = sample.min(LONGEST_RETRY);
         self.deviation = (self.deviation * 3 + self.round_trip.abs_diff(sample)) / 4;
         self.round_trip = (self.round_trip * 7 + sample) / 8;
+        self.retry = (self.round_trip + self.deviation * 4).clamp(SHORTEST_RETRY, LONGEST_RETRY);
     }
 
     /// A bulk segment has been acknowledged without having been sent again, so its time is a valid sample.
@@ -85,7 +88,7 @@ impl RttEstimator {
 
     /// How long to wait for an acknowledgement that was asked for.
     pub fn retry(&self) -> Duration {
-        (self.round_trip + self.deviation * 4).clamp(SHORTEST_RETRY, LONGEST_RETRY)
+        self.retry
     }
 
     /// How much longer to wait for one that was not.

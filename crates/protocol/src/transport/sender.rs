@@ -72,7 +72,7 @@ impl Sender {
             self.stream.drain(..std::mem::take(&mut self.cut));
         }
         if self.stream.is_empty() {
-            self.stream.reserve(message.len() + SPARE_BYTES);
+            self.stream = Vec::with_capacity(message.len() + SPARE_BYTES);
         }
         self.framer.put(message, &mut self.stream)
     }

@@ -93,6 +93,13 @@ impl Epoch {
     pub const FIRST: Self = Self(1);
 }
 
+impl Time {
+    /// The earlier of two timers, which need not be set.
+    pub fn earlier(one: Option<Self>, other: Option<Self>) -> Option<Self> {
+        one.min(other).or(one).or(other)
+    }
+}
+
 impl Add<Duration> for Time {
     type Output = Self;
     fn add(self, span: Duration) -> Self {

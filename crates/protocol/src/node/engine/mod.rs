@@ -181,6 +181,11 @@ impl Engine {
         }
     }
 
+    /// The messages to send, each over the link to another member.
+    pub fn outbox(&mut self) -> &mut Vec<(NodeId, Message)> {
+        &mut self.cx.outbox
+    }
+
     /// The next thing for the driver to do.
     pub fn poll_output(&mut self) -> Option<Output> {
         self.cx.outputs.pop_front()

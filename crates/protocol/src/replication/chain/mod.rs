@@ -15,8 +15,13 @@ use crate::store::{Effect, Key, Store};
 use crate::wire::{Message, Op, RequestId, Seq, ToCopy, ToLockUser};
 use crate::{NodeId, ShardId};
 use smallvec::SmallVec;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use tracing::debug;
+
+/// A confirmation is a packet of its own, and the more nodes share the saves, the fewer it tells of. So it waits one tick
+/// for every so many nodes, unless it has so many saves to tell of: until then, each grant must merge them.
+const NODES_PER_TICK: usize = 32;
+const SAVES_WORTH_TELLING: u32 = 16;
 
 /// What the primary does when a change is confirmed. It is dropped with its epoch.
 pub(crate) enum Then {
@@ -91,8 +96,9 @@ pub(crate) struct Chains {
     replicas: Vec<Option<Box<Replica>>>,
     /// Shards with changes that are confirmed and not yet applied.
     ripe: Vec<ShardId>,
-    /// Shards whose other copies have not been told how far the log is confirmed.
-    untold: BTreeSet<ShardId>,
+    /// Shards whose other copies have not been told how far the log is confirmed, and by how many changes.
+    untold: BTreeMap<ShardId, u32>,
+    ticks: usize,
 }
 
 impl Chains {
@@ -104,7 +110,8 @@ impl Chains {
             }
             Some(replica)
         };
-        Self { replicas: cx.view.shards().map(replica).collect(), ripe: Vec::new(), untold: BTreeSet::new() }
+        let replicas = cx.view.shards().map(replica).collect();
+        Self { replicas, ripe: Vec::new(), untold: BTreeMap::new(), ticks: 0 }
     }
 
     fn replica(&self, shard: ShardId) -> &Replica {
@@ -184,7 +191,7 @@ impl Chains {
             self.untold.remove(&shard);
             self.confirmations(shard, cx).into_iter().for_each(|(to, message)| cx.send(to, message));
         } else {
-            self.untold.insert(shard);
+            *self.untold.entry(shard).or_default() += 1;
         }
     }
 
@@ -207,7 +214,10 @@ impl Chains {
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
-        for shard in std::mem::take(&mut self.untold) {
+        self.ticks += 1;
+        let is_time = self.ticks.is_multiple_of(cx.view.members.len().div_ceil(NODES_PER_TICK));
+        let due = self.untold.extract_if(.., |_, &mut saves| is_time || saves >= SAVES_WORTH_TELLING);
+        for (shard, _) in Vec::from_iter(due) {
             self.confirmations(shard, cx).into_iter().for_each(|(to, message)| cx.send(to, message));
         }
     }
