@@ -50,7 +50,8 @@ Commit `227d955` gave each node one image, and entries 86 to 88 describe it. The
 
 - [A plain mutex passes on unlocked writes](201-plain-mutexes.md)
 - [Which of the locks' mechanisms stay](202-which-lock-mechanisms-stay.md)
-- [What a large section costs](203-large-sections.md)
+- [What a large section costs](203-large-sections.md) (continued in [500](500-pages-that-follow-a-lock.md))
+- [Pages that follow a lock](500-pages-that-follow-a-lock.md)
 - [Handing on a busy lock](04-busy-locks.md)
 - [A busy lock whose writes move](116-writes-that-move.md) (undone in [202](202-which-lock-mechanisms-stay.md))
 - [Nothing but the section in a busy lock's turn](67-nothing-else-in-a-turn.md) (partly replaced by [86](86-one-image-for-each-node.md))

@@ -149,6 +149,19 @@ fn long_chunks_are_dealt_and_short_ones_stay() {
 }
 
 #[test]
+fn an_image_that_threads_add_to_is_right_and_is_never_released_where_unlocks_run_ahead() {
+    const IMAGE_BYTES: u64 = 700 * 300 * 4;
+    let program = Program::new("stacking.c");
+    program.compare("", "").success();
+    for options in ["--run-ahead --workers-per-node 2", "--on-failure restart --consistency entry"] {
+        program.compare(&format!("{options} --report report.json"), "").success();
+        let report = std::fs::read(program.sandbox.path("report.json")).unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+        assert!(report["changed_bytes"].as_u64().unwrap() < IMAGE_BYTES, "{options}: {report}");
+    }
+}
+
+#[test]
 fn locks_exclude_and_pass_on_every_write_under_any_consistency() {
     let program = Program::new("exclusion.c");
     for consistency in ["entry", "auto", "release"] {

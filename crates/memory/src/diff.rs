@@ -39,6 +39,11 @@ impl PageDiff {
         Self::of_one_write(mask, values, stamp)
     }
 
+    /// The length of [`Self::diff`].
+    pub fn len_of_diff(twin: &PageBytes, now: &PageBytes) -> usize {
+        line::count(&line::differences(twin, now))
+    }
+
     /// `bytes`, written at `offset`. They must fit in the page.
     pub fn written(offset: usize, bytes: &[u8], stamp: Stamp) -> Self {
         if bytes.is_empty() {
@@ -261,6 +266,32 @@ impl PageDiff {
     pub fn write_to(&self, page: &mut PageBytes) {
         for mask in self.masks() {
             line::blend(&mut line::of_mut(page)[mask.span()], self.values.of(mask.span()), mask.bits());
+        }
+    }
+
+    /// The same for a page whose other bytes are being stored to meanwhile, and so may not even be stored again.
+    ///
+    /// # Safety
+    /// The page must be writable.
+    #[allow(unsafe_code, reason = "no reference can be had to memory that other processes change")]
+    pub unsafe fn store_to(&self, page: *mut u8) {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(processor) = line::Avx512::detect() {
+            for mask in self.masks() {
+                // SAFETY: a mask's lines lie within the page.
+                unsafe {
+                    processor.store(
+                        page.add(mask.span().start * LINE_SIZE),
+                        self.values.of(mask.span()),
+                        mask.bits(),
+                    )
+                };
+            }
+            return;
+        }
+        for (offset, bytes) in self.runs() {
+            // SAFETY: a run lies within the page, and a copy stores no byte outside its destination.
+            unsafe { page.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
         }
     }
 

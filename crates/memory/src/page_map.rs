@@ -3,6 +3,7 @@
 use crate::{Block, Page, PageSet};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 /// Any set of pages, with one bit for each page of the blocks that it reaches.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +15,26 @@ impl PageMap {
         for (block, pages) in blocks.into_iter().filter(|(_, pages)| !pages.is_empty()) {
             *self.0.entry(block).or_default() |= pages;
         }
+    }
+
+    /// Adds consecutive pages.
+    pub fn add_run(&mut self, pages: Range<Page>) {
+        self.add(Block::covering(pages));
+    }
+
+    /// Whether it has no page.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// How many pages it has.
+    pub fn len(&self) -> usize {
+        self.0.values().map(|pages| pages.len()).sum()
+    }
+
+    /// Whether it has this page.
+    pub fn contains(&self, page: Page) -> bool {
+        self.of(page.block()).contains(page)
     }
 
     /// Removes some pages of each block.

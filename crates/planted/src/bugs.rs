@@ -16,6 +16,12 @@ pub enum Bug {
     DeadBytesKeptPrivately,
     /// A home takes in bytes of a page that has been discarded since they were written.
     DeadBytesReachHome,
+    /// A large section's release does not wait until the bytes that its worker has stored are published.
+    StoredSectionUnpublished,
+    /// A large section is stored on a page that has bytes of a lock.
+    SectionStoredOverLockedBytes,
+    /// A lock is granted again, though its dead holder may have stored part of a large section.
+    HalfStoredSectionFreed,
     /// A node keeps a loan that was on its way when its pages were discarded.
     DeadLoanKept,
     /// A node says that it has frozen pages, while their bytes are still on their way from it.

@@ -63,6 +63,7 @@ impl Display for Case {
             Trial::Faults => " --faults",
             Trial::Halos => " --halos",
             Trial::Teams => " --teams",
+            Trial::Stacks => " --stacks",
             Trial::Disks => " --disks",
             Trial::Restarts => " --restarts",
         };

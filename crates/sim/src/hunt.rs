@@ -54,6 +54,9 @@ const NEED_TEAMS: &[Bug] = &[
     Bug::WithheldOnlyFromTheHolder,
 ];
 
+/// Bugs in large sections.
+const NEED_STACKS: &[Bug] = &[Bug::SectionStoredOverLockedBytes, Bug::StoredSectionUnpublished];
+
 /// Bugs whose races random programs seldom reach. `tests/scripted/planted_bugs.rs` has a story that catches each.
 const LEFT_TO_STORIES: &[Bug] = &[
     Bug::AnyWitnessWillDo,
@@ -64,6 +67,7 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::DeclinedPageOfferedAgain,
     Bug::FlushMissesPostedReleases,
     Bug::GivenUpPagesForgotten,
+    Bug::HalfStoredSectionFreed,
     Bug::HandoverEndsUnwritten,
     Bug::InterludeEndsAsTwoMeetings,
     Bug::JoinerLacksTombstones,
@@ -136,6 +140,7 @@ fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
     let trials: &[Trial] = match bug {
         _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
         _ if NEED_TEAMS.contains(&bug) => &[Trial::Teams],
+        _ if NEED_STACKS.contains(&bug) => &[Trial::Stacks],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],
     };

@@ -32,6 +32,9 @@ struct Options {
     /// Have teams keep to a node each, and hear of each other only through locks.
     #[arg(long, global = true)]
     teams: bool,
+    /// Large sections, where unlocks run ahead. Half the seeds have faults.
+    #[arg(long, global = true)]
+    stacks: bool,
     /// The protocol's limits.
     #[arg(long, global = true, value_enum, default_value_t = Scale::Usual)]
     limits: Scale,
@@ -84,6 +87,7 @@ impl Options {
         let trial = match (self.restarts, self.disks, self.faults) {
             _ if self.halos => Trial::Halos,
             _ if self.teams => Trial::Teams,
+            _ if self.stacks => Trial::Stacks,
             (true, ..) => Trial::Restarts,
             (_, true, _) => Trial::Disks,
             (.., true) => Trial::Faults,

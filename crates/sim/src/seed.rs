@@ -4,6 +4,7 @@ use crate::program::RandomProgram;
 use crate::trial::{Trial, draw_setup, draw_workers, play};
 use crate::{Dice, Tally, World, restart, resume, trace};
 use lockclock_protocol::Limits;
+use lockclock_protocol::job::Regime;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,11 +41,11 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     match trial {
         Trial::Disks => return resume::run(scale.limits(), Dice::new(seed)),
         Trial::Restarts => return restart::run(scale.limits(), Dice::new(seed)),
-        Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams => {}
+        Trial::Noise | Trial::Faults | Trial::Halos | Trial::Teams | Trial::Stacks => {}
     }
     let mut dice = Dice::new(variation(seed, 0));
-    let has_teams = trial == Trial::Teams;
-    let trial = if has_teams { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
+    let (has_teams, has_stacks) = (trial == Trial::Teams, trial == Trial::Stacks);
+    let trial = if has_teams || has_stacks { dice.pick(&[Trial::Noise, Trial::Faults]) } else { trial };
     let workers = draw_workers(&mut dice);
     let mut setup = draw_setup(workers, trial, scale.limits(), &mut dice);
     let mut program = if has_teams {
@@ -58,6 +59,10 @@ pub fn run(seed: u64, trial: Trial, scale: Scale) -> Tally {
     if trial == Trial::Halos {
         (setup.job.copies, setup.job.cache) = (2, None);
         program.begin_with_steps(&mut dice);
+    }
+    if has_stacks {
+        (setup.job.regime, setup.job.cache) = (Regime::RunAhead, None);
+        program.begin_with_stacks(&setup.job.limits, &mut dice);
     }
     if setup.job.outlives_workers() {
         program.begin_with_marks();

@@ -42,6 +42,8 @@ tally! {
     mesh_meetings,
     /// Pages that passed from one owner to another.
     pages_moved,
+    /// Pages that large sections were stored to.
+    pages_stored,
     /// Pages that were lent.
     pages_lent,
     /// Pages of zeroes that were freed for lack of memory.

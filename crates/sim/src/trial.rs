@@ -27,6 +27,8 @@ pub enum Trial {
     Halos,
     /// The same faults or none, in a job whose teams each keep to a node and defer their rounds.
     Teams,
+    /// The same faults or none, in a job whose unlocks run ahead and whose sections are large.
+    Stacks,
 }
 
 /// Runs a job to its end, and gives the verdict on that.

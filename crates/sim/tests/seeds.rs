@@ -43,6 +43,12 @@ fn halos_outlive_their_machines() {
 }
 
 #[test]
+fn large_sections_are_right_whatever_else_is_done_with_their_pages() {
+    let tally = run_all(50, Trial::Stacks) + run_all_at(Scale::Shrunk, 300, Trial::Stacks);
+    assert!(tally.pages_stored > 0 && tally.pages_moved > 0 && tally.stopped > 0, "{tally:?}");
+}
+
+#[test]
 fn teams_that_defer_their_rounds_see_all_that_happened_before() {
     let tally = run_all(1000, Trial::Teams);
     assert!(tally.finished > 500 && tally.meetings > tally.barriers / 2 && tally.views > 0, "{tally:?}");

@@ -22,6 +22,9 @@ mod avx2;
 mod avx512;
 mod portable;
 
+#[cfg(target_arch = "x86_64")]
+pub use avx512::Avx512;
+
 use crate::{PAGE_SIZE, PageBytes};
 
 /// Bytes in a line: one for each bit of a `u64`.

@@ -32,6 +32,8 @@ pub struct Counters {
     pub sections: u64,
     /// Bytes that those sections changed.
     pub changed_bytes: u64,
+    /// Pages to which large sections stored their bytes themselves. Those bytes are not counted.
+    pub pages_stored: u64,
     /// Locks' bytes that it was sent: with tokens, to catch up, and on faults.
     pub received_bytes: u64,
     /// Tokens that it was given.

@@ -386,6 +386,10 @@ impl Line {
         self.regular = Some((first.node, grants));
         self.out = true;
         let (keep, past) = (grants >= cx.job.limits.grants_to_keep, std::mem::take(&mut self.past));
-        cx.tell_lock_user(first.node, lock, ToLockUser::Token { lock_update, keep, past });
+        cx.tell_lock_user(
+            first.node,
+            lock,
+            ToLockUser::Token { lock_update, keep, past, large: Default::default() },
+        );
     }
 }

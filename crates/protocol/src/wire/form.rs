@@ -8,7 +8,7 @@ use crate::Limits;
 use crate::registry::Ask;
 use crate::types::call::Question;
 use crate::types::past::{CausalPast, DirtyRange};
-use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, Stamp};
+use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, PageMap, Stamp};
 use std::ops::Range;
 
 /// No clock, stamp or log gets this far. It is well above the stamps that a node takes from its own workers.
@@ -57,7 +57,9 @@ impl WellFormed for ToLockHome {
 impl WellFormed for ToLockUser {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Token { lock_update, past, .. } => lock_update.is_well_formed() && past.is_well_formed(),
+            Self::Token { lock_update, past, large, .. } => {
+                lock_update.is_well_formed() && past.is_well_formed() && large.is_well_formed()
+            }
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
             Self::Bytes { block, changes, .. } => block.is_well_formed() && changes.is_well_formed(),
             _ => true,
@@ -181,6 +183,12 @@ impl WellFormed for Page {
 impl WellFormed for Range<Page> {
     fn is_well_formed(&self) -> bool {
         self.start < self.end && self.end.is_well_formed()
+    }
+}
+
+impl WellFormed for PageMap {
+    fn is_well_formed(&self) -> bool {
+        self.blocks().all(|(block, _)| block.is_well_formed())
     }
 }
 

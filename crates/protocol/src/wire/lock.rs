@@ -3,7 +3,7 @@
 use crate::NodeId;
 use crate::store::{LockUpdate, ReleaseBatch};
 use crate::types::past::CausalPast;
-use lockclock_memory::{Block, Changes, Clock, PageSet};
+use lockclock_memory::{Block, Changes, Clock, PageMap, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -94,6 +94,8 @@ pub enum ToLockUser {
         keep: bool,
         /// What else its holders had heard of.
         past: CausalPast,
+        /// The pages that its last section stored to, if that was large. The receiver will probably want them.
+        large: PageMap,
     },
     /// Saved bytes that the token, which comes from another node, will not bring.
     CatchUp(LockUpdate),

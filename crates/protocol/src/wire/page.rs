@@ -96,7 +96,7 @@ pub enum ToPageUser {
     /// Lend pages to this node.
     Lend(NodeId, Borrowing),
     /// Let this node write these pages too.
-    Admit(NodeId, PageSet),
+    Admit(NodeId, Claim),
     /// From their owner: pass these pages on.
     Relay {
         /// To whom.
@@ -233,18 +233,24 @@ pub struct Resume {
     pub time: Stamp,
 }
 
-/// Pages that a node's workers write outside any lock.
+/// Pages that a node's workers write in the image.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Claim {
     /// Those that it has from their home, and would like to own.
     pub homed: PageSet,
     /// Those that it has from an owner.
     pub shared: PageSet,
+    /// They follow a lock, so their owner should offer them however often it has written them.
+    pub is_for_section: bool,
 }
 
 impl Claim {
     pub(crate) fn pages(self) -> PageSet {
         self.homed | self.shared
+    }
+
+    pub(crate) fn without(self, pages: PageSet) -> Self {
+        Self { homed: self.homed & !pages, shared: self.shared & !pages, ..self }
     }
 }
 

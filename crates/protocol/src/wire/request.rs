@@ -9,7 +9,7 @@ use crate::types::call::{Access, Answer, Barrier, Outcome, Question, Start};
 use crate::types::ids::Seat;
 use crate::wire::{Mail, Peer};
 use crate::{CondId, LockId, WorkerId};
-use lockclock_memory::{Address, Block, Changes, Page, PageSet, Stamp};
+use lockclock_memory::{Address, Block, Changes, Page, PageMap, PageSet, Stamp};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -46,6 +46,8 @@ pub enum Request {
         /// Where it has unlocked writes that the unlock will pass on. Their publication can begin now.
         unlocked: Within,
     },
+    /// My large section is ending. On which of these pages may I store its bytes myself, until my next request?
+    Store(PageMap),
     /// Save this section.
     Release {
         /// Its lock.
@@ -185,6 +187,7 @@ impl Request {
             Self::Fetch { page, .. } => *page < Page::END,
             Self::Rewrite { range, after } => range.end.page() < Page::END && *after <= LAST_STAMP,
             Self::Discard(pages) => pages.iter().all(super::WellFormed::is_well_formed),
+            Self::Store(pages) => super::WellFormed::is_well_formed(pages),
             Self::Acquire { written, .. } => written.iter().all(|&(block, _)| block < Page::END.block()),
             Self::Release { changes, opened, .. } => {
                 changes.pages().chain(opened.iter().copied()).all(|page| page < Page::END)
@@ -306,8 +309,10 @@ pub struct Done {
     pub costly: Vec<Block>,
     /// Pages that it may copy for this section, though they are not granted.
     pub glimpses: Vec<Glimpse>,
-    /// Pages that this section will probably write.
-    pub predicted: Vec<Page>,
+    /// Pages that this section will probably write. In answer to [`Request::Store`], those that it may store to.
+    pub predicted: PageMap,
+    /// The lock's last section was large, and so they are too many to copy at once.
+    pub is_large: bool,
     /// After a barrier: all the seats that the worker now has.
     pub seats: Vec<(Barrier, Seat)>,
     /// The lock granted is biased to the worker.
@@ -355,7 +360,8 @@ impl Default for Done {
             granted: Vec::new(),
             costly: Vec::new(),
             glimpses: Vec::new(),
-            predicted: Vec::new(),
+            predicted: PageMap::default(),
+            is_large: false,
             seats: Vec::new(),
             bias: None,
             publishing: false,

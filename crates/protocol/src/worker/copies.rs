@@ -151,6 +151,11 @@ impl Copies {
         diff
     }
 
+    /// How many bytes comparing a page would give, if it is a copy.
+    pub fn changed_bytes(&self, page: Page, memory: &impl Memory) -> usize {
+        self.copies.get(&page).map_or(0, |copy| PageDiff::len_of_diff(&copy.twin, memory.bytes(page)))
+    }
+
     /// What comparing each copy would give.
     pub fn changes(&self, memory: &impl Memory) -> impl Iterator<Item = (Page, PageDiff)> {
         self.copies

@@ -12,6 +12,7 @@
 
 mod bias;
 mod copies;
+mod large;
 mod mappings;
 mod meetings;
 mod pages;
@@ -27,7 +28,7 @@ use crate::types::job::{Consistency, Job};
 use crate::wire::request::{Done, Reply, Request, Unlocked, Within, WriteBack};
 use crate::{Limits, LockId, WorkerId};
 use copies::Copies;
-use lockclock_memory::{Block, Changes, Page, PageDiff, PageSet, Stamp};
+use lockclock_memory::{Block, Changes, Page, PageDiff, PageMap, PageSet, Stamp};
 use mappings::Mappings;
 use meetings::Meetings;
 use plan::{Ending, Step};
@@ -51,6 +52,11 @@ pub struct Worker {
     /// Whether a section must stay whole even when an inner publishing mutex is unlocked.
     sections_stay_whole: bool,
     has_held_back: bool,
+    /// Whether it may store a [large] section in the image, and whether it has done so for the release that follows.
+    may_store: bool,
+    has_stored: bool,
+    /// The pages that the last section under its latest lock stored in that way.
+    expected: PageMap,
     /// Whether it may have created threads that the registry does not have yet.
     has_spawned: bool,
     time: Stamp,
@@ -91,6 +97,9 @@ impl Worker {
             has_cache_limit: job.cache.is_some(),
             sections_stay_whole: job.outlives_workers(),
             has_held_back: false,
+            may_store: job.runs_ahead() && job.cache.is_none(),
+            has_stored: false,
+            expected: PageMap::default(),
             has_spawned: false,
             time: Stamp::ZERO,
             last_release: Stamp::ZERO,
@@ -231,6 +240,7 @@ impl Worker {
         match *step {
             Step::Touch { page, access } => return self.touch(page, access, memory),
             Step::Compare => self.compare(self.copies.pages(), memory),
+            Step::StoreSection => return self.ask_to_store(memory),
             Step::Close => self.close(memory),
             Step::Undo(ref pages) => self.undo(pages, memory),
             Step::Discard(ref pages) => {
@@ -299,6 +309,10 @@ impl Worker {
                 self.publishing.insert(lock);
             }
             self.note_use(lock);
+            let large = if done.is_large { std::mem::take(&mut done.predicted) } else { PageMap::default() };
+            if self.writes.sections.len() == 1 {
+                self.expected = large;
+            }
             self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
         }
         if let Step::DeferRound(barrier) = *step {
@@ -311,13 +325,16 @@ impl Worker {
         if let (Step::Rewrite { range, .. }, Ok(_)) = (step, done.outcome) {
             self.rewrite_unreleased(range, memory);
         }
+        if let Step::StoreSection = step {
+            self.store_section(&std::mem::take(&mut done.predicted), memory);
+        }
         self.take_grants(&done, memory);
         if step.shows_writes() {
             self.refresh_copies(memory);
         }
         if !memory.crowded() {
             done.glimpses.iter().for_each(|glimpse| self.take_glimpse(glimpse, memory));
-            done.predicted.iter().for_each(|&page| self.copy(page, 1, Access::Write, memory));
+            done.predicted.blocks().for_each(|(block, pages)| self.copy(block, pages, Access::Write, memory));
         }
         if done.outcome != Ok(Answer::Done) {
             self.outcome = Some(done.outcome);
@@ -379,8 +396,14 @@ impl Worker {
             self.writes.leave(lock);
         }
         self.note_use(lock);
-        let unlocked =
-            if ending == Ending::Unlock { self.hand_over(lock, memory) } else { Unlocked::Ignored };
+        let unlocked = match ending {
+            Ending::Keep => Unlocked::Ignored,
+            _ if std::mem::take(&mut self.has_stored) => {
+                Unlocked::PassedOn(self.mappings.take_unpublished(memory))
+            }
+            Ending::Unlock => self.hand_over(lock, memory),
+            Ending::UnlockOwn => Unlocked::Ignored,
+        };
         if is_posted {
             self.writes.posted.merge(&changes);
             self.steps.push_front(Step::Rest);

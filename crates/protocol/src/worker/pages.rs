@@ -41,11 +41,15 @@ impl Worker {
             return Some(Request::Fetch { page, access });
         }
         self.shed_if_crowded(memory);
+        if needs_copy && self.expected.contains(page) {
+            self.copy(page.block(), self.expected.of(page.block()), Access::Write, memory);
+            return None;
+        }
         if needs_copy {
             let is_section_store = access == Access::Write && self.writes.in_section();
             self.copies.note_fault(self.writes.in_section());
             let count = if is_section_store { self.copies.write_ahead(page) } else { 1 };
-            self.copy(page, count, access, memory);
+            self.copy(page.block(), PageSet::run(page, count), access, memory);
             if is_section_store {
                 self.copies.note_section_store(page);
             } else if access == Access::Write {
@@ -81,18 +85,18 @@ impl Worker {
         self.writes.lies_on(page)
             || memory.unshareable().any(|unshareable| unshareable == page)
             || access == Access::Write && is_between_sections()
-            || self.writes.in_section() && (access == Access::Write || may_write())
+            || self.writes.in_section()
+                && (access == Access::Write || self.expected.contains(page) || may_write())
     }
 
-    /// Makes private copies of `count` pages, as far as they are in one block and the worker may read them. A run of
-    /// them takes no more system calls than one.
-    pub(super) fn copy(&mut self, first: Page, count: u32, access: Access, memory: &mut impl Memory) {
+    /// Makes private copies of those of these pages that the worker may read. A run takes no more system calls than one.
+    pub(super) fn copy(&mut self, block: Block, pages: PageSet, access: Access, memory: &mut impl Memory) {
         let is_wanted = |page: &Page| {
             let is_covered = memory.ranges().any(|range| range.contains(page));
             is_covered && !self.copies.has(*page) && self.mappings.allows(*page, Access::Read)
         };
-        let wanted: PageSet = first.block().pages(PageSet::run(first, count)).filter(is_wanted).collect();
-        for run in runs(first.block().pages(wanted)) {
+        let wanted: PageSet = block.pages(pages).filter(is_wanted).collect();
+        for run in runs(block.pages(wanted)) {
             if run.end == run.start.next() {
                 self.make_copies(run.start, &mut [memory.image().busy_page(run.start)], access, memory);
             } else {
@@ -201,7 +205,7 @@ impl Worker {
     }
 
     /// A page table goes with its last page, or a worker that writes all over its memory would keep one for every 2 MB.
-    fn drop_copies(&mut self, pages: Vec<Page>, memory: &mut impl Memory) {
+    pub(super) fn drop_copies(&mut self, pages: Vec<Page>, memory: &mut impl Memory) {
         pages.iter().for_each(|&page| self.copies.remove(page));
         let mut runs = runs(pages).peekable();
         while let Some(run) = runs.next() {

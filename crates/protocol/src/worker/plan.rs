@@ -17,6 +17,8 @@ pub(super) enum Step {
     },
     /// Binds what has been written in private copies to the locks now held, or to none.
     Compare,
+    /// Begins an unlock. A large section goes straight to the image.
+    StoreSection,
     Close,
     Discard(Vec<Range<Page>>),
     Undo(Range<Page>),
@@ -170,7 +172,7 @@ impl Worker {
 
     /// The runtime's own locks hand over nothing of the program's, so they leave its sections alone.
     fn plan_unlock(&mut self, lock: LockId, publishing: bool, is_programs: bool) {
-        self.steps.extend([Step::Compare, Step::AgeCopies]);
+        self.steps.extend([Step::StoreSection, Step::Compare, Step::AgeCopies]);
         if publishing && is_programs {
             self.then(Step::SaveOuter(lock));
         }

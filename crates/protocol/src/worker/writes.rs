@@ -81,6 +81,14 @@ impl Writes {
         self.unreleased.absorb(page, diff);
     }
 
+    /// Takes a page's unreleased bytes out of the only section.
+    pub fn unbind(&mut self, page: Page) -> Option<PageDiff> {
+        let diff = self.unreleased.remove(page)?;
+        let bound = self.sections.iter_mut().filter_map(|section| section.pages.get_mut(&page));
+        change_all(bound, |bound| bound.drop_covered(&diff));
+        Some(diff)
+    }
+
     /// The outermost lock with unsaved writes that were made before `inner` was taken. A release of that lock
     /// saves every unsaved write, since all later ones are bound to it as well.
     pub fn unsaved_outside(&self, inner: LockId) -> Option<LockId> {
@@ -156,6 +164,11 @@ impl Writes {
 
     pub fn unreleased(&self, page: Page) -> Option<&PageDiff> {
         self.unreleased.get(page)
+    }
+
+    /// How many pages have such bytes.
+    pub fn page_count(&self) -> usize {
+        self.unreleased.page_count()
     }
 
     /// Whether the image lacks some of the worker's bytes on a page.

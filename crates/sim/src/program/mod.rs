@@ -11,6 +11,7 @@ mod random;
 mod rota;
 mod scramble;
 mod shots;
+mod stack;
 mod steps;
 mod team;
 mod thread;

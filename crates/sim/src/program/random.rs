@@ -10,6 +10,7 @@ use super::pot::Pot;
 use super::rota::Rota;
 use super::scramble::Scramble;
 use super::shots::Shots;
+use super::stack::Stack;
 use super::steps::Steps;
 use super::team::Team;
 use super::{Patience, Task, Thread};
@@ -17,7 +18,7 @@ use crate::Dice;
 use lockclock_memory::{Address, Page};
 use lockclock_protocol::call::{Barrier, Call, Question, Start};
 use lockclock_protocol::job::Mode;
-use lockclock_protocol::{CondId, LockId, WorkerId};
+use lockclock_protocol::{CondId, Limits, LockId, WorkerId};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -62,6 +63,7 @@ enum Stage {
     Bulletin(Bulletin),
     Rota(Rota),
     Shots(Shots),
+    Stack(Stack),
 }
 
 impl Stage {
@@ -166,6 +168,16 @@ impl RandomProgram {
         for _ in 0..3 {
             let steps = Steps::draw(workers.clone(), self.everyone, &mut self.arena, dice);
             self.stages.insert(1, Stage::Steps(vec![steps]));
+        }
+    }
+
+    /// Has all workers add to images before they do anything else.
+    pub fn begin_with_stacks(&mut self, limits: &Limits, dice: &mut Dice) {
+        self.stages.truncate(3);
+        for _ in 0..dice.roll(1..=3) {
+            let stack = Stack::draw(self.workers, limits, &mut self.arena, dice);
+            tracing::info!("{stack:?}");
+            self.stages.insert(1, Stage::Stack(stack));
         }
     }
 
@@ -284,6 +296,7 @@ impl RandomProgram {
                 Stage::Cascade(cascade) => cascade.run(mix, self.everyone).await,
                 Stage::Churn(churn) => churn.run(mix, self.everyone).await,
                 Stage::Shots(shots) => shots.run(mix, self.team_of(mix.thread.id).map(|it| it.barrier)).await,
+                Stage::Stack(stack) => stack.run(mix, self.everyone).await,
                 Stage::Scramble(scramble) => scramble.run(mix).await,
                 Stage::Pot(pot) => {
                     for &chance in &pot.steps {

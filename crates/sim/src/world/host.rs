@@ -192,6 +192,7 @@ impl World {
         let counters = engine.map(|engine| engine.counters().clone()).unwrap_or_default();
         self.tally.recalls += counters.pages_surrendered;
         self.tally.pages_moved += counters.pages_moved;
+        self.tally.pages_stored += counters.pages_stored;
         self.tally.mesh_meetings += counters.mesh_meetings;
         self.tally.pages_lent += counters.pages_lent;
         self.tally.zeroes_freed += counters.zeroes_freed;

@@ -10,6 +10,7 @@ mod found;
 mod golden;
 mod halos;
 mod handovers;
+mod large;
 mod loans;
 mod meshes;
 mod neighbours;

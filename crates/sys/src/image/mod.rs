@@ -113,11 +113,8 @@ impl Image for ImageFile {
     }
 
     fn store(&mut self, page: Page, diff: &PageDiff) {
-        let start = self.windows.on(&self.file, page.start());
-        // SAFETY: a run lies within its page, which the window holds. A copy stores no byte outside its destination.
-        diff.runs().for_each(|(offset, bytes)| unsafe {
-            start.add(offset).copy_from_nonoverlapping(bytes.as_ptr(), bytes.len())
-        });
+        // SAFETY: the window holds the page.
+        unsafe { diff.store_to(self.windows.on(&self.file, page.start())) }
     }
 
     fn expect(&mut self, pages: Range<Page>) {

@@ -11,7 +11,7 @@ use super::tries::Tries;
 use crate::context::Context;
 use crate::wire::{Extent, LockUpdate, Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Changes, Clock, Page};
+use lockclock_memory::{Changes, Clock, Page, PageMap};
 use past::Past;
 use releases::{Demand, Releases};
 use smallvec::SmallVec;
@@ -44,6 +44,8 @@ pub(super) struct Token {
     last_turn: Option<u64>,
     /// Where the next section will probably write.
     predicted: SmallVec<[Page; 2]>,
+    /// The same, if the last section was large and stored its bytes itself.
+    pub large: PageMap,
 }
 
 /// The local line.
@@ -292,7 +294,8 @@ impl Token {
         let must_drain = !cx.job.runs_ahead() && self.releases.unsaved_bytes() > cx.job.limits.unsaved_bytes;
         if !must_drain {
             let (lock_update, past) = (self.releases.update_for(successor, cx), self.past.take(lock, cx));
-            cx.tell_lock_user(successor.node, lock, ToLockUser::Token { lock_update, keep: false, past });
+            let token = ToLockUser::Token { lock_update, keep: false, past, large: self.large.clone() };
+            cx.tell_lock_user(successor.node, lock, token);
             cx.counters.tokens_passed += 1;
         }
         // Behind the token, since the whole line waits for that.

@@ -18,7 +18,7 @@ use crate::types::job::Consistency;
 use crate::types::past::DirtyRanges;
 use crate::wire::ToLockUser;
 use crate::{LockId, WorkerId};
-use lockclock_memory::{Block, Changes, Clock, Page, PageSet};
+use lockclock_memory::{Block, Changes, Clock, Page, PageMap, PageSet};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -26,8 +26,6 @@ use std::sync::Arc;
 
 /// The most pages that a worker copies for a section before it has touched them.
 const COPIED_AHEAD: usize = 2;
-/// The most ticks and barriers for which releases are held back.
-const MOST_POSTPONEMENTS: u8 = 16;
 
 /// Who holds a lock and who waits for it, among one node's workers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +55,8 @@ pub(crate) struct Grant {
     pub refused: Vec<WorkerId>,
     /// The pages that its section will probably write.
     pub predicted: Vec<Page>,
+    /// The same, if the lock's sections are large.
+    pub large: PageMap,
     /// Another node waits for the token.
     pub awaited: bool,
     /// Its unlock must publish the worker's unlocked writes.
@@ -81,8 +81,8 @@ impl Habit {
 pub(crate) struct LockUser {
     tokens: FxHashMap<LockId, Box<Token>>,
     sections: FxHashMap<WorkerId, Sections>,
-    /// Locks whose releases may be waiting for the end of their token's visit, and how often they were passed over.
-    holding_back: FxHashMap<LockId, u8>,
+    /// Locks whose releases may be waiting for the end of their token's visit.
+    holding_back: FxHashSet<LockId>,
     /// Mutexes that have been used with a condition variable, so that their unlocks publish.
     publishing: FxHashSet<LockId>,
     ahead: ahead::Ahead,
@@ -160,7 +160,10 @@ impl LockUser {
     ) -> LockEvent {
         let token = self.token(lock);
         match message {
-            ToLockUser::Token { lock_update, keep, past } => {
+            ToLockUser::Token { lock_update, keep, past, large } => {
+                if !large.is_empty() {
+                    token.large = large;
+                }
                 cx.rounds.were_deferred |= past.tells_of_deferral();
                 token.past.remote = past;
                 token.handle_token(lock, lock_update, keep, &mut merge, cx)
@@ -217,6 +220,7 @@ impl LockUser {
             holder,
             refused,
             predicted: if predicted.len() <= COPIED_AHEAD { predicted.to_vec() } else { Vec::new() },
+            large: token.large.clone(),
             awaited: token.has_successor(),
             publishing,
         };
@@ -233,8 +237,9 @@ impl LockUser {
         self.revisits.note(since.is_some_and(|since| since <= cx.job.limits.revisit_sections));
     }
 
-    /// Notes what a section has written.
-    pub fn note_release(&mut self, lock: LockId, changes: &Changes, cx: &mut Context) {
+    /// Notes what a section has written, and what it has `stored` itself.
+    pub fn note_release(&mut self, lock: LockId, changes: &Changes, stored: PageMap, cx: &mut Context) {
+        self.token(lock).large = stored;
         cx.counters.changed_bytes += changes.len() as u64;
         self.mutex_page_writes.note(changes.get(lock.0.page()).is_some());
     }
@@ -290,7 +295,7 @@ impl LockUser {
         let token = self.tokens.get_mut(&lock).expect("the lock is held");
         let clock = token.commit(lock, changes, nested, &mut merge, cx);
         if token.releases.are_held_back() {
-            self.holding_back.entry(lock).or_default();
+            self.holding_back.insert(lock);
         }
         if is_witnessed || (cx.job.runs_ahead() && !token.releases.is_saved(clock)) {
             self.ahead.locks.insert(lock);
@@ -327,7 +332,7 @@ impl LockUser {
             {
                 assert!(self.sections[&holder].holds(*lock), "a lock's holder is in its section");
             }
-            let is_forgotten = token.releases.are_held_back() && !self.holding_back.contains_key(lock);
+            let is_forgotten = token.releases.are_held_back() && !self.holding_back.contains(lock);
             assert!(!is_forgotten, "releases that are held back go with a tick");
         }
         for &worker in self.sections.keys() {
@@ -341,19 +346,13 @@ impl LockUser {
     }
 
     /// An unlock must not wait for the end of a later section, however long that takes. Nor must a fault on a page that
-    /// was evicted. But large releases that have run ahead are passed over a few times, since the next may overwrite them.
+    /// was evicted.
     pub fn submit_held_back(&mut self, cx: &mut Context) {
-        self.holding_back.retain(|&lock, times| {
-            let Some(token) = self.tokens.get_mut(&lock) else { return false };
-            *times += 1;
-            let is_large = token.releases.gathered_bytes() > cx.job.limits.bytes_ahead;
-            let can_stay =
-                cx.job.runs_ahead() && is_large && token.is_in_demand() && *times < MOST_POSTPONEMENTS;
-            if !can_stay {
+        for lock in self.holding_back.drain() {
+            if let Some(token) = self.tokens.get_mut(&lock) {
                 token.releases.submit(lock, cx);
             }
-            can_stay
-        });
+        }
     }
 
     /// Reports to each lock's home in a new epoch, and asks again for the tokens that are wanted.

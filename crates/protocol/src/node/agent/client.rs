@@ -8,7 +8,7 @@ use crate::types::job::Exit;
 use crate::types::past::RoundNumber;
 use crate::wire::RequestId;
 use crate::wire::request::Request;
-use lockclock_memory::{Address, Block, Changes, Clock, Page, Stamp};
+use lockclock_memory::{Address, Block, Changes, Clock, Page, PageMap, Stamp};
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -28,6 +28,8 @@ pub(crate) enum Task {
     /// For a round, before this request can be begun.
     Round(RoundNumber, Box<Request>),
     Acquire(LockId),
+    /// For the claims of the pages that a large section will store to.
+    Store(PageMap),
     Release(Release),
     Save(LockId, Clock),
     /// The same for a release that was posted, and is not answered.
@@ -98,6 +100,8 @@ pub(crate) struct Client {
     pub backlog: VecDeque<Request>,
     /// A few of the blocks that it wrote before its last acquire.
     pub wrote_in: Vec<Block>,
+    /// The pages that it has been allowed to store a large section to, until that section's release.
+    pub stored: PageMap,
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,

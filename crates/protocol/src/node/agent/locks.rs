@@ -5,10 +5,11 @@ use super::client::{Release, Task};
 use crate::context::{Context, Event};
 use crate::lock::{Grant, LockEvent, NewBytes};
 use crate::page::PageUser;
+use crate::registry::Ask;
 use crate::types::bias::Bias;
 use crate::types::call::{Answer, Refusal};
-use crate::wire::ToLockUser;
 use crate::wire::request::{Done, Reply};
+use crate::wire::{ToCoordinator, ToLockUser};
 use crate::{LockId, WorkerId};
 use lockclock_memory::Clock;
 
@@ -59,18 +60,22 @@ impl Agent {
 
     /// Answers the lock's next holder, if it has one now.
     pub(super) fn advance_lock(&mut self, lock: LockId, cx: &mut Context) {
-        let Some(Grant { holder, refused, predicted, awaited, publishing }) = self.locks.advance(lock, cx)
+        let Some(Grant { holder, refused, predicted, large, awaited, publishing }) =
+            self.locks.advance(lock, cx)
         else {
             return;
         };
         self.pages.withhold(holder, self.locks.published_before(lock), cx);
-        let pages = self.pages.begin_section(holder, &predicted, cx);
+        let mut pages = self.pages.begin_section(holder, &predicted, cx);
+        if !large.is_empty() {
+            self.pages.bring_large(holder, large, &mut pages, cx);
+        }
         let word = if publishing { None } else { self.locks.grant_bias(holder, lock, cx) };
         let bias = word.map(|word| {
             let blocks = std::mem::take(&mut self.clients.of(holder).wrote_in);
             Bias { word, owned: blocks.into_iter().map(|block| (block, self.pages.owned(block))).collect() }
         });
-        self.reply(holder, Ok(Answer::Done), Done { predicted, bias, awaited, publishing, ..pages }, cx);
+        self.reply(holder, Ok(Answer::Done), Done { bias, awaited, publishing, ..pages }, cx);
         for worker in self.locks.coming_up(lock) {
             cx.emit(Event::Reply { worker, reply: Reply::Next });
         }
@@ -91,7 +96,7 @@ impl Agent {
         }
         *after = self.pages.prepare_release(*lock, changes, opened, cx);
         self.pages.note_section(worker, changes.pages());
-        self.locks.note_release(*lock, changes, cx);
+        self.locks.note_release(*lock, changes, std::mem::take(&mut self.clients.of(worker).stored), cx);
         let lies_beneath = |other| changes.pages().any(|page| self.pages.has_bytes_of(page, other));
         self.locks.write_back_handovers(worker, *lock, lies_beneath, cx);
         self.clients.of(worker).task = Task::Release(release);
@@ -132,6 +137,14 @@ impl Agent {
 
     /// Frees the locks of a worker that will never unlock them.
     pub(super) fn abandon(&mut self, worker: WorkerId, cx: &mut Context) {
+        // Part of its section may be in the image, so nobody may have that lock again.
+        let was_storing = !self.clients.of(worker).stored.is_empty();
+        planted::bug!(HalfStoredSectionFreed => let was_storing = false);
+        if was_storing {
+            let reason =
+                format!("{} ended inside an unlock, with its section half saved", cx.job.name_of(worker));
+            return cx.tell_coordinator(ToCoordinator::Asks(vec![Ask::Stop(reason)]));
+        }
         while let Some(lock) = self.locks.abandon(worker, merge_into(&mut self.pages), cx) {
             self.advance_lock(lock, cx);
         }

@@ -211,6 +211,11 @@ impl Agent {
                 Some(done) => (Ok(Answer::Done), done),
                 None => return Break(Some(task)),
             },
+            Task::Store(ref pages) => {
+                let Some(done) = self.pages.open_large(worker, pages, cx) else { return Break(Some(task)) };
+                self.clients.of(worker).stored = done.predicted.clone();
+                (Ok(Answer::Done), done)
+            }
             Task::Acquire(_) => {
                 self.pages.advance_publication(worker, cx);
                 return Break(Some(task));

@@ -89,6 +89,10 @@ impl Agent {
                 self.pages.pass_on(worker, unlocked, cx);
                 self.acquire(worker, lock, wait, cx);
             }
+            Request::Store(pages) => {
+                self.pages.claim_large(&pages, cx);
+                client.task = Task::Store(pages);
+            }
             Request::Release { lock, changes, opened, keep, unlocked, is_posted, joined } => {
                 let passes_on = matches!(unlocked, Unlocked::PassedOn(_));
                 match unlocked {
@@ -205,6 +209,7 @@ impl Agent {
             Request::Acquire { lock, .. } => !holds(*lock),
             Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.runs_ahead() => false,
             Request::Release { lock, .. } => holds(*lock),
+            Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),
             Request::DeferRound => !self.locks.holds_any(worker),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),
             Request::Sleep => self.condvars.is_waiting(worker),

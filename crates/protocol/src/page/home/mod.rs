@@ -175,7 +175,8 @@ impl Pages {
         if !(claim.pages() & entry.handovers.in_transit()).is_empty() {
             return entry.handovers.parked.push((claimant, ToPageHome::Claim(id, claim)));
         }
-        let admit = |pages| ToPageUser::Admit(claimant, pages);
+        let admit =
+            |pages| ToPageUser::Admit(claimant, Claim { homed: PageSet::NONE, shared: pages, ..claim });
         let forwarded = entry.forward(block, claimant, claim.pages(), admit, stored, cx);
         let changing = chains.unconfirmed(shard).fold(PageSet::NONE, |all, op| match op {
             Op::Write(write) if write.block == block => all | write.pages(),

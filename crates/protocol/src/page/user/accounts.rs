@@ -182,6 +182,23 @@ impl PageUser {
         }
     }
 
+    /// Lets a worker store to pages that it may read, until its next request.
+    pub(super) fn let_store_once(
+        &mut self,
+        worker: WorkerId,
+        block: Block,
+        pages: PageSet,
+        cx: &mut Context,
+    ) {
+        let (cached, account) = (self.blocks.entry(block).or_default(), self.accounts.of(worker));
+        cached.reader(worker).retiring |= pages;
+        cached.zeroes &= !pages;
+        cached.twins.make(block, pages & cached.needs_twins(), &mut self.buffer, &mut *cx.image);
+        account.watched.insert(block);
+        account.revoked.push(block);
+        self.claim_written(block, cx);
+    }
+
     pub fn withheld(&mut self, worker: WorkerId) -> &DirtyRanges {
         &self.accounts.of(worker).withheld
     }

@@ -37,6 +37,10 @@ impl Loans {
         }
     }
 
+    pub fn wish_for_owner(&mut self) {
+        self.wants_direct = true;
+    }
+
     /// Tells whether the next fetch must be answered by the owner itself.
     pub fn take_wish_for_owner(&mut self) -> bool {
         std::mem::take(&mut self.wants_direct)

@@ -37,7 +37,7 @@ impl Claims {
     }
 
     pub fn end(&mut self, pages: PageSet) {
-        self.open = Claim { homed: self.open.homed & !pages, shared: self.open.shared & !pages };
+        self.open = self.open.without(pages);
         self.disturbed &= !pages;
     }
 }
@@ -66,18 +66,25 @@ impl PageUser {
             return;
         }
         let ownable = self.scratch.ownable(block, cx) & !cx.dead_bytes.frozen(block);
-        let homed = homed & ownable & self.same_as_at_home(block) & !self.in_flight.surrendering(block);
+        let homed = homed & self.claimable(block, cx);
         self.make_homed(block, shared & !ownable, cx);
-        self.claim(block, Claim { homed, shared: shared & ownable }, cx);
+        self.claim(block, Claim { homed, shared: shared & ownable, is_for_section: false }, cx);
+    }
+
+    /// The homed pages that this node could own.
+    pub(super) fn claimable(&self, block: Block, cx: &Context) -> PageSet {
+        let ownable = self.scratch.ownable(block, cx) & !cx.dead_bytes.frozen(block);
+        let invited = self.blocks[&block].claims.invited;
+        invited & ownable & self.same_as_at_home(block) & !self.in_flight.surrendering(block)
     }
 
     pub(super) fn claim(&mut self, block: Block, claim: Claim, cx: &mut Context) {
         let claims = &mut self.block(block).claims;
-        let claim = Claim { homed: claim.homed & !claims.pages(), shared: claim.shared & !claims.pages() };
+        let claim = claim.without(claims.pages());
         if !claim.pages().is_empty() {
             claims.invited &= !claim.pages();
-            claims.open =
-                Claim { homed: claims.open.homed | claim.homed, shared: claims.open.shared | claim.shared };
+            claims.open.homed |= claim.homed;
+            claims.open.shared |= claim.shared;
             self.send(block, Sent::Claim(claim), cx);
         }
     }

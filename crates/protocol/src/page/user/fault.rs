@@ -42,9 +42,9 @@ impl Fault {
         if self.need == Need::Unlocked(Access::Write) { Access::Write } else { Access::Read }
     }
 
-    /// A page that a section writes has to go home in any case.
-    fn may_borrow(&self) -> bool {
-        self.need != Need::InSection(Access::Write)
+    /// A page that a section writes has to go home in any case, unless the section is [large](super::large).
+    fn may_borrow(&self, forecast: &Forecast, cx: &Context) -> bool {
+        self.need != Need::InSection(Access::Write) || (cx.job.runs_ahead() && !forecast.is_lone)
     }
 
     /// The pages of a block that could be granted for it now.
@@ -148,7 +148,7 @@ impl PageUser {
             };
             let page = if block == fault.page.block() { PageSet::of(fault.page) } else { PageSet::NONE };
             let need = page & !fault.can_have(cached);
-            self.request(block, need, ahead, fault.may_borrow(), cx);
+            self.request(block, need, ahead, fault.may_borrow(forecast, cx), cx);
             self.read_gaps(block, ahead, PageSet::NONE, cx);
         }
     }
@@ -215,6 +215,7 @@ impl PageUser {
     pub fn begin_section(&mut self, worker: WorkerId, predicted: &[Page], cx: &mut Context) -> Done {
         let mut done = self.take_back(worker, true, cx);
         self.prefetch(predicted, cx);
+        done.predicted = predicted.iter().copied().collect();
         for &page in predicted {
             let pages = PageSet::of(page) & self.block(page.block()).ready();
             if !pages.is_empty() && !self.glimpse(worker, page, &mut done, cx) {

@@ -18,6 +18,7 @@ mod fault;
 mod forget;
 mod glimpses;
 mod in_flight;
+mod large;
 mod merge;
 mod owner;
 mod predictor;
@@ -122,7 +123,12 @@ impl PageUser {
             ToPageUser::Lend(reader, borrowing) => {
                 self.handle_change(block, Change::Lend(reader, borrowing), cx)
             }
-            ToPageUser::Admit(writer, pages) => self.handle_change(block, Change::Admit(writer, pages), cx),
+            ToPageUser::Admit(writer, Claim { shared, is_for_section, .. }) => {
+                if is_for_section {
+                    self.break_habit(block, shared);
+                }
+                self.handle_change(block, Change::Admit(writer, shared), cx)
+            }
             ToPageUser::Relay { reader, pages, time } => self.handle_relay(block, (reader, pages, time), cx),
             ToPageUser::Lent(lent) => self.handle_lent(block, &lent, cx),
             ToPageUser::Sharing(ToSharer::Update(id, update)) => {
@@ -162,7 +168,7 @@ impl PageUser {
                 cached.ownership.sharers.unsubscribe(node, pages);
                 cached.admissions.unsubscribe(node, pages);
                 let shared = pages & cached.admissions.from(node) & cached.states[Shared] & cached.writers();
-                self.claim(block, Claim { shared, homed: PageSet::NONE }, cx);
+                self.claim(block, Claim { shared, ..Claim::default() }, cx);
             }
             Sent::Pause(writer) => cached.ownership.sharers.dismiss(!pages, |node| node == writer),
             Sent::Offer(_, offered) => self.handle_taken(block, offered, pages & offered),

@@ -1,0 +1,80 @@
+//! The pages of [large sections](crate::worker), which follow their lock from owner to owner.
+//!
+//! A token names the pages that its last section stored to. The next node fetches and claims them in one go, and their owner
+//! lends and offers them. So they cross the network once for each visit, as plain bytes, and no home sees them.
+//!
+//! Why it is safe. The worker's stores are unlocked writes like any others, under a grant that ends with its next request.
+//! Where the pages are is only a matter of speed. Such writes may have no stamp, so none goes to a page with a lock's bytes.
+
+use super::PageUser;
+use super::state::State::{Absent, Fetching, Shared};
+use crate::WorkerId;
+use crate::context::Context;
+use crate::types::call::Access;
+use crate::wire::Claim;
+use crate::wire::request::Done;
+use lockclock_memory::{Block, PageMap, PageSet};
+
+impl PageUser {
+    /// Sends for the pages that a section will probably store to, and grants its worker those that are here.
+    pub fn bring_large(&mut self, worker: WorkerId, large: PageMap, done: &mut Done, cx: &mut Context) {
+        for (block, pages) in large.blocks() {
+            let cached = self.block(block);
+            if !(pages & cached.states[Absent]).is_empty() {
+                // By way of another reader, they would come after their offer.
+                cached.loans.wish_for_owner();
+                self.request(block, PageSet::NONE, pages, true, cx);
+            }
+            self.claim_for_section(block, pages, cx);
+            let ready = pages & self.block(block).ready();
+            self.grant(worker, (block, ready, Access::Read), done, cx);
+        }
+        (done.predicted, done.is_large) = (large, true);
+    }
+
+    /// Claims the pages that a section is about to store to. Owned pages need neither twins nor stamps.
+    pub fn claim_large(&mut self, large: &PageMap, cx: &mut Context) {
+        for (block, pages) in large.blocks() {
+            let whole = pages & self.block(block).whole();
+            self.fill_image(block, whole, cx);
+            self.claim_for_section(block, pages, cx);
+        }
+    }
+
+    /// Once those claims are answered, lets a worker store to as many of the pages as it can, until its next request.
+    /// Before that, the worker becomes one of the [watchers](Self::take_watchers).
+    pub fn open_large(&mut self, worker: WorkerId, large: &PageMap, cx: &mut Context) -> Option<Done> {
+        if large.blocks().any(|(block, pages)| !(pages & self.block(block).claims.pages()).is_empty()) {
+            self.in_flight.watch(worker);
+            return None;
+        }
+        let mut done = Done::default();
+        for (block, pages) in large.blocks() {
+            let withheld = self.withheld(worker).within(block, &cx.rounds);
+            let cached = self.block(block);
+            let locked = cached.locked();
+            planted::bug!(SectionStoredOverLockedBytes => let locked = PageSet::NONE);
+            let pages = pages & cached.ready() & !locked & !withheld;
+            self.grant(worker, (block, pages, Access::Read), &mut done, cx);
+            self.break_habit(block, pages);
+            self.let_store_once(worker, block, pages, cx);
+            done.predicted.add([(block, pages)]);
+        }
+        cx.counters.pages_stored += done.predicted.len() as u64;
+        Some(Done { granted: done.granted, predicted: done.predicted, ..self.take_back(worker, false, cx) })
+    }
+
+    fn claim_for_section(&mut self, block: Block, pages: PageSet, cx: &mut Context) {
+        let (homed, states) = (pages & self.claimable(block, cx), &self.blocks[&block].states);
+        let shared = pages & (states[Fetching] | states[Shared]) & !cx.dead_bytes.frozen(block);
+        self.claim(block, Claim { homed, shared, is_for_section: true }, cx);
+    }
+
+    /// These pages follow a lock. A worker that writes them between its sections must not keep them from leaving.
+    pub(super) fn break_habit(&mut self, block: Block, pages: PageSet) {
+        let cached = self.blocks.entry(block).or_default();
+        cached.ownership.habitual &= !pages;
+        cached.readers.iter_mut().for_each(|reader| reader.long_writable &= !pages);
+        self.accounts.close(block, cached, pages);
+    }
+}
