@@ -91,7 +91,7 @@ impl Activity {
                 Wait::Page
             }
             Request::Publish { .. } | Request::Store(_) | Request::Spawn { .. } => Wait::Publication,
-            Request::Arrive { .. } | Request::DeferRound => Wait::Barrier,
+            Request::Arrive { .. } => Wait::Barrier,
             Request::Ask { question: Question::Join(thread), .. } => Wait::Join(thread),
             Request::Ask { question: Question::Leave { .. } | Question::End { .. }, .. } => Wait::Leave,
             _ if !request.is_answered() => return,

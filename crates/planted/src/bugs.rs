@@ -44,22 +44,8 @@ pub enum Bug {
     TwinOutlivesItsSharers,
     /// A node keeps a page through a write-back, though it has only older bytes of that lock.
     OlderBytesKeepAPage,
-    /// A round that has already begun counts as writing back what is saved now.
-    RoundUnderWayTrusted,
-    /// A barrier's round is deferred, though a member has heard of saved writes that its node lacks.
-    HeardWritesIgnored,
-    /// A team that defers its round keeps the pages on which a member has heard of saved writes.
-    HeardPagesKept,
-    /// A seated worker's release does not say where the bytes of its other locks lie.
-    ShownPagesNotNamed,
-    /// A lock's next holder does not pass on those of the lock's bytes that a barrier has published.
-    OwnBytesNotPassedOn,
-    /// A worker does not pass on what it hears, through a lock, that a barrier on its own node has published.
-    NeighboursBarrierNotPassedOn,
     /// A release on other pages makes a worker forget that a publishing mutex has handed it data.
     HandoverEndsUnwritten,
-    /// A waiter's next barrier need not show what was saved between its wake-up and the return of its wait.
-    WaitHeardOnlyUntilWoken,
     /// A node's witness may be on its own machine, or on one that shares no shard with it.
     AnyWitnessWillDo,
     /// A release goes to the witness, though an earlier one of its lock is neither there nor saved.
@@ -72,18 +58,6 @@ pub enum Bug {
     WitnessSubmitsOnce,
     /// Publications and rounds do not wait for witnessed releases.
     FlushMissesWitnessed,
-    /// A deferred round passes on its members' locks, and not those that they have heard of from neighbours.
-    NeighboursLocksNotOwed,
-    /// A release does not name the published writes that its worker has only heard of.
-    HeardRangesNotPassedOn,
-    /// A token leaves without word of the writes that barriers on its node have published.
-    TokenLeavesOwedRangesBehind,
-    /// Pages that a token names as published are withheld from its holder, and not from the holder's team.
-    WithheldOnlyFromTheHolder,
-    /// A thread is created or ends, or publishes, while a round that its team has deferred is still to come.
-    PublicationLeavesRoundDeferred,
-    /// A new epoch grants locks before the round that stands in for what their tokens had carried.
-    DeferredRoundLostWithItsEpoch,
     /// A new epoch does not ask again for the threads that the registry has yet to number.
     SpawnsNotAskedAgain,
     /// Messages of earlier epochs are handled like any other.
@@ -98,8 +72,6 @@ pub enum Bug {
     GatheredReleaseDropped,
     /// Memory that is reused within a section takes its node's values, though the worker sees its own.
     RewriteBuriesOwnBytes,
-    /// A worker is given a glimpse of a page that is withheld from it.
-    WithheldPageGlimpsed,
     /// A mutex goes to its next holder while the last one's unlocked writes are still on their way.
     UnlockOvertakesUnlockedWrites,
     /// A biased mutex does not pass on the unlocked writes that were made since the node last granted it.

@@ -39,21 +39,6 @@ const NEED_RESTARTS: &[Bug] = &[
     Bug::PutOffForgetsWrites,
 ];
 
-/// Bugs in deferred rounds, which do harm only to teams that seldom have any.
-const NEED_TEAMS: &[Bug] = &[
-    Bug::DeferredRoundLostWithItsEpoch,
-    Bug::HeardPagesKept,
-    Bug::HeardRangesNotPassedOn,
-    Bug::HeardWritesIgnored,
-    Bug::NeighboursLocksNotOwed,
-    Bug::OwnBytesNotPassedOn,
-    Bug::PublicationLeavesRoundDeferred,
-    Bug::RoundUnderWayTrusted,
-    Bug::ShownPagesNotNamed,
-    Bug::TokenLeavesOwedRangesBehind,
-    Bug::WithheldOnlyFromTheHolder,
-];
-
 /// Bugs in large sections.
 const NEED_STACKS: &[Bug] = &[Bug::SectionStoredOverLockedBytes, Bug::StoredSectionUnpublished];
 
@@ -74,12 +59,9 @@ const LEFT_TO_STORIES: &[Bug] = &[
     Bug::LastUnlockForgotten,
     Bug::LeavesBeforeItsSignals,
     Bug::MeshForgetsOtherBorrowers,
-    Bug::NeighboursBarrierNotPassedOn,
     Bug::RedoneUnderAllLocks,
     Bug::SealIgnored,
     Bug::UnlockOvertakesUnlockedWrites,
-    Bug::WaitHeardOnlyUntilWoken,
-    Bug::WithheldPageGlimpsed,
     Bug::WitnessSubmitsOnce,
     Bug::WitnessedOverAGap,
 ];
@@ -139,7 +121,6 @@ fn catch(bug: Bug, seeds: u64, options: &Options) -> Option<Case> {
 fn kinds_for(bug: Bug) -> Vec<(Trial, Scale)> {
     let trials: &[Trial] = match bug {
         _ if NEED_RESTARTS.contains(&bug) => &[Trial::Restarts],
-        _ if NEED_TEAMS.contains(&bug) => &[Trial::Teams],
         _ if NEED_STACKS.contains(&bug) => &[Trial::Stacks],
         _ if NEED_FAULTS.contains(&bug) => &[Trial::Faults],
         _ => &[Trial::Noise, Trial::Faults],

@@ -25,7 +25,7 @@ pub enum Trial {
     Restarts,
     /// The same faults, in a job that does little but step.
     Halos,
-    /// The same faults or none, in a job whose teams each keep to a node and defer their rounds.
+    /// The same faults or none, in a job whose teams each keep to a node.
     Teams,
     /// The same faults or none, in a job whose unlocks run ahead and whose sections are large.
     Stacks,

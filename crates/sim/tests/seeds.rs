@@ -49,7 +49,7 @@ fn large_sections_are_right_whatever_else_is_done_with_their_pages() {
 }
 
 #[test]
-fn teams_that_defer_their_rounds_see_all_that_happened_before() {
+fn teams_on_a_node_each_see_all_that_happened_before() {
     let tally = run_all(1000, Trial::Teams);
     assert!(tally.finished > 500 && tally.meetings > tally.barriers / 2 && tally.views > 0, "{tally:?}");
 }

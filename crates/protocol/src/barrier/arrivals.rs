@@ -5,9 +5,18 @@
 
 use crate::WorkerId;
 use crate::types::call::Barrier;
-use crate::types::past::RoundNumber;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+
+/// Names one of an epoch's rounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RoundNumber(pub u64);
+
+impl RoundNumber {
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Arrivals {

@@ -11,7 +11,6 @@ use crate::registry::Ask;
 use crate::store::BYGONE;
 use crate::types::bias::BiasWord;
 use crate::types::job::Job;
-use crate::types::past::Rounds;
 use crate::types::view::View;
 use crate::wire::{Message, ToCoordinator, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer, Visit};
 use crate::{LockId, NodeId, ShardId, WorkerId};
@@ -92,7 +91,6 @@ pub(crate) struct Context {
     /// Every write earlier than this is at its page's home, and every cache of it has had a notice.
     pub low_watermark: Stamp,
     pub dead_bytes: DeadBytes,
-    pub rounds: Rounds,
     pub counters: Counters,
     /// The last request for any token. A token cannot count its own, since it may be forgotten.
     visit: Visit,
@@ -119,7 +117,6 @@ impl Context {
             time: Stamp::ZERO,
             low_watermark: Stamp::ZERO,
             dead_bytes: DeadBytes::default(),
-            rounds: Rounds::default(),
             counters: Counters::default(),
             visit: Visit::default(),
             log_writer: None,

@@ -6,7 +6,6 @@
 
 use crate::context::Context;
 use crate::replication::chain::Chains;
-use crate::types::past::CausalPast;
 use crate::wire::{Op, Probe, ReleaseBatch, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 use crate::{LockId, NodeId, ShardId};
 use lockclock_memory::Clock;
@@ -44,9 +43,8 @@ struct Line {
     pool: VecDeque<(NodeId, TokenRequest)>,
     /// The token is with a node that has a place.
     out: bool,
-    /// The clock at which it came back, and the past that came with it.
+    /// The clock at which it came back.
     due: Clock,
-    past: CausalPast,
     /// The node that returned it, if some releases had yet to come. It keeps them until they are saved.
     debtor: Option<NodeId>,
     /// Releases that are logged and not confirmed, and releases that came before their predecessors.
@@ -91,12 +89,6 @@ impl Locks {
     fn is_suspect(&self, lock: LockId, cx: &Context) -> bool {
         self.inherited.contains(&cx.view.shard_of_lock(lock))
             || self.former.get(&lock).is_some_and(|nodes| nodes.iter().any(|&node| !cx.view.has(node)))
-    }
-
-    /// Tokens that were lost with the last epoch may have told of deferred rounds, and the job settles only after one.
-    pub fn suspect_all(&mut self, cx: &Context) {
-        planted::bug!(DeferredRoundLostWithItsEpoch => return);
-        self.inherited.extend(cx.view.shards().filter(|&shard| cx.is_primary(shard)));
     }
 
     pub fn handle_settled(&mut self, chains: &Chains, cx: &mut Context) {
@@ -146,12 +138,11 @@ impl Locks {
                 line.places.drain(..line.position(from, visit).map_or(0, |index| index + 1));
                 line.probe(lock, End::Last, trier, chains, cx);
             }
-            ToLockHome::Return(visit, clock, past) => {
+            ToLockHome::Return(visit, clock) => {
                 let returner = line.position(from, visit);
                 line.places.drain(..=returner.expect("a token is returned by a node that was given it"));
                 debug!(%lock, node = from.0, clock = clock.0, "the token is back");
-                cx.rounds.were_deferred |= past.tells_of_deferral();
-                (line.out, line.due, line.past) = (false, clock, past);
+                (line.out, line.due) = (false, clock);
                 line.debtor = (line.logged(saved) < clock).then_some(from);
             }
             ToLockHome::Keeping(visit) => _ = line.places.drain(..line.position(from, visit).unwrap_or(0)),
@@ -385,11 +376,11 @@ impl Line {
         debug!(%lock, node = first.node.0, clock = lock_update.clock.0, in_a_row = grants, "granting the token");
         self.regular = Some((first.node, grants));
         self.out = true;
-        let (keep, past) = (grants >= cx.job.limits.grants_to_keep, std::mem::take(&mut self.past));
+        let keep = grants >= cx.job.limits.grants_to_keep;
         cx.tell_lock_user(
             first.node,
             lock,
-            ToLockUser::Token { lock_update, keep, past, large: Default::default() },
+            ToLockUser::Token { lock_update, keep, large: Default::default() },
         );
     }
 }

@@ -2,7 +2,6 @@
 
 use super::guesses::Guesses;
 use crate::LockId;
-use crate::types::past::{DirtyRanges, Heard};
 use crate::types::shared::{Shared, change_all};
 use lockclock_memory::{Changes, Clock};
 use rustc_hash::FxHashSet;
@@ -22,14 +21,6 @@ pub(super) struct Held {
 pub(super) struct Sections {
     pub held: Vec<Held>,
     pub guesses: Guesses,
-    /// The saved writes that it has only heard of.
-    pub heard: Heard,
-    /// The same for those that its neighbours have been shown, which are in this node's pages.
-    pub local_heard: Heard,
-    /// Where the bytes lie that it has been shown since its last barrier. Only a worker that has a seat keeps track.
-    pub shown: Option<DirtyRanges>,
-    /// As much of what its node owes as it can have heard of, while it goes from lock to lock.
-    pub owed: DirtyRanges,
     /// Locks whose bytes it has met since its last publication.
     used: FxHashSet<LockId>,
     /// The publishing mutexes among them.
@@ -92,23 +83,8 @@ impl Sections {
         }
     }
 
-    pub fn has_used_any(&self) -> bool {
-        !self.used.is_empty()
-    }
-
-    pub fn has_used_another(&self, lock: LockId) -> bool {
-        self.used.len() > usize::from(self.used.contains(&lock))
-    }
-
-    /// The locks that it has used and that may not be written back yet.
-    pub fn not_written_back(&self) -> impl Iterator<Item = LockId> {
-        self.used.iter().copied().chain(self.writing_back.iter().map(|&(lock, _)| lock))
-    }
-
-    /// A barrier has written back every lock, or its node has taken that on.
-    pub fn pass_barrier(&mut self, has_seat: bool) {
-        (self.heard, self.local_heard) = Default::default();
-        self.shown = has_seat.then(DirtyRanges::default);
+    /// A barrier has written back every lock.
+    pub fn pass_barrier(&mut self) {
         self.used.clear();
         self.used_publishing.retain(|&lock| self.held.iter().any(|held| held.lock == lock));
     }

@@ -7,12 +7,11 @@
 //! ask again.
 
 use crate::barrier::Founder;
-use crate::barrier::arrivals::Arrivals;
+use crate::barrier::arrivals::{Arrivals, RoundNumber};
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question, Start};
 use crate::types::job::Exit;
-use crate::types::past::RoundNumber;
 use crate::wire::{Arrival, FromCoordinator, MeshId, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Page, Stamp};
@@ -36,14 +35,12 @@ struct Waiting {
     meshes: Vec<(MeshId, NodeId)>,
     /// A barrier will be waiting too, once the registry has confirmed its last arrival.
     expected: bool,
-    /// The job is settled by it.
-    settles: bool,
 }
 
 impl Waiting {
     fn is_empty(&self) -> bool {
-        let Self { answers, deaths, meshes, expected, settles } = self;
-        answers.is_empty() && deaths.is_empty() && meshes.is_empty() && !expected && !settles
+        let Self { answers, deaths, meshes, expected } = self;
+        answers.is_empty() && deaths.is_empty() && meshes.is_empty() && !expected
     }
 }
 
@@ -64,11 +61,6 @@ pub(crate) struct Coordinator {
     /// A page that a home has found to have died with its owner.
     lost: Option<(Page, NodeId)>,
     begun: RoundNumber,
-    /// The last round that a worker waits for by its number.
-    needed: RoundNumber,
-    /// The last that a worker may come to wait for, and the ticks for which the next has been put off.
-    foreseen: RoundNumber,
-    idle_ticks: u32,
     round: Option<Round>,
     next: Waiting,
     arrivals: Arrivals,
@@ -94,10 +86,6 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    pub fn new(cx: &Context) -> Self {
-        Self { begun: RoundNumber::start_of(cx.view.epoch), ..Self::default() }
-    }
-
     pub fn handle_report(&mut self, from: NodeId, facts: u32) {
         self.told.insert(from, facts as usize);
     }
@@ -112,9 +100,6 @@ impl Coordinator {
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
             ToCoordinator::Spawns { creator, .. } => registry.knows(creator),
-            ToCoordinator::NeedRound(round) | ToCoordinator::ForeseeRound(round) => {
-                *round <= self.begun.next().next()
-            }
             ToCoordinator::Heard => self.farewells.is_some_and(|outstanding| outstanding > 0),
             _ => true,
         }
@@ -146,10 +131,6 @@ impl Coordinator {
             ToCoordinator::MeshWantsRound(mesh, node) => self.next.meshes.push((mesh, node)),
             ToCoordinator::Stepped => self.roundless = cx.job.limits.barriers_per_round,
             ToCoordinator::MeshClosed { barrier, meetings } => self.founder.handle_closed(barrier, meetings),
-            ToCoordinator::NeedRound(round) => {
-                self.needed = self.needed.max(round).max(RoundNumber::start_of(cx.view.epoch).next())
-            }
-            ToCoordinator::ForeseeRound(round) => self.foreseen = self.foreseen.max(round),
             ToCoordinator::Recovered { lost } => {
                 self.lost = self.lost.or(lost);
                 self.recovered += 1;
@@ -219,20 +200,10 @@ impl Coordinator {
     }
 
     pub fn wants_tick(&self) -> bool {
-        !self.doomed.is_empty() || self.is_putting_off()
+        !self.doomed.is_empty()
     }
 
-    /// A round that is only foreseen waits a while, so that it serves more teams and cuts fewer runs of releases short.
-    fn is_putting_off(&self) -> bool {
-        self.foreseen > self.begun && self.needed <= self.begun && self.round.is_none()
-    }
-
-    pub fn handle_tick(&mut self, registry: &Registry, cx: &mut Context) {
-        self.idle_ticks += u32::from(self.is_putting_off());
-        if self.idle_ticks >= cx.job.limits.ticks_between_rounds {
-            self.needed = self.needed.max(self.begun.next());
-            self.advance(registry, cx);
-        }
+    pub fn handle_tick(&mut self) {
         self.doomed.values_mut().for_each(|ticks| *ticks += 1);
         let expired = self.doomed.extract_if(.., |_, ticks| *ticks >= PATIENCE_TICKS);
         self.asks.extend(expired.map(|(barrier, _)| Ask::GiveUp(barrier)));
@@ -311,11 +282,8 @@ impl Coordinator {
                 page.start().0
             )));
         }
-        // A team may have deferred a round, and word of that was in the last epoch's tokens.
-        self.next.settles = registry.has_had_teams();
-        if !self.next.settles {
-            announce_settled(cx);
-        }
+        info!(epoch = cx.view.epoch.0, "every node has recovered, and the job is settled");
+        cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled));
     }
 
     /// A node hears of threads that start elsewhere only with the next fact that concerns it.
@@ -345,13 +313,11 @@ impl Coordinator {
             self.farewells = Some(members);
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Farewell));
         }
-        let wanted = self.roundless >= cx.job.limits.barriers_per_round
-            || !self.next.is_empty()
-            || self.needed > self.begun;
+        let wanted = self.roundless >= cx.job.limits.barriers_per_round || !self.next.is_empty();
         if wanted && self.round.is_none() && !registry.ended {
             let waiting = std::mem::take(&mut self.next);
             self.begun = self.begun.next();
-            (self.roundless, self.idle_ticks) = (0, 0);
+            self.roundless = 0;
             let unflushed = if cx.flushes() { members } else { 0 };
             self.round = Some(Round { waiting, unflushed, outstanding: members, floor: Stamp(u64::MAX) });
             let first = if unflushed > 0 { FromCoordinator::Flush } else { self.call_to_write_back(cx) };
@@ -377,10 +343,6 @@ impl Coordinator {
         round.outstanding -= 1;
         if let Some(round) = self.round.take_if(|round| round.outstanding == 0) {
             self.low_watermark = std::mem::replace(&mut self.floor, round.floor);
-            cx.broadcast(&Message::FromCoordinator(FromCoordinator::RoundOver(self.begun)));
-            if round.waiting.settles {
-                announce_settled(cx);
-            }
             answer(round.waiting.answers, cx);
             for (mesh, node) in round.waiting.meshes {
                 cx.send(node, Message::FromCoordinator(FromCoordinator::MeshHadRound(mesh)));
@@ -396,11 +358,6 @@ impl Coordinator {
             cx.broadcast(&Message::FromCoordinator(FromCoordinator::Dismiss));
         }
     }
-}
-
-fn announce_settled(cx: &mut Context) {
-    info!(epoch = cx.view.epoch.0, "every node has recovered, and the job is settled");
-    cx.broadcast(&Message::FromCoordinator(FromCoordinator::Settled));
 }
 
 fn answer(replies: Vec<Reply>, cx: &mut Context) {

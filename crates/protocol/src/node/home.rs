@@ -60,7 +60,7 @@ impl Home {
             conds: Conds::default(),
             write_backs: WriteBacks::default(),
             early_write_backs: Vec::new(),
-            coordinator: Coordinator::new(cx),
+            coordinator: Coordinator::default(),
             round_finished: false,
         }
     }
@@ -72,7 +72,7 @@ impl Home {
         self.chains.enter(cx);
         self.locks.enter(&inherited, &self.chains, cx);
         self.pages.enter(cx);
-        (self.coordinator, self.round_finished) = (Coordinator::new(cx), false);
+        (self.coordinator, self.round_finished) = (Coordinator::default(), false);
         (self.conds, self.write_backs, self.early_write_backs) = Default::default();
     }
 
@@ -94,14 +94,11 @@ impl Home {
         }
     }
 
-    pub fn handle_report(&mut self, from: NodeId, facts: u32, were_rounds_deferred: bool, cx: &mut Context) {
+    pub fn handle_report(&mut self, from: NodeId, facts: u32, cx: &mut Context) {
         let Stage::Gathering(unreported) = self.stage else {
             unreachable!("a member reports once in an epoch")
         };
         self.coordinator.handle_report(from, facts);
-        if were_rounds_deferred {
-            self.locks.suspect_all(cx);
-        }
         self.stage = Stage::Gathering(unreported - 1);
         if unreported == 1 {
             let shards: Vec<ShardId> = cx.view.shards().filter(|&shard| cx.is_primary(shard)).collect();
@@ -220,9 +217,7 @@ impl Home {
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.chains.handle_tick(cx);
-        if self.coordinator.wants_tick() {
-            self.coordinator.handle_tick(&self.chains.store(ShardId::REGISTRY).registry, cx);
-        }
+        self.coordinator.handle_tick();
     }
 
     /// Acts on all that has been confirmed or acknowledged.

@@ -76,11 +76,6 @@ impl Barriers {
 }
 
 impl Registry {
-    /// Whether a barrier of only some workers has ever been used.
-    pub(crate) fn has_had_teams(&self) -> bool {
-        !self.barriers.some.is_empty()
-    }
-
     pub(super) fn has_consistent_barriers(&self) -> bool {
         let Barriers { all, some, busy } = &self.barriers;
         let is_sound =

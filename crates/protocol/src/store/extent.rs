@@ -36,10 +36,6 @@ impl Extent {
         (1..=LONGEST_EXTENT).contains(&self.count)
     }
 
-    pub(crate) fn pages(&self) -> std::ops::Range<Page> {
-        self.first..Page(self.end())
-    }
-
     fn end(&self) -> u64 {
         self.first.0 + self.count
     }

@@ -107,12 +107,8 @@ limits! {
 
     /// Barriers that pass without a round before one is run beside them, so that the low watermark moves on.
     barriers_per_round: u32 = 32, 2;
-    /// Ticks from the end of one round to the start of the next, if that is foreseen and nobody waits for it.
-    ticks_between_rounds: u32 = 10, 2;
     /// So many machines of a mesh tell each other of their arrivals directly. More do so in stages, of a hop each.
     widest_stage: usize = 16, 2;
-    /// Ranges of pages that a summary of saved writes keeps apart.
-    dirty_ranges: usize = 8, 3;
 
     // Shards.
 

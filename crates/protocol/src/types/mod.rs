@@ -6,6 +6,5 @@ pub(crate) mod ids;
 pub mod job;
 pub(crate) mod limits;
 mod node_ids;
-pub mod past;
 pub(crate) mod shared;
 pub mod view;

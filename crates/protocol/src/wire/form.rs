@@ -4,10 +4,8 @@ use super::{
     Discarding, Fetched, FromCoordinator, LockUpdate, Message, Op, Piece, ReleaseBatch, Seq, ToCoordinator,
     ToCopy, ToLockHome, ToLockUser, ToPageHome, ToPageUser, ToSharer,
 };
-use crate::Limits;
 use crate::registry::Ask;
 use crate::types::call::Question;
-use crate::types::past::{CausalPast, DirtyRange};
 use lockclock_memory::{Block, Changes, Clock, EncodedDiff, Page, PageMap, Stamp};
 use std::ops::Range;
 
@@ -46,7 +44,6 @@ impl WellFormed for ToLockHome {
     fn is_well_formed(&self) -> bool {
         match self {
             Self::Submit(batch) => batch.is_well_formed(),
-            Self::Return(.., past) => past.is_well_formed(),
             Self::Holding { since, .. } => since.is_well_formed(),
             Self::Read { block, .. } => block.is_well_formed(),
             _ => true,
@@ -57,22 +54,11 @@ impl WellFormed for ToLockHome {
 impl WellFormed for ToLockUser {
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Token { lock_update, past, large, .. } => {
-                lock_update.is_well_formed() && past.is_well_formed() && large.is_well_formed()
-            }
+            Self::Token { lock_update, large, .. } => lock_update.is_well_formed() && large.is_well_formed(),
             Self::CatchUp(lock_update) => lock_update.is_well_formed(),
             Self::Bytes { block, changes, .. } => block.is_well_formed() && changes.is_well_formed(),
             _ => true,
         }
-    }
-}
-
-impl WellFormed for CausalPast {
-    fn is_well_formed(&self) -> bool {
-        let is_sound = |range: &DirtyRange| range.pages.start < range.pages.end;
-        [&self.heard.ranges.0, &self.published.0]
-            .iter()
-            .all(|ranges| ranges.len() <= Limits::USUAL.dirty_ranges && ranges.iter().all(is_sound))
     }
 }
 

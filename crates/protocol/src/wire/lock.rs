@@ -2,7 +2,6 @@
 
 use crate::NodeId;
 use crate::store::{LockUpdate, ReleaseBatch};
-use crate::types::past::CausalPast;
 use lockclock_memory::{Block, Changes, Clock, PageMap, PageSet};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -60,7 +59,7 @@ pub enum ToLockHome {
     /// Tell me when this clock, which another node has submitted, is saved.
     Await(Clock),
     /// Here is the token back, at this clock.
-    Return(Visit, Clock, CausalPast),
+    Return(Visit, Clock),
     /// The token of this visit has come, and may stay without a release.
     Keeping(Visit),
     /// At the start of an epoch: a worker of mine is inside a section.
@@ -92,8 +91,6 @@ pub enum ToLockUser {
         lock_update: LockUpdate,
         /// Keep it until somebody else asks.
         keep: bool,
-        /// What else its holders had heard of.
-        past: CausalPast,
         /// The pages that its last section stored to, if that was large. The receiver will probably want them.
         large: PageMap,
     },

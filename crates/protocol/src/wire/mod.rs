@@ -31,7 +31,6 @@ pub use purpose::Purpose;
 
 use crate::registry::{Ask, Fact};
 use crate::types::call::{Barrier, Outcome};
-use crate::types::past::RoundNumber;
 use crate::{CondId, Epoch, LockId, NodeId, ShardId, WorkerId};
 use lockclock_memory::{Block, Clock, Page, Stamp};
 use serde::{Deserialize, Serialize};
@@ -53,8 +52,6 @@ pub enum Message {
     Reported {
         /// How many of the registry's facts it has.
         facts: u32,
-        /// Whether it has ever known of a round that was deferred.
-        were_rounds_deferred: bool,
         /// When pages were last discarded, for a node that has joined since.
         tombstones: Vec<(Range<Page>, Stamp)>,
     },
@@ -169,12 +166,8 @@ pub enum ToCoordinator {
         /// How often its team passed that.
         meetings: u64,
     },
-    /// A worker of the sender waits until this round is over.
-    NeedRound(RoundNumber),
     /// A mesh, of which this is the first node, waits for a round that has yet to begin.
     MeshWantsRound(MeshId, crate::NodeId),
-    /// One may come to, so it should be run before long.
-    ForeseeRound(RoundNumber),
 }
 
 /// A worker's arrival at a barrier.
@@ -223,8 +216,6 @@ pub enum FromCoordinator {
     FoundMesh(Founding),
     /// Somebody waits at the registry for this mesh's barrier.
     CloseMesh(MeshId),
-    /// Every node has done its part of this round.
-    RoundOver(RoundNumber),
     /// The round that this mesh wanted is over.
     MeshHadRound(MeshId),
 }

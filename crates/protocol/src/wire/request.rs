@@ -97,8 +97,6 @@ pub enum Request {
         /// As in [`Request::Ask`].
         oldest: Option<Stamp>,
     },
-    /// I have used locks. May I meet my team on its seat all the same? If not, that is a refusal.
-    DeferRound,
     /// Publish, and then start a thread.
     Spawn {
         /// What to hand to the thread.

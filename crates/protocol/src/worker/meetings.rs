@@ -2,8 +2,7 @@
 //!
 //! Why it is safe. The team shares the image, so each member sees the others' unlocked writes at once. Other nodes do
 //! not, so the worker is then *in debt*: it has the node publish for its team before it synchronises in any other way.
-//! A member that has so synchronised may know of saved writes that only a round can bring. It goes to the registry,
-//! unless its node lets it [defer](crate::types::past) that round.
+//! A member that has so synchronised may know of saved writes that only a round can bring. It goes to the registry.
 
 use super::Worker;
 use super::plan::Step;
@@ -18,7 +17,7 @@ pub(super) struct Meetings {
     /// Where it waits, and for which barrier.
     pub waiting: Option<(Arrival, Barrier)>,
     pub is_in_debt: bool,
-    /// Since its last barrier, or its last deferral, it has held no lock and joined no thread.
+    /// Since its last barrier it has held no lock and joined no thread.
     pub has_only_stepped: bool,
     /// It will come straight back from its next barrier, or has already passed the meeting that it is to come back to.
     pub stays: bool,
@@ -44,18 +43,9 @@ impl Worker {
             (Barrier::At { count, .. }, Some((_, seat, _))) if self.meetings.has_only_stepped => {
                 seat.arrive(count, memory.image())
             }
-            (_, Some((_, seat, _))) if !seat.is_closed(memory.image()) => {
-                return self.steps.push_front(Step::DeferRound(barrier));
-            }
             _ => Fate::Closed,
         };
         self.follow(fate, barrier);
-    }
-
-    /// The node has answered whether a barrier can do without its round.
-    pub(super) fn follow_deferral(&mut self, barrier: Barrier, is_deferred: bool) {
-        self.meetings.has_only_stepped = is_deferred;
-        self.steps.push_front(if is_deferred { Step::Meet(barrier) } else { Step::Arrive(barrier) });
     }
 
     /// Looks at the seat that the worker waits on, if any.

@@ -267,7 +267,6 @@ impl Worker {
             Step::PayDebt => {}
             Step::Publish(except) => return self.publish(WriteBack::Used { except }, memory),
             Step::Meet(barrier) => self.meet(barrier, memory),
-            Step::DeferRound(_) => return Some(Request::DeferRound),
             Step::LeaveSeat(barrier) => return self.leave_seat(barrier, memory),
             Step::Arrive(barrier) => {
                 let within = self.note_publication(Used::None, memory);
@@ -314,9 +313,6 @@ impl Worker {
                 self.expected = large;
             }
             self.bias = done.bias.take().map(|bias| bias::Granted::new(lock, bias));
-        }
-        if let Step::DeferRound(barrier) = *step {
-            self.follow_deferral(barrier, std::mem::replace(&mut done.outcome, Ok(Answer::Done)).is_ok());
         }
         if let Step::Arrive(_) = step {
             self.meetings.set_seats(&done.seats);
@@ -430,8 +426,6 @@ impl Worker {
     /// Asks for a publication, unless there is nothing to pass on.
     fn publish(&mut self, write_back: WriteBack, memory: &mut impl Memory) -> Option<Request> {
         let left = match write_back {
-            // The team may have deferred a round, which this does not make up for.
-            WriteBack::Nothing if self.meetings.is_in_debt => Used::Many,
             WriteBack::Nothing => self.used,
             WriteBack::Used { except } => except.map_or(Used::None, Used::One),
         };

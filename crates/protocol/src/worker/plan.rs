@@ -49,9 +49,8 @@ pub(super) enum Step {
     PayDebt,
     /// With the publishing mutex that is being unlocked, if any.
     Publish(Option<LockId>),
-    /// Turns into one of the next three.
+    /// Turns into one of the next two.
     Meet(Barrier),
-    DeferRound(Barrier),
     LeaveSeat(Barrier),
     Arrive(Barrier),
     /// The answer to the last barrier was for this one too.
@@ -81,7 +80,6 @@ impl Step {
         matches!(
             self,
             Self::Acquire { .. }
-                | Self::DeferRound(_)
                 | Self::LeaveSeat(_)
                 | Self::Arrive(_)
                 | Self::Spawn(_)

@@ -1,6 +1,6 @@
 //! Teams that each keep to a node and go their own way, as in a survey: a few sections, a barrier, and loads of anything.
 //!
-//! They hear of each other only through chains of locks, so nearly every barrier defers its round.
+//! They hear of each other only through chains of locks.
 
 use super::arena::Arena;
 use super::mix::Mix;

@@ -2,7 +2,6 @@
 
 mod ahead;
 mod conditions;
-mod deferred;
 mod detours;
 mod discards;
 mod failures;
@@ -24,6 +23,7 @@ mod sharing;
 mod spawns;
 mod spills;
 mod story;
+mod teams;
 mod tenure;
 mod tries;
 mod turns;

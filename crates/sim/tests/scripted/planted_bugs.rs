@@ -13,7 +13,6 @@ macro_rules! catches {
 
 use crate::ahead::*;
 use crate::conditions::*;
-use crate::deferred::*;
 use crate::discards::*;
 use crate::handovers::*;
 use crate::large::*;
@@ -50,27 +49,13 @@ catches! {
     hasty_offer: OfferedUnderAWriter by a_page_stays_with_an_owner_that_is_still_writing_it,
     dead_debtor: DebtDiesWithItsWorker by a_node_pays_the_debt_of_a_worker_that_is_killed_at_its_seat,
     missed_round: SeatTakenAfterLock by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
-    unheard_write: HeardWritesIgnored by a_member_that_has_used_a_lock_brings_its_team_what_was_saved_before,
-    early_round: RoundUnderWayTrusted by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
-    silent_token: TokenLeavesOwedRangesBehind by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
-    broken_chain: HeardRangesNotPassedOn by what_a_seat_has_published_is_seen_through_a_chain_of_other_locks,
-    withheld_glimpse: WithheldPageGlimpsed by what_a_seat_has_published_is_seen_on_a_page_that_only_a_grant_has_brought,
     buried_reuse: RewriteBuriesOwnBytes by a_block_that_is_reused_within_a_section_keeps_the_bytes_that_equal_its_old_ones,
     early_unlock: UnlockOvertakesUnlockedWrites by a_mutex_does_not_overtake_the_buffer_that_it_hands_over,
     silent_bias: BiasedUnlockPassesNothingOn by a_biased_mutex_passes_on_a_buffer_that_was_lent_meanwhile,
-    own_bytes: OwnBytesNotPassedOn by what_a_seat_has_published_is_seen_through_a_chain_that_begins_with_its_own_lock,
-    silent_neighbour: NeighboursBarrierNotPassedOn by a_neighbour_that_is_at_its_locks_passes_on_what_a_seat_has_published,
-    kept_pages: HeardPagesKept by a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round,
-    unnamed_pages: ShownPagesNotNamed by a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round,
     forgotten_handover: HandoverEndsUnwritten by what_a_mutex_has_handed_over_is_written_back_for_the_lock_that_takes_it_on,
-    slow_waiter: WaitHeardOnlyUntilWoken by a_team_sees_what_was_saved_while_a_woken_member_waited_for_its_mutex,
     near_witness: AnyWitnessWillDo by a_witness_is_on_another_machine,
     witnessed_gap: WitnessedOverAGap by a_witness_does_not_answer_for_an_earlier_release_that_it_lacks,
     forgetful_witness: WitnessSubmitsOnce by a_witness_submits_again_until_the_job_has_settled,
-    untold_team: WithheldOnlyFromTheHolder by a_team_sees_what_another_has_published_before_one_member_s_lock,
-    unowed_lock: NeighboursLocksNotOwed by a_team_passes_on_what_it_has_heard_of_from_a_neighbour,
-    early_publication: PublicationLeavesRoundDeferred by a_publication_waits_for_the_round_that_its_team_has_deferred,
-    lost_past: DeferredRoundLostWithItsEpoch by word_of_a_deferred_round_is_not_lost_with_its_token,
     unmarked_page: UnmarkedPageOwned by a_page_that_its_writer_has_not_marked_outlives_that_node,
     orphaned_twin: TwinOutlivesItsSharers by a_page_whose_reader_has_died_is_lent_as_it_is_now,
     unpinned_page: SavedPageNotPinned by a_long_section_keeps_its_page_from_staying_with_a_node,

@@ -223,7 +223,7 @@ impl Story {
         self.meet_afresh(workers);
     }
 
-    /// These workers meet at a barrier that is new, so they have no seat on which to defer a round.
+    /// These workers meet at a barrier that is new, so they have neither a seat nor a mesh.
     pub fn meet_afresh(&mut self, workers: &[u32]) {
         let (address, instance) = (Address(u64::MAX), self.world.tally().barriers);
         self.meet_at(Barrier::At { address, count: workers.len() as u32, instance }, workers);

@@ -3,7 +3,6 @@
 //! Why it is safe. Only the node with the token adds to a lock's clock, and only one of its workers holds the token at
 //! a time. The token leaves with all that may be unsaved, and only when its node has submitted its own part of that.
 
-mod past;
 mod releases;
 mod whereabouts;
 
@@ -12,7 +11,6 @@ use crate::context::Context;
 use crate::wire::{Extent, LockUpdate, Probe, Successor, ToLockHome, ToLockUser, TokenRequest, Trier, Visit};
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Changes, Clock, Page, PageMap};
-use past::Past;
 use releases::{Demand, Releases};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
@@ -32,7 +30,6 @@ pub(crate) enum NewBytes<'a> {
 #[derive(Default)]
 pub(super) struct Token {
     pub releases: Releases,
-    pub past: Past,
     whereabouts: Whereabouts,
     waiters: VecDeque<WorkerId>,
     tries: Tries,
@@ -172,7 +169,6 @@ impl Token {
         }
         changes.set_clock(self.releases.clock().next());
         merge(NewBytes::Present { lock, changes: &changes }, cx);
-        self.past.note_dirty(lock, changes.pages().map(|page| page..page.next()), cx);
         self.releases.add(changes, nested);
         let demand = match (self.waiters.is_empty(), self.has_successor()) {
             (true, false) => Demand::Nobody,
@@ -293,8 +289,8 @@ impl Token {
         self.releases.note_saved(successor.saved);
         let must_drain = !cx.job.runs_ahead() && self.releases.unsaved_bytes() > cx.job.limits.unsaved_bytes;
         if !must_drain {
-            let (lock_update, past) = (self.releases.update_for(successor, cx), self.past.take(lock, cx));
-            let token = ToLockUser::Token { lock_update, keep: false, past, large: self.large.clone() };
+            let lock_update = self.releases.update_for(successor, cx);
+            let token = ToLockUser::Token { lock_update, keep: false, large: self.large.clone() };
             cx.tell_lock_user(successor.node, lock, token);
             cx.counters.tokens_passed += 1;
         }
@@ -311,8 +307,8 @@ impl Token {
     fn give_back(&mut self, lock: LockId, cx: &mut Context) {
         self.releases.submit(lock, cx);
         self.releases.await_saved(lock, cx);
-        let (visit, past) = (self.whereabouts.stay_mut().visit, self.past.take(lock, cx));
-        cx.tell_lock_home(lock, ToLockHome::Return(visit, self.releases.clock(), past));
+        let visit = self.whereabouts.stay_mut().visit;
+        cx.tell_lock_home(lock, ToLockHome::Return(visit, self.releases.clock()));
         self.depart(cx);
     }
 
@@ -390,8 +386,6 @@ impl Token {
         cx.counters.lazy_grants += u64::from(!update.lazy.is_empty());
         if update.clock > since {
             merge(NewBytes::Present { lock, changes: &update.changes }, cx);
-            let named = update.lazy.iter().map(Extent::pages);
-            self.past.note_dirty(lock, update.changes.pages().map(|page| page..page.next()).chain(named), cx);
         }
         for extent in update.lazy.iter().filter(|extent| extent.through > since) {
             merge(NewBytes::Omitted { lock, since, extent }, cx);
@@ -446,7 +440,7 @@ impl Token {
 
     /// The bytes that it takes. A table may be half empty.
     pub fn cost(&self) -> usize {
-        2 * size_of::<(LockId, Self)>() + self.releases.cost() + self.past.cost()
+        2 * size_of::<(LockId, Self)>() + self.releases.cost()
     }
 
     /// Whether nobody here has a use for it, and all that it has shown is in the pages.

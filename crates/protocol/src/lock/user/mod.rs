@@ -7,7 +7,6 @@
 
 mod ahead;
 mod bias;
-mod past;
 mod witness;
 mod write_back;
 
@@ -15,7 +14,6 @@ use super::sections::Sections;
 use super::token::{NewBytes, Token};
 use crate::context::Context;
 use crate::types::job::Consistency;
-use crate::types::past::DirtyRanges;
 use crate::wire::ToLockUser;
 use crate::{LockId, WorkerId};
 use lockclock_memory::{Block, Changes, Clock, Page, PageMap, PageSet};
@@ -88,8 +86,6 @@ pub(crate) struct LockUser {
     ahead: ahead::Ahead,
     biases: bias::Biases,
     witnessing: witness::Witnessing,
-    /// Saved writes that barriers on seats have passed on, without the round that would write them back.
-    owed: DirtyRanges,
     /// Sections write the page that their mutex lies on. It is then fetched while a new lock's token is on its way.
     mutex_page_writes: Habit,
     /// Sections take a lock that this node took a short while ago. Tokens then stay until another node asks.
@@ -160,12 +156,10 @@ impl LockUser {
     ) -> LockEvent {
         let token = self.token(lock);
         match message {
-            ToLockUser::Token { lock_update, keep, past, large } => {
+            ToLockUser::Token { lock_update, keep, large } => {
                 if !large.is_empty() {
                     token.large = large;
                 }
-                cx.rounds.were_deferred |= past.tells_of_deferral();
-                token.past.remote = past;
                 token.handle_token(lock, lock_update, keep, &mut merge, cx)
             }
             ToLockUser::CatchUp(update) => token.handle_catch_up(lock, update, &mut merge, cx),
@@ -226,7 +220,6 @@ impl LockUser {
         };
         let shown = token.releases.clock();
         self.note_turn(lock, cx);
-        self.learn_past(holder, lock, cx);
         self.sections(holder).begin(lock, shown, publishing);
         Some(grant)
     }
@@ -303,7 +296,6 @@ impl LockUser {
         if !keep {
             token.end_section();
         }
-        self.note_shown(worker, lock, cx);
         clock
     }
 

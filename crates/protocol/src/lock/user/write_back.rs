@@ -78,8 +78,8 @@ impl LockUser {
     }
 
     /// A barrier has written back every lock that this worker had used.
-    pub fn pass_barrier(&mut self, worker: WorkerId, has_seat: bool) {
-        self.sections(worker).pass_barrier(has_seat);
+    pub fn pass_barrier(&mut self, worker: WorkerId) {
+        self.sections(worker).pass_barrier();
     }
 
     /// The clock through which a lock is known to be written back.

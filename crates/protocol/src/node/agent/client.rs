@@ -5,7 +5,6 @@ use crate::barrier::Wishes;
 use crate::page::Fault;
 use crate::types::call::{Barrier, Outcome, Question, Start};
 use crate::types::job::Exit;
-use crate::types::past::RoundNumber;
 use crate::wire::RequestId;
 use crate::wire::request::Request;
 use lockclock_memory::{Address, Block, Changes, Clock, Page, PageMap, Stamp};
@@ -25,8 +24,6 @@ pub(crate) enum Task {
     },
     /// For every node to have discarded some pages.
     Discard,
-    /// For a round, before this request can be begun.
-    Round(RoundNumber, Box<Request>),
     Acquire(LockId),
     /// For the claims of the pages that a large section will store to.
     Store(PageMap),
@@ -105,8 +102,6 @@ pub(crate) struct Client {
     /// The number of its last question to the registry, and its earliest unsent stamp at that time.
     pub asked: u64,
     pub oldest: Option<Stamp>,
-    /// A wait of its on a condition variable has ended since its last release.
-    pub has_woken: bool,
     /// It has no unsent byte, and will make none, with a stamp earlier than this.
     pub floor: Stamp,
     /// The registry knows that it has finished or died.

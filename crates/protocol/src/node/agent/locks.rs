@@ -65,7 +65,6 @@ impl Agent {
         else {
             return;
         };
-        self.pages.withhold(holder, self.locks.published_before(lock), cx);
         let mut pages = self.pages.begin_section(holder, &predicted, cx);
         if !large.is_empty() {
             self.pages.bring_large(holder, large, &mut pages, cx);
@@ -85,11 +84,6 @@ impl Agent {
     /// Takes a worker's release, which is [committed](Self::commit) once all that it depends on is saved.
     pub(super) fn release(&mut self, worker: WorkerId, mut release: Release, cx: &mut Context) {
         let Release { lock, changes, opened, keep, joined, after, .. } = &mut release;
-        // A wait returns only when it has its mutex again, which may be some rounds after it was woken.
-        planted::bug!(WaitHeardOnlyUntilWoken => self.clients.of(worker).has_woken = false);
-        if std::mem::take(&mut self.clients.of(worker).has_woken) {
-            self.locks.assume_all_heard(worker, cx);
-        }
         cx.counters.sections += u64::from(*joined) + u64::from(!*keep);
         if self.locks.held_by(worker).all(|held| held == *lock) {
             self.pages.keep_private_writes(changes, cx);
@@ -127,7 +121,6 @@ impl Agent {
     /// Makes a worker's release, lets the next worker in, and gives the clock that must be saved.
     pub(super) fn commit(&mut self, worker: WorkerId, release: Release, cx: &mut Context) -> Clock {
         let Release { lock, changes, keep, .. } = release;
-        self.locks.pass_on_past(worker, lock, self.pages.withheld(worker), cx);
         let clock = self.locks.commit(worker, (lock, changes, keep), merge_into(&mut self.pages), cx);
         if !keep {
             self.advance_lock(lock, cx);

@@ -86,7 +86,6 @@ impl Agent {
             FromCoordinator::CloseMesh(id) => self.meshes.close(id),
             FromCoordinator::MeshHadRound(id) => self.meshes.handle_round_over(id),
             FromCoordinator::Flush => self.locks.begin_flush(cx),
-            FromCoordinator::RoundOver(round) => self.handle_round_over(round, cx),
             FromCoordinator::Settled => {
                 self.locks.handle_settled();
                 // With `--data` they have waited until now, when all that was restored is in its pages.

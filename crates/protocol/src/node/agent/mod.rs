@@ -16,7 +16,6 @@ mod messages;
 mod pages;
 mod questions;
 mod requests;
-mod rounds;
 mod spawns;
 mod sweep;
 mod warnings;
@@ -203,10 +202,6 @@ impl Agent {
             self.pages.rewrite(worker, range, *after, cx);
         }
         let (outcome, done) = match task {
-            Task::Round(round, request) if rounds::await_round(round, cx) => {
-                self.begin_task(worker, *request, cx);
-                return Continue(std::mem::take(&mut self.clients.of(worker).task));
-            }
             Task::Fault(ref fault) => match self.pages.fault(worker, fault, cx) {
                 Some(done) => (Ok(Answer::Done), done),
                 None => return Break(Some(task)),
@@ -255,11 +250,7 @@ impl Agent {
                 self.condvars.dequeue(worker, cx);
                 return Continue(Task::Dequeue);
             }
-            Task::Dequeue if is_answered => {
-                self.locks.assume_all_heard(worker, cx);
-                self.clients.of(worker).has_woken = true;
-                (self.condvars.end_wait(worker), Done::default())
-            }
+            Task::Dequeue if is_answered => (self.condvars.end_wait(worker), Done::default()),
             Task::Wake(outcome) if self.meshes.unseal(worker) => {
                 outcome.into_iter().for_each(|outcome| self.resume(worker, outcome, Done::default(), cx));
                 return Continue(Task::Idle);

@@ -71,7 +71,7 @@ impl Agent {
     }
 
     /// The workers whose writes a publication of this one must find.
-    pub(super) fn team_of(&self, worker: WorkerId) -> Vec<WorkerId> {
+    fn team_of(&self, worker: WorkerId) -> Vec<WorkerId> {
         if worker == WorkerId::CHECKPOINTER {
             return self.clients.select(|client| !client.exit_sent);
         }

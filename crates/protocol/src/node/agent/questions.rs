@@ -140,8 +140,7 @@ impl Agent {
         self.barriers.pass(barrier, &members, answers.iter().all(|(_, outcome)| outcome.is_ok()), cx);
         for (worker, outcome) in answers {
             let seats = self.barriers.seats_of(worker).to_vec();
-            self.locks.pass_barrier(worker, !seats.is_empty());
-            self.pages.withhold_at_barrier(worker, cx);
+            self.locks.pass_barrier(worker);
             self.resume(worker, outcome, Done { seats, is_double, ..Done::default() }, cx);
         }
     }
@@ -154,9 +153,6 @@ impl Agent {
         Done { seats, is_double, .. }: Done,
         cx: &mut Context,
     ) {
-        if matches!(outcome, Ok(Answer::Joined(_)) | Err(_)) {
-            self.locks.assume_all_heard(worker, cx);
-        }
         let client = self.clients.of(worker);
         client.floor = client.oldest.map_or(cx.time, |oldest| oldest.min(cx.time));
         let pages = self.pages.take_back(worker, true, cx);
@@ -196,7 +192,6 @@ impl Agent {
     pub(super) fn start(&mut self, worker: WorkerId, start: Vec<u8>, cx: &mut Context) {
         self.clients.add(worker, Task::Wake(None), cx);
         self.condvars.add_worker(worker);
-        self.locks.assume_all_heard(worker, cx);
         cx.emit(Event::Start { worker, start });
         self.advance(worker, cx);
     }

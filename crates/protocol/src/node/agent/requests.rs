@@ -10,7 +10,6 @@ use crate::types::job::Exit;
 use crate::wire::request::{Done, Request, Unlocked, Within, WriteBack};
 use crate::wire::{Message, ToCondHome};
 use crate::{CondId, WorkerId};
-use tracing::debug;
 
 /// The signal that a worker counts as killed by, if it breaks the protocol.
 const SIGSYS: i32 = 31;
@@ -54,11 +53,7 @@ impl Agent {
         self.advance_task(worker, cx);
     }
 
-    pub(super) fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
-        if let Some(round) = self.round_before(worker, &request, cx) {
-            debug!(worker = worker.0, round = round.0, "a request waits for a round that was deferred");
-            return self.clients.of(worker).task = Task::Round(round, Box::new(request));
-        }
+    fn begin_task(&mut self, worker: WorkerId, request: Request, cx: &mut Context) {
         let client = self.clients.of(worker);
         let publish = |occasion, write_back, sequel| {
             Task::Publish(Publication { occasion, write_back, within: Within::Anywhere, sequel })
@@ -129,13 +124,10 @@ impl Agent {
                 self.barriers.unseat(worker, barrier, cx);
                 client.oldest = oldest;
                 // If there are locks to write back, the barrier's round does that.
-                let needs_round = needs_round || self.deferred_round(worker, cx).is_some();
                 let sequel = Sequel::Arrive(barrier, Wishes { needs_round, staying: stays.into() });
                 let (occasion, write_back) = (Occasion::Barrier, WriteBack::Nothing);
-                self.clients.of(worker).task =
-                    Task::Publish(Publication { occasion, write_back, within, sequel });
+                client.task = Task::Publish(Publication { occasion, write_back, within, sequel });
             }
-            Request::DeferRound => self.defer_round(worker, cx),
             Request::Spawn { start, oldest } => {
                 client.oldest = oldest;
                 client.task =
@@ -153,7 +145,6 @@ impl Agent {
                 (client.oldest, client.task) = (oldest, Task::Question(question))
             }
             Request::Alive(other) => {
-                self.locks.assume_all_heard(worker, cx);
                 let pages = self.pages.take_back(worker, true, cx);
                 self.reply(worker, Ok(Answer::Alive(!self.clients.has_retired(other))), pages, cx);
             }
@@ -210,7 +201,6 @@ impl Agent {
             Request::Release { is_posted: true, keep, .. } if *keep || !cx.job.runs_ahead() => false,
             Request::Release { lock, .. } => holds(*lock),
             Request::Store(_) => cx.job.runs_ahead() && self.locks.holds_any(worker),
-            Request::DeferRound => !self.locks.holds_any(worker),
             Request::Enqueue(_) => !self.condvars.is_waiting(worker),
             Request::Sleep => self.condvars.is_waiting(worker),
             _ => true,

@@ -220,7 +220,6 @@ impl Engine {
         }
         info!(epoch = view.epoch.0, members = view.members.len(), "entering an epoch");
         self.cx.view = view;
-        self.cx.rounds.enter(self.cx.view.epoch);
         self.cx.unreported_fills = self.cx.has_witnesses().then(Vec::new);
         self.cx.dead_bytes.enter();
         self.parked.clear();
@@ -229,9 +228,8 @@ impl Engine {
         self.home.enter(previous, &mut self.cx);
         self.agent.enter(previous, &mut self.cx);
         self.post.enter(&mut self.cx);
-        let (facts, were_rounds_deferred) = (self.agent.facts, self.cx.rounds.were_deferred);
-        let tombstones = self.cx.dead_bytes.tombstones();
-        self.cx.broadcast_once_synced(&Message::Reported { facts, were_rounds_deferred, tombstones });
+        let (facts, tombstones) = (self.agent.facts, self.cx.dead_bytes.tombstones());
+        self.cx.broadcast_once_synced(&Message::Reported { facts, tombstones });
         for (from, epoch, message) in std::mem::take(&mut self.early) {
             self.admit(from, epoch, message);
         }
@@ -338,11 +336,11 @@ impl Engine {
         let (agent, home, cx) = (&mut self.agent, &mut self.home, &mut self.cx);
         match message {
             Message::Entered(_) | Message::Disk(_) => {}
-            Message::Reported { facts, were_rounds_deferred, tombstones } => {
+            Message::Reported { facts, tombstones } => {
                 planted::bug!(JoinerLacksTombstones => let tombstones = Vec::new());
                 cx.time = tombstones.iter().fold(cx.time, |latest, &(_, time)| latest.max(time));
                 cx.dead_bytes.learn(tombstones);
-                home.handle_report(from, facts, were_rounds_deferred, cx)
+                home.handle_report(from, facts, cx)
             }
             Message::LockHome(lock, message) => home.handle_lock(from, lock, message, cx),
             Message::PageHome(block, message) => home.handle_page(from, block, message, cx),
@@ -372,7 +370,6 @@ impl Engine {
                 cx.time = cx.time.max(time);
                 cx.low_watermark = cx.low_watermark.max(low_watermark);
                 cx.counters.rounds += 1;
-                cx.rounds.begun = cx.rounds.begun.next();
                 home.begin_round();
             }
             FromCoordinator::Settled => {

@@ -4,13 +4,12 @@
 //! is taken back still counts until the worker's next request.
 
 use super::PageUser;
-use super::block::{CachedBlock, Reader};
+use super::block::CachedBlock;
 use super::predictor::Predictor;
 use super::publish::Publication;
 use crate::WorkerId;
 use crate::context::Context;
 use crate::types::call::Access;
-use crate::types::past::DirtyRanges;
 use crate::wire::request::{Done, Grant};
 use lockclock_memory::{Block, Page, PageSet};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -44,10 +43,6 @@ pub(super) struct Account {
     pub predictor: Predictor,
     /// Its last load was of blank pages, so memory for those that follow would be wasted.
     pub reads_blanks: bool,
-    /// Pages that it may not have until a round is over.
-    withheld: DirtyRanges,
-    /// Those that will be withheld from its next barrier on.
-    withheld_later: DirtyRanges,
 }
 
 impl Account {
@@ -80,15 +75,13 @@ impl Accounts {
     /// Has every worker that has some of these pages look at their block when it next synchronises.
     pub fn outdate(&mut self, block: Block, cached: &mut CachedBlock, pages: PageSet) {
         for reader in cached.readers.iter_mut().filter(|reader| !(reader.granted & pages).is_empty()) {
-            self.outdate_reader(block, reader);
-        }
-    }
-
-    fn outdate_reader(&mut self, block: Block, reader: &mut Reader) {
-        if !std::mem::replace(&mut reader.is_outdated, true) {
-            let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
-            self.newly_outdated.extend(outdated.is_empty().then_some(reader.worker));
-            outdated.push(block);
+            if !std::mem::replace(&mut reader.is_outdated, true) {
+                let outdated = &mut self.accounts.entry(reader.worker).or_default().outdated;
+                if outdated.is_empty() {
+                    self.newly_outdated.push(reader.worker);
+                }
+                outdated.push(block);
+            }
         }
     }
 
@@ -149,7 +142,6 @@ impl PageUser {
         done: &mut Done,
         cx: &mut Context,
     ) {
-        let pages = pages & !self.withheld(worker).within(block, &cx.rounds);
         if pages.is_empty() {
             return;
         }
@@ -199,41 +191,6 @@ impl PageUser {
         self.claim_written(block, cx);
     }
 
-    pub fn withheld(&mut self, worker: WorkerId) -> &DirtyRanges {
-        &self.accounts.of(worker).withheld
-    }
-
-    /// A worker has come to a barrier, and must give up what the members that came before it have.
-    pub fn withhold_at_barrier(&mut self, worker: WorkerId, cx: &Context) {
-        let ranges = std::mem::take(&mut self.accounts.of(worker).withheld_later);
-        self.withhold(worker, &ranges, cx);
-    }
-
-    pub fn withhold_later(&mut self, worker: WorkerId, ranges: &DirtyRanges, cx: &Context) {
-        self.accounts.of(worker).withheld_later.add_all(ranges, None, &cx.rounds, &cx.job.limits);
-    }
-
-    /// These pages may lack saved writes that a worker must see, so it is to give them up as if they were stale.
-    pub fn withhold(&mut self, worker: WorkerId, ranges: &DirtyRanges, cx: &Context) {
-        if ranges.pending(&cx.rounds).next().is_none() {
-            return;
-        }
-        let account = self.accounts.of(worker);
-        account.withheld.forget_clean(&cx.rounds);
-        let add =
-            |has_grown, range: &_| account.withheld.add(Clone::clone(range), &cx.job.limits) | has_grown;
-        if ranges.pending(&cx.rounds).fold(false, add) {
-            let is_withheld = |block: &Block| !account.withheld.within(*block, &cx.rounds).is_empty();
-            let blocks: BTreeSet<Block> = account.blocks.iter().copied().filter(is_withheld).collect();
-            for block in blocks {
-                let readers = self.blocks.get_mut(&block).into_iter().flat_map(|cached| &mut cached.readers);
-                readers
-                    .filter(|it| it.worker == worker)
-                    .for_each(|it| self.accounts.outdate_reader(block, it));
-            }
-        }
-    }
-
     /// The part of an answer that takes pages back. Unless the worker is `synchronising`, it keeps its stale pages
     /// for as long as memory is not short.
     pub fn take_back(&mut self, worker: WorkerId, synchronising: bool, cx: &mut Context) -> Done {
@@ -263,8 +220,7 @@ impl PageUser {
     /// Pages that have become ready again stay with the worker, which finds their new bytes in the image.
     fn take_stale(&mut self, worker: WorkerId, block: Block, cx: &mut Context) -> PageSet {
         let Some(cached) = self.blocks.get_mut(&block) else { return PageSet::NONE };
-        let withheld = self.accounts.of(worker).withheld.within(block, &cx.rounds);
-        let kept = cached.ready() & !cached.subscription.unproven() & !withheld;
+        let kept = cached.ready() & !cached.subscription.unproven();
         let blank = cached.reader(worker).blank;
         let kept = if blank.is_empty() { kept } else { kept & (!blank | cached.blank()) };
         let reader = cached.reader(worker);

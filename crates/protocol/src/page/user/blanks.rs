@@ -30,7 +30,6 @@ impl PageUser {
         done: &mut Done,
         cx: &Context,
     ) -> PageSet {
-        let pages = pages & !self.withheld(worker).within(block, &cx.rounds);
         let cached = self.blocks.entry(block).or_default();
         let blank = if cached.resident.is_empty() { pages & cached.blank() } else { PageSet::NONE };
         if !blank.is_empty() {

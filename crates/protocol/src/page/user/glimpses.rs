@@ -3,7 +3,7 @@
 //! The section would make a private copy of it in any case. To go through the image costs a page of memory there, and
 //! a system call for each merge, which pays only if the page or its neighbours are wanted again soon.
 //!
-//! Why it is safe. The page is ready, not withheld, and not in the image, so its frame has all that the worker must see.
+//! Why it is safe. The page is ready and not in the image, so its frame has all that the worker must see.
 //! It counts as granted and taken back in one answer: it lingers until the worker has left its sections. The worker drops such a
 //! copy at its next unlock or synchronisation, so it never needs to hear that the page is stale.
 
@@ -16,11 +16,6 @@ use lockclock_memory::{Page, PageSet};
 impl PageUser {
     /// Adds a glimpse of a ready page to the answer for a worker that is in a section, unless a grant would be better.
     pub(super) fn glimpse(&mut self, worker: WorkerId, page: Page, done: &mut Done, cx: &Context) -> bool {
-        let is_withheld = self.withheld(worker).round_for(page..page.next(), &cx.rounds).is_some();
-        planted::bug!(WithheldPageGlimpsed => let is_withheld = false);
-        if is_withheld {
-            return false;
-        }
         let (block, cached) = (page.block(), self.blocks.entry(page.block()).or_default());
         let is_in_image = (cached.imaged | cached.plain()).contains(page);
         let asks_again = cached.find_reader(worker).is_some_and(|reader| reader.lingering.contains(page));

@@ -50,11 +50,10 @@ impl PageUser {
         }
         let mut done = Done::default();
         for (block, pages) in large.blocks() {
-            let withheld = self.withheld(worker).within(block, &cx.rounds);
             let cached = self.block(block);
             let locked = cached.locked();
             planted::bug!(SectionStoredOverLockedBytes => let locked = PageSet::NONE);
-            let pages = pages & cached.ready() & !locked & !withheld;
+            let pages = pages & cached.ready() & !locked;
             self.grant(worker, (block, pages, Access::Read), &mut done, cx);
             self.break_habit(block, pages);
             self.let_store_once(worker, block, pages, cx);

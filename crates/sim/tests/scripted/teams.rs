@@ -1,4 +1,4 @@
-//! Rounds that a team on a seat defers. Workers 2 and 3 are on machine 1, and 4 and 5 on machine 2.
+//! Seated teams that use locks between their barriers. Workers 2 and 3 are on machine 1, and 4 and 5 on machine 2.
 
 use crate::story::{Story, after, read};
 use lockclock_memory::Address;
@@ -32,10 +32,10 @@ impl Scene {
         Self { story, x, lock, flags }
     }
 
-    /// Worker 2 saves `x`, and its team's barrier publishes that without a round.
+    /// Worker 2 saves `x`, and its team's barrier publishes that.
     fn publish_x(&mut self) {
         self.story.writes(2, self.lock, self.x, 5);
-        self.story.meet_on_seat(&[2, 3]);
+        self.story.meet(&[2, 3]);
     }
 
     fn tell(&mut self, flag: usize, from: u32, to: u32) {
@@ -46,19 +46,17 @@ impl Scene {
 }
 
 #[test]
-fn teams_that_take_turns_at_a_queue_need_no_round() {
+fn teams_that_take_turns_at_a_queue_see_what_they_took() {
     let Scene { mut story, x, lock, .. } = Scene::new(OnFailure::Continue);
-    let rounds = story.total(|it| it.rounds);
     for (shot, team) in (1..=20).zip([[2, 3], [4, 5]].iter().cycle()) {
         story.writes(team[0], lock, x, shot);
-        story.meet_on_seat(team);
+        story.meet(team);
         assert_eq!(story.gets(team[1], x), shot);
     }
-    assert_eq!(story.total(|it| it.rounds), rounds);
 }
 
 #[test]
-pub fn what_a_seat_has_published_is_seen_through_a_chain_of_other_locks() {
+fn what_a_team_has_published_is_seen_through_a_chain_of_other_locks() {
     let mut scene = Scene::new(OnFailure::Continue);
     scene.publish_x();
     scene.tell(0, 3, 6);
@@ -68,7 +66,7 @@ pub fn what_a_seat_has_published_is_seen_through_a_chain_of_other_locks() {
 }
 
 #[test]
-pub fn what_a_seat_has_published_is_seen_through_a_chain_that_begins_with_its_own_lock() {
+fn what_a_team_has_published_is_seen_through_a_chain_that_begins_with_its_own_lock() {
     let mut scene = Scene::new(OnFailure::Stop);
     scene.publish_x();
     scene.story.reads(3, scene.lock, scene.x);
@@ -79,28 +77,28 @@ pub fn what_a_seat_has_published_is_seen_through_a_chain_that_begins_with_its_ow
 }
 
 #[test]
-pub fn what_a_seat_has_published_is_seen_on_a_page_that_only_a_grant_has_brought() {
+fn what_a_team_has_published_is_seen_on_a_page_that_only_a_grant_has_brought() {
     let Scene { mut story, lock, flags: [(other, x), _], .. } = Scene::new(OnFailure::Stop);
     let flag = after(x, 64);
     story.writes(8, other, flag, 2);
     story.reads(6, other, after(x, 1 << 30));
     story.settle();
     story.writes(2, lock, x, 5);
-    story.meet_on_seat(&[2, 3]);
+    story.meet(&[2, 3]);
     story.writes(2, other, flag, 1);
 
     assert_eq!(story.reads(6, other, x), 5);
 }
 
 #[test]
-pub fn a_neighbour_that_is_at_its_locks_passes_on_what_a_seat_has_published() {
+fn a_neighbour_that_is_at_its_locks_passes_on_what_a_team_has_published() {
     let mut scene = Scene::new(OnFailure::Stop);
     let (shared, at) = scene.flags[0];
     scene.story.seat(&[2]);
     scene.story.meet_with_round(&[2]);
     scene.story.reads(3, scene.flags[1].0, scene.flags[1].1);
     scene.story.writes(2, scene.lock, scene.x, 5);
-    scene.story.meet_on_seat(&[2]);
+    scene.story.meet(&[2]);
     scene.story.does(2, async move |t| t.lock(shared).await);
     let neighbour = scene.story.blocks(3, async move |t| read(&t, shared, at).await);
     scene.story.does(2, async move |t| t.unlock(shared).await);
@@ -111,32 +109,30 @@ pub fn a_neighbour_that_is_at_its_locks_passes_on_what_a_seat_has_published() {
 }
 
 #[test]
-pub fn a_team_sees_what_one_member_has_heard_of_and_waits_for_no_round() {
+fn a_team_sees_what_one_member_has_heard_of() {
     for order in [[4, 5], [5, 4]] {
         let mut scene = Scene::new(OnFailure::Stop);
         scene.story.reads(5, scene.flags[1].0, scene.flags[1].1);
         scene.story.writes(2, scene.lock, scene.x, 5);
         scene.tell(0, 2, 4);
-        let rounds = scene.story.total(|it| it.rounds);
-        scene.story.meet_on_seat(&order);
+        scene.story.meet(&order);
 
-        assert_eq!(scene.story.total(|it| it.rounds), rounds);
         assert_eq!(scene.story.gets(5, scene.x), 5);
     }
 }
 
 #[test]
-pub fn a_team_sees_what_another_has_published_before_one_member_s_lock() {
+fn a_team_sees_what_another_has_published_before_one_member_s_lock() {
     let mut scene = Scene::new(OnFailure::Stop);
     scene.publish_x();
     scene.tell(0, 3, 4);
-    scene.story.meet_on_seat(&[4, 5]);
+    scene.story.meet(&[4, 5]);
 
     assert_eq!(scene.story.gets(5, scene.x), 5);
 }
 
 #[test]
-pub fn a_team_passes_on_what_it_has_heard_of_from_a_neighbour() {
+fn a_team_passes_on_what_it_has_heard_of_from_a_neighbour() {
     let mut scene = Scene::new(OnFailure::Stop);
     let (shared, at) = scene.flags[0];
     scene.story.seat(&[3]);
@@ -145,14 +141,14 @@ pub fn a_team_passes_on_what_it_has_heard_of_from_a_neighbour() {
     let neighbour = scene.story.blocks(3, async move |t| read(&t, shared, at).await);
     scene.story.does(2, async move |t| t.unlock(shared).await);
     scene.story.finishes(neighbour);
-    scene.story.meet_on_seat(&[3]);
+    scene.story.meet(&[3]);
     scene.tell(1, 3, 6);
 
     assert_eq!(scene.story.gets(6, scene.x), 5);
 }
 
 #[test]
-pub fn a_publication_waits_for_the_round_that_its_team_has_deferred() {
+fn a_member_s_publication_passes_on_what_its_team_has_shown_it() {
     let mut scene = Scene::new(OnFailure::Stop);
     scene.publish_x();
     let (lock, at) = scene.flags[0];
@@ -166,7 +162,7 @@ pub fn a_publication_waits_for_the_round_that_its_team_has_deferred() {
 }
 
 #[test]
-pub fn a_barrier_with_another_node_makes_up_for_a_deferred_round() {
+fn a_barrier_with_another_node_passes_on_what_a_team_has_published() {
     let mut scene = Scene::new(OnFailure::Stop);
     scene.publish_x();
     scene.story.meet(&[3, 6]);
@@ -175,7 +171,7 @@ pub fn a_barrier_with_another_node_makes_up_for_a_deferred_round() {
 }
 
 #[test]
-pub fn word_of_a_deferred_round_is_not_lost_with_its_token() {
+fn what_a_team_has_published_is_not_lost_with_a_token() {
     for machine in [1, 3, 4] {
         let mut scene = Scene::new(OnFailure::Continue);
         scene.publish_x();
@@ -223,7 +219,7 @@ fn a_write_back_leaves_a_page_with_the_node_that_wrote_it() {
 }
 
 #[test]
-pub fn a_team_sees_what_was_saved_while_a_woken_member_waited_for_its_mutex() {
+fn a_team_sees_what_was_saved_while_a_woken_member_waited_for_its_mutex() {
     let Scene { mut story, x, lock, flags: [(mutex, _), _] } = Scene::new(OnFailure::Stop);
     let cond = CondId(mutex.0);
     let waiter = story.blocks(2, async move |t| {
