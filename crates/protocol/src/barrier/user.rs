@@ -1,4 +1,4 @@
-//! A node's part in barriers: sending its workers' arrivals together, and seating the teams that are all here.
+//! A node's part in barriers: sending its workers' arrivals to the registry, and seating the teams that are all here.
 
 use super::seat::Seat;
 use super::seating::Seating;
@@ -19,9 +19,7 @@ type Updates = BTreeMap<RequestId, NodeId>;
 /// What a node has seen of one barrier.
 #[derive(Default)]
 struct History {
-    /// Its own workers at the last meeting.
-    members: usize,
-    /// Meetings in a row at which those were the whole team.
+    /// Meetings in a row at which its own workers were the whole team.
     local_meetings: u32,
     /// How many such meetings go by before a seat is given. A seat that proves wrong costs its members a long wait.
     doubt: u32,
@@ -32,12 +30,10 @@ struct History {
 pub(crate) struct BarrierUser {
     seating: Seating,
     histories: BTreeMap<Barrier, History>,
-    /// The arrivals that the registry has not been sent: those that are held, and those that a mesh has.
+    /// The arrivals that the registry has not been sent: those that a mesh has, and those that are held.
     unsent: BTreeMap<WorkerId, Arrival>,
-    /// Arrivals that wait for the rest of this node's members, and whether a tick has passed since the first.
-    held: BTreeMap<Barrier, (Vec<WorkerId>, bool)>,
-    /// Workers that have arrived, and whose barriers wait until every update through this one is acknowledged.
-    updating: Vec<(WorkerId, RequestId)>,
+    /// The workers whose arrivals wait until every update through this one is acknowledged.
+    held: Vec<(WorkerId, RequestId)>,
 }
 
 impl BarrierUser {
@@ -55,54 +51,22 @@ impl BarrierUser {
         self.unsent.contains_key(&worker)
     }
 
-    /// Sends a living worker's arrival to the registry, once as many are here as came last time.
+    /// Sends a living worker's arrival to the registry, once the updates that are now on their way have come.
     pub fn submit(&mut self, worker: WorkerId, updates: &Updates, cx: &mut Context) {
-        let Some(&Arrival { barrier, .. }) = self.unsent.get(&worker) else { return };
-        let (held, _) = self.held.entry(barrier).or_default();
-        held.push(worker);
-        if held.len() >= self.histories.get(&barrier).map_or(0, |history| history.members) {
-            let (held, _) = self.held.remove(&barrier).unwrap_or_default();
-            self.send(held, updates, cx);
+        self.held.push((worker, updates.keys().last().copied().unwrap_or_default()));
+        self.send_due(updates, cx);
+    }
+
+    pub fn send_due(&mut self, updates: &Updates, cx: &mut Context) {
+        let is_due = |&mut (_, through): &mut (WorkerId, RequestId)| {
+            planted::bug!(BarrierOvertakesUpdates => return true);
+            updates.range(..=through).next().is_none()
+        };
+        for (worker, _) in self.held.extract_if(.., is_due) {
+            if let Some(arrival) = self.unsent.remove(&worker) {
+                cx.tell_coordinator(ToCoordinator::Arrival(arrival));
+            }
         }
-    }
-
-    fn send(&mut self, workers: Vec<WorkerId>, updates: &Updates, cx: &mut Context) {
-        let last = updates.keys().last().copied();
-        planted::bug!(BarrierOvertakesUpdates => let last = None::<RequestId>);
-        if let Some(last) = last {
-            self.updating.extend(workers.iter().map(|&worker| (worker, last)));
-        }
-        let arrivals = workers.iter().filter_map(|worker| self.unsent.remove(worker));
-        let arrivals = Vec::from_iter(arrivals.map(|it| Arrival { is_updating: last.is_some(), ..it }));
-        if !arrivals.is_empty() {
-            cx.tell_coordinator(ToCoordinator::Arrivals(arrivals));
-        }
-    }
-
-    /// Lets go the barriers that have waited for this node's borrowers.
-    pub fn report_updates(&mut self, updates: &Updates, cx: &mut Context) {
-        let is_done =
-            |&mut (_, through): &mut (WorkerId, RequestId)| updates.range(..=through).next().is_none();
-        let workers = Vec::from_iter(self.updating.extract_if(.., is_done).map(|(worker, _)| worker));
-        if !workers.is_empty() {
-            cx.tell_coordinator(ToCoordinator::Updated(workers));
-        }
-    }
-
-    /// Loans end with their epoch, so their updates need no longer be waited for.
-    pub fn enter(&mut self) {
-        self.updating.clear();
-    }
-
-    pub fn wants_tick(&self) -> bool {
-        !self.held.is_empty()
-    }
-
-    /// Sends the arrivals that have been held for a whole tick. The rest of their team may never come.
-    pub fn handle_tick(&mut self, updates: &Updates, cx: &mut Context) {
-        let overdue: Vec<_> =
-            self.held.extract_if(.., |_, (_, has_waited)| std::mem::replace(has_waited, true)).collect();
-        self.send(overdue.into_iter().flat_map(|(_, (held, _))| held).collect(), updates, cx);
     }
 
     /// The registry has let these workers of this node through a barrier together, which `is_sound` unless a death broke it.
@@ -116,7 +80,6 @@ impl BarrierUser {
         }
         let history = self.histories.entry(barrier).or_default();
         let is_whole = matches!(barrier, Barrier::At { count, .. } if count as usize == members.len());
-        history.members = members.len();
         history.local_meetings = if is_whole { history.local_meetings.saturating_add(1) } else { 0 };
         if history.is_seated && !is_whole {
             history.doubt = (4 * history.doubt + 4).min(MOST_DOUBT);
@@ -133,12 +96,6 @@ impl BarrierUser {
         self.seating.check_invariants(&*cx.image);
         for (&worker, arrival) in &self.unsent {
             assert_eq!(barrier_of(worker), Some(arrival.barrier), "only a waiter has an arrival");
-        }
-        for (&barrier, (held, _)) in &self.held {
-            for (index, worker) in held.iter().enumerate() {
-                assert_eq!(self.unsent[worker].barrier, barrier, "only an unsent arrival is held");
-                assert!(!held[..index].contains(worker), "an arrival is held once");
-            }
         }
     }
 
@@ -160,7 +117,6 @@ impl BarrierUser {
     pub fn handle_exit(&mut self, worker: WorkerId, cx: &Context) {
         self.seating.of(worker).iter().for_each(|(_, seat)| seat.close(&*cx.image));
         self.unsent.remove(&worker);
-        self.held.values_mut().for_each(|(held, _)| held.retain(|&other| other != worker));
     }
 
     /// So must every team, once any worker has died. That one may have used their barriers too.

@@ -2,12 +2,10 @@
 //!
 //! Why it is safe. If a waiter at a barrier may know of saved writes that are not in their pages, all are answered only
 //! after a round that began after that one arrived. In a round every lock writes back what it has saved.
-//! Nor are they answered before every borrower of the pages that they wrote has heard. A death
-//! is logged only after a round too. The coordinator keeps nothing that matters: a new epoch has a new one, and agents
-//! ask again.
+//! A death is logged only after a round too. The coordinator keeps nothing that matters: a new epoch has a new one, and
+//! agents ask again.
 
 use crate::barrier::Founder;
-use crate::barrier::arrivals::{Arrivals, RoundNumber};
 use crate::context::{Context, TICK};
 use crate::registry::{Ask, Life, Registry};
 use crate::types::call::{Answer, Barrier, Outcome, Question, Start};
@@ -15,8 +13,7 @@ use crate::types::job::Exit;
 use crate::wire::{Arrival, FromCoordinator, MeshId, Message, ToCoordinator};
 use crate::{NodeId, WorkerId};
 use lockclock_memory::{Page, Stamp};
-use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tracing::info;
 
@@ -26,6 +23,13 @@ const PATIENCE_TICKS: u128 = Duration::from_secs(5).as_micros() / TICK.as_micros
 /// An answer, with the node to send it to and the number of its question.
 type Reply = (NodeId, (WorkerId, u64, Outcome));
 
+/// The workers that the registry has let through one barrier.
+#[derive(Default)]
+struct Team {
+    replies: Vec<Reply>,
+    needs_round: bool,
+}
+
 /// What waits for a round.
 #[derive(Default)]
 struct Waiting {
@@ -33,14 +37,11 @@ struct Waiting {
     deaths: Vec<Ask>,
     /// Each with its first node.
     meshes: Vec<(MeshId, NodeId)>,
-    /// A barrier will be waiting too, once the registry has confirmed its last arrival.
-    expected: bool,
 }
 
 impl Waiting {
     fn is_empty(&self) -> bool {
-        let Self { answers, deaths, meshes, expected } = self;
-        answers.is_empty() && deaths.is_empty() && meshes.is_empty() && !expected
+        self.answers.is_empty() && self.deaths.is_empty() && self.meshes.is_empty()
     }
 }
 
@@ -60,15 +61,11 @@ pub(crate) struct Coordinator {
     recovered: usize,
     /// A page that a home has found to have died with its owner.
     lost: Option<(Page, NodeId)>,
-    begun: RoundNumber,
     round: Option<Round>,
     next: Waiting,
-    arrivals: Arrivals,
+    /// Those of this epoch that the registry has yet to answer.
+    arrivals: BTreeMap<WorkerId, Arrival>,
     founder: Founder,
-    /// Workers at barriers whose writes have yet to reach some borrower.
-    updating: BTreeSet<WorkerId>,
-    /// The teams that the registry has let through and that may wait for those, each with its barrier and the round that it needs.
-    passed: Vec<(Option<Barrier>, RoundNumber, Vec<Reply>)>,
     /// Barriers that have passed since the last round began. Now and then one is run, to move the low watermark on.
     roundless: u32,
     /// The floor of the last round. What is earlier was then saved or published, so it is at its page's
@@ -94,9 +91,7 @@ impl Coordinator {
     pub fn expects(&self, message: &ToCoordinator, registry: &Registry) -> bool {
         match message {
             ToCoordinator::Asks(asks) => asks.iter().all(|ask| registry.knows_workers_of(ask)),
-            ToCoordinator::Arrivals(arrivals) => {
-                arrivals.iter().all(|arrival| registry.knows(&arrival.worker))
-            }
+            ToCoordinator::Arrival(arrival) => registry.knows(&arrival.worker),
             ToCoordinator::Flushed => self.round.as_ref().is_some_and(|round| round.unflushed > 0),
             ToCoordinator::RoundDone { .. } => self.round.as_ref().is_some_and(|round| round.unflushed == 0),
             ToCoordinator::Spawns { creator, .. } => registry.knows(creator),
@@ -107,17 +102,11 @@ impl Coordinator {
 
     pub fn handle_message(&mut self, message: ToCoordinator, registry: &Registry, cx: &mut Context) {
         match message {
-            ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, registry, cx)),
-            ToCoordinator::Arrivals(arrivals) => {
-                arrivals.into_iter().for_each(|arrival| self.arrive(arrival, registry, cx))
-            }
+            ToCoordinator::Asks(asks) => asks.into_iter().for_each(|ask| self.admit(ask, cx)),
+            ToCoordinator::Arrival(arrival) => self.arrive(arrival, cx),
             ToCoordinator::Spawns { creator, number, starts } => {
                 let threads = starts.into_iter().map(|start| self.place(start, registry, cx)).collect();
                 self.asks.push(Ask::Spawn(creator, number, threads));
-            }
-            ToCoordinator::Updated(workers) => {
-                workers.iter().for_each(|worker| _ = self.updating.remove(worker));
-                self.let_through(Vec::new(), cx);
             }
             ToCoordinator::RoundDone { floor, time } => {
                 cx.time = cx.time.max(time);
@@ -145,58 +134,36 @@ impl Coordinator {
     /// Gives out what a confirmed change to the registry has settled.
     pub fn handle_applied(&mut self, answered: Vec<WorkerId>, registry: &Registry, cx: &mut Context) {
         self.tell_facts(registry, cx);
-        let (mut now, mut teams, mut least) =
-            (Vec::new(), BTreeMap::<_, (RoundNumber, Vec<_>)>::new(), RoundNumber(0));
+        let (mut now, mut teams, mut has_stragglers) = (Vec::new(), BTreeMap::<_, Team>::new(), false);
         for worker in answered {
             let record = &registry.workers[worker.0 as usize];
             let Some(verdict) = record.verdict else { continue };
-            let (arrival, reply) =
-                (self.arrivals.remove(worker), (record.node, (worker, record.asked, verdict.outcome)));
-            match verdict.outcome {
-                Ok(Answer::Passed { .. }) => {
-                    // Of a worker that came in an earlier epoch, neither the barrier nor the need is known.
-                    least = if arrival.is_some() { least } else { self.begun.next() };
-                    let (barrier, round) = arrival.unzip();
-                    let (needed, replies) = teams.entry(barrier).or_default();
-                    *needed = round.unwrap_or_default().max(*needed);
-                    replies.push(reply);
+            let reply = (record.node, (worker, record.asked, verdict.outcome));
+            let has_passed = matches!(verdict.outcome, Ok(Answer::Passed { .. }));
+            match self.arrivals.remove(&worker) {
+                Some(arrival) if has_passed => {
+                    let team = teams.entry(arrival.barrier).or_default();
+                    team.needs_round |= arrival.needs_round;
+                    team.replies.push(reply);
                 }
-                _ if verdict.after_round => self.next.answers.push(reply),
+                _ if verdict.after_round => {
+                    // Of a worker that came in an earlier epoch, neither the barrier nor the need is known.
+                    has_stragglers |= has_passed;
+                    self.next.answers.push(reply)
+                }
                 _ => now.push(reply),
             }
         }
-        self.passed.extend(
-            teams.into_iter().map(|(barrier, (needed, replies))| (barrier, needed.max(least), replies)),
-        );
-        self.let_through(now, cx);
-        self.advance(registry, cx);
-    }
-
-    /// Gives the answers that are due `now`, and those of the teams that wait for neither borrowers nor a round.
-    fn let_through(&mut self, mut now: Vec<Reply>, cx: &mut Context) {
-        for (barrier, needed, replies) in std::mem::take(&mut self.passed) {
-            if replies.iter().any(|(_, (worker, ..))| self.updating.contains(worker)) {
-                self.passed.push((barrier, needed, replies));
-            } else {
-                self.roundless += 1;
-                if let Some(barrier) = barrier {
-                    let team = replies.iter().map(|&(node, (worker, ..))| (node, worker)).collect();
-                    let is_plain = needed == RoundNumber(0) && !self.arrivals.has_waiters(barrier);
-                    self.founder.handle_meeting(barrier, team, is_plain, cx);
-                }
-                self.waiting_for(needed).map_or(&mut now, |round| &mut round.answers).extend(replies);
-            }
+        for (barrier, Team { needs_round, replies }) in teams {
+            self.roundless += 1;
+            let needs_round = needs_round || has_stragglers;
+            let members = replies.iter().map(|&(node, (worker, ..))| (node, worker)).collect();
+            let is_plain = !needs_round && self.arrivals.values().all(|other| other.barrier != barrier);
+            self.founder.handle_meeting(barrier, members, is_plain, cx);
+            if needs_round { &mut self.next.answers } else { &mut now }.extend(replies);
         }
         answer(now, cx);
-    }
-
-    /// What waits for a round, unless that round is over.
-    fn waiting_for(&mut self, round: RoundNumber) -> Option<&mut Waiting> {
-        match round.cmp(&self.begun) {
-            Ordering::Less => None,
-            Ordering::Equal => self.round.as_mut().map(|round| &mut round.waiting),
-            Ordering::Greater => Some(&mut self.next),
-        }
+        self.advance(registry, cx);
     }
 
     pub fn wants_tick(&self) -> bool {
@@ -210,14 +177,6 @@ impl Coordinator {
     }
 
     pub fn check_invariants(&self, cx: &Context) {
-        self.arrivals.check_invariants();
-        for (.., replies) in &self.passed {
-            let is_updating = |(_, (worker, ..)): &Reply| self.updating.contains(worker);
-            assert!(
-                replies.iter().any(is_updating),
-                "a team that has passed is held back only for its updates"
-            );
-        }
         if let Some(Round { unflushed, outstanding, .. }) = self.round {
             let members = cx.view.members.len();
             assert!((1..=members).contains(&outstanding), "a round ends when its last node has written back");
@@ -230,16 +189,10 @@ impl Coordinator {
         (!self.asks.is_empty()).then(|| std::mem::take(&mut self.asks))
     }
 
-    fn arrive(&mut self, arrival: Arrival, registry: &Registry, cx: &mut Context) {
-        let Arrival { worker, number, barrier, needs_round, is_updating } = arrival;
+    fn arrive(&mut self, arrival: Arrival, cx: &mut Context) {
+        let Arrival { worker, number, barrier, .. } = arrival;
         self.founder.handle_arrival(barrier, cx);
-        if is_updating {
-            self.updating.insert(worker);
-        }
-        let (gathered, round) =
-            self.arrivals.add(worker, barrier, if needs_round { self.begun.next() } else { RoundNumber(0) });
-        let count = if let Barrier::At { count, .. } = barrier { count as usize } else { registry.living };
-        self.next.expected |= gathered >= count && round > self.begun;
+        self.arrivals.insert(worker, arrival);
         self.asks.push(Ask::Question(worker, number, Question::Barrier(barrier)));
     }
 
@@ -249,17 +202,16 @@ impl Coordinator {
         (start.bytes, cx.view.node_for(place, &cx.job))
     }
 
-    fn admit(&mut self, ask: Ask, registry: &Registry, cx: &mut Context) {
+    fn admit(&mut self, ask: Ask, cx: &mut Context) {
         match ask {
             Ask::Question(worker, number, Question::Barrier(barrier)) => {
-                let arrival = Arrival { worker, number, barrier, needs_round: true, is_updating: false };
-                self.arrive(arrival, registry, cx)
+                self.arrive(Arrival { worker, number, barrier, needs_round: true }, cx)
             }
             Ask::Exit(worker, exit) if exit != Exit::Status(0) && cx.job.death_ends_job(worker) => {
                 self.asks.push(ask)
             }
             Ask::Exit(worker, _) => {
-                self.arrivals.remove(worker);
+                self.arrivals.remove(&worker);
                 self.next.deaths.push(ask);
             }
             _ => self.asks.push(ask),
@@ -270,7 +222,7 @@ impl Coordinator {
         self.tell_facts(registry, cx);
         for (index, record) in registry.workers.iter().enumerate() {
             if record.life == Life::Living && !cx.view.has(record.node) {
-                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), registry, cx);
+                self.admit(Ask::Exit(WorkerId(index as u32), Exit::MachineLost), cx);
             }
         }
         // This follows the deaths, so that the job's end names a worker if it can.
@@ -316,7 +268,6 @@ impl Coordinator {
         let wanted = self.roundless >= cx.job.limits.barriers_per_round || !self.next.is_empty();
         if wanted && self.round.is_none() && !registry.ended {
             let waiting = std::mem::take(&mut self.next);
-            self.begun = self.begun.next();
             self.roundless = 0;
             let unflushed = if cx.flushes() { members } else { 0 };
             self.round = Some(Round { waiting, unflushed, outstanding: members, floor: Stamp(u64::MAX) });

@@ -126,8 +126,8 @@ pub enum ToCondHome {
 pub enum ToCoordinator {
     /// Questions of the sender's workers, and word of their deaths.
     Asks(Vec<Ask>),
-    /// Workers of the sender have come to barriers.
-    Arrivals(Vec<Arrival>),
+    /// A worker of the sender has come to a barrier, and what it published has reached every sharer.
+    Arrival(Arrival),
     /// A worker of the sender has created threads.
     Spawns {
         /// The worker.
@@ -137,8 +137,6 @@ pub enum ToCoordinator {
         /// The threads, in order.
         starts: Vec<crate::types::call::Start>,
     },
-    /// What these workers published before they came has reached every borrower.
-    Updated(Vec<WorkerId>),
     /// The sender has done its part of the round.
     RoundDone {
         /// No write that it has yet to save or publish is earlier than this.
@@ -181,8 +179,6 @@ pub struct Arrival {
     pub barrier: Barrier,
     /// It may know of saved writes that are not yet in their pages.
     pub needs_round: bool,
-    /// Its node's borrowers have yet to acknowledge some changes. [`ToCoordinator::Updated`] will follow.
-    pub is_updating: bool,
 }
 
 /// From the registry's primary.

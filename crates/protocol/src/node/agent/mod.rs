@@ -84,13 +84,12 @@ impl Agent {
     }
 
     pub fn wants_tick(&self) -> bool {
-        self.locks.wants_tick() || self.barriers.wants_tick() || self.spawns.wants_tick()
+        self.locks.wants_tick() || self.spawns.wants_tick()
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.spawns.handle_tick(&mut self.clients, cx);
         self.locks.submit_held_back(cx);
-        self.barriers.handle_tick(self.pages.unacknowledged_updates(), cx);
     }
 
     /// Does what an input has left to be done, before anything that follows from it leaves the node.
@@ -147,10 +146,10 @@ impl Agent {
         self.pages.enter(previous, cx);
         self.discards.enter(cx);
         cx.resend_requests();
-        self.barriers.enter();
         self.meshes.enter(cx);
         self.spawns.ask_again(&mut self.clients, cx);
         self.clients.ask_again(|worker| !self.barriers.is_unsent(worker), cx);
+        self.barriers.send_due(self.pages.unacknowledged_updates(), cx);
         self.locks.enter(cx);
         self.condvars.enter();
         self.advance_all(cx);

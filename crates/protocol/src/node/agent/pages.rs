@@ -22,7 +22,7 @@ impl Agent {
         for worker in self.pages.take_watchers() {
             self.advance(worker, cx);
         }
-        self.barriers.report_updates(self.pages.unacknowledged_updates(), cx);
+        self.barriers.send_due(self.pages.unacknowledged_updates(), cx);
         self.discards.answer_freezes(&self.pages, cx);
     }
 

@@ -35,7 +35,7 @@ impl Agent {
     pub(super) fn arrive(&mut self, worker: WorkerId, barrier: Barrier, wishes: Wishes, cx: &mut Context) {
         let number = self.await_answer(worker, Question::Barrier(barrier));
         let needs_round = wishes.needs_round;
-        self.barriers.arrive(Arrival { worker, number, barrier, needs_round, is_updating: false });
+        self.barriers.arrive(Arrival { worker, number, barrier, needs_round });
         if !self.meshes.gather(worker, barrier, wishes) {
             self.barriers.submit(worker, self.pages.unacknowledged_updates(), cx);
         }
